@@ -1,0 +1,62 @@
+//! A batch: the transfers that one gateway sends on together.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::{Hash, Malformed, SignedTransfer, limits::BATCH_TRANSFERS_MAX, merkle::Tree};
+
+/// From 1 to [`BATCH_TRANSFERS_MAX`] transfers, end to end, named by the root of their tree.
+///
+/// The name covers every byte, so no two batches share one.
+#[derive(Debug)]
+pub struct Batch {
+    bytes: Bytes,
+    transfers: Vec<SignedTransfer>,
+    tree: Tree,
+}
+
+impl Batch {
+    /// # Panics
+    /// If there are no transfers, or too many.
+    pub fn new(transfers: &[SignedTransfer]) -> Self {
+        let mut bytes = Vec::new();
+        for transfer in transfers {
+            transfer.serialize(&mut bytes).expect("writing to memory cannot fail");
+        }
+        Self::decode(bytes.into()).expect("a batch is neither empty nor over its limit")
+    }
+
+    pub fn decode(bytes: Bytes) -> Result<Self, Malformed> {
+        const PAYMENT_BYTES: usize = 113;
+        let expected = BATCH_TRANSFERS_MAX.min(bytes.len() / PAYMENT_BYTES);
+        let mut transfers = Vec::with_capacity(expected);
+        let mut leaves = Vec::with_capacity(expected);
+        let mut rest = &bytes[..];
+        while transfers.is_empty() || !rest.is_empty() {
+            if transfers.len() == BATCH_TRANSFERS_MAX {
+                return Err(Malformed("batch"));
+            }
+            let start = rest;
+            transfers.push(SignedTransfer::deserialize(&mut rest).map_err(|_| Malformed("batch"))?);
+            leaves.push(&start[..start.len() - rest.len()]);
+        }
+        let tree = Tree::new(Hash::of_each(&leaves));
+        Ok(Self { bytes, transfers, tree })
+    }
+
+    pub fn name(&self) -> Hash {
+        self.tree.root()
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn transfers(&self) -> &[SignedTransfer] {
+        &self.transfers
+    }
+
+    pub fn tree(&self) -> &Tree {
+        &self.tree
+    }
+}

@@ -1,0 +1,141 @@
+//! Proof that a transfer is in the ledger, and a validator's word that one never will be.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::{
+    Entry, Hash, Header, Network, Position, SecretKey, Signature, SignedTransfer, encode,
+    merkle::root_from,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    #[error("the finalization is not signed by a quorum of this network's validators")]
+    Finalization,
+    #[error("the headers do not lead to the finalized block")]
+    Headers,
+    #[error("the Merkle path does not lead to the root")]
+    Path,
+    #[error("the transfer was left out of the block")]
+    Omitted,
+    #[error("the proof is of another state")]
+    State,
+    #[error("the statement is not signed by the validator that it names")]
+    Signer,
+}
+
+/// A quorum's *finalize* votes for one block, in the consensus engine's encoding.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Finalization(pub Bytes);
+
+/// Proof that a block is committed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Finality {
+    pub header: Header,
+    /// Where a descendant was finalized instead: the headers from the child up to that one.
+    pub descendants: Vec<Header>,
+    pub finalization: Finalization,
+}
+
+impl Finality {
+    pub fn verify(&self, network: &Network) -> Result<&Header, ProofError> {
+        let mut hash = self.header.hash();
+        for descendant in &self.descendants {
+            if descendant.parent != hash {
+                return Err(ProofError::Headers);
+            }
+            hash = descendant.hash();
+        }
+        if network.finalized(&self.finalization)? != hash {
+            return Err(ProofError::Headers);
+        }
+        Ok(&self.header)
+    }
+}
+
+/// Proof that some transfers of one batch are in a committed block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Inclusion {
+    pub finality: Finality,
+    pub entry: Entry,
+    pub entry_number: u32,
+    pub entry_siblings: Vec<Hash>,
+    /// The places of the transfers in the batch, ascending.
+    pub places: Vec<u16>,
+    pub siblings: Vec<Hash>,
+}
+
+impl Inclusion {
+    /// The position of each of `transfers`, which are in the order of `places`.
+    pub fn verify(
+        &self,
+        network: &Network,
+        transfers: &[SignedTransfer],
+    ) -> Result<Vec<Position>, ProofError> {
+        let header = self.finality.verify(network)?;
+        let entry = vec![(self.entry_number as usize, Hash::of(&[&encode(&self.entry)]))];
+        let hashes = Hash::of_each(&transfers.iter().map(encode).collect::<Vec<_>>());
+        let leaves = self.places.iter().map(|&place| place.into()).zip(hashes).collect();
+        let is_sound = transfers.len() == self.places.len()
+            && root_from(header.entries as usize, entry, &self.entry_siblings)
+                == Some(header.entries_root)
+            && root_from(self.entry.length.into(), leaves, &self.siblings)
+                == Some(self.entry.batch);
+        if !is_sound {
+            return Err(ProofError::Path);
+        }
+        let position = |&place| {
+            let index = self.entry.index_of(place).ok_or(ProofError::Omitted)?;
+            Ok(Position { height: header.height, index })
+        };
+        self.places.iter().map(position).collect()
+    }
+}
+
+/// A commit certificate: transfers, and all it takes to check their positions against genesis.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Certificate {
+    pub transfers: Vec<SignedTransfer>,
+    pub inclusion: Inclusion,
+}
+
+impl Certificate {
+    pub fn verify(&self, network: &Network) -> Result<Vec<Position>, ProofError> {
+        self.inclusion.verify(network, &self.transfers)
+    }
+}
+
+/// One validator's word that some transfers expired without being ordered.
+///
+/// It may be a lie. Signing a payment again is safe once f + 1 validators have given theirs.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Absence {
+    /// The validator's number in genesis.
+    pub validator: u16,
+    pub signature: Signature,
+}
+
+impl Absence {
+    pub fn sign(
+        network: &Network,
+        validator: u16,
+        identity: &SecretKey,
+        transfers: &[SignedTransfer],
+    ) -> Self {
+        let signature = identity.sign(&network.namespace("absence"), &encode(&transfers));
+        Self { validator, signature }
+    }
+
+    pub fn verify(
+        &self,
+        network: &Network,
+        transfers: &[SignedTransfer],
+    ) -> Result<(), ProofError> {
+        let validator = network.validators().get(usize::from(self.validator));
+        let identity = validator.ok_or(ProofError::Signer)?.identity;
+        identity
+            .verify(&network.namespace("absence"), &encode(&transfers), &self.signature)
+            .then_some(())
+            .ok_or(ProofError::Signer)
+    }
+}

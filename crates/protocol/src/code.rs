@@ -1,0 +1,74 @@
+//! Why a transfer or a request was refused. Names and numbers are stable: new codes go last.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+macro_rules! codes {
+    ($($variant:ident $name:literal $message:literal)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
+        #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+        pub enum Code {
+            $(#[doc = $message] #[error($message)] #[serde(rename = $name)] $variant,)*
+        }
+
+        impl Code {
+            pub const ALL: &[Self] = &[$(Self::$variant),*];
+
+            /// The code as it appears in JSON, metrics and reports.
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Self::$variant => $name,)*
+                }
+            }
+        }
+    };
+}
+
+codes! {
+    Malformed "malformed" "the request could not be read"
+    Oversized "oversized" "the request is too large"
+    WrongNetwork "wrong_network" "the request is for another network"
+    SelfTransfer "self_transfer" "the sender and the payee are the same account"
+    ZeroAmount "zero_amount" "the amount is zero"
+    WeakKey "weak_key" "the new account's key is not safe to use"
+    FeeLimitTooLow "fee_limit_too_low" "the fee limit is below the fee"
+    Overflow "overflow" "the amount and the fee limit add up to more than any balance"
+    Expired "expired" "the transfer has expired"
+    ExpiryTooFar "expiry_too_far" "the expiry is further off than the network allows"
+    UnknownAccount "unknown_account" "no such account exists yet"
+    Duplicate "duplicate" "a transfer with this sender and id is already ordered"
+    InsufficientReserve "insufficient_reserve" "the sender cannot spend this much now"
+    BadSignature "bad_signature" "the signature is not the sender's"
+    AccountsFull "accounts_full" "no more accounts can be opened"
+    Overloaded "overloaded" "the node is taking no more for the moment"
+    NotReady "not_ready" "the node cannot be sure that it is up to date"
+    Pruned "pruned" "the node no longer keeps that height"
+    NotFound "not_found" "there is no such thing"
+}
+
+impl Code {
+    /// Whether signed bytes refused for this reason are in no block and never can be.
+    pub fn is_certain(self) -> bool {
+        matches!(
+            self,
+            Self::SelfTransfer
+                | Self::ZeroAmount
+                | Self::WeakKey
+                | Self::FeeLimitTooLow
+                | Self::Overflow
+                | Self::BadSignature
+        )
+    }
+
+    /// Whether sending the same bytes again later may succeed.
+    pub fn is_retryable(self) -> bool {
+        matches!(
+            self,
+            Self::ExpiryTooFar
+                | Self::UnknownAccount
+                | Self::InsufficientReserve
+                | Self::Overloaded
+                | Self::NotReady
+        )
+    }
+}

@@ -1,0 +1,102 @@
+//! Ed25519 under the ZIP-215 rules, so that a signature has one verdict, alone or in a batch.
+
+use std::fmt;
+
+use commonware_codec::{DecodeExt, Encode};
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing::{self, SigningKey, VerifyingKey};
+use commonware_parallel::Sequential;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+
+use crate::hash::hex_bytes;
+
+hex_bytes! {
+    /// The public key of an account or a node.
+    PublicKey[32]
+}
+
+hex_bytes! {
+    /// An Ed25519 signature.
+    Signature[64]
+}
+
+/// The secret key of an account or a node.
+#[derive(Clone)]
+pub struct SecretKey(SigningKey);
+
+impl SecretKey {
+    pub fn generate() -> Self {
+        Self::from_seed(rand::random())
+    }
+
+    /// The key with this RFC 8032 seed.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(from_array(&seed))
+    }
+
+    pub fn seed(&self) -> [u8; 32] {
+        to_array(&self.0.encode())
+    }
+
+    pub fn public(&self) -> PublicKey {
+        PublicKey(to_array(&self.0.verifying_key()))
+    }
+
+    pub fn sign(&self, namespace: &[u8], message: &[u8]) -> Signature {
+        Signature(to_array(&self.0.sign(namespace, message)))
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "SecretKey(for {})", self.public())
+    }
+}
+
+impl PublicKey {
+    pub fn verify(&self, namespace: &[u8], message: &[u8], signature: &Signature) -> bool {
+        from_array::<VerifyingKey>(&self.0).verify(namespace, message, &from_array(&signature.0))
+    }
+
+    /// Whether every signature holds, at a fraction of the cost of checking each.
+    pub fn verify_all<M: AsRef<[u8]> + Sync>(
+        namespace: &[u8],
+        claims: impl IntoIterator<Item = (PublicKey, M, Signature)>,
+    ) -> bool {
+        let claims: Vec<(VerifyingKey, M, signing::Signature)> = claims
+            .into_iter()
+            .map(|(key, message, signature)| {
+                (from_array(&key.0), message, from_array(&signature.0))
+            })
+            .collect();
+        match claims.as_slice() {
+            [] => true,
+            [(key, message, signature)] => key.verify(namespace, message.as_ref(), signature),
+            claims => VerifyingKey::verify_batch(
+                &mut rand::rng(),
+                claims,
+                |_, (public_key, message, signature)| BatchEntry {
+                    namespace,
+                    message: message.as_ref(),
+                    public_key,
+                    signature,
+                },
+                &Sequential,
+            ),
+        }
+    }
+
+    /// Whether anyone could sign for this key (it has small order) or no one (it is no point).
+    pub fn is_weak(&self) -> bool {
+        let point = CompressedEdwardsY(self.0).decompress();
+        point.is_none_or(|point| point.is_small_order())
+    }
+}
+
+fn from_array<T: commonware_codec::Read<Cfg = ()>>(bytes: &[u8]) -> T {
+    T::decode(commonware_codec::Copying(bytes)).expect("any bytes of the right length decode")
+}
+
+fn to_array<const LENGTH: usize>(bytes: &[u8]) -> [u8; LENGTH] {
+    bytes.try_into().expect("the length is fixed")
+}

@@ -1,0 +1,47 @@
+//! What Tollway signs, hashes and sends.
+//!
+//! Everything here is a plain value with one encoding ([Borsh](https://borsh.io)), and a client
+//! needs nothing else to check what a node tells it. `docs/wire.md` gives the same formats in prose.
+
+mod batch;
+mod block;
+mod certificate;
+mod code;
+mod genesis;
+mod hash;
+mod keys;
+pub mod limits;
+pub mod merkle;
+mod network;
+mod state;
+pub mod stream;
+pub mod test_seed;
+mod transfer;
+mod units;
+
+pub use batch::Batch;
+pub use block::{Block, Entry, Header, Outline};
+pub use certificate::{Absence, Certificate, Finality, Finalization, Inclusion, ProofError};
+pub use code::Code;
+pub use genesis::{Genesis, GenesisError, Rules, Validator, ValidatorSecret};
+pub use hash::Hash;
+pub use keys::{PublicKey, SecretKey, Signature};
+pub use network::{EngineFinalization, Network, VoteScheme};
+pub use state::{BalanceProof, Receipt, ReceiptProof, StateSummary};
+pub use transfer::{Payee, SignedTransfer, Transfer, TransferId};
+pub use units::{AccountId, Amount, Height, Position, Timestamp};
+
+/// Bytes that are not the one encoding of the value they were taken for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed {0}")]
+pub struct Malformed(pub &'static str);
+
+/// The one encoding of `value`.
+pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to memory cannot fail")
+}
+
+/// The value that `bytes` encode, with nothing left over.
+pub fn decode<T: borsh::BorshDeserialize>(bytes: &[u8]) -> Result<T, Malformed> {
+    borsh::from_slice(bytes).map_err(|_| Malformed("encoding"))
+}

@@ -1,0 +1,36 @@
+//! The bounds that are part of the wire format. Those that a network chooses are in [`Rules`].
+//!
+//! [`Rules`]: crate::Rules
+
+/// The version of everything signed, hashed or sent. Genesis carries it, and so the network's id.
+pub const PROTOCOL_VERSION: u16 = 1;
+
+/// The longest encoding of a signed transfer: one that opens an account.
+pub const TRANSFER_BYTES_MAX: usize = 141;
+
+/// Transfers in one batch.
+pub const BATCH_TRANSFERS_MAX: usize = 1024;
+
+/// Transfers in one request from a client.
+pub const SUBMISSION_TRANSFERS_MAX: usize = 8192;
+
+/// The ceiling on [`Rules::block_transfers_max`](crate::Rules::block_transfers_max).
+pub const BLOCK_TRANSFERS_MAX: u32 = 1_000_000;
+
+/// The ceiling on [`Rules::block_batches_max`](crate::Rules::block_batches_max).
+pub const BLOCK_BATCHES_MAX: u32 = 16_384;
+
+/// The ceiling on [`Rules::k`](crate::Rules::k).
+pub const K_MAX: u64 = 32;
+
+/// No account opens once this many exist, which leaves room for those already ordered.
+pub const ACCOUNTS_MAX: u32 = 1 << 31;
+
+/// Validators in one network.
+pub const VALIDATORS_MAX: usize = 1024;
+
+/// Balances in one leaf of the state tree.
+pub const LEAF_BALANCES: usize = 16;
+
+/// Children of one branch of the state tree.
+pub const BRANCH_CHILDREN: usize = 4;

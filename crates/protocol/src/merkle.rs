@@ -1,0 +1,77 @@
+//! The binary Merkle tree over a batch's transfers and over a block's entries.
+//!
+//! Neighbours are hashed in pairs, and an odd one out moves up unchanged. Whoever checks a proof
+//! learns the number of leaves from the same place as the root, so the shape is never in doubt and
+//! leaves need no tag to tell them from branches.
+
+use crate::Hash;
+
+#[derive(Clone, Debug)]
+pub struct Tree {
+    /// The leaves first, the root last.
+    levels: Vec<Vec<Hash>>,
+}
+
+impl Tree {
+    pub fn new(leaves: Vec<Hash>) -> Self {
+        let mut levels = vec![leaves];
+        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
+            let (pairs, odd) = level.as_chunks::<2>();
+            let pairs: Vec<[[u8; 32]; 2]> = pairs.iter().map(|[l, r]| [l.0, r.0]).collect();
+            let pairs: Vec<&[u8]> = pairs.iter().map(|pair| pair.as_flattened()).collect();
+            let mut above = Hash::of_each(&pairs);
+            above.extend(odd);
+            levels.push(above);
+        }
+        Self { levels }
+    }
+
+    pub fn root(&self) -> Hash {
+        let top = self.levels.last().and_then(|level| level.first());
+        top.copied().unwrap_or(Hash::ZERO)
+    }
+
+    /// The hashes that lead from the leaves at `places`, which ascend, to the root.
+    pub fn prove(&self, places: impl IntoIterator<Item = usize>) -> Vec<Hash> {
+        let mut known: Vec<usize> = places.into_iter().collect();
+        let mut siblings = Vec::new();
+        for level in &self.levels {
+            let pairs = known.chunk_by(|left, right| left / 2 == right / 2);
+            let alone = pairs.clone().filter(|pair| pair.len() == 1);
+            siblings.extend(alone.filter_map(|pair| level.get(pair[0] ^ 1)));
+            known = pairs.map(|pair| pair[0] / 2).collect();
+        }
+        siblings
+    }
+}
+
+/// The root of a tree of `width` leaves that holds `known`, given what [`Tree::prove`] returned.
+///
+/// `None` unless the places ascend within the tree and the siblings are exactly as many as needed.
+pub fn root_from(
+    mut width: usize,
+    mut known: Vec<(usize, Hash)>,
+    siblings: &[Hash],
+) -> Option<Hash> {
+    if !known.is_sorted_by(|left, right| left.0 < right.0) || known.last()?.0 >= width {
+        return None;
+    }
+    let join = |left: &Hash, right: &Hash| Hash::of(&[&left.0, &right.0]);
+    let mut siblings = siblings.iter();
+    while width > 1 {
+        let pairs = known.chunk_by(|left, right| left.0 / 2 == right.0 / 2);
+        let above = pairs.map(|pair| {
+            let (place, hash) = &pair[0];
+            let parent = match pair.get(1) {
+                Some((_, right)) => join(hash, right),
+                None if place ^ 1 >= width => *hash,
+                None if place % 2 == 0 => join(hash, siblings.next()?),
+                None => join(siblings.next()?, hash),
+            };
+            Some((place / 2, parent))
+        });
+        known = above.collect::<Option<_>>()?;
+        width = width.div_ceil(2);
+    }
+    siblings.next().is_none().then_some(known[0].1)
+}

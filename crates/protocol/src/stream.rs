@@ -1,0 +1,61 @@
+//! The binary form of the API, for volume: one [`Submission`] in, a stream of [`Event`]s out.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::{Buf, Bytes, BytesMut};
+
+use crate::{Absence, Code, Hash, Inclusion, Malformed, SignedTransfer, decode, encode};
+
+pub const CONTENT_TYPE: &str = "application/octet-stream";
+
+/// The longest frame that a client must accept.
+pub const FRAME_BYTES_MAX: usize = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Submission {
+    pub network: Hash,
+    pub transfers: Vec<SignedTransfer>,
+}
+
+/// A row is a transfer's place in its submission.
+pub type Row = u32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Refusal {
+    pub row: Row,
+    pub code: Code,
+    /// How long to wait before sending it again, if [`Code::is_retryable`].
+    pub retry_after_ms: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Event {
+    /// The first event is always of this kind, even if empty: the rows it leaves out were accepted.
+    Refused(Vec<Refusal>),
+    /// These rows are committed. They are in the order of the proof's places.
+    Certified { rows: Vec<Row>, inclusion: Box<Inclusion> },
+    /// These rows expired unordered. A follower has no word to give.
+    Expired { rows: Vec<Row>, absence: Option<Absence> },
+}
+
+impl Event {
+    /// The event's encoding, after its length as four bytes, little-endian.
+    pub fn frame(&self) -> Bytes {
+        encode(&encode(self)).into()
+    }
+
+    /// Takes the first event off `received`, if all of it has arrived.
+    pub fn unframe(received: &mut BytesMut) -> Result<Option<Self>, Malformed> {
+        let Some((length, rest)) = received.split_first_chunk() else {
+            return Ok(None);
+        };
+        let length = u32::from_le_bytes(*length) as usize;
+        if length > FRAME_BYTES_MAX {
+            return Err(Malformed("frame"));
+        }
+        let Some(event) = rest.get(..length).map(decode).transpose()? else {
+            return Ok(None);
+        };
+        received.advance(size_of::<u32>() + length);
+        Ok(Some(event))
+    }
+}

@@ -1,0 +1,119 @@
+//! A transfer: what a sender signs.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    AccountId, Amount, Code, Hash, Network, PublicKey, Rules, SecretKey, Signature, Timestamp,
+    encode, hash::hex_bytes,
+};
+
+hex_bytes! {
+    /// Chosen by the sender. `(from, id)` is ordered at most once while unexpired.
+    TransferId[16]
+}
+
+impl TransferId {
+    pub fn random() -> Self {
+        Self(rand::random())
+    }
+}
+
+/// Who receives a transfer's amount.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Payee {
+    Account(AccountId),
+    /// An account that this transfer opens for the key's owner. The sender is its sponsor.
+    New(PublicKey),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Transfer {
+    pub from: AccountId,
+    pub to: Payee,
+    pub amount: Amount,
+    pub fee_limit: Amount,
+    pub id: TransferId,
+    /// The latest block time at which the transfer may be ordered.
+    pub expires_at: Timestamp,
+}
+
+impl Transfer {
+    pub fn sign(self, network: &Network, key: &SecretKey) -> SignedTransfer {
+        let signature = key.sign(network.transfer_namespace(), &encode(&self));
+        SignedTransfer { transfer: self, signature }
+    }
+
+    /// The fee that execution charges.
+    pub fn fee(&self, rules: &Rules) -> Amount {
+        match self.to {
+            Payee::Account(_) => rules.fee,
+            Payee::New(_) => rules.opening_fee,
+        }
+    }
+
+    /// The most that the transfer can take from its sender, or why no block may ever hold it.
+    pub fn worst_case_debit(&self, rules: &Rules) -> Result<Amount, Code> {
+        match self.to {
+            Payee::Account(to) if to == self.from => return Err(Code::SelfTransfer),
+            Payee::Account(_) if self.amount == Amount::ZERO => return Err(Code::ZeroAmount),
+            Payee::New(key) if key.is_weak() => return Err(Code::WeakKey),
+            _ => {}
+        }
+        if self.fee_limit < self.fee(rules) {
+            return Err(Code::FeeLimitTooLow);
+        }
+        self.amount.checked_add(self.fee_limit).ok_or(Code::Overflow)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct SignedTransfer {
+    pub transfer: Transfer,
+    pub signature: Signature,
+}
+
+impl SignedTransfer {
+    /// The transfer's leaf in its batch's tree.
+    pub fn hash(&self) -> Hash {
+        Hash::of(&[&encode(self)])
+    }
+
+    pub fn is_signed_by(&self, network: &Network, key: &PublicKey) -> bool {
+        key.verify(network.transfer_namespace(), &encode(&self.transfer), &self.signature)
+    }
+
+    /// Whether each transfer is signed by the key beside it.
+    pub fn are_signed_by<'a>(
+        network: &Network,
+        claims: impl IntoIterator<Item = (&'a SignedTransfer, PublicKey)>,
+    ) -> bool {
+        let claims = claims
+            .into_iter()
+            .map(|(signed, key)| (key, Terms::of(&signed.transfer), signed.signature));
+        PublicKey::verify_all(network.transfer_namespace(), claims)
+    }
+}
+
+/// A transfer's encoding, kept off the heap because one is made for every signature checked.
+struct Terms {
+    bytes: [u8; Self::CAPACITY],
+    length: usize,
+}
+
+impl Terms {
+    const CAPACITY: usize = crate::limits::TRANSFER_BYTES_MAX - size_of::<Signature>();
+
+    fn of(transfer: &Transfer) -> Self {
+        let mut bytes = [0; Self::CAPACITY];
+        let mut rest = bytes.as_mut_slice();
+        transfer.serialize(&mut rest).expect("every transfer fits");
+        let length = Self::CAPACITY - rest.len();
+        Self { bytes, length }
+    }
+}
+
+impl AsRef<[u8]> for Terms {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes[..self.length]
+    }
+}
