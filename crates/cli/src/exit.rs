@@ -1,0 +1,29 @@
+//! Exit codes, so that a script can tell a refusal from a doubt without reading any text.
+
+pub const HELP: &str = "\
+Exit codes:
+  0  done
+  1  failed
+  2  the command line is wrong
+  3  the network refused, and nothing changed
+  4  the outcome is not known: ask again before signing anew
+  5  a proof does not hold";
+
+/// Attach one to an error with [`anyhow::Context::context`] to choose the exit code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Exit {
+    #[error("failed")]
+    Failed = 1,
+    #[error("refused")]
+    Refused = 3,
+    #[error("the outcome is not known")]
+    Unknown = 4,
+    #[error("the proof does not hold")]
+    Unproven = 5,
+}
+
+impl Exit {
+    pub fn of(error: &anyhow::Error) -> Self {
+        error.downcast_ref().copied().unwrap_or(Self::Failed)
+    }
+}

@@ -1,0 +1,42 @@
+//! Results go to standard output, as text or JSON. Progress and errors go to standard error.
+
+use std::{
+    fmt::Display,
+    io::{Write, stdout},
+};
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+
+use crate::exit::Exit;
+
+#[derive(Clone, Copy)]
+pub struct Output {
+    pub json: bool,
+}
+
+impl Output {
+    pub fn print(self, result: &(impl Serialize + Display)) -> anyhow::Result<()> {
+        let text = if self.json { serde_json::to_string(result)? } else { result.to_string() };
+        Ok(writeln!(stdout(), "{text}")?)
+    }
+
+    pub fn print_error(self, error: &anyhow::Error, exit: Exit) {
+        let message = format!("{error:#}");
+        if self.json {
+            eprintln!("{}", serde_json::json!({ "error": message, "exit_code": exit as u8 }));
+        } else {
+            eprintln!("error: {message}");
+        }
+    }
+}
+
+/// A bar that shows only on a terminal, and clears itself when dropped.
+pub fn progress(what: &'static str, total: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {human_pos}/{human_len} {eta}")
+        .expect("the template is valid");
+    ProgressBar::new(total)
+        .with_style(style)
+        .with_message(what)
+        .with_finish(ProgressFinish::AndClear)
+}
