@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 macro_rules! codes {
     ($($variant:ident $name:literal $message:literal)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
-        #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+        #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
         pub enum Code {
             $(#[doc = $message] #[error($message)] #[serde(rename = $name)] $variant,)*
         }

@@ -25,6 +25,17 @@ macro_rules! hex_bytes {
             }
         }
 
+        impl utoipa::ToSchema for $name {}
+
+        impl utoipa::PartialSchema for $name {
+            fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
+                utoipa::openapi::ObjectBuilder::new()
+                    .schema_type(utoipa::openapi::Type::String)
+                    .pattern(Some(format!("^[0-9a-fA-F]{{{}}}$", 2 * $length)))
+                    .into()
+            }
+        }
+
         impl std::str::FromStr for $name {
             type Err = hex::FromHexError;
 

@@ -3,6 +3,7 @@
 //! Everything here is a plain value with one encoding ([Borsh](https://borsh.io)), and a client
 //! needs nothing else to check what a node tells it. `docs/wire.md` gives the same formats in prose.
 
+pub mod api;
 mod batch;
 mod block;
 mod certificate;

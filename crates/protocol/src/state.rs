@@ -82,7 +82,7 @@ impl BalanceProof {
 }
 
 /// What executing a transfer did, beyond moving its amount. An ordered transfer cannot fail.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Receipt {
     pub position: Position,
     pub fee: Amount,

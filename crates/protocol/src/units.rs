@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 macro_rules! unit {
     ($(#[$attribute:meta])* $name:ident($inner:ty)) => {
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+        #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
         $(#[$attribute])*
         pub struct $name(pub $inner);
 
@@ -41,6 +41,7 @@ unit! {
 unit! {
     /// Money in minor units. In JSON it is a decimal string, which no parser rounds.
     #[serde(into = "String", try_from = "String")]
+    #[schema(value_type = String, pattern = "^[0-9]{1,20}$")]
     Amount(u64)
 }
 
@@ -145,6 +146,7 @@ impl From<SystemTime> for Timestamp {
     BorshDeserialize,
     Serialize,
     Deserialize,
+    utoipa::ToSchema,
 )]
 pub struct Position {
     pub height: Height,
