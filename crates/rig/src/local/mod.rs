@@ -1,0 +1,248 @@
+//! A network on this machine: one real process a node, each of which can be killed or paused.
+
+mod ports;
+mod process;
+mod program;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use tollway_protocol::Height;
+
+use self::ports::Ports;
+pub use self::{
+    process::{Process, Usage},
+    program::tollway,
+};
+use crate::{
+    folder::Folder,
+    funding::Funding,
+    probe::{Probe, Status},
+};
+
+/// How long a wait may last. It ends a hung run, and is far too long to measure anything.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const LOG_TAIL_LINES: usize = 20;
+
+/// What a new network is to be like.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Setup {
+    #[arg(long, default_value_t = 4)]
+    pub validators: usize,
+    /// How many blocks execution may trail ordering.
+    #[arg(long, default_value_t = 3)]
+    pub k: u64,
+    /// The computation that executing a transfer includes.
+    #[arg(long, default_value_t = 25)]
+    pub burn_us: u64,
+    #[arg(long, default_value_t = 500)]
+    pub block_interval_ms: u64,
+    /// Threads for each node. The default is the node's own.
+    #[arg(long)]
+    pub threads: Option<usize>,
+    /// A further argument for `tollway init`. May be repeated.
+    #[arg(long = "init-arg", allow_hyphen_values = true)]
+    pub init_arguments: Vec<String>,
+}
+
+impl Default for Setup {
+    /// Small enough for a test.
+    fn default() -> Self {
+        Self {
+            validators: 4,
+            k: 3,
+            burn_us: 0,
+            block_interval_ms: 500,
+            threads: Some(2),
+            init_arguments: Vec::new(),
+        }
+    }
+}
+
+/// Dropping it kills its nodes. Its files stay.
+pub struct LocalNetwork {
+    root: PathBuf,
+    folder: Folder,
+    threads: Option<usize>,
+    nodes: Vec<Node>,
+    _ports: Ports,
+}
+
+struct Node {
+    probe: Probe,
+    /// The program and the arguments that come before `--dir`.
+    command: (PathBuf, Vec<String>),
+    process: Option<Process>,
+}
+
+impl LocalNetwork {
+    /// Writes a network on free ports to `root/network`. No node runs yet.
+    pub fn init(root: &Path, setup: &Setup, funding: &Funding) -> Result<Self> {
+        fs::create_dir_all(root)?;
+        funding.write(&root.join("funding.csv"))?;
+        let ports = Ports::claim(setup.validators)?;
+        let tollway = tollway()?;
+        let mut init = Command::new(tollway);
+        init.arg("init").arg("--dir").arg(root.join("network"));
+        init.arg("--funding").arg(root.join("funding.csv"));
+        init.args(["--validators", &setup.validators.to_string()]);
+        init.args(["--k", &setup.k.to_string()]);
+        init.args(["--burn-us", &setup.burn_us.to_string()]);
+        init.args(["--block-interval-ms", &setup.block_interval_ms.to_string()]);
+        init.args(["--base-port", &ports.first().to_string()]);
+        program::run(init.args(&setup.init_arguments))?;
+
+        let folder = Folder::open(root.join("network"))?;
+        let node = |api: &String| Node {
+            probe: Probe::new(api),
+            command: (tollway.to_owned(), vec!["node".to_owned()]),
+            process: None,
+        };
+        let nodes = folder.apis().iter().map(node).collect();
+        Ok(Self { root: root.to_owned(), folder, threads: setup.threads, nodes, _ports: ports })
+    }
+
+    /// A new network with every node voting.
+    pub async fn launch(root: &Path, setup: &Setup, funding: &Funding) -> Result<Self> {
+        let mut network = Self::init(root, setup, funding)?;
+        network.start_all()?;
+        network.wait_until_committing().await?;
+        Ok(network)
+    }
+
+    pub fn folder(&self) -> &Folder {
+        &self.folder
+    }
+
+    pub fn probe(&self, node: usize) -> &Probe {
+        &self.nodes[node].probe
+    }
+
+    /// The folder that holds all that the node writes.
+    pub fn data_path(&self, node: usize) -> PathBuf {
+        self.folder.node_path(node).join("data")
+    }
+
+    /// The file that gathers the node's output, over all its restarts.
+    pub fn log_path(&self, node: usize) -> PathBuf {
+        self.root.join(format!("node-{node}.log"))
+    }
+
+    /// From its next start, the node runs as `program arguments.. --dir ..`, not `tollway node`.
+    pub fn set_command(&mut self, node: usize, program: impl Into<PathBuf>, arguments: &[&str]) {
+        let arguments = arguments.iter().map(ToString::to_string).collect();
+        self.nodes[node].command = (program.into(), arguments);
+    }
+
+    /// The command that starts the node, for [`Self::start_as`] to start once it is altered.
+    pub fn command(&self, node: usize) -> Command {
+        let (program, arguments) = &self.nodes[node].command;
+        let mut command = Command::new(program);
+        command.args(arguments).arg("--dir").arg(self.folder.node_path(node));
+        if let Some(threads) = self.threads {
+            command.args(["--threads", &threads.to_string()]);
+        }
+        command
+    }
+
+    pub fn start_as(&mut self, node: usize, command: Command) -> Result<()> {
+        ensure!(self.nodes[node].process.is_none(), "node {node} is already started");
+        self.nodes[node].process = Some(Process::spawn(command, &self.log_path(node))?);
+        Ok(())
+    }
+
+    pub fn start(&mut self, node: usize) -> Result<()> {
+        self.start_as(node, self.command(node))
+    }
+
+    /// Starts every node that is not started.
+    pub fn start_all(&mut self) -> Result<()> {
+        let stopped: Vec<_> =
+            (0..self.nodes.len()).filter(|&node| self.nodes[node].process.is_none()).collect();
+        stopped.into_iter().try_for_each(|node| self.start(node))
+    }
+
+    /// Crashes the node, if it is started, and waits until it is gone.
+    pub fn kill(&mut self, node: usize) {
+        self.nodes[node].process = None;
+    }
+
+    pub fn restart(&mut self, node: usize) -> Result<()> {
+        self.kill(node);
+        self.start(node)
+    }
+
+    pub fn pause(&self, node: usize) -> Result<()> {
+        self.process(node)?.pause()
+    }
+
+    pub fn resume(&self, node: usize) -> Result<()> {
+        self.process(node)?.resume()
+    }
+
+    pub fn process(&self, node: usize) -> Result<&Process> {
+        self.nodes[node].process.as_ref().with_context(|| format!("node {node} is not started"))
+    }
+
+    /// The nodes that were started and not killed since.
+    pub fn started(&self) -> impl Iterator<Item = usize> + '_ {
+        (0..self.nodes.len()).filter(|&node| self.nodes[node].process.is_some())
+    }
+
+    /// Fails, with the end of its log, if a node has exited of its own accord.
+    pub fn ensure_alive(&self) -> Result<()> {
+        for node in self.started() {
+            if let Some(exit) = self.process(node)?.exit()? {
+                bail!("node {node} stopped ({exit}):\n{}", self.log_tail(node));
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until the node's status satisfies `condition`.
+    pub async fn wait_for(
+        &self,
+        node: usize,
+        condition: impl Fn(&Status) -> bool,
+    ) -> Result<Status> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            self.ensure_alive()?;
+            match self.probe(node).status().await {
+                Ok(status) if condition(&status) => return Ok(status),
+                last if Instant::now() > deadline => {
+                    bail!("gave up on node {node}, last {last:?}:\n{}", self.log_tail(node))
+                }
+                _ => tokio::time::sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Waits until every started node is voting and has executed a block.
+    pub async fn wait_until_committing(&self) -> Result<()> {
+        for node in self.started() {
+            self.wait_for(node, |status| status.voting && status.executed_height > Height::GENESIS)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Has `tollway export` write the node's ledger to `out`.
+    pub fn export(&self, node: usize, out: &Path) -> Result<()> {
+        let mut export = Command::new(tollway()?);
+        program::run(export.args(["export", "--node", self.folder.api(node), "--out"]).arg(out))
+    }
+
+    fn log_tail(&self, node: usize) -> String {
+        let log = fs::read_to_string(self.log_path(node)).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n")
+    }
+}

@@ -1,0 +1,112 @@
+//! A child process that cannot outlive this one.
+
+use std::{
+    fs::File,
+    io,
+    os::unix::process::CommandExt,
+    path::Path,
+    process::{Child, Command, ExitStatus, Stdio},
+    sync::mpsc,
+    thread,
+};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use serde::{Deserialize, Serialize};
+
+/// Dropping it kills the process, and waits until it is gone.
+pub struct Process {
+    child: Mutex<Child>,
+    pid: Pid,
+    _parent_thread: mpsc::SyncSender<()>,
+}
+
+/// What a process has used, by the kernel's count.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    pub cpu_seconds: f64,
+    pub resident_bytes: u64,
+    /// Resident memory that no file backs, and so no other process shares.
+    pub private_bytes: u64,
+}
+
+impl Process {
+    /// Starts `command` with its output appended to `log`.
+    pub fn spawn(mut command: Command, log: &Path) -> Result<Self> {
+        let log = File::options().create(true).append(true).open(log)?;
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        #[expect(unsafe_code)]
+        // SAFETY: between fork and exec the closure makes one system call and allocates nothing.
+        unsafe {
+            command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?));
+        }
+        let description = format!("starting {command:?}");
+
+        // The signal comes when the parent *thread* ends, so each child gets one that lasts.
+        let (give_child, child) = mpsc::sync_channel::<io::Result<Child>>(1);
+        let (parent_thread, dropped) = mpsc::sync_channel(0);
+        thread::spawn(move || {
+            give_child.send(command.spawn()).ok();
+            dropped.recv().ok();
+        });
+        let child = child.recv()?.context(description)?;
+        Ok(Self {
+            pid: Pid::from_child(&child),
+            child: Mutex::new(child),
+            _parent_thread: parent_thread,
+        })
+    }
+
+    pub fn id(&self) -> u32 {
+        self.child.lock().id()
+    }
+
+    pub fn pause(&self) -> Result<()> {
+        self.signal(Signal::STOP)
+    }
+
+    pub fn resume(&self) -> Result<()> {
+        self.signal(Signal::CONT)
+    }
+
+    /// Asks the process to shut down cleanly.
+    pub fn terminate(&self) -> Result<()> {
+        self.signal(Signal::TERM)
+    }
+
+    /// How the process ended, if it has.
+    pub fn exit(&self) -> Result<Option<ExitStatus>> {
+        Ok(self.child.lock().try_wait()?)
+    }
+
+    pub fn usage(&self) -> Result<Usage> {
+        Usage::of(self.id())
+    }
+
+    fn signal(&self, signal: Signal) -> Result<()> {
+        // Once a process is reaped, its id may be another's.
+        let mut child = self.child.lock();
+        anyhow::ensure!(child.try_wait()?.is_none(), "the process has ended");
+        Ok(kill_process(self.pid, signal)?)
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let child = self.child.get_mut();
+        child.kill().and_then(|()| child.wait()).ok();
+    }
+}
+
+impl Usage {
+    pub fn of(process_id: u32) -> Result<Self> {
+        let process = procfs::process::Process::new(process_id.try_into()?)?;
+        let (times, memory) = (process.stat()?, process.status()?);
+        Ok(Self {
+            cpu_seconds: (times.utime + times.stime) as f64 / procfs::ticks_per_second() as f64,
+            resident_bytes: memory.vmrss.unwrap_or(0) * 1024,
+            private_bytes: memory.rssanon.unwrap_or(0) * 1024,
+        })
+    }
+}

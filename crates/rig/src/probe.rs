@@ -1,0 +1,69 @@
+//! Plain reads from one node, with no failover and no checking: what does this node say?
+
+use std::{fmt, time::Duration};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, de::DeserializeOwned};
+use tollway_protocol::{Hash, Height};
+
+/// A paused node accepts connections and then says nothing.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug)]
+pub struct Probe {
+    api: String,
+    http: reqwest::Client,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct Status {
+    pub ordered_height: Height,
+    pub executed_height: Height,
+    pub voting: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct BlockRoots {
+    pub hash: Hash,
+    pub state_root: Option<Hash>,
+}
+
+impl Probe {
+    pub fn new(api: &str) -> Self {
+        let http = reqwest::Client::builder().no_proxy().read_timeout(SILENCE_MAX);
+        let http = http.connect_timeout(SILENCE_MAX).build().expect("the settings are valid");
+        Self { api: api.trim_end_matches('/').to_owned(), http }
+    }
+
+    pub fn api(&self) -> &str {
+        &self.api
+    }
+
+    pub fn request(&self, path: &str) -> reqwest::RequestBuilder {
+        self.http.get(format!("{}{path}", self.api))
+    }
+
+    /// The answer at `path`, or an error unless it is a success.
+    pub async fn get(&self, path: &str) -> Result<reqwest::Response> {
+        Ok(self.request(path).send().await?.error_for_status()?)
+    }
+
+    pub async fn json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.get(path).await?.json().await.with_context(|| format!("reading {}{path}", self.api))
+    }
+
+    pub async fn status(&self) -> Result<Status> {
+        self.json("/v1/status").await
+    }
+
+    pub async fn block(&self, height: Height) -> Result<BlockRoots> {
+        self.json(&format!("/v1/blocks/{height}")).await
+    }
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { ordered_height, executed_height, voting } = self;
+        write!(formatter, "ordered={ordered_height} executed={executed_height} voting={voting}")
+    }
+}
