@@ -1,0 +1,204 @@
+//! The machine under a node: its clock, tasks, cores and dice, real or simulated.
+//!
+//! Node code takes all of these from here, which lets a simulation run it unchanged, and keeps the
+//! runtime's type out of every signature.
+
+use std::{
+    fmt::Display,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use commonware_macros::select;
+use commonware_runtime::{Blob, Clock, Metrics, Spawner, Storage, WriteOptions};
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
+use prometheus_client::{
+    encoding::text::encode,
+    registry::{Metric, Registry},
+};
+use rand::{CryptoRng, Rng, SeedableRng, rngs::ChaCha8Rng};
+use tokio::sync::oneshot;
+use tollway_protocol::Timestamp;
+
+use crate::Watch;
+
+/// A Commonware runtime's context.
+pub trait Runtime: Clock + Spawner + Storage + Metrics + CryptoRng {}
+
+impl<T: Clock + Spawner + Storage + Metrics + CryptoRng> Runtime for T {}
+
+/// Which work gets a core first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// A vote or a certificate is waiting for it.
+    Vote,
+    /// Checking what clients and peers send.
+    Intake,
+    /// Execution, snapshots and history.
+    Background,
+}
+
+/// Where [`Host::compute`] runs its work.
+#[derive(Clone)]
+pub enum Workers {
+    /// A pool for each [`Priority`], in that order.
+    Pools(Arc<[rayon::ThreadPool; 3]>),
+    /// On the calling task, after the time that the function says it takes. For simulations.
+    Simulated(Arc<dyn Fn(Priority) -> Duration + Send + Sync>),
+}
+
+#[derive(Clone)]
+pub struct Host(Arc<Shared>);
+
+struct Shared {
+    context: Box<dyn Context>,
+    workers: Workers,
+    dice: Mutex<ChaCha8Rng>,
+    registry: Mutex<Registry>,
+    failure: Watch<Option<String>>,
+}
+
+impl Host {
+    /// Tasks end with the task that owns `context`.
+    pub fn new(mut context: impl Runtime, workers: Workers) -> Self {
+        Self(Arc::new(Shared {
+            dice: Mutex::new(ChaCha8Rng::from_rng(&mut context)),
+            context: Box::new(context),
+            workers,
+            registry: Mutex::new(Registry::with_prefix("tollway")),
+            failure: Watch::default(),
+        }))
+    }
+
+    pub fn now(&self) -> Timestamp {
+        self.clock().into()
+    }
+
+    pub fn clock(&self) -> SystemTime {
+        self.0.context.clock()
+    }
+
+    /// The time since `start`, or zero if the clock was set back.
+    pub fn since(&self, start: SystemTime) -> Duration {
+        self.clock().duration_since(start).unwrap_or_default()
+    }
+
+    pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.0.context.pause(duration)
+    }
+
+    /// `None` if `limit` passes first.
+    pub async fn timeout<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+        select! {
+            result = work => Some(result),
+            _ = self.sleep(limit) => None,
+        }
+    }
+
+    /// `label` is a lower-case word, or several joined by underscores.
+    pub fn spawn(&self, label: &'static str, task: impl Future<Output = ()> + Send + 'static) {
+        self.0.context.start(label, task.boxed());
+    }
+
+    /// Runs `work` off the threads that serve sockets. Rayon calls inside it use the same pool.
+    pub async fn compute<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match &self.0.workers {
+            Workers::Pools(pools) => {
+                let (done, result) = oneshot::channel();
+                pools[priority as usize].spawn_fifo(move || drop(done.send(work())));
+                result.await.expect("a panic in a pool ends the process")
+            }
+            Workers::Simulated(cost) => {
+                self.sleep(cost(priority)).await;
+                work()
+            }
+        }
+    }
+
+    /// How many pieces of work of one priority run at once.
+    pub fn parallelism(&self, priority: Priority) -> usize {
+        match &self.0.workers {
+            Workers::Pools(pools) => pools[priority as usize].current_num_threads(),
+            Workers::Simulated(_) => 2,
+        }
+    }
+
+    /// A number that no peer or client can predict.
+    pub fn random(&self) -> u64 {
+        self.0.dice.lock().next_u64()
+    }
+
+    /// Writes and syncs a file for the operator, which the node itself never reads.
+    pub async fn leave_note(&self, folder: &'static str, name: String, text: String) {
+        if let Err(error) = self.0.context.write(folder, name, text).await {
+            tracing::error!(%error, folder, "could not save a note");
+        }
+    }
+
+    /// Says that the node cannot go on. Whoever runs it then stops it.
+    pub fn fail(&self, reason: impl Display) {
+        self.0.failure.update(|failure| {
+            failure.get_or_insert_with(|| reason.to_string());
+        });
+    }
+
+    /// The first reason given to [`Self::fail`].
+    pub async fn failure(&self) -> String {
+        self.0.failure.find(Clone::clone).await
+    }
+
+    /// Serves `metric` as `tollway_{name}`, and hands it back.
+    pub fn metric<M: Metric + Clone>(&self, name: &str, help: &str, metric: M) -> M {
+        self.0.registry.lock().register(name, help, metric.clone());
+        metric
+    }
+
+    /// Our metrics, after those of the runtime and the engine, in the OpenMetrics text format.
+    pub fn metrics_text(&self) -> String {
+        let theirs = self.0.context.metrics_text();
+        let mut text = theirs.trim_end_matches("# EOF\n").to_owned();
+        encode(&mut text, &self.0.registry.lock()).expect("writing to memory cannot fail");
+        text
+    }
+}
+
+type Written<'a> = BoxFuture<'a, Result<(), commonware_runtime::Error>>;
+
+/// The part of a [`Runtime`] that a node needs, with its type erased.
+trait Context: Send + Sync {
+    fn clock(&self) -> SystemTime;
+    fn pause(&self, duration: Duration) -> BoxFuture<'static, ()>;
+    fn start(&self, label: &'static str, task: BoxFuture<'static, ()>);
+    fn write(&self, folder: &'static str, name: String, text: String) -> Written<'_>;
+    fn metrics_text(&self) -> String;
+}
+
+impl<R: Runtime> Context for R {
+    fn clock(&self) -> SystemTime {
+        self.current()
+    }
+
+    fn pause(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.sleep(duration).boxed()
+    }
+
+    fn start(&self, label: &'static str, task: BoxFuture<'static, ()>) {
+        self.child(label).spawn(|_| task);
+    }
+
+    fn write(&self, folder: &'static str, name: String, text: String) -> Written<'_> {
+        Box::pin(async move {
+            let (blob, _) = self.open(folder, name.as_bytes()).await?;
+            blob.write_at(0, text.into_bytes(), WriteOptions::SYNC).await
+        })
+    }
+
+    fn metrics_text(&self) -> String {
+        self.encode()
+    }
+}

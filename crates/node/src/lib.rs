@@ -1,0 +1,9 @@
+//! A Tollway node: a validator, or a follower if its identity is not in genesis.
+
+mod host;
+pub mod limits;
+pub mod peers;
+mod watch;
+
+pub use host::{Host, Priority, Runtime, Workers};
+pub use watch::Watch;

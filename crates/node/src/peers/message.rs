@@ -1,0 +1,36 @@
+//! What nodes ask one another, and the answers. Nothing in an answer is believed unchecked.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tollway_protocol::{Finalization, Hash, Header, Height, Outline};
+
+/// A request or its response, with the number that pairs them.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Numbered<T> {
+    pub number: u64,
+    pub body: T,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    Outline(Hash),
+    /// Batches of a block, each by the number of its entry and by its name.
+    Batches {
+        block: Hash,
+        wanted: Vec<(u32, Hash)>,
+    },
+    /// Committed headers, from `top` downwards.
+    Headers {
+        top: Height,
+        count: u16,
+    },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    /// The peer does not have it.
+    Nothing,
+    Outline(Outline),
+    Batches(Vec<Bytes>),
+    Headers(Vec<(Header, Option<Finalization>)>),
+}

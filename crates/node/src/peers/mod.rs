@@ -1,0 +1,184 @@
+//! Talking to other nodes: one-way messages, and requests that expect an answer.
+
+mod link;
+mod message;
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use commonware_macros::select;
+use futures::{StreamExt, stream::FuturesUnordered};
+pub use link::{Channel, Directory, Inbox, Link, Outbox, PeerId, To, bridge};
+pub use message::{Numbered, Request, Response};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tollway_protocol::{Timestamp, decode, encode};
+
+use crate::{Host, limits};
+
+#[derive(Clone)]
+pub struct Peers(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    me: PeerId,
+    validators: usize,
+    directory: Directory,
+    outbox: Arc<dyn Outbox>,
+    inboxes: Mutex<Vec<Option<Inbox>>>,
+    last_heard_ms: Arc<[AtomicU64]>,
+    asked: Mutex<HashMap<(PeerId, u64), oneshot::Sender<Response>>>,
+}
+
+impl Peers {
+    pub fn start(host: Host, link: Link, me: PeerId, validators: usize) -> Self {
+        let Link { directory, outbox, inboxes } = link;
+        let last_heard_ms: Arc<[_]> = directory.keys().iter().map(|_| AtomicU64::new(0)).collect();
+        let noted = inboxes.map(|inbox| {
+            let (host, last_heard_ms) = (host.clone(), last_heard_ms.clone());
+            let note = move |(peer, _): &(PeerId, Bytes)| {
+                last_heard_ms[peer.index()].store(host.now().0, Relaxed);
+            };
+            Some(inbox.inspect(note).boxed())
+        });
+        let peers = Self(Arc::new(Shared {
+            host: host.clone(),
+            me,
+            validators,
+            directory,
+            outbox,
+            inboxes: Mutex::new(noted.into()),
+            last_heard_ms,
+            asked: Mutex::default(),
+        }));
+        host.spawn("responses", peers.clone().take_responses());
+        peers
+    }
+
+    pub fn me(&self) -> PeerId {
+        self.0.me
+    }
+
+    pub fn directory(&self) -> &Directory {
+        &self.0.directory
+    }
+
+    pub fn is_validator(&self, peer: PeerId) -> bool {
+        peer.index() < self.0.validators
+    }
+
+    /// Every validator, this node included if it is one.
+    pub fn validators(&self) -> impl Iterator<Item = PeerId> + use<> {
+        (0..self.0.validators as u16).map(PeerId)
+    }
+
+    /// Every other node, followers included: in random order, those heard from lately first.
+    pub fn shuffled(&self) -> Vec<PeerId> {
+        let all = (0..self.0.last_heard_ms.len() as u16).map(PeerId);
+        let mut others: Vec<_> = all.filter(|&peer| peer != self.me()).collect();
+        others.sort_by_cached_key(|&peer| (self.is_silent(peer), self.0.host.random()));
+        others
+    }
+
+    pub fn last_heard(&self, peer: PeerId) -> Timestamp {
+        Timestamp(self.0.last_heard_ms[peer.index()].load(Relaxed))
+    }
+
+    pub fn is_silent(&self, peer: PeerId) -> bool {
+        peer != self.me() && self.0.host.now().since(self.last_heard(peer)) > limits::PEER_SILENCE
+    }
+
+    /// # Panics
+    /// If it was taken before: a channel has one reader.
+    pub fn take_inbox(&self, channel: Channel) -> Inbox {
+        self.0.inboxes.lock()[channel as usize].take().expect("a channel has one reader")
+    }
+
+    pub fn send(&self, to: To, channel: Channel, bytes: impl Into<Bytes>) {
+        self.0.outbox.send(to, channel, bytes.into());
+    }
+
+    pub fn block(&self, peer: PeerId, offence: &str) {
+        tracing::warn!(%peer, offence, "disconnecting a peer for a while");
+        self.0.outbox.block(peer);
+    }
+
+    /// Asks another node once. `None` if no answer comes in time.
+    pub async fn ask(&self, peer: PeerId, request: Request, limit: Duration) -> Option<Response> {
+        // Random, so that an answer to a question asked before a restart is not taken for fresh.
+        let number = self.0.host.random();
+        let (answer, response) = oneshot::channel();
+        self.0.asked.lock().insert((peer, number), answer);
+        let _forget = Asked { peers: self, key: (peer, number) };
+        self.send(To::One(peer), Channel::Requests, encode(&Numbered { number, body: request }));
+        self.0.host.timeout(limit, response).await?.ok()
+    }
+
+    /// Asks node after node until `accept` takes an answer, or all have been asked.
+    ///
+    /// A peer that stalls costs only `patience`, after which the next is asked as well.
+    pub async fn fetch<T, Accepted: Future<Output = Option<T>>>(
+        &self,
+        request: &Request,
+        first: Option<PeerId>,
+        patience: Duration,
+        accept: impl Fn(Response) -> Accepted,
+    ) -> Option<T> {
+        let first = first.filter(|&peer| peer != self.me());
+        let mut unasked = first.into_iter().chain(self.shuffled());
+        let mut waiting = FuturesUnordered::new();
+        loop {
+            if waiting.len() < limits::FETCH_PEERS_MAX
+                && let Some(peer) = unasked.next()
+            {
+                waiting.push(self.ask(peer, request.clone(), limits::FETCH_TIMEOUT));
+            }
+            let response = select! {
+                response = waiting.next() => response?,
+                _ = self.0.host.sleep(patience) => continue,
+            };
+            if let Some(accepted) = accept(response.unwrap_or(Response::Nothing)).await {
+                return Some(accepted);
+            }
+            self.0.host.sleep(limits::FETCH_PAUSE).await;
+        }
+    }
+
+    /// Answers a request. Returns the bytes sent.
+    pub fn respond(&self, peer: PeerId, number: u64, response: Response) -> usize {
+        let bytes = encode(&Numbered { number, body: response });
+        let length = bytes.len();
+        self.send(To::One(peer), Channel::Responses, bytes);
+        length
+    }
+
+    async fn take_responses(self) {
+        let mut inbox = self.take_inbox(Channel::Responses);
+        while let Some((peer, bytes)) = inbox.next().await {
+            let Some((number, body)) = bytes.split_first_chunk() else { continue };
+            let asker = self.0.asked.lock().remove(&(peer, u64::from_le_bytes(*number)));
+            if let Some(asker) = asker {
+                let _ = asker.send(decode(body).unwrap_or(Response::Nothing));
+            }
+        }
+    }
+}
+
+/// Forgets a question when its asker stops waiting.
+struct Asked<'a> {
+    peers: &'a Peers,
+    key: (PeerId, u64),
+}
+
+impl Drop for Asked<'_> {
+    fn drop(&mut self) {
+        self.peers.0.asked.lock().remove(&self.key);
+    }
+}
