@@ -70,6 +70,11 @@ impl Amount {
         self.0.checked_add(other.0).map(Self)
     }
 
+    /// For totals of debits, where more than any balance is as good as the exact sum.
+    pub fn saturating_add(self, other: Self) -> Self {
+        Self(self.0.saturating_add(other.0))
+    }
+
     pub fn checked_sub(self, other: Self) -> Option<Self> {
         self.0.checked_sub(other.0).map(Self)
     }

@@ -1,0 +1,49 @@
+//! The admission rule. Gateways, proposers and voters all decide by this one function.
+
+use tollway_protocol::{Amount, Code, Payee, Rules, Timestamp, Transfer, limits::ACCOUNTS_MAX};
+
+/// What the chain before a transfer in block n says about it. "Before" takes in the block's own
+/// ancestors, committed or not, and the transfers admitted earlier in the block.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Standing {
+    /// How many accounts exist after block n - k.
+    pub accounts: u32,
+    /// The sender's balance after block n - k.
+    pub balance: Amount,
+    /// The sender's worst-case debits since block n - k. Credits since then never count.
+    pub reserved: Amount,
+    /// The latest expiry of any earlier transfer with this sender and id.
+    pub id_taken_until: Option<Timestamp>,
+}
+
+/// The transfer's worst-case debit if a block of this `time` may hold it, or else the first reason
+/// why not. Only the signature is checked elsewhere.
+pub(crate) fn decide(
+    rules: &Rules,
+    time: Timestamp,
+    transfer: &Transfer,
+    standing: &Standing,
+) -> Result<Amount, Code> {
+    let debit = transfer.worst_case_debit(rules)?;
+    if transfer.expires_at < time {
+        return Err(Code::Expired);
+    }
+    if transfer.expires_at.0 - time.0 > rules.lifetime_max_ms {
+        return Err(Code::ExpiryTooFar);
+    }
+    if transfer.from.0 >= standing.accounts {
+        return Err(Code::UnknownAccount);
+    }
+    match transfer.to {
+        Payee::Account(to) if to.0 >= standing.accounts => return Err(Code::UnknownAccount),
+        Payee::New(_) if standing.accounts >= ACCOUNTS_MAX => return Err(Code::AccountsFull),
+        _ => {}
+    }
+    if standing.id_taken_until.is_some_and(|expiry| expiry >= time) {
+        return Err(Code::Duplicate);
+    }
+    match standing.balance.checked_sub(standing.reserved) {
+        Some(available) if debit <= available => Ok(debit),
+        _ => Err(Code::InsufficientReserve),
+    }
+}

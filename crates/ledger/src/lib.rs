@@ -1,0 +1,24 @@
+//! The rules of the ledger, with no I/O, no clock and no async.
+//!
+//! - [`Reserve`] says which transfers a block may hold. The rule itself is in `admission.rs`.
+//! - [`Summary`] and [`LiveIds`] are what the rule needs to know of earlier blocks.
+//! - [`State`] is the balances after a block, and [`State::execute`] gives the next.
+//! - [`throttle`] says how large a block the executors can keep up with.
+//!
+//! Large blocks are spread over the caller's rayon pool. No result depends on how.
+
+mod admission;
+pub mod burn;
+mod limits;
+mod live_ids;
+mod reserve;
+mod state;
+mod summary;
+pub mod throttle;
+mod tree;
+
+pub use live_ids::{LiveIds, Ordered};
+pub use reserve::{Admission, Reserve};
+pub use state::{BadChunk, BalancePath, Breach, Chunk, Damaged, Restore, State};
+pub use summary::Summary;
+pub use throttle::Pace;

@@ -1,0 +1,27 @@
+//! The sizes and bounds of this crate. None of them bears on whether a block is valid.
+
+use std::time::Duration;
+
+/// The fewest transfers or changes worth waking another thread for.
+pub const TASK_ITEMS_MIN: usize = 1024;
+
+/// The fewest rounds of burn worth waking another thread for: about half a millisecond.
+pub const TASK_BURN_ROUNDS_MIN: u64 = 250_000;
+
+/// The most parts into which a block's senders are divided.
+pub const SENDER_SHARDS_MAX: usize = 64;
+
+/// The parts of the index of live ids. Each is locked, grown and swept on its own.
+pub const LIVE_SHARDS: usize = 256;
+
+/// The parts of that index that one commit clears of expired ids.
+pub const LIVE_SHARDS_SWEPT: usize = 16;
+
+/// How long an id outlives its expiry, for whoever is still judging a slightly earlier block.
+pub const LIVE_GRACE: Duration = Duration::from_secs(2);
+
+/// A snapshot chunk is a subtree of this many levels: 4,096 leaves, or 512 KiB.
+pub const CHUNK_LEVELS: usize = 6;
+
+/// No budget is smaller, so that a throttled node goes on learning its speed.
+pub const BUDGET_TRANSFERS_MIN: u32 = 1024;

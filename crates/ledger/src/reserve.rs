@@ -1,0 +1,174 @@
+//! Finds what the admission rule needs to know, along one chain of ancestors.
+
+use std::{cmp::Reverse, fmt, sync::Arc};
+
+use rayon::prelude::*;
+use tollway_protocol::{AccountId, Amount, Code, Height, Rules, Timestamp, Transfer};
+
+use crate::{
+    LiveIds, State, Summary,
+    admission::{Standing, decide},
+    limits::TASK_ITEMS_MIN,
+    summary::{Shard, by_sender},
+};
+
+/// Judges transfers for the block at one height of one chain. It is derived and never mutated: a
+/// fork, a new leader or a restart simply derives another.
+#[derive(Clone)]
+pub struct Reserve {
+    rules: Rules,
+    height: Height,
+    base: State,
+    /// The parent first, with no gap. Ids of blocks below the last are in `live`.
+    ancestors: Arc<[Arc<Summary>]>,
+    live: Arc<LiveIds>,
+}
+
+/// The verdict on a list of transfers.
+#[derive(Debug)]
+pub struct Admission {
+    /// The block that remains when the refused are left out.
+    pub summary: Summary,
+    /// Places in the list, ascending.
+    pub refused: Vec<(usize, Code)>,
+}
+
+impl Reserve {
+    /// `ancestors` run from the parent back, and take in at least every block that is above `base`
+    /// or not yet in `live`. More do no harm, and `live` may go on to `height` and beyond.
+    ///
+    /// # Panics
+    /// If `base` is not the state of exactly k blocks earlier, or an ancestor above it is missing.
+    /// Either would have this node judge by a rule of its own.
+    pub fn new(
+        rules: Rules,
+        height: Height,
+        base: State,
+        mut ancestors: Vec<Arc<Summary>>,
+        live: Arc<LiveIds>,
+    ) -> Self {
+        assert_eq!(base.height(), rules.base_height(height), "the base is exactly k blocks back");
+        ancestors.sort_by_key(|ancestor| Reverse(ancestor.height()));
+        let mut lowest = height;
+        ancestors.retain(|ancestor| {
+            let is_next = ancestor.height().next() == lowest;
+            lowest = if is_next { ancestor.height() } else { lowest };
+            is_next
+        });
+        assert!(lowest <= base.height().next(), "an ancestor above the base is missing");
+        Self { rules, height, base, ancestors: ancestors.into(), live }
+    }
+
+    /// The height of the block that this judges.
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    pub fn base(&self) -> &State {
+        &self.base
+    }
+
+    /// What the account can spend in this block, if it exists yet.
+    pub fn available(&self, account: AccountId) -> Option<Amount> {
+        let unexecuted = self.ancestors.iter().filter(|block| self.is_above_base(block));
+        let debits = unexecuted.filter_map(|block| block.shard(account).debits(account));
+        let reserved = debits.fold(Amount::ZERO, Amount::saturating_add);
+        Some(self.base.balance(account)?.checked_sub(reserved).unwrap_or_default())
+    }
+
+    /// The transfer's worst-case debit, if a block of this `time` may hold it after its sender has
+    /// `spent_earlier` in the same block. The signature is not checked.
+    ///
+    /// [`Code::NotReady`] is no verdict. It means that the chain is committed so far past `time`
+    /// that ids which were live then have been forgotten.
+    pub fn judge(
+        &self,
+        transfer: &Transfer,
+        time: Timestamp,
+        spent_earlier: Amount,
+    ) -> Result<Amount, Code> {
+        let mut standing = self.standing(transfer);
+        standing.reserved = standing.reserved.saturating_add(spent_earlier);
+        self.decide(time, transfer, &standing)
+    }
+
+    /// Judges each transfer as if those admitted before it were in the block. A proposer leaves out
+    /// the refused, and a voter demands that there are none.
+    pub fn admit(&self, time: Timestamp, transfers: &[&Transfer]) -> Admission {
+        // The lookups are the slow part, and need no order. Apart from the rest, they are spread
+        // evenly even when one sender fills the block.
+        let standings = transfers.par_iter().with_min_len(TASK_ITEMS_MIN);
+        let standings: Vec<Standing> = standings.map(|transfer| self.standing(transfer)).collect();
+
+        let (shards, refused) = by_sender(transfers, |earlier, indexes| {
+            let mut refused = Vec::new();
+            for index in indexes.iter().map(|&index| index as usize) {
+                let (transfer, mut standing) = (transfers[index], standings[index]);
+                standing.include(earlier, transfer, true);
+                match self.decide(time, transfer, &standing) {
+                    Ok(_) => earlier.add(transfer),
+                    Err(code) => refused.push((index, code)),
+                }
+            }
+            refused
+        });
+        let mut refused = refused.concat();
+        refused.sort_unstable();
+
+        let mut places = refused.iter().map(|&(index, _)| index).peekable();
+        let kept = (0..transfers.len()).filter(|index| places.next_if_eq(index).is_none());
+        let kept: Vec<&Transfer> = kept.map(|index| transfers[index]).collect();
+        Admission { summary: Summary::new(self.height, shards, &kept), refused }
+    }
+
+    /// What the chain up to the parent says about `transfer`.
+    fn standing(&self, transfer: &Transfer) -> Standing {
+        let lowest = self.ancestors.last().map_or(self.height, |ancestor| ancestor.height());
+        let committed = self.live.find_below(lowest, transfer.from, transfer.id);
+        let mut standing = Standing {
+            accounts: self.base.accounts(),
+            balance: self.base.balance(transfer.from).unwrap_or_default(),
+            reserved: Amount::ZERO,
+            id_taken_until: committed.map(|ordered| ordered.expires_at),
+        };
+        for ancestor in self.ancestors.iter() {
+            standing.include(ancestor.shard(transfer.from), transfer, self.is_above_base(ancestor));
+        }
+        standing
+    }
+
+    fn decide(
+        &self,
+        time: Timestamp,
+        transfer: &Transfer,
+        standing: &Standing,
+    ) -> Result<Amount, Code> {
+        // Asked after the lookup, so that a commit in between cannot hide an id unnoticed.
+        if !self.live.remembers(time) {
+            return Err(Code::NotReady);
+        }
+        decide(&self.rules, time, transfer, standing)
+    }
+
+    /// The debits of any other block are already out of the base's balances.
+    fn is_above_base(&self, block: &Summary) -> bool {
+        block.height() > self.base.height()
+    }
+}
+
+impl Standing {
+    /// Takes in what one more block says about `transfer`.
+    fn include(&mut self, block: &Shard, transfer: &Transfer, is_above_base: bool) {
+        let Some(debits) = block.debits(transfer.from) else { return };
+        if is_above_base {
+            self.reserved = self.reserved.saturating_add(debits);
+        }
+        self.id_taken_until = self.id_taken_until.max(block.expiry(transfer.from, transfer.id));
+    }
+}
+
+impl fmt::Debug for Reserve {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Reserve(for {} on {})", self.height, self.base.height())
+    }
+}

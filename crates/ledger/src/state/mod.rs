@@ -1,0 +1,124 @@
+//! The balances and keys after one block.
+
+mod execute;
+mod snapshot;
+
+use std::{fmt, sync::Arc};
+
+use bytes::Bytes;
+use tollway_protocol::{
+    AccountId, Amount, Hash, Height, PublicKey, StateSummary,
+    limits::{BRANCH_CHILDREN, LEAF_BALANCES},
+};
+
+pub use self::{
+    execute::Breach,
+    snapshot::{BadChunk, Chunk, Restore},
+};
+use crate::tree::{Leaf, Span, Tree};
+
+const KEY_BYTES: usize = size_of::<PublicKey>();
+const LEAF_KEYS: usize = size_of::<Leaf>() / KEY_BYTES;
+
+/// An immutable value that is cheap to clone. A fork is another value, and to roll back is to drop
+/// one.
+#[derive(Clone)]
+pub struct State(Arc<Parts>);
+
+struct Parts {
+    summary: StateSummary,
+    balances: Tree,
+    /// End to end. Genesis vouches for them, and they never change.
+    genesis_keys: Bytes,
+    opened_keys: Tree,
+}
+
+/// A balance's leaf, and the hashes from it to the root, as a `BalanceProof` holds them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BalancePath {
+    pub leaf: [Amount; LEAF_BALANCES],
+    pub siblings: Vec<[Hash; BRANCH_CHILDREN - 1]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the state in memory does not hash to its root")]
+pub struct Damaged;
+
+impl State {
+    /// # Panics
+    /// Unless `keys` holds one key for each balance.
+    pub fn genesis(balances: &[Amount], keys: Bytes) -> Self {
+        assert_eq!(keys.len(), balances.len() * KEY_BYTES, "every account has one key");
+        let tree = Tree::build(balances.len().div_ceil(LEAF_BALANCES), |place, leaf| {
+            let balances = &balances[place * LEAF_BALANCES..];
+            for (bytes, balance) in leaf.as_chunks_mut().0.iter_mut().zip(balances) {
+                *bytes = balance.0.to_le_bytes();
+            }
+        });
+        let summary = StateSummary {
+            height: Height::GENESIS,
+            accounts: balances.len().try_into().expect("account numbers are 32 bits"),
+            balances_root: tree.root(),
+            keys_root: Tree::EMPTY.root(),
+            openings: StateSummary::hash_openings(&[]),
+            burn: Hash::ZERO,
+        };
+        Self(Arc::new(Parts {
+            summary,
+            balances: tree,
+            genesis_keys: keys,
+            opened_keys: Tree::EMPTY,
+        }))
+    }
+
+    pub fn summary(&self) -> &StateSummary {
+        &self.0.summary
+    }
+
+    pub fn height(&self) -> Height {
+        self.0.summary.height
+    }
+
+    pub fn accounts(&self) -> u32 {
+        self.0.summary.accounts
+    }
+
+    /// What memory holds, unchecked. To answer a client, use [`Self::prove`].
+    pub fn balance(&self, account: AccountId) -> Option<Amount> {
+        let leaf = self.0.balances.leaf(account.index() / LEAF_BALANCES)?;
+        self.has(account).then(|| balance_in(leaf, account.index() % LEAF_BALANCES))
+    }
+
+    pub fn key(&self, account: AccountId) -> Option<PublicKey> {
+        let (genesis_keys, _) = self.0.genesis_keys.as_chunks();
+        let Some(opened) = account.index().checked_sub(genesis_keys.len()) else {
+            return Some(PublicKey(genesis_keys[account.index()]));
+        };
+        let leaf = self.0.opened_keys.leaf(opened / LEAF_KEYS)?;
+        self.has(account).then(|| PublicKey(leaf.as_chunks().0[opened % LEAF_KEYS]))
+    }
+
+    /// The path is hashed afresh, so a balance that was corrupted in memory is never an answer.
+    pub fn prove(&self, account: AccountId) -> Result<Option<BalancePath>, Damaged> {
+        let Parts { summary, balances, .. } = &*self.0;
+        let span = Span::new(balances.leaves(), 0, account.index() / LEAF_BALANCES);
+        let Some(span) = span.filter(|_| self.has(account)) else { return Ok(None) };
+        let excerpt = balances.excerpt(span, summary.balances_root).ok_or(Damaged)?;
+        let leaf = std::array::from_fn(|at| balance_in(&excerpt.leaves[0], at));
+        Ok(Some(BalancePath { leaf, siblings: excerpt.siblings }))
+    }
+
+    fn has(&self, account: AccountId) -> bool {
+        account.0 < self.accounts()
+    }
+}
+
+impl fmt::Debug for State {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("State").field(self.summary()).finish()
+    }
+}
+
+fn balance_in(leaf: &Leaf, at: usize) -> Amount {
+    Amount(u64::from_le_bytes(leaf.as_chunks().0[at]))
+}

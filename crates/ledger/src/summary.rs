@@ -1,0 +1,114 @@
+//! What a block means for the admission of later ones. It never changes, so nothing is ever undone.
+
+use std::{fmt, sync::Arc};
+
+use foldhash::{HashMap, HashMapExt};
+use rayon::prelude::*;
+use tollway_protocol::{AccountId, Amount, Height, Rules, Timestamp, Transfer, TransferId};
+
+use crate::limits::{SENDER_SHARDS_MAX, TASK_ITEMS_MIN};
+
+/// A block's worst-case debits by sender, and the ids that it takes.
+pub struct Summary {
+    height: Height,
+    shards: Vec<Shard>,
+    /// By index in the block.
+    claims: Arc<Vec<Claim>>,
+}
+
+/// A transfer's hold on its id. Millions are alive at once, hence the packing.
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+pub(crate) struct Claim {
+    pub from: AccountId,
+    pub id: TransferId,
+    pub expires_at: Timestamp,
+}
+
+/// The part of a summary that concerns some of the senders.
+pub(crate) struct Shard {
+    debits: HashMap<AccountId, Amount>,
+    expiries: HashMap<(AccountId, TransferId), Timestamp>,
+}
+
+impl Summary {
+    /// The summary of a block that is known to be valid. Admission goes by each transfer's own fee
+    /// limit, so no rule bears on it.
+    pub fn of(_: &Rules, height: Height, transfers: &[&Transfer]) -> Self {
+        let (shards, _) = by_sender(transfers, |shard, indexes| {
+            indexes.iter().for_each(|&index| shard.add(transfers[index as usize]));
+        });
+        Self::new(height, shards, transfers)
+    }
+
+    pub(crate) fn new(height: Height, shards: Vec<Shard>, transfers: &[&Transfer]) -> Self {
+        let claim = |&&Transfer { from, id, expires_at, .. }| Claim { from, id, expires_at };
+        let claims = transfers.par_iter().with_min_len(4 * TASK_ITEMS_MIN).map(claim).collect();
+        Self { height, shards, claims: Arc::new(claims) }
+    }
+
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    /// How many transfers the block holds.
+    pub fn transfers(&self) -> u32 {
+        self.claims.len() as u32
+    }
+
+    pub(crate) fn claims(&self) -> &Arc<Vec<Claim>> {
+        &self.claims
+    }
+
+    pub(crate) fn shard(&self, sender: AccountId) -> &Shard {
+        &self.shards[shard_of(sender, self.shards.len())]
+    }
+}
+
+impl fmt::Debug for Summary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Summary({} transfers at {})", self.transfers(), self.height)
+    }
+}
+
+impl Shard {
+    pub fn add(&mut self, transfer: &Transfer) {
+        let total = self.debits.entry(transfer.from).or_default();
+        *total = total.saturating_add(transfer.amount).saturating_add(transfer.fee_limit);
+        self.expiries.insert((transfer.from, transfer.id), transfer.expires_at);
+    }
+
+    /// `None` if the account sends nothing in this block.
+    pub fn debits(&self, sender: AccountId) -> Option<Amount> {
+        self.debits.get(&sender).copied()
+    }
+
+    pub fn expiry(&self, sender: AccountId, id: TransferId) -> Option<Timestamp> {
+        self.expiries.get(&(sender, id)).copied()
+    }
+}
+
+/// Has `fill` make each shard from the indexes, ascending, of its senders' transfers.
+pub(crate) fn by_sender<T: Send>(
+    transfers: &[&Transfer],
+    fill: impl Fn(&mut Shard, &[u32]) -> T + Sync,
+) -> (Vec<Shard>, Vec<T>) {
+    let count = (transfers.len() / TASK_ITEMS_MIN).clamp(1, SENDER_SHARDS_MAX);
+    let mut indexes = vec![Vec::new(); count];
+    for (index, transfer) in (0..).zip(transfers) {
+        indexes[shard_of(transfer.from, count)].push(index);
+    }
+    let make = |indexes: Vec<u32>| {
+        let debits = HashMap::with_capacity(indexes.len());
+        let mut shard = Shard { debits, expiries: HashMap::with_capacity(indexes.len()) };
+        let result = fill(&mut shard, &indexes);
+        (shard, result)
+    };
+    indexes.into_par_iter().map(make).unzip()
+}
+
+/// Spreads neighbouring accounts evenly. A secret seed would gain nothing: one sender alone can
+/// crowd a shard.
+fn shard_of(sender: AccountId, count: usize) -> usize {
+    ((u64::from(sender.0.wrapping_mul(0x9e37_79b1)) * count as u64) >> 32) as usize
+}

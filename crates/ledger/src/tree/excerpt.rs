@@ -1,0 +1,96 @@
+//! The leaves of one subtree, with the hashes that tie them to the root. A balance's proof is an
+//! excerpt of one leaf, and a snapshot's chunk is one of thousands.
+
+use tollway_protocol::{Hash, limits::BRANCH_CHILDREN};
+
+use super::{Leaf, Node, Row, Tree, depth, turn, width};
+
+type Siblings = [Hash; BRANCH_CHILDREN - 1];
+
+/// Names one subtree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Span {
+    /// The place of its first leaf.
+    first: usize,
+    leaves: usize,
+    level: usize,
+    /// That of the whole tree.
+    depth: usize,
+}
+
+pub struct Excerpt {
+    pub leaves: Vec<Leaf>,
+    /// At each level from the subtree's top up, the other children in order.
+    pub siblings: Vec<Siblings>,
+}
+
+impl Span {
+    /// How many subtrees of this level a tree of `leaves` has.
+    pub fn count(leaves: usize, level: usize) -> usize {
+        leaves.div_ceil(width(level))
+    }
+
+    /// The subtree with this `number` among those, if there is one.
+    pub fn new(leaves: usize, level: usize, number: usize) -> Option<Self> {
+        let (first, depth) = (number * width(level), depth(leaves));
+        let leaves = leaves.checked_sub(first).filter(|&rest| rest > 0)?.min(width(level));
+        Some(Self { first, leaves, level: level.min(depth), depth })
+    }
+}
+
+impl Tree {
+    /// `None` if what memory holds no longer hashes to `root`.
+    pub fn excerpt(&self, span: Span, root: Hash) -> Option<Excerpt> {
+        let places = span.first..span.first + span.leaves;
+        let leaves = places.map(|place| self.leaf(place).copied()).collect::<Option<_>>()?;
+        let mut siblings = Vec::new();
+        for (level, node) in self.path(span.first) {
+            let row = match node {
+                _ if level <= span.level || level > span.depth => continue,
+                Node::Empty => return None,
+                Node::Page(page) => &page.hashes,
+                Node::Branch(branch) => &branch.hashes,
+            };
+            let own = turn(span.first, level);
+            siblings.push(std::array::from_fn(|at| Hash(row[at + usize::from(at >= own)])));
+        }
+        siblings.reverse();
+        Some(Excerpt { leaves, siblings }).filter(|excerpt| excerpt.root(span) == root)
+    }
+}
+
+impl Excerpt {
+    /// The leaves and then the siblings, end to end. The span says how many there are of each.
+    pub fn encode(&self) -> Vec<u8> {
+        let siblings: Vec<u8> = self.siblings.iter().flatten().flat_map(|hash| hash.0).collect();
+        [self.leaves.as_flattened(), &siblings].concat()
+    }
+
+    /// `None` unless `bytes` are this span of the tree with this `root`.
+    pub fn decode(bytes: &[u8], span: Span, root: Hash) -> Option<Self> {
+        let (leaves, siblings) = bytes.split_at_checked(span.leaves * size_of::<Leaf>())?;
+        if siblings.len() != (span.depth - span.level) * size_of::<Siblings>() {
+            return None;
+        }
+        let siblings = siblings.as_chunks().0.as_chunks().0.iter().map(|level| level.map(Hash));
+        let excerpt = Self { leaves: leaves.as_chunks().0.to_vec(), siblings: siblings.collect() };
+        Some(excerpt).filter(|excerpt| excerpt.root(span) == root)
+    }
+
+    fn root(&self, span: Span) -> Hash {
+        let mut hashes = Hash::of_each(&self.leaves);
+        for _ in 0..span.level {
+            let rows: Vec<Row> = hashes.chunks(BRANCH_CHILDREN).map(row).collect();
+            hashes = Hash::of_each(&rows.iter().map(|row| row.as_flattened()).collect::<Vec<_>>());
+        }
+        (span.level + 1..).zip(&self.siblings).fold(hashes[0], |hash, (level, siblings)| {
+            let mut children = siblings.to_vec();
+            children.insert(turn(span.first, level), hash);
+            Hash::of(&[row(&children).as_flattened()])
+        })
+    }
+}
+
+fn row(children: &[Hash]) -> Row {
+    std::array::from_fn(|at| children.get(at).unwrap_or(&Hash::ZERO).0)
+}
