@@ -1,0 +1,110 @@
+//! One request to one node, and its answers as they arrive.
+
+use std::sync::Arc;
+
+use bytes::BytesMut;
+use reqwest::Response;
+use tollway_protocol::{
+    Absence, Certificate, Malformed, Position, SignedTransfer,
+    stream::{Event, Refusal, Row},
+};
+
+use crate::{Error, verifier::Verifier};
+
+/// What a node said about some rows of a request. No row is answered twice.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// The node's word only. This kind comes first, even if empty: the other rows were accepted.
+    Refused(Vec<Refusal>),
+    /// Verified. The rows, the positions and the certificate's transfers are in the same order.
+    Certified { rows: Vec<Row>, positions: Vec<Position>, certificate: Arc<Certificate> },
+    /// The signature is verified, but one validator may lie. A follower signs nothing.
+    Expired { rows: Vec<Row>, absence: Option<Absence> },
+}
+
+/// A request that a node has begun to answer. Dropping it stops listening, and recalls nothing.
+pub struct Attempt {
+    verifier: Arc<Verifier>,
+    transfers: Vec<SignedTransfer>,
+    answered: Vec<bool>,
+    response: Response,
+    received: BytesMut,
+    has_begun: bool,
+}
+
+impl Attempt {
+    pub(crate) fn new(
+        verifier: Arc<Verifier>,
+        transfers: Vec<SignedTransfer>,
+        response: Response,
+    ) -> Self {
+        let answered = vec![false; transfers.len()];
+        Self {
+            verifier,
+            transfers,
+            answered,
+            response,
+            received: BytesMut::new(),
+            has_begun: false,
+        }
+    }
+
+    /// The request's transfers, by row.
+    pub fn transfers(&self) -> &[SignedTransfer] {
+        &self.transfers
+    }
+
+    /// The next answer, or `None` once the node has no more to say. After an error, drop it.
+    ///
+    /// Of a row that got no answer, nothing is known. Cancelling this call may lose an answer.
+    pub async fn next(&mut self) -> Result<Option<Answer>, Error> {
+        loop {
+            if let Some(event) = Event::unframe(&mut self.received)? {
+                return self.verify(event).await.map(Some);
+            }
+            match self.response.chunk().await? {
+                Some(chunk) => self.received.extend_from_slice(&chunk),
+                None if self.received.is_empty() && self.has_begun => return Ok(None),
+                None => return Err(Malformed("stream").into()),
+            }
+        }
+    }
+
+    async fn verify(&mut self, event: Event) -> Result<Answer, Error> {
+        let is_first = !std::mem::replace(&mut self.has_begun, true);
+        match event {
+            Event::Refused(refusals) if is_first && refusals.is_empty() => {
+                Ok(Answer::Refused(refusals))
+            }
+            Event::Refused(refusals) => {
+                self.take(refusals.iter().map(|refusal| refusal.row))?;
+                Ok(Answer::Refused(refusals))
+            }
+            Event::Certified { rows, mut inclusion } => {
+                let transfers = self.take(rows.iter().copied())?;
+                self.verifier.prepare(&mut inclusion.finality).await?;
+                let certificate = Arc::new(Certificate { transfers, inclusion: *inclusion });
+                let positions = certificate.verify(&self.verifier.network)?;
+                Ok(Answer::Certified { rows, positions, certificate })
+            }
+            Event::Expired { rows, absence } => {
+                let transfers = self.take(rows.iter().copied())?;
+                if let Some(absence) = &absence {
+                    absence.verify(&self.verifier.network, &transfers)?;
+                }
+                Ok(Answer::Expired { rows, absence })
+            }
+        }
+    }
+
+    /// Every event must use up a row, which bounds what a node can make the client check.
+    fn take(&mut self, rows: impl Iterator<Item = Row>) -> Result<Vec<SignedTransfer>, Error> {
+        let take = |row: Row| {
+            let was_answered = std::mem::replace(self.answered.get_mut(row as usize)?, true);
+            (!was_answered).then(|| self.transfers[row as usize])
+        };
+        let transfers: Option<Vec<_>> = rows.map(take).collect();
+        let transfers = transfers.filter(|transfers| !transfers.is_empty());
+        transfers.ok_or(Error::Contradiction("it names rows that are not waiting"))
+    }
+}

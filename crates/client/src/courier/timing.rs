@@ -1,0 +1,40 @@
+//! How long to wait, scaled to the chain's block interval.
+
+use std::time::Duration;
+
+use tollway_protocol::Rules;
+
+use crate::limits;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Timing {
+    pub interval: Duration,
+    pub patience: Duration,
+    pub trail: Duration,
+}
+
+impl Timing {
+    pub fn new(rules: &Rules) -> Self {
+        let interval = rules.block_interval().max(limits::INTERVAL_MIN);
+        Self {
+            interval,
+            patience: interval.mul_f32(limits::PATIENCE_INTERVALS),
+            trail: interval.mul_f32(limits::TRAIL_INTERVALS),
+        }
+    }
+
+    /// The pause after a setback that follows `earlier` others. Jittered, so that clients refused
+    /// together do not come back together.
+    pub fn backoff(&self, earlier: u8) -> Duration {
+        let intervals = limits::BACKOFF_MIN_INTERVALS * f32::from(earlier).exp2();
+        let intervals = intervals.min(limits::BACKOFF_MAX_INTERVALS);
+        self.interval.mul_f32(intervals * rand::random_range(0.75..1.0))
+    }
+
+    /// As [`Self::backoff`], but no shorter than a hint that is within reason.
+    pub fn pause(&self, earlier: u8, hint: Duration) -> Duration {
+        let is_doubted = earlier < limits::DOUBTED_HINTS;
+        let hint_max = if is_doubted { limits::DOUBTED_HINT_MAX } else { limits::HINT_MAX };
+        self.backoff(earlier).max(hint.min(hint_max))
+    }
+}

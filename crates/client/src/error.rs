@@ -1,0 +1,51 @@
+//! Why a node gave no usable answer.
+
+use tollway_protocol::{Code, Malformed, ProofError, api::Problem};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("a client needs the address of at least one node")]
+    NoNodes,
+    #[error("`{0}` is not an http or https address")]
+    Address(String),
+    /// Nothing was sent.
+    #[error("the node cannot be reached")]
+    Unreachable(#[source] reqwest::Error),
+    /// The node may have acted on the request.
+    #[error("the exchange with the node broke off")]
+    Interrupted(#[source] reqwest::Error),
+    #[error("no node answered in time")]
+    TimedOut,
+    /// The node's word, which may be false.
+    #[error("{}", .0.detail.as_ref().unwrap_or(&.0.title))]
+    Refused(Box<Problem>),
+    #[error("the node answered with HTTP status {0}")]
+    Status(u16),
+    #[error("the node's answer is {0}")]
+    Malformed(#[from] Malformed),
+    #[error("the node's proof is false: {0}")]
+    Proof(#[from] ProofError),
+    #[error("the node's answer is false: {0}")]
+    Contradiction(&'static str),
+}
+
+impl Error {
+    /// The reason that the node gave, if it refused.
+    pub fn code(&self) -> Option<Code> {
+        match self {
+            Self::Refused(problem) => Some(problem.code),
+            _ => None,
+        }
+    }
+
+    /// Whether the node said something that no honest node would.
+    pub fn is_lie(&self) -> bool {
+        matches!(self, Self::Malformed(_) | Self::Proof(_) | Self::Contradiction(_))
+    }
+}
+
+impl From<reqwest::Error> for Error {
+    fn from(error: reqwest::Error) -> Self {
+        if error.is_connect() { Self::Unreachable(error) } else { Self::Interrupted(error) }
+    }
+}

@@ -1,0 +1,45 @@
+//! A Tollway client that trusts only genesis.
+//!
+//! - [`Client::deliver`] takes signed transfers to an [`Outcome`] each, through whichever nodes
+//!   work. [`Client::pipeline`] does the same for an endless flow.
+//! - [`Node`] makes one attempt at one node, and shows each verified [`Answer`].
+//!
+//! # Paying exactly once
+//!
+//! The same signed bytes are ordered at most once, however often they are sent. So sign, save,
+//! and only then deliver. After a crash, deliver the saved bytes again, or [`Client::resolve`]
+//! them. Sign the payment anew only after [`Outcome::Expired`].
+//!
+//! ```no_run
+//! # use std::time::Duration;
+//! # use tollway_client::{Client, Outcome};
+//! # use tollway_protocol::{AccountId, Amount, Payee, SecretKey};
+//! # async fn pay(client: Client, key: SecretKey, save: impl Fn(&[u8])) {
+//! let terms = client.terms(AccountId(1), Payee::Account(AccountId(2)), Amount(250));
+//! let signed = terms.sign(client.network(), &key);
+//! save(&tollway_protocol::encode(&signed));
+//! match &client.deliver(&[signed], Duration::from_secs(60)).await[0] {
+//!     Outcome::Certified { position, .. } => println!("paid in block {}", position.height),
+//!     Outcome::Refused(_) | Outcome::Expired { .. } => println!("not paid"),
+//!     Outcome::Unknown { .. } => println!("keep the saved bytes, and ask again later"),
+//! }
+//! # }
+//! ```
+
+mod attempt;
+mod client;
+mod courier;
+mod error;
+mod limits;
+mod node;
+mod outcome;
+mod pipeline;
+mod reads;
+mod verifier;
+
+pub use attempt::{Answer, Attempt};
+pub use client::Client;
+pub use error::Error;
+pub use node::Node;
+pub use outcome::Outcome;
+pub use pipeline::{Delivered, Intake, Outcomes, Policy, Tag};

@@ -1,0 +1,251 @@
+//! One node's HTTP API. What comes with a proof is checked, and the rest is the node's word.
+
+use std::{sync::Arc, time::Duration};
+
+use reqwest::{RequestBuilder, Response, Url, header};
+use serde::de::DeserializeOwned;
+use tollway_protocol::{
+    AccountId, Amount, Height, Malformed, SignedTransfer, StateSummary, Timestamp, TransferId,
+    api::{self, Hex},
+    decode, encode,
+    limits::TRANSFER_BYTES_MAX,
+    stream::{self, Submission},
+};
+
+use crate::{Attempt, Error, limits, verifier::Verifier};
+
+/// A connection to one node, with no retries and no failing over. Cheap to clone.
+#[derive(Clone)]
+pub struct Node {
+    url: Arc<str>,
+    http: reqwest::Client,
+    verifier: Arc<Verifier>,
+}
+
+impl Node {
+    /// One for each distinct address.
+    pub(crate) fn list(
+        verifier: Verifier,
+        addresses: impl IntoIterator<Item = impl AsRef<str>>,
+    ) -> Result<Vec<Self>, Error> {
+        let mut urls: Vec<Arc<str>> = Vec::new();
+        for address in addresses {
+            let url = Url::parse(address.as_ref()).ok();
+            let url = url.filter(|url| matches!(url.scheme(), "http" | "https"));
+            let url = url.ok_or_else(|| Error::Address(address.as_ref().into()))?;
+            let url = url.as_str().trim_end_matches('/').into();
+            // A node that is listed twice must not count as two witnesses.
+            if !urls.contains(&url) {
+                urls.push(url);
+            }
+        }
+        if urls.is_empty() {
+            return Err(Error::NoNodes);
+        }
+        let http = http_client(urls.iter().any(|url| url.starts_with("https")))?;
+        let verifier = Arc::new(verifier);
+        let node = |url| Self { url, http: http.clone(), verifier: verifier.clone() };
+        Ok(urls.into_iter().map(node).collect())
+    }
+
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// Submits `transfers` as they are, valid or not, and listens for at most about `wait`.
+    pub async fn submit(
+        &self,
+        transfers: Vec<SignedTransfer>,
+        wait: Duration,
+    ) -> Result<Attempt, Error> {
+        self.post("transfers", transfers, wait).await
+    }
+
+    /// Asks what became of `transfers`, without submitting them.
+    pub async fn look_up(
+        &self,
+        transfers: Vec<SignedTransfer>,
+        wait: Duration,
+    ) -> Result<Attempt, Error> {
+        self.post("certificates", transfers, wait).await
+    }
+
+    pub async fn status(&self) -> Result<api::Status, Error> {
+        let status: api::Status = json(self.get("status")).await?;
+        let is_ours = status.network == self.verifier.network.id();
+        require(is_ours, "it is of another network").map(|()| status)
+    }
+
+    /// With a proof, `balance` and `height` are verified. `key` and `spendable` never are.
+    pub async fn account(
+        &self,
+        number: AccountId,
+        query: api::AccountQuery,
+    ) -> Result<api::Account, Error> {
+        let request = self.get(&format!("accounts/{number}")).query(&query);
+        let mut account: api::Account = json(request).await?;
+        require(account.account == number, "it is about another account")?;
+        require(Some(account.height) >= query.min_height, "it is older than was asked for")?;
+        require(account.proof.is_some() || !query.proof, "it has no proof")?;
+        if let Some(Hex(proof)) = &mut account.proof {
+            self.verifier.prepare(&mut proof.finality).await?;
+            let proven = proof.verify(&self.verifier.network, number)?;
+            require(
+                proven == (account.balance, account.height),
+                "its proof is of another balance",
+            )?;
+        }
+        Ok(account)
+    }
+
+    /// From `ordered` on, `transfer` and `position` are verified. Once `settled`, so is `receipt`.
+    pub async fn transfer(
+        &self,
+        from: AccountId,
+        id: TransferId,
+        expires_at: Option<Timestamp>,
+    ) -> Result<api::TransferReport, Error> {
+        let request = self.get(&format!("transfers/{from}/{id}"));
+        let mut report: api::TransferReport =
+            json(request.query(&api::TransferQuery { expires_at })).await?;
+        let signed = report.transfer.map(SignedTransfer::from);
+        let is_it =
+            |signed: SignedTransfer| (signed.transfer.from, signed.transfer.id) == (from, id);
+        require(signed.is_none_or(is_it), "it is about another transfer")?;
+
+        let network = &self.verifier.network;
+        let place =
+            |transfers: &[SignedTransfer]| transfers.iter().position(|t| Some(*t) == signed);
+        let mut position = None;
+        if let Some(Hex(certificate)) = &mut report.certificate {
+            self.verifier.prepare(&mut certificate.inclusion.finality).await?;
+            let positions = certificate.verify(network)?;
+            position = place(&certificate.transfers).map(|place| positions[place]);
+        }
+        let mut receipt = None;
+        if let Some(Hex(proof)) = &mut report.receipt_proof {
+            self.verifier.prepare(&mut proof.certificate.inclusion.finality).await?;
+            self.verifier.prepare(&mut proof.settlement).await?;
+            let receipts = proof.verify(network)?;
+            receipt = place(&proof.certificate.transfers).map(|place| receipts[place]);
+        }
+
+        use api::Stage::{Executed, Ordered, Settled};
+        let is_ordered = matches!(report.status, Ordered | Executed | Settled);
+        let is_proven = report.position == position
+            && is_ordered == position.is_some()
+            && report.receipt.is_none_or(|receipt| Some(receipt.position) == position)
+            && (report.status != Settled || (receipt.is_some() && report.receipt == receipt));
+        require(is_proven, "it claims more than it proves").map(|()| report)
+    }
+
+    /// All but `state_root` and `settled` is verified.
+    pub async fn block(&self, height: Height) -> Result<api::Block, Error> {
+        let mut block: api::Block = json(self.get(&format!("blocks/{height}"))).await?;
+        let header = match &mut block.finality {
+            Some(Hex(finality)) => {
+                self.verifier.prepare(finality).await?;
+                finality.verify(&self.verifier.network)?.clone()
+            }
+            None => self.verifier.network.genesis_header(),
+        };
+        let is_proven = (block.height, header.height) == (height, height)
+            && (block.hash, block.parent) == (header.hash(), header.parent)
+            && (block.view, block.time_ms) == (header.view, header.time)
+            && block.transfers == header.transfers
+            && block.carried_height == header.carried.height
+            && block.carried_root == header.carried.root();
+        require(is_proven, "its proof is of another block").map(|()| block)
+    }
+
+    /// A block's transfers by index, on the node's word.
+    pub async fn block_transfers(&self, height: Height) -> Result<Vec<SignedTransfer>, Error> {
+        let transfers_max = self.verifier.network.rules().block_transfers_max as usize;
+        let bytes_max = size_of::<u32>() + transfers_max * TRANSFER_BYTES_MAX;
+        Ok(decode(&self.download(&format!("blocks/{height}/transfers"), bytes_max).await?)?)
+    }
+
+    /// Every balance after one executed block, on the node's word.
+    pub async fn balances(&self) -> Result<(StateSummary, Vec<Amount>), Error> {
+        let bytes = self.download("balances", limits::BALANCES_BYTES_MAX).await?;
+        let summary_bytes = encode(&self.verifier.network.genesis().state).len();
+        let (summary, rest) = bytes.split_at_checked(summary_bytes).ok_or(Malformed("state"))?;
+        let summary: StateSummary = decode(summary)?;
+        let (balances, rest) = rest.as_chunks();
+        if balances.len() != summary.accounts as usize || !rest.is_empty() {
+            return Err(Malformed("state").into());
+        }
+        Ok((summary, balances.iter().map(|&bytes| Amount(u64::from_le_bytes(bytes))).collect()))
+    }
+
+    async fn post(
+        &self,
+        path: &str,
+        transfers: Vec<SignedTransfer>,
+        wait: Duration,
+    ) -> Result<Attempt, Error> {
+        let submission = Submission { network: self.verifier.network.id(), transfers };
+        let request = self
+            .http
+            .post(format!("{}/v1/{path}?wait_ms={}", self.url, wait.as_millis()))
+            .header(header::CONTENT_TYPE, stream::CONTENT_TYPE)
+            .timeout(wait.saturating_add(limits::ANSWER_GRACE))
+            .body(encode(&submission));
+        Ok(Attempt::new(self.verifier.clone(), submission.transfers, send(request).await?))
+    }
+
+    fn get(&self, path: &str) -> RequestBuilder {
+        self.http.get(format!("{}/v1/{path}", self.url)).timeout(limits::READ_TIMEOUT)
+    }
+
+    async fn download(&self, path: &str, bytes_max: usize) -> Result<Vec<u8>, Error> {
+        let request = self.get(path).header(header::ACCEPT, stream::CONTENT_TYPE);
+        body(send(request.timeout(limits::DOWNLOAD_TIMEOUT)).await?, bytes_max).await
+    }
+}
+
+fn http_client(needs_tls: bool) -> reqwest::Result<reqwest::Client> {
+    let builder = reqwest::Client::builder()
+        .http2_prior_knowledge()
+        .http2_initial_stream_window_size(limits::STREAM_WINDOW_BYTES)
+        .http2_initial_connection_window_size(limits::CONNECTION_WINDOW_BYTES)
+        .http2_keep_alive_interval(limits::KEEP_ALIVE)
+        .http2_keep_alive_timeout(limits::KEEP_ALIVE)
+        .connect_timeout(limits::CONNECT_TIMEOUT)
+        .tcp_nodelay(true)
+        .no_proxy()
+        // A liar could otherwise have another node's word counted as its own.
+        .redirect(reqwest::redirect::Policy::none());
+    // The system's roots are slow to load, and a bare machine has none.
+    if needs_tls { builder } else { builder.tls_certs_only([]) }.build()
+}
+
+async fn send(request: RequestBuilder) -> Result<Response, Error> {
+    let response = request.send().await?;
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    let problem = serde_json::from_slice(&body(response, limits::JSON_BYTES_MAX).await?);
+    Err(problem.map_or(Error::Status(status.as_u16()), Error::Refused))
+}
+
+async fn json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Error> {
+    let bytes = body(send(request).await?, limits::JSON_BYTES_MAX).await?;
+    Ok(serde_json::from_slice(&bytes).map_err(|_| Malformed("JSON"))?)
+}
+
+async fn body(mut response: Response, bytes_max: usize) -> Result<Vec<u8>, Error> {
+    let mut bytes = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        if bytes.len() + chunk.len() > bytes_max {
+            return Err(Malformed("length").into());
+        }
+        bytes.extend_from_slice(&chunk);
+    }
+    Ok(bytes)
+}
+
+fn require(holds: bool, otherwise: &'static str) -> Result<(), Error> {
+    holds.then_some(()).ok_or(Error::Contradiction(otherwise))
+}

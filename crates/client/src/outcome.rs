@@ -1,0 +1,36 @@
+//! What became of a transfer, claiming no more than is known.
+
+use std::sync::Arc;
+
+use tollway_protocol::{Certificate, Code, Position};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// It is in the ledger, for good. The certificate may cover other transfers too.
+    Certified { position: Position, certificate: Arc<Certificate> },
+    /// No block can ever hold it: that is plain from its terms, or more nodes say so than can lie.
+    Refused(Code),
+    /// It is in no block and never will be, on the signed word of f + 1 validators. Signing the
+    /// payment again is safe.
+    Expired {
+        /// Why a node last turned it away before it expired.
+        last_refusal: Option<Code>,
+    },
+    /// Time ran out. It may be in the ledger, or be ordered yet: resolve it before paying again.
+    Unknown {
+        /// Why a node last turned it away.
+        last_refusal: Option<Code>,
+        /// Whether every node that got it from this delivery said that it refused or dropped it.
+        /// A liar may say so and have it ordered all the same.
+        always_refused: bool,
+    },
+}
+
+impl Outcome {
+    pub fn position(&self) -> Option<Position> {
+        match self {
+            Self::Certified { position, .. } => Some(*position),
+            _ => None,
+        }
+    }
+}
