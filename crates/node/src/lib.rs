@@ -3,6 +3,7 @@
 mod host;
 pub mod limits;
 pub mod peers;
+pub mod recovery;
 mod watch;
 
 pub use host::{Host, Priority, Runtime, Workers};

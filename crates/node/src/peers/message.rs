@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tollway_protocol::{Finalization, Hash, Header, Height, Outline};
+use tollway_protocol::{Finality, Finalization, Hash, Header, Height, Outline};
+
+use crate::recovery::{SnapshotRequest, Testimony};
 
 /// A request or its response, with the number that pairs them.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -24,6 +26,11 @@ pub enum Request {
         top: Height,
         count: u16,
     },
+    /// The highest certificates that the peer knows, and the asker's latest votes.
+    Testimony,
+    /// The height above which the peer has voted to finalize nothing.
+    Vouched,
+    Snapshot(SnapshotRequest),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -33,4 +40,9 @@ pub enum Response {
     Outline(Outline),
     Batches(Vec<Bytes>),
     Headers(Vec<(Header, Option<Finalization>)>),
+    Testimony(Testimony),
+    Vouched(Height),
+    /// For each snapshot that the peer has, oldest first, the block that carries its state.
+    Offers(Vec<Finality>),
+    Chunk(Bytes),
 }

@@ -1,0 +1,129 @@
+//! What a node remembers of the others' votes, to tell one that may have forgotten its own.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tollway_protocol::{Finalization, Network};
+
+use super::{
+    Journal,
+    evidence::{Activity, Artifact, Evidence, participant},
+};
+use crate::peers::PeerId;
+
+/// The highest certificate, the latest that the asker signed, and its latest vote of each kind.
+pub const EXHIBITS_MAX: usize = 5;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Testimony {
+    /// The witness lost its own journal, and may once have known more than it shows.
+    pub is_forgetful: bool,
+    /// The highest finalization that it knows.
+    pub tip: Option<Finalization>,
+    /// Votes and certificates, in the encoding of the engine's journal.
+    pub exhibits: Vec<Bytes>,
+}
+
+#[derive(Clone)]
+pub struct Witness {
+    network: Arc<Network>,
+    memory: Arc<Mutex<Memory>>,
+}
+
+type Latest = Option<Arc<Evidence>>;
+
+struct Memory {
+    certificate: Latest,
+    finalization: Latest,
+    /// By the engine's number for the validator.
+    signed: Vec<Signed>,
+    /// This node may have held certificates up to this view and lost them.
+    forgotten_view: u64,
+}
+
+/// Votes arrive unverified, but the engine takes each only from its signer's own connection. So a
+/// forgery displaces nothing but the forger's own votes.
+#[derive(Clone, Default)]
+struct Signed {
+    certificate: Latest,
+    votes: [Latest; 3],
+}
+
+impl Witness {
+    /// Starts from the journal, so that it can testify before the engine runs.
+    pub fn new(network: Arc<Network>, journal: &Journal) -> Self {
+        let memory = Memory {
+            certificate: None,
+            finalization: None,
+            signed: vec![Signed::default(); network.validators().len()],
+            forgotten_view: if journal.is_empty() { u64::MAX } else { 0 },
+        };
+        let witness = Self { network, memory: Arc::new(Mutex::new(memory)) };
+        journal.evidence().cloned().for_each(|evidence| witness.remember(evidence));
+        witness
+    }
+
+    /// Call it in the engine's reporter itself, not behind a queue: a certificate must be here
+    /// before this node's vote in the next view can reach anyone.
+    pub fn observe(&self, activity: &Activity) {
+        if let Some(evidence) = Evidence::reported(activity) {
+            self.remember(evidence);
+        }
+    }
+
+    /// Takes note of a finalization that was verified outside the engine.
+    pub fn saw(&self, finalization: &Finalization) {
+        let decoded = self.network.decode_finalization(finalization).ok();
+        if let Some(evidence) = decoded.map(Artifact::Finalization).and_then(Evidence::new) {
+            self.remember(evidence);
+        }
+    }
+
+    pub fn testify(&self, asker: PeerId) -> Testimony {
+        let asker = participant(&self.network, asker);
+        let memory = self.memory.lock();
+        let signed = asker.map(|asker| &memory.signed[usize::from(asker)]);
+        let theirs = signed.into_iter().flat_map(|by| by.votes.iter().chain([&by.certificate]));
+        let exhibits = theirs.chain([&memory.certificate]).flatten();
+        let tip = memory.finalization.as_ref().and_then(|evidence| evidence.finalization());
+        Testimony {
+            is_forgetful: view(&memory.certificate) < memory.forgotten_view,
+            tip: tip.map(Finalization::from),
+            exhibits: exhibits.map(|evidence| evidence.encode()).collect(),
+        }
+    }
+
+    /// This node is a sound witness again once it knows a certificate for `view` or later.
+    pub(super) fn forgot_up_to(&self, view: u64) {
+        self.memory.lock().forgotten_view = view;
+    }
+
+    fn remember(&self, evidence: Evidence) {
+        let evidence = Arc::new(evidence);
+        let keep = |latest: &mut Latest| {
+            if view(latest) < evidence.view {
+                *latest = Some(evidence.clone());
+            }
+        };
+        let mut memory = self.memory.lock();
+        if evidence.is_certificate() {
+            keep(&mut memory.certificate);
+        }
+        if evidence.finalization().is_some() {
+            keep(&mut memory.finalization);
+        }
+        for signer in evidence.signers() {
+            let Some(signed) = memory.signed.get_mut(usize::from(signer)) else { continue };
+            match evidence.is_certificate() {
+                true => keep(&mut signed.certificate),
+                false => keep(&mut signed.votes[evidence.kind as usize]),
+            }
+        }
+    }
+}
+
+fn view(latest: &Latest) -> u64 {
+    latest.as_ref().map_or(0, |evidence| evidence.view)
+}

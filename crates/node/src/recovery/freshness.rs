@@ -1,0 +1,141 @@
+//! Proves, without trusting a clock, that a read is at most k blocks behind any certificate.
+//!
+//! A certificate at height h takes a quorum's *finalize* votes at h or above. Any other quorum
+//! shares an honest validator with that one. So if a quorum says, after a read began, that it has
+//! voted to finalize nothing above x + k, the state at x is fresh enough for that read.
+
+use std::{sync::Arc, time::SystemTime};
+
+use futures::{FutureExt, StreamExt, future::Shared, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tollway_protocol::{Height, Network};
+
+use crate::{
+    Host, limits,
+    peers::{Peers, Request, Response},
+};
+
+#[derive(Clone)]
+pub struct Freshness {
+    host: Host,
+    peers: Peers,
+    network: Arc<Network>,
+    vouched: Arc<Mutex<Vouched>>,
+    rounds: Arc<Mutex<Rounds>>,
+}
+
+#[derive(Default)]
+struct Vouched {
+    height: Height,
+    is_open: bool,
+}
+
+struct Rounds {
+    last_began: SystemTime,
+    /// A round that has asked nobody yet, and so serves every read that has begun.
+    next: Option<Shared<oneshot::Receiver<Option<Height>>>>,
+}
+
+impl Freshness {
+    pub fn start(host: Host, peers: Peers, network: Arc<Network>) -> Self {
+        let rounds = Rounds { last_began: SystemTime::UNIX_EPOCH, next: None };
+        Self { host, peers, network, vouched: Arc::default(), rounds: Arc::new(Mutex::new(rounds)) }
+    }
+
+    /// Call it before a *finalize* vote at `height` can be signed.
+    pub fn vouch(&self, height: Height) {
+        let mut vouched = self.vouched.lock();
+        vouched.height = vouched.height.max(height);
+    }
+
+    /// Starts answering. `height` must cover every *finalize* vote from before this start that is,
+    /// or may yet be, part of a finalization.
+    pub fn open(&self, height: Height) {
+        self.vouch(height);
+        self.vouched.lock().is_open = true;
+    }
+
+    /// The height above which this validator has voted to finalize nothing, once it knows.
+    pub fn answer(&self) -> Option<Height> {
+        let vouched = self.vouched.lock();
+        vouched.is_open.then_some(vouched.height)
+    }
+
+    /// A height whose state, or any later one, is fresh for a read that began before this call.
+    /// `None` if no quorum answers in time.
+    pub async fn height(&self) -> Option<Height> {
+        let round = self.rounds.lock().next.get_or_insert_with(|| self.schedule()).clone();
+        round.await.ok().flatten()
+    }
+
+    /// Rounds overlap, so that a slow one delays no later read.
+    fn schedule(&self) -> Shared<oneshot::Receiver<Option<Height>>> {
+        let (done, result) = oneshot::channel();
+        let this = self.clone();
+        self.host.spawn("freshness", async move {
+            let gap = limits::FRESHNESS_GAP_A_VALIDATOR * this.network.validators().len() as u32;
+            let waited = this.host.since(this.rounds.lock().last_began);
+            if let Some(rest) = gap.checked_sub(waited) {
+                this.host.sleep(rest).await;
+            }
+            *this.rounds.lock() = Rounds { last_began: this.host.clock(), next: None };
+            let bound = this.poll().await;
+            let _ = done.send(bound.map(|bound| bound.minus(this.network.rules().k)));
+        });
+        result.shared()
+    }
+
+    async fn poll(&self) -> Option<Height> {
+        let ask = |peer| async move {
+            if peer == self.peers.me() {
+                return self.answer();
+            }
+            match self.peers.ask(peer, Request::Vouched, limits::FRESHNESS_TIMEOUT).await? {
+                Response::Vouched(height) => Some(height),
+                _ => None,
+            }
+        };
+        let mut answers: FuturesUnordered<_> = self.peers.validators().map(ask).collect();
+        let mut tally = Tally::new(self.network.quorum(), self.network.faults());
+        while let Some(answer) = answers.next().await {
+            tally.extend(answer);
+            if tally.is_tight() {
+                break;
+            }
+        }
+        tally.bound()
+    }
+}
+
+/// The heights that validators have named, ascending.
+struct Tally {
+    quorum: usize,
+    faults: usize,
+    heights: Vec<Height>,
+}
+
+impl Tally {
+    fn new(quorum: usize, faults: usize) -> Self {
+        Self { quorum, faults, heights: Vec::new() }
+    }
+
+    fn extend(&mut self, heights: impl IntoIterator<Item = Height>) {
+        for height in heights {
+            self.heights.insert(self.heights.partition_point(|&lower| lower < height), height);
+        }
+    }
+
+    /// The lowest height that a quorum has not gone beyond.
+    fn bound(&self) -> Option<Height> {
+        self.heights.get(self.quorum - 1).copied()
+    }
+
+    /// Whether some honest validator is within a block of the bound. Until then it may be a liar's,
+    /// too high to ever serve, and more answers can only lower it. The one block is for honest
+    /// validators asked just as a vote goes round.
+    fn is_tight(&self) -> bool {
+        self.bound()
+            .is_some_and(|bound| bound <= self.heights[self.heights.len() - 1 - self.faults].next())
+    }
+}

@@ -1,0 +1,184 @@
+//! Settled states, saved so that a restart replays little and a peer can start from nothing.
+//!
+//! A snapshot comes with proof that a committed block carries its root, and each of its chunks can
+//! be checked alone against that root. So neither the disk nor a peer has to be trusted.
+
+mod fetch;
+mod file;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tollway_ledger::{Chunk, Damaged, Restore, State};
+use tollway_protocol::{Finality, Height, Network};
+
+pub use self::fetch::FetchProgress;
+use self::file::{Draft, Shelf, Snapshot};
+use super::disk::{DiskError, is_damage, stop};
+use crate::{Host, Priority, Runtime, limits, peers::Response};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SnapshotRequest {
+    /// Which snapshots the peer has.
+    Offers,
+    /// A chunk of the state at `height`.
+    Chunk { height: Height, number: u32 },
+}
+
+#[derive(Clone)]
+pub struct Snapshots(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    network: Arc<Network>,
+    genesis_keys: Bytes,
+    shelf: Box<dyn Shelf>,
+    kept: Mutex<BTreeMap<Height, Arc<Snapshot>>>,
+    /// Held while a snapshot is written, so that the disk sees one at a time.
+    writing: tokio::sync::Mutex<()>,
+}
+
+impl Snapshots {
+    /// Removes what was left unfinished. A failing disk stops the node, here and in every method.
+    pub async fn open(
+        context: impl Runtime,
+        host: Host,
+        network: Arc<Network>,
+        genesis_keys: Bytes,
+    ) -> Self {
+        let snapshots = Self(Arc::new(Shared {
+            host,
+            network,
+            genesis_keys,
+            shelf: Box::new(context),
+            kept: Mutex::default(),
+            writing: tokio::sync::Mutex::default(),
+        }));
+        let Shared { shelf, network, kept, .. } = &*snapshots.0;
+        for height in snapshots.must("list the snapshots", shelf.heights()).await {
+            let opening = async {
+                match Snapshot::open(&**shelf, height).await {
+                    Err(error) if is_damage(&error) => Ok(None),
+                    opened => opened,
+                }
+            };
+            match snapshots.must("open a snapshot", opening).await {
+                Some(snapshot) if snapshot.finality().verify(network).is_ok() => {
+                    kept.lock().insert(height, Arc::new(snapshot));
+                }
+                _ => snapshots.discard(height).await,
+            }
+        }
+        snapshots
+    }
+
+    /// The heights of the states that are saved, ascending.
+    pub fn heights(&self) -> Vec<Height> {
+        self.0.kept.lock().keys().copied().collect()
+    }
+
+    /// Saves a settled state, and then drops the oldest snapshots. `finality` is of the block that
+    /// carries it. This takes seconds, on purpose: votes share the disk.
+    pub async fn save(&self, state: State, finality: Finality) -> Result<(), Damaged> {
+        assert_eq!(*state.summary(), finality.header.carried, "only a settled state is saved");
+        let Shared { host, shelf, kept, writing, .. } = &*self.0;
+        let _one_at_a_time = writing.lock().await;
+        let (height, began) = (state.height(), host.clock());
+        if kept.lock().contains_key(&height) {
+            return Ok(());
+        }
+        let mut draft = self.must("begin a snapshot", Draft::begin(&**shelf, height)).await;
+        for number in 0..state.chunks() {
+            let state = state.clone();
+            let chunk = match host.compute(Priority::Background, move || state.chunk(number)).await
+            {
+                Ok(chunk) => chunk,
+                Err(damaged) => {
+                    self.discard(height).await;
+                    return Err(damaged);
+                }
+            };
+            let write_began = host.clock();
+            self.must("write a snapshot", draft.append(chunk)).await;
+            host.sleep(limits::SNAPSHOT_REST + host.since(write_began)).await;
+        }
+        let snapshot = self.must("write a snapshot", draft.finish(finality)).await;
+        kept.lock().insert(height, Arc::new(snapshot));
+        for old in self.heights().into_iter().rev().skip(limits::SNAPSHOTS_KEPT) {
+            self.discard(old).await;
+        }
+        tracing::debug!(%height, took = ?host.since(began), "saved a snapshot");
+        Ok(())
+    }
+
+    /// The newest saved state that is sound. Newer ones that are not are removed.
+    pub async fn load(&self) -> Option<(State, Finality)> {
+        loop {
+            let snapshot = self.0.kept.lock().last_key_value()?.1.clone();
+            if let Some(state) = self.restore(&snapshot).await {
+                return Some((state, snapshot.finality().clone()));
+            }
+            tracing::warn!(height = %snapshot.height(), "a snapshot is damaged: doing without it");
+            self.discard(snapshot.height()).await;
+        }
+    }
+
+    pub async fn serve(&self, request: SnapshotRequest) -> Response {
+        match request {
+            SnapshotRequest::Offers => {
+                let kept = self.0.kept.lock();
+                Response::Offers(kept.values().map(|kept| kept.finality().clone()).collect())
+            }
+            SnapshotRequest::Chunk { height, number } => {
+                let Some(snapshot) = self.0.kept.lock().get(&height).cloned() else {
+                    return Response::Nothing;
+                };
+                snapshot.chunk(number).await.map_or(Response::Nothing, Response::Chunk)
+            }
+        }
+    }
+
+    async fn restore(&self, snapshot: &Snapshot) -> Option<State> {
+        let restore = self.restorer(snapshot.finality());
+        let read = |number| {
+            let restore = &restore;
+            async move {
+                let bytes = snapshot.chunk(number).await.ok_or(())?;
+                self.check(restore, number, bytes).await.ok_or(())
+            }
+        };
+        let chunks = stream::iter(0..restore.chunks()).map(read);
+        let chunks = chunks.buffered(limits::CHUNKS_IN_FLIGHT).try_collect().await.ok()?;
+        self.assemble(restore, chunks).await
+    }
+
+    fn restorer(&self, finality: &Finality) -> Arc<Restore> {
+        Arc::new(Restore::new(finality.header.carried, self.0.genesis_keys.clone()))
+    }
+
+    async fn check(&self, restore: &Arc<Restore>, number: u32, bytes: Bytes) -> Option<Chunk> {
+        let restore = restore.clone();
+        self.0.host.compute(Priority::Background, move || restore.check(number, bytes).ok()).await
+    }
+
+    async fn assemble(&self, restore: Arc<Restore>, chunks: Vec<Chunk>) -> Option<State> {
+        self.0.host.compute(Priority::Background, move || restore.finish(chunks).ok()).await
+    }
+
+    async fn discard(&self, height: Height) {
+        self.0.kept.lock().remove(&height);
+        self.must("remove a snapshot", self.0.shelf.remove_file(height)).await;
+    }
+
+    async fn must<T>(&self, attempt: &str, work: impl Future<Output = Result<T, DiskError>>) -> T {
+        match work.await {
+            Ok(done) => done,
+            Err(error) => stop(&self.0.host, attempt, error).await,
+        }
+    }
+}
