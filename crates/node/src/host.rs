@@ -14,7 +14,8 @@ use commonware_runtime::{Blob, Clock, Metrics, Spawner, Storage, WriteOptions};
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use prometheus_client::{
-    encoding::text::encode,
+    collector::Collector,
+    encoding::text::{encode, encode_registry},
     registry::{Metric, Registry},
 };
 use rand::{CryptoRng, Rng, SeedableRng, rngs::ChaCha8Rng};
@@ -56,6 +57,7 @@ struct Shared {
     workers: Workers,
     dice: Mutex<ChaCha8Rng>,
     registry: Mutex<Registry>,
+    collected: Mutex<Registry>,
     failure: Watch<Option<String>>,
 }
 
@@ -67,6 +69,7 @@ impl Host {
             context: Box::new(context),
             workers,
             registry: Mutex::new(Registry::with_prefix("tollway")),
+            collected: Mutex::default(),
             failure: Watch::default(),
         }))
     }
@@ -158,11 +161,18 @@ impl Host {
         metric
     }
 
+    /// Serves what `collector` finds at each scrape, under the names that it gives.
+    pub fn collect(&self, collector: impl Collector) {
+        self.0.collected.lock().register_collector(Box::new(collector));
+    }
+
     /// Our metrics, after those of the runtime and the engine, in the OpenMetrics text format.
     pub fn metrics_text(&self) -> String {
         let theirs = self.0.context.metrics_text();
         let mut text = theirs.trim_end_matches("# EOF\n").to_owned();
-        encode(&mut text, &self.0.registry.lock()).expect("writing to memory cannot fail");
+        encode_registry(&mut text, &self.0.collected.lock())
+            .and_then(|()| encode(&mut text, &self.0.registry.lock()))
+            .expect("writing to memory cannot fail");
         text
     }
 }

@@ -3,6 +3,7 @@
 mod host;
 pub mod limits;
 pub mod peers;
+pub mod process;
 pub mod recovery;
 mod watch;
 

@@ -1,6 +1,9 @@
 //! Every bound that a node sets for itself. None of them affects which blocks are valid.
 
-use std::time::Duration;
+use std::{
+    num::{NonZeroU32, NonZeroUsize},
+    time::Duration,
+};
 
 // Peers
 
@@ -55,3 +58,43 @@ pub const CHUNKS_A_PEER: usize = 3;
 
 /// Chunks fetched between two log lines.
 pub const CHUNKS_A_LOG: u32 = 32;
+// Connections
+
+/// Followers that one node serves.
+pub const FOLLOWERS_MAX: usize = 64;
+
+/// Messages waiting for one peer's socket, for urgent ones and for the rest.
+pub const PEER_QUEUE_MESSAGES_MAX: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+
+/// Handshakes accepted from one address.
+pub const HANDSHAKES_PER_SECOND: NonZeroU32 = NonZeroU32::new(256).unwrap();
+
+/// The kernel would wait ever longer between tries. A fresh dial finds a healed link sooner.
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The least time between two calls to the same peer. Up to as much again is added at random.
+pub const REDIAL_PAUSE: Duration = Duration::from_millis(250);
+
+/// The least time between any two calls.
+pub const DIAL_SPACING: Duration = Duration::from_millis(10);
+
+pub const PING_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A connection is dead once one message takes this long to arrive or to leave.
+pub const CONNECTION_SILENCE: Duration = Duration::from_secs(4);
+
+/// How long a peer that broke a rule is kept out. It may be an honest one with a damaged disk.
+pub const PEER_BAN: Duration = Duration::from_secs(5);
+
+// The process
+
+/// How long a starting node waits for a dying one to let go of its folder and ports.
+pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How long tasks have to wind down once the node is told to stop.
+pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Threads that serve sockets and timers. Computing is done elsewhere, and more would only spin.
+pub const SOCKET_THREADS_MAX: usize = 8;

@@ -1,0 +1,198 @@
+//! `node.toml`: what one node's operator chooses. Nothing here affects which blocks are valid.
+
+use std::{
+    collections::BTreeSet,
+    fmt, fs,
+    net::SocketAddr,
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+    str::FromStr,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Deserializer, de::Error};
+use tollway_protocol::{Network, PublicKey};
+
+use super::Address;
+use crate::limits;
+
+/// Paths are relative to the node's folder.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub network: PathBuf,
+    pub key: PathBuf,
+    pub listen: SocketAddr,
+    pub threads: Option<NonZeroUsize>,
+    pub api: Api,
+    #[serde(default)]
+    pub history: History,
+    pub validators: Vec<Peer>,
+    #[serde(default)]
+    pub followers: Vec<Follower>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Api {
+    pub listen: SocketAddr,
+    pub tls: Option<TlsFiles>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct History {
+    #[serde(deserialize_with = "parsed")]
+    pub retention: Retention,
+    #[serde(deserialize_with = "parsed")]
+    pub snapshot_interval: humantime::Duration,
+}
+
+impl Default for History {
+    fn default() -> Self {
+        Self {
+            retention: Retention::For(Duration::from_mins(12)),
+            snapshot_interval: Duration::from_secs(16).into(),
+        }
+    }
+}
+
+/// How long committed blocks are kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Retention {
+    For(Duration),
+    Forever,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Peer {
+    pub identity: PublicKey,
+    pub address: Address,
+}
+
+/// A follower has no address here, because it is the one that connects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Follower {
+    pub identity: PublicKey,
+}
+
+impl Config {
+    /// Where the file is in a node's folder.
+    pub fn path(folder: &Path) -> PathBuf {
+        folder.join("node.toml")
+    }
+
+    pub fn read(folder: &Path) -> Result<Self> {
+        let path = Self::path(folder);
+        let read = || anyhow::Ok(toml::from_str(&fs::read_to_string(&path)?)?);
+        read().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    pub fn write(&self, folder: &Path) -> Result<()> {
+        let path = Self::path(folder);
+        fs::write(&path, self.to_string())
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Finds the mistakes that only show beside genesis, or between two settings.
+    pub fn check(&self, network: &Network) -> Result<()> {
+        let mut listed = BTreeSet::new();
+        let in_genesis = |identity| network.validators().iter().any(|v| v.identity == identity);
+        for &Peer { identity, .. } in &self.validators {
+            ensure!(in_genesis(identity), "`validators` has {identity}, which is not in genesis");
+            ensure!(listed.insert(identity), "`validators` has {identity} twice");
+        }
+        if let Some(missing) = network.validators().iter().find(|v| !listed.contains(&v.identity)) {
+            bail!("`validators` lacks {}, which is in genesis", missing.identity);
+        }
+        for &Follower { identity } in &self.followers {
+            ensure!(!in_genesis(identity), "`followers` has {identity}, which is a validator");
+            ensure!(!identity.is_weak(), "`followers` has {identity}, which is not a usable key");
+            ensure!(listed.insert(identity), "`followers` has {identity} twice");
+        }
+        ensure!(
+            self.followers.len() <= limits::FOLLOWERS_MAX,
+            "`followers` may list {} at most",
+            limits::FOLLOWERS_MAX
+        );
+        ensure!(self.listen != self.api.listen, "`listen` and `api.listen` are the same");
+        ensure!(!self.history.snapshot_interval.is_zero(), "`history.snapshot_interval` is zero");
+        Ok(())
+    }
+}
+
+/// The file itself, with a comment on every setting.
+impl fmt::Display for Config {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let quoted = |path: &Path| toml::Value::from(path.to_string_lossy().as_ref());
+        let threads = match self.threads {
+            Some(threads) => format!("threads = {threads}"),
+            None => "# threads = 8".into(),
+        };
+        let tls = match &self.api.tls {
+            Some(TlsFiles { certificate, key }) => {
+                format!("tls = {{ certificate = {}, key = {} }}", quoted(certificate), quoted(key))
+            }
+            None => r#"# tls = { certificate = "api-chain.pem", key = "api-key.pem" }"#.into(),
+        };
+        let validators = self.validators.iter().map(|Peer { identity, address }| {
+            format!("[[validators]]\nidentity = \"{identity}\"\naddress = \"{address}\"\n\n")
+        });
+        let followers = self
+            .followers
+            .iter()
+            .map(|Follower { identity }| format!("\n[[followers]]\nidentity = \"{identity}\"\n"));
+        write!(
+            formatter,
+            include_str!("node.toml.template"),
+            network = quoted(&self.network),
+            key = quoted(&self.key),
+            listen = self.listen,
+            threads = threads,
+            api = self.api.listen,
+            tls = tls,
+            retention = self.history.retention,
+            snapshot_interval = self.history.snapshot_interval,
+            validators = validators.collect::<String>(),
+            followers = followers.collect::<String>(),
+        )
+    }
+}
+
+impl FromStr for Retention {
+    type Err = humantime::DurationError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "forever" => Ok(Self::Forever),
+            _ => humantime::parse_duration(text).map(Self::For),
+        }
+    }
+}
+
+impl fmt::Display for Retention {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::For(duration) => humantime::format_duration(*duration).fmt(formatter),
+            Self::Forever => formatter.write_str("forever"),
+        }
+    }
+}
+
+fn parsed<'de, D, T>(deserializer: D) -> Result<T, D::Error>
+where
+    D: Deserializer<'de>,
+    T: FromStr<Err: fmt::Display>,
+{
+    String::deserialize(deserializer)?.parse().map_err(D::Error::custom)
+}

@@ -1,0 +1,145 @@
+//! A network's folder: what all its nodes share.
+//!
+//! ```text
+//! genesis.json        the rules, the validators and the hashes of the next two files
+//! accounts.keys       32 bytes an account
+//! accounts.balances   8 bytes an account, little-endian
+//! cluster.json        where the nodes' APIs are
+//! node-0/ ...         a node's own folder: node.toml, node.key, data/
+//! ```
+
+use std::{
+    fs::{self, File},
+    io::{BufWriter, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tollway_protocol::{
+    Amount, Genesis, GenesisError, Hash, Network, limits::PROTOCOL_VERSION, test_seed::TestSeed,
+};
+
+use super::secret_file;
+
+const GENESIS: &str = "genesis.json";
+const KEYS: &str = "accounts.keys";
+const BALANCES: &str = "accounts.balances";
+const CLUSTER: &str = "cluster.json";
+const TEST_SEED: &str = "TEST-SEED-DO-NOT-USE-FOR-REAL-MONEY";
+
+#[derive(Clone, Debug)]
+pub struct Folder(PathBuf);
+
+/// The nodes of a test network: the validators in the order of genesis, then the followers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cluster {
+    pub nodes: Vec<ClusterNode>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterNode {
+    /// Relative to the network's folder.
+    pub dir: PathBuf,
+    pub api: String,
+}
+
+impl Folder {
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn network(&self) -> Result<Network> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u16,
+        }
+        // The version comes first, since another one may have other fields.
+        let Versioned { version } = self.read_json(GENESIS)?;
+        ensure!(version == PROTOCOL_VERSION, GenesisError::Version(version));
+        Ok(Network::new(self.read_json(GENESIS)?)?)
+    }
+
+    pub fn cluster(&self) -> Result<Cluster> {
+        self.read_json(CLUSTER)
+    }
+
+    pub fn test_seed(&self) -> Result<TestSeed> {
+        secret_file::read(&self.0.join(TEST_SEED)).map(TestSeed)
+    }
+
+    /// The first accounts' keys, mapped so that all nodes on a machine share one copy.
+    pub fn account_keys(&self, genesis: &Genesis) -> Result<Bytes> {
+        let keys = self.map(KEYS)?;
+        ensure!(Hash::of(&[&keys]) == genesis.account_keys, self.mismatch(KEYS));
+        Ok(keys)
+    }
+
+    /// The first balances. The node checks their root when it builds a state from them.
+    pub fn account_balances(&self, genesis: &Genesis) -> Result<Bytes> {
+        let bytes = self.map(BALANCES)?;
+        let mut balances = bytes.as_chunks().0.iter().map(|bytes| u64::from_le_bytes(*bytes));
+        let is_sound = bytes.len() == size_of::<Amount>() * genesis.state.accounts as usize
+            && balances.try_fold(0, u64::checked_add) == Some(genesis.supply.0);
+        ensure!(is_sound, self.mismatch(BALANCES));
+        Ok(bytes)
+    }
+
+    pub fn write_genesis(&self, genesis: &Genesis, keys: &[u8], balances: &[Amount]) -> Result<()> {
+        self.write(KEYS, |file| file.write_all(keys))?;
+        self.write(BALANCES, |file| {
+            balances.iter().try_for_each(|balance| file.write_all(&balance.0.to_le_bytes()))
+        })?;
+        self.write_json(GENESIS, genesis)
+    }
+
+    pub fn write_cluster(&self, cluster: &Cluster) -> Result<()> {
+        self.write_json(CLUSTER, cluster)
+    }
+
+    pub fn write_test_seed(&self, seed: &TestSeed) -> Result<()> {
+        secret_file::create(&self.0.join(TEST_SEED), &seed.0)
+    }
+
+    fn mismatch(&self, name: &str) -> String {
+        format!("{} is not the file that genesis was made from", self.0.join(name).display())
+    }
+
+    #[expect(unsafe_code, reason = "there is no safe way to map a file")]
+    fn map(&self, name: &str) -> Result<Bytes> {
+        let path = self.0.join(name);
+        // SAFETY: the account files are created whole, and nothing ever opens them to write again.
+        let map = File::open(&path).and_then(|file| unsafe { memmap2::Mmap::map(&file) });
+        Ok(Bytes::from_owner(map.with_context(|| format!("cannot read {}", path.display()))?))
+    }
+
+    fn read_json<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
+        let path = self.0.join(name);
+        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
+        read().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    fn write_json(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        let text = serde_json::to_string_pretty(value)?;
+        self.write(name, |file| writeln!(file, "{text}"))
+    }
+
+    fn write(
+        &self,
+        name: &str,
+        contents: impl FnOnce(&mut BufWriter<File>) -> std::io::Result<()>,
+    ) -> Result<()> {
+        let path = self.0.join(name);
+        let write = || {
+            let mut file = BufWriter::new(File::create_new(&path)?);
+            contents(&mut file)?;
+            file.into_inner()?.sync_all()
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
+    }
+}

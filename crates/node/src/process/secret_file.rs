@@ -1,0 +1,31 @@
+//! A 32-byte secret in a file, as hexadecimal, that only its owner may read.
+
+use std::{
+    fs::{self, OpenOptions},
+    io::Write,
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    path::Path,
+};
+
+use anyhow::{Context, Result, anyhow};
+
+/// Never replaces a file: a key that is overwritten is gone.
+pub fn create(path: &Path, secret: &[u8; 32]) -> Result<()> {
+    let create = || {
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        writeln!(file, "{}", hex::encode(secret))?;
+        file.sync_all()
+    };
+    create().with_context(|| format!("cannot create {}", path.display()))
+}
+
+pub fn read(path: &Path) -> Result<[u8; 32]> {
+    let text = fs::read_to_string(path);
+    let text = text.with_context(|| format!("cannot read {}", path.display()))?;
+    if fs::metadata(path)?.permissions().mode() & 0o077 != 0 {
+        tracing::warn!(path = %path.display(), "others can read this secret: chmod 600 it");
+    }
+    // The decoder's own error would quote a part of the secret.
+    hex::FromHex::from_hex(text.trim())
+        .map_err(|_| anyhow!("{} does not hold 64 hexadecimal digits", path.display()))
+}

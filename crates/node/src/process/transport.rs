@@ -1,0 +1,138 @@
+//! Authenticated, encrypted connections to the peers in the configuration.
+
+use std::{num::NonZeroUsize, time::Duration};
+
+use anyhow::{Context as _, Result};
+use commonware_codec::{Copying, DecodeExt};
+use commonware_cryptography::{ChaCha20Poly1305, ed25519};
+use commonware_p2p::{
+    Address, AddressableManager, AddressableTrackedPeers, Ingress, authenticated::lookup,
+};
+use commonware_runtime::{Quota, tokio::Context};
+use commonware_stream::{
+    cups::{self, Cups},
+    sake::{self, Sake},
+};
+use commonware_utils::{NZU32, NZUsize, ordered::Map};
+use tollway_protocol::{Network, PublicKey, SecretKey};
+
+use super::Config;
+use crate::{
+    limits,
+    peers::{Channel, Directory, Link, bridge},
+};
+
+/// Handshakes are proof against replay without their timestamps, so a node whose clock is wrong
+/// may as well stay connected.
+const CLOCK_SKEW_MAX: Duration = Duration::from_hours(24 * 365);
+
+/// Stands where the transport wants an address that it will not use.
+const NOWHERE: std::net::SocketAddr =
+    std::net::SocketAddr::V4(std::net::SocketAddrV4::new(std::net::Ipv4Addr::UNSPECIFIED, 0));
+
+pub fn connect(
+    context: Context,
+    config: &Config,
+    network: &Network,
+    identity: &SecretKey,
+) -> Result<Link> {
+    let me = identity.public();
+    let mut followers: Vec<_> = config.followers.iter().map(|follower| follower.identity).collect();
+    let is_validator = network.validators().iter().any(|validator| validator.identity == me);
+    if !is_validator && !followers.contains(&me) {
+        followers.push(me);
+    }
+    let directory = Directory::new(network, &followers).context("a follower's key is invalid")?;
+
+    let peer_count = NonZeroUsize::new(directory.keys().len()).expect("genesis has a validator");
+    let settings = settings(config, network, identity, peer_count);
+    let (mut transport, mut oracle) = lookup::Network::new(context, settings);
+    let (dialed, awaited): (Vec<_>, Vec<_>) = directory
+        .keys()
+        .iter()
+        .map(|key| {
+            let peer = config.validators.iter().find(|peer| peer.identity.0 == key.as_ref());
+            let dialed = peer.filter(|peer| !is_validator || dials(&me, &peer.identity));
+            (key.clone(), dialed.map(|peer| peer.address.0.clone()))
+        })
+        .partition(|(_, ingress)| ingress.is_some());
+    oracle.track(0, AddressableTrackedPeers::new(addresses(dialed), addresses(awaited)));
+    let channels = Channel::ALL.map(|channel| transport.register(channel as u64, channel.quota()));
+    transport.start();
+    Ok(bridge(directory, channels, oracle))
+}
+
+/// Of two validators exactly one dials, and each dials about half of the others.
+///
+/// A node that is dialing a peer turns that peer's own call away, so two that both dial can keep
+/// each other out for several rounds.
+fn dials(me: &PublicKey, peer: &PublicKey) -> bool {
+    let is_even = (me.0[0] ^ peer.0[0]) & 1 == 0;
+    me != peer && (me < peer) == is_even
+}
+
+fn addresses(
+    peers: Vec<(ed25519::PublicKey, Option<Ingress>)>,
+) -> Map<ed25519::PublicKey, Address> {
+    Map::from_iter_dedup(peers.into_iter().map(|(key, ingress)| {
+        let ingress = ingress.unwrap_or(Ingress::Socket(NOWHERE));
+        (key, Address::Asymmetric { ingress, egress: NOWHERE })
+    }))
+}
+
+fn settings(
+    config: &Config,
+    network: &Network,
+    identity: &SecretKey,
+    peer_count: NonZeroUsize,
+) -> lookup::Config<commonware_stream::SakeCups<ed25519::PrivateKey, ChaCha20Poly1305>> {
+    let signer = ed25519::PrivateKey::decode(Copying(&identity.seed()[..]));
+    let handshake = Sake {
+        signer: signer.expect("any 32 bytes are a seed"),
+        synchrony_bound: CLOCK_SKEW_MAX,
+        max_handshake_age: CLOCK_SKEW_MAX,
+        version: sake::Version::V1,
+    };
+    // Every peer may be behind one address, and all of them call when a node comes back.
+    let handshake_rate = Quota::per_second(limits::HANDSHAKES_PER_SECOND);
+    lookup::Config {
+        handshake: Cups::new(handshake, cups::Version::V1),
+        // The network's id covers the protocol's version, so a node of another one is turned away.
+        namespace: network.namespace("transport"),
+        listen: config.listen,
+        allow_private_ips: true,
+        allow_dns: true,
+        // A peer is known by its key. Behind a name or a NAT, its source address is anyone's guess.
+        bypass_ip_check: true,
+        max_message_size: limits::MESSAGE_BYTES_MAX as u32,
+        max_peers_per_set: peer_count,
+        tracked_peer_sets: NZUsize!(1),
+        mailbox_size: limits::PEER_QUEUE_MESSAGES_MAX,
+        send_batch_size: NZUsize!(8),
+        handshake_timeout: limits::HANDSHAKE_TIMEOUT,
+        dial_timeout: limits::CONNECT_TIMEOUT + limits::HANDSHAKE_TIMEOUT,
+        peer_connection_cooldown: limits::REDIAL_PAUSE,
+        dial_frequency: limits::DIAL_SPACING,
+        max_concurrent_handshakes: NZU32!(1024),
+        allowed_handshake_rate_per_ip: handshake_rate,
+        allowed_handshake_rate_per_subnet: handshake_rate,
+        ping_frequency: limits::PING_INTERVAL,
+        block_duration: limits::PEER_BAN,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn exactly_one_of_two_validators_dials() {
+        let keys: Vec<_> = (0..40).map(|seed| SecretKey::from_seed([seed; 32]).public()).collect();
+        for left in &keys {
+            for right in &keys {
+                let callers = u8::from(dials(left, right)) + u8::from(dials(right, left));
+                assert_eq!(callers, u8::from(left != right));
+            }
+        }
+    }
+}
