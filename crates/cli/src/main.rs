@@ -1,13 +1,24 @@
 //! The `tollway` program.
 
+mod burn;
+mod devnet;
 mod exit;
+mod export;
+mod http;
 mod output;
+mod setup;
 
-use std::process::ExitCode;
+use std::{path::PathBuf, process::ExitCode};
 
 use clap::{CommandFactory, Parser, Subcommand};
 
-use crate::output::Output;
+use crate::{
+    output::Output,
+    setup::{ceremony, init},
+};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A payments ledger that tolerates Byzantine validators.
 #[derive(Parser)]
@@ -22,13 +33,40 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a test network on this machine until interrupted, making it first if need be.
+    Devnet(devnet::Options),
+    /// Write a test network: genesis, and a folder for each node.
+    Init {
+        /// The folder to write.
+        #[arg(long)]
+        dir: PathBuf,
+        #[command(flatten)]
+        options: init::Options,
+    },
+    /// Make a real node's secret key, and the card that its operator publishes.
+    Keygen(ceremony::KeygenOptions),
+    /// Assemble a real network's genesis from its validators' cards and its first accounts.
+    Genesis(ceremony::GenesisOptions),
+    /// Check a real network's genesis, and write a node's configuration for it.
+    Join(ceremony::JoinOptions),
+    /// Write a node's blocks, transfers and balances as CSV files.
+    Export(export::Options),
+    /// Calibrate the burn, and show the time asked for beside the time measured.
+    Burn(burn::Options),
     /// Print a script that completes these commands in a shell.
     Completions { shell: clap_complete::Shell },
 }
 
 impl Command {
-    fn run(self, _output: Output) -> anyhow::Result<()> {
+    fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
+            Self::Devnet(options) => devnet::run(options, output),
+            Self::Init { dir, options } => output.print(&init::run(&dir, &options)?),
+            Self::Keygen(options) => output.print(&ceremony::keygen(options)?),
+            Self::Genesis(options) => output.print(&ceremony::genesis(&options)?),
+            Self::Join(options) => output.print(&ceremony::join(&options)?),
+            Self::Export(options) => output.print(&export::run(options)?),
+            Self::Burn(options) => output.print(&burn::run(&options)?),
             Self::Completions { shell } => {
                 let mut command = Arguments::command();
                 clap_complete::generate(shell, &mut command, "tollway", &mut std::io::stdout());

@@ -1,0 +1,154 @@
+//! `tollway devnet`: a test network on this machine, each node in a process of its own.
+
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+    process::Stdio,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use serde::Serialize;
+use tokio::{
+    process::{ChildStdin, Command},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tollway_node::process::{ClusterNode, Folder, StopSignals};
+
+use crate::{
+    http::NodeApi,
+    output::Output,
+    setup::{self, init},
+};
+
+/// How long nodes have to stop by themselves before they are killed.
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Args)]
+pub struct Options {
+    /// The network's folder. If it holds one already, that chain goes on and the options below
+    /// are not used.
+    #[arg(long, default_value = "devnet")]
+    dir: PathBuf,
+    #[command(flatten)]
+    init: init::Options,
+}
+
+#[derive(Serialize)]
+struct Running {
+    program: String,
+    dir: PathBuf,
+    nodes: Vec<RunningNode>,
+}
+
+#[derive(Serialize)]
+struct RunningNode {
+    #[serde(flatten)]
+    node: ClusterNode,
+    pid: u32,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(options: Options, output: Output) -> Result<()> {
+    if setup::is_vacant(&options.dir)? {
+        eprintln!("{}", init::run(&options.dir, &options.init)?);
+    }
+    let mut signals = StopSignals::listen()?;
+    let mut nodes = Nodes::default();
+    let result = tokio::select! {
+        biased;
+        () = signals.received() => Ok(()),
+        result = supervise(&mut nodes, &options.dir, output) => result,
+    };
+    nodes.stop().await;
+    result
+}
+
+async fn supervise(nodes: &mut Nodes, dir: &Path, output: Output) -> Result<()> {
+    let cluster = Folder::new(dir).cluster()?;
+    let program = std::env::args().next().unwrap_or("tollway".into());
+    let mut running = Running { program, dir: dir.into(), nodes: Vec::new() };
+    for node in cluster.nodes {
+        running.nodes.push(RunningNode { pid: nodes.start(dir.join(&node.dir))?, node });
+    }
+    tokio::select! {
+        ready = all_ready(&running.nodes) => ready?,
+        Some(ending) = nodes.next_ending() => bail!("{ending}"),
+    }
+    output.print(&running)?;
+    // Killing a node to see the rest carry on is a fair use of a test network.
+    while let Some(ending) = nodes.next_ending().await {
+        eprintln!("{ending}");
+    }
+    bail!("every node has stopped")
+}
+
+async fn all_ready(nodes: &[RunningNode]) -> Result<()> {
+    for RunningNode { node, .. } in nodes {
+        let api = NodeApi::new(&node.api)?;
+        while !api.is_ready().await {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+    Ok(())
+}
+
+#[derive(Default)]
+struct Nodes {
+    /// Each node runs until its pipe closes, so none outlives this process, however that ends.
+    lifelines: Vec<ChildStdin>,
+    endings: JoinSet<String>,
+}
+
+impl Nodes {
+    fn start(&mut self, dir: PathBuf) -> Result<u32> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["node", "--until-stdin-closes", "--dir"]).arg(&dir);
+        if std::env::var_os("TOLLWAY_LOG").is_none() {
+            command.env("TOLLWAY_LOG", "error,tollway=warn");
+        }
+        let child = command.stdin(Stdio::piped()).kill_on_drop(true).spawn();
+        let mut child = child.context("cannot start a node")?;
+        let pid = child.id().expect("it has not been waited for");
+        self.lifelines.extend(child.stdin.take());
+        self.endings.spawn(async move {
+            match child.wait().await {
+                Ok(status) => format!("{} stopped ({status})", dir.display()),
+                Err(error) => format!("{} is lost: {error}", dir.display()),
+            }
+        });
+        Ok(pid)
+    }
+
+    async fn next_ending(&mut self) -> Option<String> {
+        self.endings.join_next().await?.ok()
+    }
+
+    async fn stop(mut self) {
+        self.lifelines.clear();
+        let all_ended = async { while self.next_ending().await.is_some() {} };
+        if timeout(STOP_TIMEOUT, all_ended).await.is_err() {
+            self.endings.shutdown().await;
+        }
+    }
+}
+
+impl fmt::Display for Running {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "The network is running. Each address also serves a dashboard.")?;
+        for RunningNode { node, pid } in &self.nodes {
+            writeln!(formatter, "  {}  {}  pid {pid}", node.dir.display(), node.api)?;
+        }
+        let (program, dir) = (&self.program, self.dir.display());
+        write!(
+            formatter,
+            "\nSend a first payment from another terminal:\n\
+             \x20 {program} pay --dir {dir} --from 1 --to 2 --amount 100\n\
+             \x20 {program} balance --dir {dir} 2\n\
+             \nCtrl-C stops it, and the same command goes on with the same chain."
+        )
+    }
+}

@@ -1,0 +1,178 @@
+//! `tollway export`: one node's ledger as three CSV files.
+//!
+//! The balances come first, in one answer from one height. Committed blocks never change, so those
+//! up to that height agree with them however far the chain has moved on.
+
+use std::{
+    fmt,
+    fs::{self, File},
+    io::{BufWriter, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use clap::{Args, value_parser};
+use futures::{StreamExt, stream};
+use serde::Serialize;
+use tollway_protocol::{
+    Code, Genesis, Height, Payee, Rules, SignedTransfer, StateSummary,
+    api::{Block, Status},
+    decode,
+};
+
+use crate::{http::NodeApi, output::progress};
+
+/// Blocks being fetched at once. Each may be tens of megabytes.
+const BLOCKS_IN_FLIGHT: usize = 8;
+
+#[derive(Args)]
+pub struct Options {
+    /// The node's API.
+    #[arg(long, value_name = "URL")]
+    node: String,
+    /// The folder for blocks.csv, transfers.csv and balances.csv.
+    #[arg(long)]
+    out: PathBuf,
+    /// The first block.
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u64).range(1..))]
+    from: u64,
+}
+
+#[derive(Serialize)]
+pub struct Exported {
+    out: PathBuf,
+    first_height: Height,
+    last_height: Height,
+    transfers: u64,
+    accounts: u32,
+}
+
+#[tokio::main]
+pub async fn run(options: Options) -> Result<Exported> {
+    let node = NodeApi::new(&options.node)?;
+    let result = export(&node, &options).await;
+    if result.as_ref().is_err_and(|error| error.downcast_ref() == Some(&Code::Pruned)) {
+        let Status { earliest_height, .. } = node.json("/v1/status").await?;
+        return Err(anyhow!(
+            "the node has pruned the blocks below {}: give a later --from, or ask a follower",
+            earliest_height.unwrap_or_default()
+        ));
+    }
+    result
+}
+
+async fn export(node: &NodeApi, Options { out, from, .. }: &Options) -> Result<Exported> {
+    let Genesis { rules, .. } = node.json("/v1/genesis").await?;
+    let answer = node.binary("/v1/balances").await?;
+    let mut balances = &answer[..];
+    let state = StateSummary::deserialize(&mut balances).context("the balances are malformed")?;
+    ensure!(balances.len() == 8 * state.accounts as usize, "the balances are cut short");
+    ensure!(*from <= state.height.0 + 1, "the node has only executed up to block {}", state.height);
+
+    fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
+    let mut blocks_file =
+        Table::create(out, "blocks.csv", "height,hash,time_ms,transfers,carried_root,state_root")?;
+    let mut transfers_file =
+        Table::create(out, "transfers.csv", "height,index,id,from,to,amount,fee_limit,fee")?;
+    let mut balances_file = Table::create(out, "balances.csv", "account,balance")?;
+
+    let bar = progress("exporting blocks", state.height.0 + 1 - from);
+    let fetch = |height| tokio::spawn(fetch_block(node.clone(), rules, Height(height)));
+    let mut blocks = stream::iter(*from..=state.height.0).map(fetch).buffered(BLOCKS_IN_FLIGHT);
+    let (mut previous, mut total) = (None, 0);
+    while let Some(fetched) = blocks.next().await {
+        let (block, rows) = fetched??;
+        let Block { height, hash, parent, time_ms, transfers, carried_root, .. } = block;
+        let root = if height == state.height { Some(state.root()) } else { block.state_root };
+        let root = root.with_context(|| format!("the node has no root for block {height}"))?;
+        let is_one_chain = previous.is_none_or(|previous| previous == parent)
+            && block.state_root.is_none_or(|reported| reported == root);
+        ensure!(is_one_chain, "the node contradicts itself at block {height}");
+        writeln!(blocks_file.rows, "{height},{hash},{time_ms},{transfers},{carried_root},{root}")?;
+        transfers_file.rows.write_all(&rows)?;
+        (previous, total) = (Some(hash), total + u64::from(transfers));
+        bar.inc(1);
+    }
+    for (account, balance) in balances.as_chunks().0.iter().enumerate() {
+        writeln!(balances_file.rows, "{account},{}", u64::from_le_bytes(*balance))?;
+    }
+    [blocks_file, transfers_file, balances_file].into_iter().try_for_each(Table::finish)?;
+    Ok(Exported {
+        out: out.clone(),
+        first_height: Height(*from),
+        last_height: state.height,
+        transfers: total,
+        accounts: state.accounts,
+    })
+}
+
+/// A block, and its lines of `transfers.csv`.
+async fn fetch_block(node: NodeApi, rules: Rules, height: Height) -> Result<(Block, Bytes)> {
+    let block: Block = node.json(&format!("/v1/blocks/{height}")).await?;
+    if block.transfers == 0 {
+        return Ok((block, Bytes::new()));
+    }
+    let answer = node.binary(&format!("/v1/blocks/{height}/transfers")).await?;
+    let transfers: Vec<SignedTransfer> = decode(&answer)?;
+    ensure!(transfers.len() == block.transfers as usize, "block {height} is cut short");
+    let opens = |signed: &&SignedTransfer| matches!(signed.transfer.to, Payee::New(_));
+    let mut opened = match transfers.iter().filter(opens).count() as u32 {
+        0 => 0..0,
+        openings => {
+            let accounts = accounts_after(&node, &rules, height).await?;
+            accounts.saturating_sub(openings)..accounts
+        }
+    };
+    let mut rows = Vec::new();
+    for (index, SignedTransfer { transfer, .. }) in transfers.iter().enumerate() {
+        let to = match transfer.to {
+            Payee::Account(account) => account.0,
+            Payee::New(_) => opened.next().context("more accounts were opened than exist")?,
+        };
+        let (id, from, amount) = (transfer.id, transfer.from, transfer.amount);
+        let (fee_limit, fee) = (transfer.fee_limit, transfer.fee(&rules));
+        writeln!(rows, "{height},{index},{id},{from},{to},{amount},{fee_limit},{fee}")?;
+    }
+    Ok((block, rows.into()))
+}
+
+/// How many accounts there are after a block, which the header k blocks later says.
+async fn accounts_after(node: &NodeApi, rules: &Rules, height: Height) -> Result<u32> {
+    let later: Block = node.json(&format!("/v1/blocks/{}", height.plus(rules.k))).await?;
+    Ok(later.finality.context("a committed block has no proof")?.0.header.carried.accounts)
+}
+
+/// A CSV file that gets its name only once it is whole.
+struct Table {
+    path: PathBuf,
+    rows: BufWriter<File>,
+}
+
+impl Table {
+    fn create(folder: &Path, name: &str, header: &str) -> Result<Self> {
+        let path = folder.join(name);
+        let file = File::create(path.with_added_extension("partial"));
+        let file = file.with_context(|| format!("cannot write {}", path.display()))?;
+        let mut rows = BufWriter::with_capacity(1 << 20, file);
+        writeln!(rows, "{header}")?;
+        Ok(Self { path, rows })
+    }
+
+    fn finish(mut self) -> Result<()> {
+        self.rows.flush()?;
+        Ok(fs::rename(self.path.with_added_extension("partial"), &self.path)?)
+    }
+}
+
+impl fmt::Display for Exported {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { out, first_height, last_height, transfers, accounts } = self;
+        write!(
+            formatter,
+            "Wrote blocks {first_height} to {last_height}, {transfers} transfers and {accounts} balances to {}.",
+            out.display()
+        )
+    }
+}

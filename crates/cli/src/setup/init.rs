@@ -1,0 +1,193 @@
+//! `tollway init`: a test network, with every key made from one seed.
+
+use std::{
+    fmt,
+    fs::File,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use clap::{Args, value_parser};
+use rayon::prelude::*;
+use serde::Serialize;
+use tollway_node::{
+    limits::FOLLOWERS_MAX,
+    process::{Address, Cluster, ClusterNode, Config, Folder, Follower, History, Peer, Retention},
+};
+use tollway_protocol::{
+    AccountId, Amount, Hash, Rules, ValidatorSecret,
+    limits::{ACCOUNTS_MAX, VALIDATORS_MAX},
+    test_seed::TestSeed,
+};
+
+use super::{Accounts, found, funding, is_vacant, node_folder, rules::RuleOptions, supply};
+use crate::output::progress;
+
+/// Keys that a thread makes between two steps of the progress bar.
+const KEYS_PER_STEP: usize = 4096;
+
+#[derive(Args)]
+pub struct Options {
+    /// How many validators. Four tolerate one that fails.
+    #[arg(long, default_value_t = 4, value_parser = value_parser!(u16).range(1..=VALIDATORS_MAX as i64))]
+    validators: u16,
+    /// How many followers, which are numbered after the validators and keep every block.
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u16).range(..=FOLLOWERS_MAX as i64))]
+    followers: u16,
+    /// A CSV file of `first_account,count,balance`. Its first row covers all accounts, and later
+    /// rows override it.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["accounts", "balance"])]
+    funding: Option<PathBuf>,
+    /// How many accounts, if there is no funding file.
+    #[arg(long, default_value_t = 100_000, value_parser = value_parser!(u32).range(1..=ACCOUNTS_MAX as i64))]
+    accounts: u32,
+    /// What each of those accounts holds.
+    #[arg(long, default_value_t = Amount(1_000_000))]
+    balance: Amount,
+    /// Node I listens for peers on this port + 2I, and for clients on the next.
+    #[arg(long, default_value_t = 9000, value_parser = value_parser!(u16).range(1..))]
+    base_port: u16,
+    /// The names or IP addresses that the nodes are dealt over, in turn.
+    #[arg(long, value_delimiter = ',', default_value = "127.0.0.1")]
+    hosts: Vec<String>,
+    /// How long validators keep blocks, such as 90s, 2h or forever.
+    #[arg(long, default_value_t = History::default().retention)]
+    retention: Retention,
+    /// How often a node saves its state.
+    #[arg(long, default_value_t = History::default().snapshot_interval)]
+    snapshot_interval: humantime::Duration,
+    /// Any text. With it and --burn-rounds, the same options give the same folder on any machine.
+    #[arg(long)]
+    seed: Option<String>,
+    #[command(flatten)]
+    rules: RuleOptions,
+}
+
+#[derive(Serialize)]
+pub struct Made {
+    dir: PathBuf,
+    network: Hash,
+    accounts: u32,
+    supply: Amount,
+    rules: Rules,
+    nodes: Vec<ClusterNode>,
+}
+
+pub fn run(dir: &Path, options: &Options) -> Result<Made> {
+    ensure!(is_vacant(dir)?, "{} is not empty", dir.display());
+    let addresses = options.addresses()?;
+    let balances = options.balances()?;
+    // Refused now, before the long wait for the keys.
+    supply(&balances)?;
+    // Timed before the keys occupy every core.
+    let rules = options.rules.rules();
+    let seed = TestSeed(match &options.seed {
+        Some(text) => Hash::tagged("tollway/test-seed", text).0,
+        None => rand::random(),
+    });
+    let mut publics: Vec<_> = (0..addresses.len() as u16)
+        .into_par_iter()
+        .map(|node| ValidatorSecret::from_seed(seed.node_seed(node)).public())
+        .collect();
+    let followers = publics.split_off(options.validators.into());
+
+    let folder = Folder::new(dir);
+    let accounts = Accounts { keys: account_keys(&seed, balances.len()), balances };
+    let network = found(&folder, "test", rules, publics, accounts)?;
+    folder.write_test_seed(&seed)?;
+
+    let validators = network.validators().iter().zip(&addresses);
+    let validators: Vec<_> = validators
+        .map(|(public, address)| Peer { identity: public.identity, address: address.clone() })
+        .collect();
+    let followers: Vec<_> = followers.iter().map(|f| Follower { identity: f.identity }).collect();
+    let is_local = addresses.iter().all(Address::is_loopback);
+    let mut nodes = Vec::new();
+    for (node, address) in (0..).zip(&addresses) {
+        let name = PathBuf::from(format!("node-{node}"));
+        let listen = SocketAddr::new(interface(address, is_local), address.port());
+        let api = SocketAddr::new(listen.ip(), address.port() + 1);
+        let config = Config {
+            history: options.history(node),
+            followers: followers.clone(),
+            ..node_folder::config("..".into(), listen, api, validators.clone())
+        };
+        node_folder::create(&dir.join(&name), &seed.node_seed(node))?;
+        config.write(&dir.join(&name))?;
+        let api = format!("http://{}", Address::new(&address.host(), api.port())?);
+        nodes.push(ClusterNode { dir: name, api });
+    }
+    // Written last, so a folder that has it is whole.
+    folder.write_cluster(&Cluster { nodes: nodes.clone() })?;
+    let genesis = network.genesis();
+    let (accounts, supply) = (genesis.state.accounts, genesis.supply);
+    Ok(Made { dir: dir.into(), network: network.id(), accounts, supply, rules, nodes })
+}
+
+impl Options {
+    /// Where each node listens for peers.
+    fn addresses(&self) -> Result<Vec<Address>> {
+        let nodes = self.validators + self.followers;
+        let last_port = self.base_port.checked_add(2 * nodes - 1);
+        ensure!(last_port.is_some(), "--base-port leaves no room for {} ports", 2 * nodes);
+        let address = |(node, host): (u16, &String)| Address::new(host, self.base_port + 2 * node);
+        Ok((0..nodes).zip(self.hosts.iter().cycle()).map(address).collect::<Result<_, _>>()?)
+    }
+
+    fn balances(&self) -> Result<Vec<Amount>> {
+        let Some(path) = &self.funding else {
+            return Ok(vec![self.balance; self.accounts as usize]);
+        };
+        let read = || {
+            let file = File::open(path)?;
+            let bar = progress("reading the funding file", file.metadata()?.len());
+            funding::read(bar.wrap_read(file))
+        };
+        read().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    fn history(&self, node: u16) -> History {
+        let retention = if node < self.validators { self.retention } else { Retention::Forever };
+        History { retention, snapshot_interval: self.snapshot_interval }
+    }
+}
+
+/// A network that is all on this machine stays closed to others.
+fn interface(address: &Address, is_local: bool) -> IpAddr {
+    match (address.host().parse::<IpAddr>().ok(), is_local) {
+        (ip, true) => ip.unwrap_or(Ipv4Addr::LOCALHOST.into()),
+        (Some(IpAddr::V6(_)), false) => Ipv6Addr::UNSPECIFIED.into(),
+        (_, false) => Ipv4Addr::UNSPECIFIED.into(),
+    }
+}
+
+fn account_keys(seed: &TestSeed, accounts: usize) -> Bytes {
+    let bar = progress("making account keys", accounts as u64);
+    let mut keys = vec![[0; 32]; accounts];
+    keys.par_chunks_mut(KEYS_PER_STEP).enumerate().for_each(|(step, keys)| {
+        for (key, account) in keys.iter_mut().zip(step * KEYS_PER_STEP..) {
+            *key = seed.account_key(AccountId(account as u32)).public().0;
+        }
+        bar.inc(keys.len() as u64);
+    });
+    keys.into_flattened().into()
+}
+
+impl fmt::Display for Made {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { dir, network, accounts, supply, rules, nodes } = self;
+        let Rules { k, block_interval_ms, burn_us, burn_rounds, .. } = rules;
+        write!(
+            formatter,
+            "Wrote a test network of {} nodes to {}. Its keys are not secret.\n\
+             \x20 id        {network}\n\
+             \x20 accounts  {accounts}, holding {supply}\n\
+             \x20 blocks    every {block_interval_ms} ms, k = {k}\n\
+             \x20 burn      {burn_us} µs as {burn_rounds} rounds",
+            nodes.len(),
+            dir.display(),
+        )
+    }
+}
