@@ -5,6 +5,7 @@ pub mod limits;
 pub mod peers;
 pub mod process;
 pub mod recovery;
+pub mod store;
 mod watch;
 
 pub use host::{Host, Priority, Runtime, Workers};

@@ -1,0 +1,208 @@
+//! Did this transfer happen? Its expiry names the blocks to ask, and their tables the batches.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+};
+
+use futures::{StreamExt, stream};
+use tokio::sync::mpsc::{Receiver, Sender};
+use tollway_protocol::{
+    Batch, Block, Entry, Hash, Height, Position, SignedTransfer, Timestamp, Transfer,
+};
+
+use super::{
+    Store,
+    disk::Cache,
+    fingerprints::{self, Key, Probe, Table},
+    index::{Committed, Window},
+    record::Kind,
+    writer::Job,
+};
+use crate::{Host, Priority, limits::STORE_SEARCHED_BLOCKS_MAX};
+
+/// What the kept history says of a transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Search {
+    /// A transfer with the same sender and id is there. Its other terms may differ.
+    Found(Position),
+    /// It is in no block that could hold it, up to the highest one committed to the store.
+    Absent,
+    /// Some block that could hold it is pruned, damaged or not yet fetched.
+    Pruned,
+}
+
+impl Store {
+    /// Looks for the transfer's sender and id in the blocks whose time fits its expiry.
+    pub async fn find(&self, transfer: &Transfer) -> Search {
+        self.find_all(&[*transfer]).await[0]
+    }
+
+    /// [`Self::find`] for each transfer. Those that expire close together share their reads.
+    pub async fn find_all(&self, transfers: &[Transfer]) -> Vec<Search> {
+        let mut groups = BTreeMap::<u64, (Vec<usize>, Vec<Transfer>)>::new();
+        let lifetime_ms = self.log.network.rules().lifetime_max_ms.max(1);
+        for (number, transfer) in transfers.iter().enumerate() {
+            let (numbers, group) = groups.entry(transfer.expires_at.0 / lifetime_ms).or_default();
+            numbers.push(number);
+            group.push(*transfer);
+        }
+        let mut answers = vec![Search::Pruned; transfers.len()];
+        for (numbers, group) in groups.into_values() {
+            let _turn = self.log.searches.acquire().await;
+            for (number, answer) in numbers.into_iter().zip(self.find_group(&group).await) {
+                answers[number] = answer;
+            }
+        }
+        answers
+    }
+
+    /// The times of the blocks that could hold the transfer.
+    fn lifetime(&self, transfer: &Transfer) -> RangeInclusive<Timestamp> {
+        transfer.expires_at.minus(self.log.network.rules().lifetime_max())..=transfer.expires_at
+    }
+
+    async fn find_group(&self, group: &[Transfer]) -> Vec<Search> {
+        let times = group.iter().map(|transfer| self.lifetime(transfer));
+        let span = |a: RangeInclusive<Timestamp>, b: RangeInclusive<Timestamp>| {
+            *a.start().min(b.start())..=*a.end().max(b.end())
+        };
+        let Some(times) = times.reduce(span) else { return Vec::new() };
+        let Window { blocks, mut holes } = self.log.state.lock().index.window(times);
+
+        let search = |(height, committed): (Height, Committed)| async move {
+            let fits = |transfer: &&Transfer| self.lifetime(transfer).contains(&committed.time);
+            let wanted = group.iter().filter(fits).copied().collect();
+            (height, committed.time, self.search_block(committed, wanted).await)
+        };
+        let mut searched = stream::iter(blocks).map(search).buffered(STORE_SEARCHED_BLOCKS_MAX);
+        let mut seen = BTreeMap::<_, Vec<_>>::new();
+        while let Some((height, time, sightings)) = searched.next().await {
+            let Some(sightings) = sightings else {
+                holes.push(time..=time);
+                continue;
+            };
+            for Sighting { transfer, index } in sightings {
+                let place = (Position { height, index }, time, transfer.expires_at);
+                seen.entry((transfer.from, transfer.id)).or_default().push(place);
+            }
+        }
+
+        let answer = |transfer: &Transfer| {
+            let times = self.lifetime(transfer);
+            let seen = seen.get(&(transfer.from, transfer.id)).into_iter().flatten();
+            let mut seen = seen.filter(|(_, time, _)| times.contains(time));
+            let overlaps = |hole: &RangeInclusive<Timestamp>| {
+                hole.start() <= times.end() && times.start() <= hole.end()
+            };
+            // An id may be used again once it expires, so a namesake with another expiry does not
+            // rule out the transfer itself in a block that is missing.
+            match seen.clone().find(|(.., expires_at)| *expires_at == transfer.expires_at) {
+                Some(&(position, ..)) => Search::Found(position),
+                None if holes.iter().any(overlaps) => Search::Pruned,
+                None => seen.next().map_or(Search::Absent, |seen| Search::Found(seen.0)),
+            }
+        };
+        group.iter().map(answer).collect()
+    }
+
+    /// The block's transfers that share a sender and id with one wanted. `None` if it is missing.
+    async fn search_block(&self, block: Committed, wanted: Vec<Transfer>) -> Option<Vec<Sighting>> {
+        if block.transfers == 0 || wanted.is_empty() {
+            return Some(Vec::new());
+        }
+        let hash = block.block;
+        let table = self.log.state.lock().index.block(hash)?.table;
+        let entries = match table {
+            Some(table) => self.suspects(table, &wanted).await,
+            None => None,
+        };
+        match entries {
+            Some(entries) if entries.is_empty() => Some(Vec::new()),
+            Some(entries) => self.search_entries(hash, entries, wanted).await,
+            None => self.search_whole(hash, wanted).await,
+        }
+    }
+
+    /// The entries that may hold any of the transfers. `None` if the table cannot tell.
+    async fn suspects(&self, table: Table, wanted: &[Transfer]) -> Option<Vec<u32>> {
+        let key = Key::new(table.seed);
+        let probe = |transfer| key.probe(transfer, table.page_count());
+        let mut probes: Vec<Probe> = wanted.iter().map(probe).collect();
+        probes.sort_unstable_by_key(|probe| probe.page);
+        let by_page = || probes.chunk_by(|left, right| left.page == right.page);
+        let addresses: Vec<_> = by_page().map(|probes| table.page(probes[0].page)).collect();
+        let pages = self.log.read(&addresses, Cache::Keep).await?;
+        let mut entries = Vec::new();
+        for (probes, page) in by_page().zip(pages) {
+            let page = page.body(Kind::Page)?;
+            for probe in probes {
+                entries.extend(probe.entries(&page)?);
+            }
+        }
+        entries.sort_unstable();
+        entries.dedup();
+        Some(entries)
+    }
+
+    async fn search_entries(
+        &self,
+        hash: Hash,
+        entries: Vec<u32>,
+        wanted: Vec<Transfer>,
+    ) -> Option<Vec<Sighting>> {
+        let (contents, batches) = self.log.batches(hash, Some(&entries)).await?;
+        let search = move || {
+            let batches = batches.into_iter().map(|bytes| Batch::decode(bytes).ok());
+            let batches: Vec<_> = batches.collect::<Option<_>>()?;
+            let entries = entries.iter().map(|&entry| &contents.outline.entries[entry as usize]);
+            Some(sightings(entries.zip(&batches), &wanted))
+        };
+        self.log.host.compute(Priority::Background, search).await
+    }
+
+    /// For a block whose table is missing or damaged. It gets a new one.
+    async fn search_whole(&self, hash: Hash, wanted: Vec<Transfer>) -> Option<Vec<Sighting>> {
+        let block = self.block(hash).await?;
+        let _ = self.unfingerprinted.try_send(block.clone());
+        let search = move || sightings(block.parts().map(|(e, batch)| (e, &**batch)), &wanted);
+        Some(self.log.host.compute(Priority::Background, search).await)
+    }
+}
+
+/// An ordered transfer, and its index in its block.
+struct Sighting {
+    transfer: Transfer,
+    index: u32,
+}
+
+fn sightings<'a>(
+    parts: impl Iterator<Item = (&'a Entry, &'a Batch)>,
+    wanted: &[Transfer],
+) -> Vec<Sighting> {
+    let wanted: BTreeSet<_> = wanted.iter().map(|transfer| (transfer.from, transfer.id)).collect();
+    let mut sightings = Vec::new();
+    for (entry, batch) in parts {
+        for (place, &SignedTransfer { transfer, .. }) in (0..).zip(batch.transfers()) {
+            if wanted.contains(&(transfer.from, transfer.id))
+                && let Some(index) = entry.index_of(place)
+            {
+                sightings.push(Sighting { transfer, index });
+            }
+        }
+    }
+    sightings
+}
+
+/// Builds a table for each block that it is sent, and has it written.
+pub async fn fingerprint(host: Host, mut blocks: Receiver<Arc<Block>>, jobs: Sender<Job>) {
+    while let Some(block) = blocks.recv().await {
+        let seed = host.random() as u32;
+        let build = move || {
+            let pages = fingerprints::build(&block, seed);
+            Job::Fingerprints { height: block.height(), block: block.hash(), seed, pages }
+        };
+        let _ = jobs.send(host.compute(Priority::Background, build).await).await;
+    }
+}

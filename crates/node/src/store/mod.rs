@@ -1,0 +1,292 @@
+//! The block log: every block that this node vouched for or saw committed.
+//!
+//! It is one append-only run of checksummed records, cut into segment files. Batches are written
+//! as they arrive, so storing a block adds only its outline, the batches that came last, and one
+//! short sync. Nothing is moved or overwritten, and pruning removes whole segments.
+//!
+//! - **A block is durable when [`Store::put`] returns**, whatever became of unsynced writes.
+//! - **A read returns what was written, or nothing.** What fails a check leaves the index, and
+//!   [`Store::history`] with it. Storing it again repairs it.
+//! - **A failed write, sync or removal stops the node** through [`Host::fail`], and whoever waits
+//!   for it waits for good.
+//!
+//! `journal/block-log.md` has the reasons and the measurements.
+
+mod disk;
+mod files;
+mod find;
+mod fingerprints;
+mod format;
+mod index;
+mod note;
+mod open;
+mod read;
+mod recent;
+mod record;
+mod segment;
+mod staging;
+mod state;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::{future::pending, ops::RangeInclusive, sync::Arc};
+
+use bytes::Bytes;
+use commonware_runtime::Error;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tollway_protocol::{
+    Batch, Block, Finality, Finalization, Hash, Header, Height, Network, Outline, Timestamp,
+};
+
+pub use self::find::Search;
+use self::{
+    disk::Disk,
+    files::Files,
+    note::Commit,
+    open::OpenError,
+    state::State,
+    writer::{Job, Writer},
+};
+use crate::{
+    Host, Runtime,
+    limits::{
+        STORE_DESCENDANTS_MAX, STORE_JOBS_MAX, STORE_READS_MAX, STORE_SEARCHES_MAX,
+        STORE_UNFINGERPRINTED_MAX,
+    },
+};
+
+#[derive(Clone)]
+pub struct Store {
+    log: Arc<Log>,
+    jobs: mpsc::Sender<Job>,
+    unfingerprinted: mpsc::Sender<Arc<Block>>,
+}
+
+/// What the handles share with the store's own tasks.
+struct Log {
+    host: Host,
+    network: Arc<Network>,
+    files: Files,
+    state: Mutex<State>,
+    /// Turns at reading batches, which bound the memory that reads take.
+    reads: Semaphore,
+    searches: Semaphore,
+}
+
+impl Store {
+    /// Never returns if the log is another version's or network's, or the disk refuses.
+    pub async fn open(context: impl Runtime, host: Host, network: Arc<Network>) -> Self {
+        Self::on(Box::new(context), host, network).await
+    }
+
+    async fn on(disk: Box<dyn Disk>, host: Host, network: Arc<Network>) -> Self {
+        match Self::try_open(disk, host.clone(), network).await {
+            Ok(store) => store,
+            Err(error) => {
+                host.fail(format_args!("cannot open the block log in the data folder: {error}"));
+                pending().await
+            }
+        }
+    }
+
+    async fn try_open(
+        disk: Box<dyn Disk>,
+        host: Host,
+        network: Arc<Network>,
+    ) -> Result<Self, OpenError> {
+        let names = open::list(&*disk, network.id()).await?;
+        let next_number = names.last().map_or(0, |last| last.number.saturating_add(1));
+        let log = Arc::new(Log {
+            host: host.clone(),
+            network,
+            files: Files::new(disk),
+            state: Mutex::default(),
+            reads: Semaphore::new(STORE_READS_MAX),
+            searches: Semaphore::new(STORE_SEARCHES_MAX),
+        });
+        log.load(names).await?;
+        let (jobs, queue) = mpsc::channel(STORE_JOBS_MAX);
+        Writer::start(log.clone(), queue, next_number).await?;
+        let (unfingerprinted, blocks) = mpsc::channel(STORE_UNFINGERPRINTED_MAX);
+        host.spawn("store_fingerprints", find::fingerprint(host.clone(), blocks, jobs.clone()));
+        Ok(Self { log, jobs, unfingerprinted })
+    }
+
+    /// A hint that the batch will be in a block, so that writing it now shortens that [`Self::put`].
+    pub fn stage(&self, batch: &Arc<Batch>) {
+        let staging = &mut self.log.state.lock().staging;
+        let was_due = staging.is_due();
+        staging.offer(batch);
+        if staging.is_due() && !was_due {
+            // With its queue full, the writer is awake anyway.
+            let _ = self.jobs.try_send(Job::Wake);
+        }
+    }
+
+    /// Makes the block durable, whether or not it is committed. Repeating it is harmless.
+    pub async fn put(&self, block: Arc<Block>) {
+        if self.holds_intact(block.hash()).await {
+            return;
+        }
+        let (done, durable) = oneshot::channel();
+        let _ = self.jobs.send(Job::Put(block.clone(), done)).await;
+        if durable.await.is_err() {
+            return pending().await;
+        }
+        if block.header().transfers > 0 {
+            // If there is no room, the first search that needs the table has it built.
+            let _ = self.unfingerprinted.try_send(block.clone());
+        }
+        self.keep_in_memory(block);
+    }
+
+    /// A copy that was neither written nor read lately is read back before it is relied on.
+    async fn holds_intact(&self, hash: Hash) -> bool {
+        let is_recent = self.log.state.lock().recent.contains(hash);
+        if !is_recent && self.log.batches(hash, None).await.is_none() {
+            return false;
+        }
+        self.log.state.lock().index.block(hash).is_some()
+    }
+
+    fn keep_in_memory(&self, block: Arc<Block>) {
+        let released = self.log.state.lock().recent.insert(block);
+        drop(released);
+    }
+
+    /// Records that a block that was [`put`](Self::put) is committed. Heights may come in any order.
+    ///
+    /// Reads see it on return. It is durable once a later `put` returns, or within a second or so.
+    pub async fn commit(&self, header: &Header, finalization: Option<Finalization>) {
+        if let Some(known) = self.log.commit(header.height).await
+            && known.header == *header
+            && (known.finalization.is_some() || finalization.is_none())
+        {
+            return;
+        }
+        let Ok(room) = self.jobs.reserve().await else { return pending().await };
+        let commit = Arc::new(Commit { header: header.clone(), finalization });
+        let (hash, mut state) = (header.hash(), self.log.state.lock());
+        state.commit(hash, commit.clone());
+        room.send(Job::Commit(commit));
+    }
+
+    /// The highest unbroken run of heights whose block and commit are both kept.
+    pub fn history(&self) -> Option<RangeInclusive<Height>> {
+        self.log.state.lock().index.history()
+    }
+
+    /// The first kept height whose block's time is `time` or later.
+    pub fn height_at(&self, time: Timestamp) -> Option<Height> {
+        self.log.state.lock().index.height_at(time)
+    }
+
+    /// The size of the log on disk.
+    pub fn bytes(&self) -> u64 {
+        self.log.state.lock().index.bytes()
+    }
+
+    /// The committed header, and the finalization if that very block has one. Genesis has none.
+    pub async fn header(&self, height: Height) -> Option<(Header, Option<Finalization>)> {
+        if height == Height::GENESIS {
+            return Some((self.log.network.genesis_header(), None));
+        }
+        let Commit { header, finalization } = self.log.commit(height).await?;
+        Some((header, finalization))
+    }
+
+    /// Proof of the block's commit, through the nearest finalization at or above it.
+    pub async fn finality(&self, height: Height) -> Option<Finality> {
+        let (header, mut finalization) = self.header(height).await?;
+        let mut descendants: Vec<Header> = Vec::new();
+        while finalization.is_none() && descendants.len() < STORE_DESCENDANTS_MAX {
+            let parent = descendants.last().unwrap_or(&header);
+            let child = self.log.commit(parent.height.next()).await?;
+            if child.header.parent != parent.hash() {
+                return None;
+            }
+            descendants.push(child.header);
+            finalization = child.finalization;
+        }
+        Some(Finality { header, descendants, finalization: finalization? })
+    }
+
+    pub async fn outline(&self, hash: Hash) -> Option<Outline> {
+        match self.block_in_memory(hash) {
+            Some(block) => Some(block.outline().clone()),
+            None => Some(self.log.contents(hash).await?.0.outline),
+        }
+    }
+
+    pub async fn block(&self, hash: Hash) -> Option<Arc<Block>> {
+        self.log.state.lock().index.block(hash)?;
+        if let Some(block) = self.block_in_memory(hash) {
+            return Some(block);
+        }
+        let _turn = self.log.reads.acquire().await;
+        // Whoever had the turn before may have wanted the same block.
+        if let Some(block) = self.block_in_memory(hash) {
+            return Some(block);
+        }
+        let block = self.log.block(hash).await?;
+        self.keep_in_memory(block.clone());
+        Some(block)
+    }
+
+    /// The committed block at this height.
+    pub async fn block_at(&self, height: Height) -> Option<Arc<Block>> {
+        let hash = self.log.state.lock().index.committed(height)?.block;
+        self.block(hash).await
+    }
+
+    /// The batches of these entries of a block. `None` also if a number is not an entry's.
+    pub async fn batches(&self, block: Hash, entries: &[u32]) -> Option<Vec<Bytes>> {
+        if let Some(block) = self.block_in_memory(block) {
+            let bytes = |&entry: &u32| Some(block.batches().get(entry as usize)?.bytes().clone());
+            return entries.iter().map(bytes).collect();
+        }
+        let _turn = self.log.reads.acquire().await;
+        Some(self.log.batches(block, Some(entries)).await?.1)
+    }
+
+    fn block_in_memory(&self, hash: Hash) -> Option<Arc<Block>> {
+        self.log.state.lock().block_in_memory(hash)
+    }
+
+    /// Forgets every block below the height, committed or abandoned, and frees what it can.
+    ///
+    /// Blocks that share a segment with a kept one may be back after a restart.
+    pub async fn prune(&self, below: Height) {
+        let spent = self.log.state.lock().index.prune(below);
+        for name in spent {
+            if let Err(error) = self.log.files.remove(name).await {
+                self.log.fail(&error);
+                return pending().await;
+            }
+        }
+    }
+}
+
+impl Log {
+    /// Runs a task whose failure stops the node.
+    fn spawn(
+        self: &Arc<Self>,
+        label: &'static str,
+        task: impl Future<Output = Result<(), Error>> + Send + 'static,
+    ) {
+        let log = self.clone();
+        self.host.spawn(label, async move {
+            if let Err(error) = task.await {
+                log.fail(&error);
+            }
+        });
+    }
+
+    fn fail(&self, error: &Error) {
+        self.host.fail(format_args!(
+            "cannot write the block log ({error}); check that the disk is neither full nor failing"
+        ));
+    }
+}

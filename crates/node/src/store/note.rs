@@ -1,0 +1,43 @@
+//! What records say. The index is nothing but the notes, applied in the order they were written.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollway_protocol::{Finalization, Hash, Header, Height, Outline, Timestamp};
+
+use super::{fingerprints::Table, record::Address};
+
+/// A block's outline, and where the batch of each entry is.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Contents {
+    pub outline: Outline,
+    pub batches: Vec<Address>,
+}
+
+/// The record that a block is committed.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Commit {
+    pub header: Header,
+    pub finalization: Option<Finalization>,
+}
+
+/// One change to the index. It is in the same segment as the record that it announces.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Note {
+    pub height: Height,
+    pub block: Hash,
+    pub news: News,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum News {
+    Stored {
+        contents: Address,
+        /// Every segment that holds some of the block.
+        segments: Vec<u32>,
+    },
+    Committed {
+        commit: Address,
+        time: Timestamp,
+        transfers: u32,
+    },
+    Fingerprinted(Table),
+}

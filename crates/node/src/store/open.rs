@@ -1,0 +1,78 @@
+//! Rebuilding the index from the segments on disk.
+
+use commonware_runtime::Error;
+use futures::{StreamExt, stream};
+use tollway_protocol::Hash;
+use tracing::warn;
+
+use super::{
+    Log,
+    disk::{self, Cache, Disk},
+    format::{self, FORMAT_VERSION},
+    note::Note,
+    segment::{self, Segment, SegmentName},
+};
+use crate::{Priority, limits::STORE_READS_MAX};
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("it is in data format {0}, and this program reads only format {FORMAT_VERSION}")]
+    Version(u16),
+    #[error("it belongs to another network, {0}")]
+    Network(Hash),
+    #[error(transparent)]
+    Disk(#[from] Error),
+}
+
+/// The segments on a disk that is fit for this program and network, oldest first.
+pub async fn list(disk: &dyn Disk, network: Hash) -> Result<Vec<SegmentName>, OpenError> {
+    format::check(disk, network).await?;
+    let names = disk.names().await?;
+    let mut names: Vec<_> = names.iter().filter_map(|name| SegmentName::from_bytes(name)).collect();
+    names.sort();
+    Ok(names)
+}
+
+impl Log {
+    /// Indexes the segments and leaves them all sealed, so nothing is ever appended to a torn one.
+    pub(super) async fn load(&self, names: Vec<SegmentName>) -> Result<(), Error> {
+        let load = |name| async move { (name, self.load_segment(name).await) };
+        let mut loaded = stream::iter(names).map(load).buffered(STORE_READS_MAX);
+        while let Some((name, outcome)) = loaded.next().await {
+            let (length, notes) = match outcome {
+                Ok(Some(loaded)) => loaded,
+                Ok(None) => continue,
+                Err(error) if disk::is_damage(&error) => {
+                    warn!(segment = name.number, %error, "a file of the block log is unreadable");
+                    // Indexed as empty, so that pruning removes it.
+                    (0, Vec::new())
+                }
+                Err(error) => return Err(error),
+            };
+            let mut state = self.state.lock();
+            state.index.set_segment(name, length, true);
+            notes.iter().for_each(|note| state.index.apply(note));
+        }
+        Ok(())
+    }
+
+    /// The segment's length and notes, or `None` if it was empty and is now removed.
+    async fn load_segment(&self, name: SegmentName) -> Result<Option<(u32, Vec<Note>)>, Error> {
+        let (file, length) = self.files.open(name).await?;
+        if length == 0 {
+            return self.files.remove(name).await.map(|()| None);
+        }
+        // No segment comes near this length, and the room above it is for the seal.
+        let length = i32::try_from(length).map_err(|_| Error::ReadFailed)?.cast_unsigned();
+        let mut segment = Segment { name, file, length, notes: Vec::new() };
+        if let Some(notes) = segment.catalogue().await {
+            return Ok(Some((length, notes)));
+        }
+        let bytes = segment.file.read(0, length as usize, Cache::Bypass).await;
+        let bytes = bytes.map_err(|_| Error::ReadFailed)?;
+        let salvage = move || segment::salvage(name, &bytes);
+        segment.notes = self.host.compute(Priority::Background, salvage).await;
+        segment.seal().await?;
+        Ok(Some((segment.length, segment.notes)))
+    }
+}

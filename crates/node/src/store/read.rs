@@ -1,0 +1,117 @@
+//! Reading records back. Whatever fails a check is dropped from the index, and so reads as missing.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tollway_protocol::{Batch, Block, Hash, Height};
+use tracing::warn;
+
+use super::{
+    Log,
+    disk::Cache,
+    note::{Commit, Contents},
+    record::{Address, Kind, Raw},
+};
+use crate::{
+    Priority,
+    limits::{STORE_READ_GAP_BYTES, STORE_UNCACHED_BYTES},
+};
+
+impl Log {
+    /// The records at `addresses`, in that order. Neighbours are read together.
+    pub(super) async fn read(&self, addresses: &[Address], bulk: Cache) -> Option<Vec<Raw>> {
+        let mut sorted: Vec<(Address, usize)> = addresses.iter().copied().zip(0..).collect();
+        sorted.sort_unstable();
+        let are_near = |(left, _): &(Address, usize), (right, _): &(Address, usize)| {
+            left.segment == right.segment
+                && right.range().start <= left.range().end + STORE_READ_GAP_BYTES
+        };
+        let mut records = Vec::with_capacity(sorted.len());
+        for run in sorted.chunk_by(are_near).collect::<Vec<_>>() {
+            let (segment, start) = (run[0].0.segment, run[0].0.range().start);
+            let length = run.iter().map(|(address, _)| address.range().end).max()? - start;
+            let cache = if length < STORE_UNCACHED_BYTES { Cache::Keep } else { bulk };
+            let kept = || self.state.lock().index.segment(segment);
+            let name = kept()?;
+            let file = self.files.get(name, || kept().is_some()).await.ok()??;
+            let bytes = file.read(start as u64, length, cache).await.ok()?;
+            records.extend(run.iter().map(|&(address, place)| {
+                let range = address.range();
+                let bytes = bytes.slice(range.start - start..range.end - start);
+                (place, Raw { salt: name.salt, offset: address.offset, bytes })
+            }));
+        }
+        records.sort_unstable_by_key(|&(place, _)| place);
+        Some(records.into_iter().map(|(_, raw)| raw).collect())
+    }
+
+    pub(super) async fn commit(&self, height: Height) -> Option<Commit> {
+        let committed = {
+            let state = self.state.lock();
+            let committed = state.index.committed(height)?;
+            if let Some(commit) = state.unwritten.get(&height) {
+                return Some(Commit::clone(commit));
+            }
+            committed
+        };
+        let record = committed.record?;
+        let raw = self.read(&[record], Cache::Keep).await;
+        let commit = raw.and_then(|raw| raw[0].decode::<Commit>(Kind::Commit));
+        let commit = commit.filter(|commit| commit.header.hash() == committed.block);
+        if commit.is_none() && self.state.lock().index.lose_commit(height, record) {
+            warn!(%height, "the record of a commit is damaged on disk");
+        }
+        commit
+    }
+
+    /// The block's contents, and where they were found.
+    pub(super) async fn contents(&self, hash: Hash) -> Option<(Contents, Address)> {
+        let address = self.state.lock().index.block(hash)?.contents;
+        let raw = self.read(&[address], Cache::Keep).await;
+        let contents = raw.and_then(|raw| raw[0].decode::<Contents>(Kind::Contents));
+        let contents = contents.filter(|contents| {
+            contents.outline.header.hash() == hash
+                && contents.outline.entries.len() == contents.batches.len()
+        });
+        Some((self.or_lose(contents, hash, address)?, address))
+    }
+
+    /// The block's contents, and the batches of these entries, or of all.
+    pub(super) async fn batches(
+        &self,
+        hash: Hash,
+        entries: Option<&[u32]>,
+    ) -> Option<(Contents, Vec<Bytes>)> {
+        let (contents, address) = self.contents(hash).await?;
+        let address_of = |&entry: &u32| contents.batches.get(entry as usize).copied();
+        let addresses = match entries {
+            Some(entries) => entries.iter().map(address_of).collect::<Option<_>>()?,
+            None => contents.batches.clone(),
+        };
+        let records = self.read(&addresses, Cache::Bypass).await;
+        let batches = records.and_then(|all| all.iter().map(|raw| raw.body(Kind::Batch)).collect());
+        Some((contents, self.or_lose(batches, hash, address)?))
+    }
+
+    pub(super) async fn block(&self, hash: Hash) -> Option<Arc<Block>> {
+        let address = self.state.lock().index.block(hash)?.contents;
+        let (Contents { outline, .. }, batches) = self.batches(hash, None).await?;
+        let assemble = move || {
+            let batches = batches.into_iter().map(|bytes| Batch::decode(bytes).map(Arc::new));
+            Block::new(outline, batches.collect::<Result<_, _>>().ok()?).ok().map(Arc::new)
+        };
+        self.or_lose(self.host.compute(Priority::Background, assemble).await, hash, address)
+    }
+
+    /// Passes on what was read of a block, or drops the block from the index if nothing was.
+    fn or_lose<T>(&self, read: Option<T>, block: Hash, contents: Address) -> Option<T> {
+        if read.is_none() {
+            let mut state = self.state.lock();
+            if state.index.lose_block(block, contents) {
+                state.staging.forget_written();
+                warn!(%block, "a block is damaged on disk");
+            }
+        }
+        read
+    }
+}

@@ -1,0 +1,102 @@
+//! A segment: one file of the log. It is appended to, then sealed, and at last removed whole.
+//!
+//! Sealing adds a catalogue of the segment's notes, so that opening the store reads a few
+//! kilobytes of each. A segment with no readable catalogue is scanned instead.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use commonware_runtime::Error;
+use tollway_protocol::{decode, encode};
+
+use super::{
+    disk::{Cache, File},
+    note::{Contents, News, Note},
+    record::{self, Address, Append, FRAME_BYTES, Kind, Raw},
+};
+
+const SEAL_BYTES: u32 = (FRAME_BYTES + size_of::<Address>()) as u32;
+
+/// The salt is in the file's name, where no damage to its contents can reach it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SegmentName {
+    pub number: u32,
+    pub salt: u64,
+}
+
+impl SegmentName {
+    pub fn to_bytes(self) -> Vec<u8> {
+        [&self.number.to_be_bytes()[..], &self.salt.to_be_bytes()].concat()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (number, salt) = bytes.split_first_chunk()?;
+        let salt = u64::from_be_bytes(salt.try_into().ok()?);
+        Some(Self { number: u32::from_be_bytes(*number), salt })
+    }
+}
+
+pub struct Segment {
+    pub name: SegmentName,
+    pub file: Arc<dyn File>,
+    pub length: u32,
+    pub notes: Vec<Note>,
+}
+
+impl Segment {
+    pub fn append(&self) -> Append {
+        Append::new(self.name, self.length)
+    }
+
+    pub async fn write(&mut self, append: Append, cache: Cache) -> Result<(), Error> {
+        let range = append.range();
+        self.file.write(range.start.into(), append.into_parts(), cache).await?;
+        self.length = range.end;
+        Ok(())
+    }
+
+    /// All that was written must be synced first: a catalogue is believed without a scan.
+    pub async fn seal(&mut self) -> Result<(), Error> {
+        let mut append = self.append();
+        let catalogue = append.push(Kind::Catalogue, encode(&self.notes));
+        append.push(Kind::Seal, encode(&catalogue));
+        self.write(append, Cache::Keep).await?;
+        self.file.sync().await
+    }
+
+    /// The notes of a sealed segment.
+    pub async fn catalogue(&self) -> Option<Vec<Note>> {
+        let seal = self.read(self.length.checked_sub(SEAL_BYTES)?, SEAL_BYTES).await?;
+        let Address { offset, length, .. } = seal.decode(Kind::Seal)?;
+        self.read(offset, length).await?.decode(Kind::Catalogue)
+    }
+
+    async fn read(&self, offset: u32, length: u32) -> Option<Raw> {
+        if offset.checked_add(length)? > self.length {
+            return None;
+        }
+        let bytes = self.file.read(offset.into(), length as usize, Cache::Keep).await.ok()?;
+        Some(Raw { salt: self.name.salt, offset, bytes })
+    }
+}
+
+/// The notes in `bytes`, a whole segment, that announce something intact.
+///
+/// A crash keeps any part of what was not synced, so a note can outlive what it announces. Only
+/// this segment needs checking, since each is synced before the next is written to.
+pub fn salvage(name: SegmentName, bytes: &[u8]) -> Vec<Note> {
+    let records: BTreeMap<_, _> =
+        record::scan(name, bytes).map(|found| (found.address, found)).collect();
+    let is_intact =
+        |address: &Address| address.segment != name.number || records.contains_key(address);
+    let is_true = |note: &Note| match &note.news {
+        News::Stored { contents, .. } => records
+            .get(contents)
+            .and_then(|found| decode::<Contents>(found.body).ok())
+            .is_some_and(|contents| contents.batches.iter().all(is_intact)),
+        News::Committed { commit, .. } => is_intact(commit),
+        // Whoever finds a page damaged builds the table again.
+        News::Fingerprinted(_) => true,
+    };
+    let notes = records.values().filter(|found| found.is(Kind::Note));
+    notes.filter_map(|found| decode(found.body).ok()).filter(is_true).collect()
+}

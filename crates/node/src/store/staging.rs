@@ -1,0 +1,108 @@
+//! Batches written ahead of the block that will name them.
+//!
+//! A batch that no block ever names wastes its place until its segment is pruned, and a follower
+//! never prunes. So staging spends credit, which comes back only when a block claims the batch, and
+//! is earned slowly by storing blocks. Waste stays below the credit plus a small share of history.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use tollway_protocol::{Batch, Hash};
+
+use super::record::Address;
+use crate::limits::{
+    STORE_REMEMBERED_BATCHES_MAX, STORE_STAGED_BYTES_MAX, STORE_STAGED_WRITE_BYTES,
+    STORE_STAGING_CREDIT_BYTES, STORE_WASTE_ONE_IN,
+};
+
+pub struct Staging {
+    credit_bytes: usize,
+    waiting: BTreeMap<Hash, Bytes>,
+    waiting_bytes: usize,
+    /// The batches written lately, claimed or not: a block may name those of an abandoned one.
+    written: BTreeMap<Hash, Written>,
+    oldest_first: VecDeque<Hash>,
+}
+
+struct Written {
+    address: Address,
+    /// What to give back when a block claims the batch.
+    deposit_bytes: usize,
+}
+
+impl Default for Staging {
+    fn default() -> Self {
+        Self {
+            credit_bytes: STORE_STAGING_CREDIT_BYTES,
+            waiting: BTreeMap::new(),
+            waiting_bytes: 0,
+            written: BTreeMap::new(),
+            oldest_first: VecDeque::new(),
+        }
+    }
+}
+
+impl Staging {
+    /// Queues the batch for writing, unless it is known, the disk is behind or the credit is spent.
+    pub fn offer(&mut self, batch: &Batch) {
+        let (name, length) = (batch.name(), batch.bytes().len());
+        let is_known = self.waiting.contains_key(&name) || self.written.contains_key(&name);
+        let has_room = self.waiting_bytes + length <= STORE_STAGED_BYTES_MAX
+            && self.waiting.len() < STORE_REMEMBERED_BATCHES_MAX;
+        if !is_known && has_room && length <= self.credit_bytes {
+            self.credit_bytes -= length;
+            self.waiting_bytes += length;
+            self.waiting.insert(name, batch.bytes().clone());
+        }
+    }
+
+    /// Whether enough is waiting to be worth a sync of its own.
+    pub fn is_due(&self) -> bool {
+        self.waiting_bytes >= STORE_STAGED_WRITE_BYTES
+    }
+
+    /// The batches for one write: few enough that a block arriving meanwhile hardly waits.
+    pub fn take(&mut self) -> Vec<(Hash, Bytes)> {
+        let rest_bytes = self.waiting_bytes.saturating_sub(2 * STORE_STAGED_WRITE_BYTES);
+        let mut taken = Vec::new();
+        while self.waiting_bytes > rest_bytes
+            && let Some((name, bytes)) = self.waiting.pop_first()
+        {
+            self.waiting_bytes -= bytes.len();
+            taken.push((name, bytes));
+        }
+        taken
+    }
+
+    /// Takes the batch for a block, and tells where it is if it was written already.
+    pub fn claim(&mut self, batch: &Batch) -> Option<Address> {
+        let mut earned_bytes = batch.bytes().len() / STORE_WASTE_ONE_IN;
+        if let Some(bytes) = self.waiting.remove(&batch.name()) {
+            self.waiting_bytes -= bytes.len();
+            earned_bytes += bytes.len();
+        }
+        let address = self.written.get_mut(&batch.name()).map(|written| {
+            earned_bytes += std::mem::take(&mut written.deposit_bytes);
+            written.address
+        });
+        self.credit_bytes = STORE_STAGING_CREDIT_BYTES.min(self.credit_bytes + earned_bytes);
+        address
+    }
+
+    pub fn remember(&mut self, name: Hash, address: Address, deposit_bytes: usize) {
+        if self.written.insert(name, Written { address, deposit_bytes }).is_none() {
+            self.oldest_first.push_back(name);
+        }
+        if self.oldest_first.len() > STORE_REMEMBERED_BATCHES_MAX
+            && let Some(oldest) = self.oldest_first.pop_front()
+        {
+            self.written.remove(&oldest);
+        }
+    }
+
+    /// After damage, so that a repair does not point at the damaged copy of a batch again.
+    pub fn forget_written(&mut self) {
+        self.written.clear();
+        self.oldest_first.clear();
+    }
+}

@@ -1,0 +1,51 @@
+//! All that the store keeps in memory, behind one lock that is never held across a wait.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tollway_protocol::{Batch, Block, Hash, Height};
+
+use super::{
+    index::{Committed, Index},
+    note::{Commit, Note},
+    recent::Recent,
+    record::Address,
+    staging::Staging,
+};
+
+#[derive(Default)]
+pub struct State {
+    pub index: Index,
+    pub staging: Staging,
+    pub recent: Recent,
+    /// The commits in the writer's queue. They count at once, so a certificate waits for no disk.
+    pub unwritten: BTreeMap<Height, Arc<Commit>>,
+}
+
+impl State {
+    /// Where the batch is, if it was written already and will be kept as long as `height`.
+    pub fn claim(&mut self, batch: &Batch, height: Height) -> Option<Address> {
+        self.staging.claim(batch).filter(|address| self.index.pin(address.segment, height))
+    }
+
+    pub fn commit(&mut self, block: Hash, commit: Arc<Commit>) {
+        let header = &commit.header;
+        let (time, transfers) = (header.time, header.transfers);
+        self.index.commit(header.height, Committed { block, time, transfers, record: None });
+        self.unwritten.insert(header.height, commit);
+    }
+
+    /// Makes what the writer has written readable.
+    pub fn publish(&mut self, notes: &[Note], commits: &[Arc<Commit>]) {
+        notes.iter().for_each(|note| self.index.apply(note));
+        for commit in commits {
+            let height = commit.header.height;
+            if self.unwritten.get(&height).is_some_and(|latest| Arc::ptr_eq(latest, commit)) {
+                self.unwritten.remove(&height);
+            }
+        }
+    }
+
+    pub fn block_in_memory(&self, hash: Hash) -> Option<Arc<Block>> {
+        self.index.block(hash).and_then(|_| self.recent.get(hash))
+    }
+}

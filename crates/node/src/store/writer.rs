@@ -1,0 +1,244 @@
+//! The one task that appends to the log.
+//!
+//! It never creates, seals or removes a file, since each of those can take as long as many syncs
+//! and a vote may be waiting. [`turn_over`] does the first two beside it.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use commonware_runtime::Error;
+use tokio::sync::{mpsc, oneshot};
+use tollway_protocol::{Block, Hash, Height, encode};
+
+use super::{
+    Log,
+    disk::Cache,
+    fingerprints::Table,
+    note::{Commit, News, Note},
+    record::{Address, Append, Kind},
+    segment::{Segment, SegmentName},
+};
+use crate::limits::{
+    STORE_SEGMENT_BYTES, STORE_SEGMENT_NOTES, STORE_SYNC_DELAY, STORE_UNCACHED_BYTES,
+    STORE_WRITE_BYTES,
+};
+
+const PAGE_CACHE_PAGE_BYTES: u32 = 4096;
+
+pub enum Job {
+    Put(Arc<Block>, oneshot::Sender<()>),
+    Commit(Arc<Commit>),
+    Fingerprints {
+        height: Height,
+        block: Hash,
+        seed: u32,
+        pages: Vec<Vec<u8>>,
+    },
+    /// Wakes the writer to look at the staged batches.
+    Wake,
+}
+
+pub struct Writer {
+    log: Arc<Log>,
+    jobs: mpsc::Receiver<Job>,
+    segment: Segment,
+    synced_length: u32,
+    fresh: mpsc::Receiver<Segment>,
+    full: mpsc::Sender<Segment>,
+}
+
+/// One write, and what follows from it.
+struct Round {
+    append: Append,
+    notes: Vec<Note>,
+    commits: Vec<Arc<Commit>>,
+    waiting: Vec<oneshot::Sender<()>>,
+}
+
+impl Round {
+    fn note(&mut self, height: Height, block: Hash, news: News) {
+        let note = Note { height, block, news };
+        self.append.push(Kind::Note, encode(&note));
+        self.notes.push(note);
+    }
+}
+
+impl Writer {
+    /// Starts writing at the segment with this number.
+    pub async fn start(log: Arc<Log>, jobs: mpsc::Receiver<Job>, number: u32) -> Result<(), Error> {
+        let segment = create(&log, number).await?;
+        let (to_writer, fresh) = mpsc::channel(1);
+        let (full, from_writer) = mpsc::channel(1);
+        log.spawn("store_segments", turn_over(log.clone(), number, to_writer, from_writer));
+        let writer = Self { log: log.clone(), jobs, segment, synced_length: 0, fresh, full };
+        log.spawn("store_writer", writer.run());
+        Ok(())
+    }
+
+    async fn run(mut self) -> Result<(), Error> {
+        loop {
+            let is_staging_due = self.log.state.lock().staging.is_due();
+            if is_staging_due && self.jobs.is_empty() {
+                self.write_ahead().await?;
+            } else if let Some(job) = self.next_job().await? {
+                self.carry_out(job).await?;
+            } else {
+                return self.sync().await;
+            }
+            self.move_on_if_full().await?;
+        }
+    }
+
+    /// Commits usually ride on the next block's sync. If none comes, they get their own.
+    async fn next_job(&mut self) -> Result<Option<Job>, Error> {
+        if self.synced_length < self.segment.length {
+            if let Some(job) = self.log.host.timeout(STORE_SYNC_DELAY, self.jobs.recv()).await {
+                return Ok(job);
+            }
+            self.sync().await?;
+        }
+        Ok(self.jobs.recv().await)
+    }
+
+    async fn write_ahead(&mut self) -> Result<(), Error> {
+        let mut append = self.segment.append();
+        let batches = self.log.state.lock().staging.take();
+        for (name, bytes) in batches {
+            let deposit_bytes = bytes.len();
+            let address = append.push(Kind::Batch, bytes);
+            self.log.state.lock().staging.remember(name, address, deposit_bytes);
+        }
+        self.write(append).await?;
+        self.sync().await
+    }
+
+    /// Does this job and those queued behind it with one write, and at most one sync.
+    async fn carry_out(&mut self, first: Job) -> Result<(), Error> {
+        let append = self.segment.append();
+        let mut round = Round { append, notes: vec![], commits: vec![], waiting: vec![] };
+        self.add(first, &mut round);
+        while round.append.range().len() < STORE_WRITE_BYTES
+            && let Ok(job) = self.jobs.try_recv()
+        {
+            self.add(job, &mut round);
+        }
+        self.write(round.append).await?;
+        if !round.waiting.is_empty() {
+            self.sync().await?;
+        }
+        self.log.state.lock().publish(&round.notes, &round.commits);
+        self.segment.notes.extend(round.notes);
+        for waiting in round.waiting {
+            let _ = waiting.send(());
+        }
+        Ok(())
+    }
+
+    fn add(&self, job: Job, round: &mut Round) {
+        match job {
+            Job::Put(block, done) => {
+                self.add_block(&block, round);
+                round.waiting.push(done);
+            }
+            Job::Commit(commit) => {
+                let header = &commit.header;
+                let (time, transfers) = (header.time, header.transfers);
+                let record = round.append.push(Kind::Commit, encode(&*commit));
+                let news = News::Committed { commit: record, time, transfers };
+                round.note(header.height, header.hash(), news);
+                round.commits.push(commit);
+            }
+            Job::Fingerprints { height, block, seed, pages } => {
+                let pages = pages.into_iter().map(|page| round.append.push(Kind::Page, page));
+                let join = |run: Address, page: Address| Address {
+                    length: run.length + page.length,
+                    ..run
+                };
+                if let Some(pages) = pages.reduce(join) {
+                    round.note(height, block, News::Fingerprinted(Table { pages, seed }));
+                }
+            }
+            Job::Wake => {}
+        }
+    }
+
+    fn add_block(&self, block: &Block, round: &mut Round) {
+        if self.log.state.lock().index.block(block.hash()).is_some() {
+            return;
+        }
+        let mut batches = Vec::with_capacity(block.batches().len());
+        for batch in block.batches() {
+            let written = self.log.state.lock().claim(batch, block.height());
+            batches.push(written.unwrap_or_else(|| {
+                let address = round.append.push(Kind::Batch, batch.bytes().clone());
+                self.log.state.lock().staging.remember(batch.name(), address, 0);
+                address
+            }));
+        }
+        // The encoding of `Contents`, without cloning the outline into one.
+        let contents = round.append.push(Kind::Contents, encode(&(block.outline(), &batches)));
+        let segments = batches.iter().chain([&contents]).map(|address| address.segment);
+        let segments = segments.collect::<BTreeSet<_>>().into_iter().collect();
+        round.note(block.height(), block.hash(), News::Stored { contents, segments });
+    }
+
+    async fn write(&mut self, mut append: Append) -> Result<(), Error> {
+        let cache = match append.range().len() {
+            0 => return Ok(()),
+            1..STORE_UNCACHED_BYTES => Cache::Keep,
+            _ => {
+                // Or else the next write would have to read the shared page back from the disk.
+                append.pad(PAGE_CACHE_PAGE_BYTES);
+                Cache::Bypass
+            }
+        };
+        self.segment.write(append, cache).await?;
+        self.log.state.lock().index.set_segment(self.segment.name, self.segment.length, false);
+        Ok(())
+    }
+
+    async fn sync(&mut self) -> Result<(), Error> {
+        if self.synced_length < self.segment.length {
+            self.segment.file.sync().await?;
+            self.synced_length = self.segment.length;
+        }
+        Ok(())
+    }
+
+    /// A full segment grows on while the next is not ready, up to a point.
+    async fn move_on_if_full(&mut self) -> Result<(), Error> {
+        let Segment { length, ref notes, .. } = self.segment;
+        let is_full = length >= STORE_SEGMENT_BYTES || notes.len() >= STORE_SEGMENT_NOTES;
+        let must_move = length >= 4 * STORE_SEGMENT_BYTES;
+        if must_move || is_full && !self.fresh.is_empty() {
+            self.sync().await?;
+            let fresh = self.fresh.recv().await.ok_or(Error::Closed)?;
+            let full = std::mem::replace(&mut self.segment, fresh);
+            self.synced_length = 0;
+            self.full.send(full).await.map_err(|_| Error::Closed)?;
+        }
+        Ok(())
+    }
+}
+
+/// Keeps a fresh segment ready for the writer, and seals each one that it fills.
+async fn turn_over(
+    log: Arc<Log>,
+    mut number: u32,
+    fresh: mpsc::Sender<Segment>,
+    mut full: mpsc::Receiver<Segment>,
+) -> Result<(), Error> {
+    loop {
+        number = number.checked_add(1).ok_or(Error::OffsetOverflow)?;
+        let _ = fresh.send(create(&log, number).await?).await;
+        let Some(mut segment) = full.recv().await else { return Ok(()) };
+        segment.seal().await?;
+        log.state.lock().index.set_segment(segment.name, segment.length, true);
+    }
+}
+
+async fn create(log: &Log, number: u32) -> Result<Segment, Error> {
+    let name = SegmentName { number, salt: log.host.random() };
+    let (file, _) = log.files.open(name).await?;
+    log.state.lock().index.set_segment(name, 0, false);
+    Ok(Segment { name, file, length: 0, notes: Vec::new() })
+}
