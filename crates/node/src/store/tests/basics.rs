@@ -1,0 +1,169 @@
+use tollway_protocol::{Hash, Height, Timestamp};
+
+use super::{
+    Machine,
+    chain::{batches, chain, child, finalization, time, transfer},
+};
+use crate::limits::{STORE_SEGMENT_BYTES, STORE_STAGING_CREDIT_BYTES, STORE_WASTE_ONE_IN};
+
+#[test]
+fn what_was_stored_reads_back_after_a_restart() {
+    let (mut machine, blocks) = (Machine::new(), chain(3, 4, 5));
+    machine.run(async |store| store.keep(&blocks).await);
+    machine.run(async |store| {
+        let block = &blocks[1];
+        assert_eq!(store.heights(), Some((1, 3)));
+        assert_eq!(store.outline(block.hash()).await.as_ref(), Some(block.outline()));
+        let header = (block.header().clone(), Some(finalization(block)));
+        assert_eq!(store.header(Height(2)).await, Some(header));
+        let wanted = [3, 0, 3].map(|entry| block.batches()[entry].bytes().clone()).to_vec();
+        assert_eq!(store.batches(block.hash(), &[3, 0, 3]).await, Some(wanted));
+        assert_eq!(store.batches(block.hash(), &[4]).await, None);
+        assert_eq!(store.block_at(Height(2)).await.unwrap().hash(), block.hash());
+        assert!(store.holds(block).await);
+        assert!(store.block(Hash::ZERO).await.is_none());
+        assert!(store.block_at(Height(4)).await.is_none());
+    });
+}
+
+#[test]
+fn every_call_can_be_made_from_a_spawned_task() {
+    let block = chain(1, 1, 1).remove(0);
+    Machine::new().run(async |store| {
+        let (done, found) = tokio::sync::oneshot::channel();
+        let (host, network) = (store.log.host.clone(), store.log.network.clone());
+        host.spawn("caller", async move {
+            store.put(block.clone()).await;
+            store.commit(block.header(), None).await;
+            store.prune(Height(1)).await;
+            let is_read = store.finality(Height(1)).await.is_none()
+                && store.outline(block.hash()).await.is_some()
+                && store.batches(block.hash(), &[0]).await.is_some()
+                && store.block_at(Height(1)).await.is_some();
+            done.send((is_read, store.find(&transfer(1, 0)).await)).unwrap();
+        });
+        assert!(matches!(found.await.unwrap(), (true, crate::store::Search::Found(_))));
+        fn is_send(_: impl Send) {}
+        let _ = |context: commonware_runtime::tokio::Context| {
+            is_send(crate::store::Store::open(context, host, network));
+        };
+    });
+}
+
+#[test]
+fn history_is_the_highest_unbroken_run_whatever_the_order() {
+    let blocks = chain(6, 1, 1);
+    Machine::new().run(async |store| {
+        assert_eq!(store.heights(), None);
+        store.keep(&blocks[..2]).await;
+        store.keep(&blocks[4..]).await;
+        assert_eq!(store.heights(), Some((5, 6)));
+        store.put(blocks[2].clone()).await;
+        store.keep(&blocks[3..4]).await;
+        assert_eq!(store.heights(), Some((4, 6)));
+        store.commit(blocks[2].header(), None).await;
+        assert_eq!(store.heights(), Some((1, 6)));
+    });
+}
+
+#[test]
+fn a_block_with_no_finalization_is_proved_through_its_descendants() {
+    let (mut machine, blocks) = (Machine::new(), chain(3, 1, 1));
+    machine.run(async |store| {
+        for block in &blocks {
+            store.put(block.clone()).await;
+            store.commit(block.header(), None).await;
+        }
+        assert_eq!(store.finality(Height(1)).await, None);
+        store.commit(blocks[2].header(), Some(finalization(&blocks[2]))).await;
+        store.commit(blocks[2].header(), None).await;
+        store.settle().await;
+    });
+    let finality = machine.run(async |store| store.finality(Height(1)).await.unwrap());
+    assert_eq!(&finality.header, blocks[0].header());
+    assert_eq!(finality.descendants, [blocks[1].header().clone(), blocks[2].header().clone()]);
+    assert_eq!(finality.finalization, finalization(&blocks[2]));
+}
+
+#[test]
+fn a_time_names_the_first_kept_height_at_or_after_it() {
+    let blocks = chain(9, 0, 0);
+    Machine::new().run(async |store| {
+        store.keep(&blocks[1..4]).await;
+        store.keep(&blocks[7..]).await;
+        let cases = [(0, Some(2)), (3, Some(3)), (5, Some(8)), (9, Some(9)), (10, None)];
+        for (at, height) in cases {
+            assert_eq!(store.height_at(time(at)), height.map(Height));
+        }
+        assert_eq!(store.height_at(Timestamp(time(3).0 + 1)), Some(Height(4)));
+    });
+}
+
+#[test]
+fn a_batch_is_written_once_though_staged_abandoned_and_stored_twice() {
+    let parent = &chain(1, 0, 0)[0];
+    let batches = batches(2, 40, 500);
+    let payload: u64 = batches.iter().map(|batch| batch.bytes().len() as u64).sum();
+    let [abandoned, kept] = [2, 3].map(|view| child(parent.header(), view, batches.clone(), &[]));
+    let mut machine = Machine::new();
+    machine.run(async |store| {
+        batches.iter().chain(&batches).for_each(|batch| store.stage(batch));
+        store.settle().await;
+        assert!(store.bytes() > payload * 3 / 4, "most of it was written ahead");
+        store.put(abandoned.clone()).await;
+        store.keep(&[kept.clone(), kept.clone()]).await;
+    });
+    machine.run(async |store| {
+        store.put(kept.clone()).await;
+        assert!(store.holds(&abandoned).await && store.holds(&kept).await);
+        assert!(store.bytes() < payload * 5 / 4);
+    });
+}
+
+#[test]
+fn batches_that_no_block_names_take_bounded_room_and_are_reclaimed() {
+    Machine::new().run(async |store| {
+        let mut offered = 0;
+        for height in 100.. {
+            for batch in batches(height, 64, 1024) {
+                offered += batch.bytes().len();
+                store.stage(&batch);
+            }
+            store.settle().await;
+            if offered > STORE_STAGING_CREDIT_BYTES * 5 / 4 {
+                break;
+            }
+        }
+        let bound = STORE_STAGING_CREDIT_BYTES + STORE_STAGING_CREDIT_BYTES / STORE_WASTE_ONE_IN;
+        assert!((u64::from(STORE_SEGMENT_BYTES) * 2..bound as u64).contains(&store.bytes()));
+        store.prune(Height(1)).await;
+        assert!(store.bytes() <= u64::from(STORE_SEGMENT_BYTES));
+    });
+}
+
+#[test]
+fn pruning_frees_the_disk_and_spares_the_batches_that_a_later_block_shares() {
+    let blocks = chain(3, 2, 100);
+    let abandoned = child(blocks[0].header(), 9, batches(9, 2, 100), &[]);
+    let heir = child(blocks[2].header(), 4, batches(4, 8, 1000), &[]);
+    let filler = child(blocks[0].header(), 10, batches(10, 300, 1000), &[]);
+    let mut machine = Machine::new();
+    machine.run(async |store| store.keep(&blocks).await);
+    machine.run(async |store| {
+        heir.batches().iter().for_each(|batch| store.stage(batch));
+        store.put(abandoned.clone()).await;
+        store.settle().await;
+        store.put(filler.clone()).await;
+        store.keep(std::slice::from_ref(&heir)).await;
+        let before = store.bytes();
+        store.prune(Height(4)).await;
+        assert_eq!(store.heights(), Some((4, 4)));
+        assert!(!store.holds(&abandoned).await && !store.holds(&blocks[2]).await);
+        assert!(store.bytes() < before);
+    });
+    machine.run(async |store| {
+        assert!(store.holds(&heir).await && !store.holds(&blocks[2]).await);
+        store.prune(Height(5)).await;
+        assert_eq!((store.heights(), store.bytes()), (None, 0));
+    });
+}
