@@ -139,3 +139,108 @@ impl Tally {
             .is_some_and(|bound| bound <= self.heights[self.heights.len() - 1 - self.faults].next())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{future::ready, time::Duration};
+
+    use futures::future::join_all;
+
+    use super::*;
+    use crate::{
+        peers::PeerId,
+        recovery::testbed::{ME, Testbed},
+    };
+
+    /// A validator's height, and how many milliseconds it takes to name it.
+    type Says = Option<(u64, u64)>;
+
+    fn among(bed: &Testbed, me: PeerId, says: [Says; 4]) -> Freshness {
+        let host = bed.host.clone();
+        let peers = bed.peers_of(me, move |peer, _| {
+            let host = host.clone();
+            async move {
+                let (height, delay_ms) = says[peer.index()]?;
+                host.sleep(Duration::from_millis(delay_ms)).await;
+                Some(Response::Vouched(Height(height)))
+            }
+        });
+        let freshness = Freshness::start(bed.host.clone(), peers, bed.network.clone());
+        if let Some((height, _)) = says[0] {
+            freshness.open(Height(height));
+        }
+        freshness
+    }
+
+    #[test]
+    fn the_height_is_k_below_what_a_quorum_has_not_gone_beyond() {
+        let at = |height| Some((height, 0));
+        let late = |height| Some((height, 100));
+        for (case, k, says, expected) in [
+            ("in step", 3, [at(50), at(50), at(50), at(50)], Some(47)),
+            ("no lag allowed", 0, [at(50), at(50), at(50), at(50)], Some(50)),
+            ("near genesis", 3, [at(1), at(1), at(1), at(1)], Some(0)),
+            ("one down", 3, [at(50), at(51), at(50), None], Some(48)),
+            ("just resumed", 3, [at(10), at(50), at(50), at(50)], Some(47)),
+            ("a quick liar, too high", 3, [at(50), at(u64::MAX), at(50), late(50)], Some(47)),
+            ("behind, with a liar", 3, [at(10), at(0), late(50), late(50)], Some(47)),
+            ("recovering", 3, [None, at(50), at(50), None], None),
+            ("cut off", 3, [at(50), at(50), None, None], None),
+        ] {
+            Testbed::run(4, k, async |bed| {
+                assert_eq!(among(&bed, ME, says).height().await, expected.map(Height), "{case}");
+            });
+        }
+    }
+
+    #[test]
+    fn a_follower_does_not_count_itself() {
+        Testbed::run(4, 3, async |bed| {
+            let (follower, up) = (PeerId(4), Some((50, 0)));
+            assert_eq!(among(&bed, follower, [up, up, None, None]).height().await, None);
+            assert_eq!(among(&bed, follower, [up, up, up, None]).height().await, Some(Height(47)));
+        });
+    }
+
+    #[test]
+    fn reads_share_a_round_and_an_idle_node_asks_nothing() {
+        Testbed::run(4, 3, async |bed| {
+            let freshness = among(&bed, ME, [Some((50, 0)); 4]);
+            let heights = join_all((0..1000).map(|_| freshness.height())).await;
+            assert_eq!(heights, [Some(Height(47)); 1000]);
+            bed.host.sleep(Duration::from_secs(10)).await;
+            assert_eq!(bed.requests_sent(), 3);
+        });
+    }
+
+    #[test]
+    fn a_read_never_joins_a_round_that_began_before_it() {
+        Testbed::run(4, 3, async |bed| {
+            let chain = Arc::new(Mutex::new(Height(50)));
+            let seen = chain.clone();
+            let peers = bed.peers(move |_, _| ready(Some(Response::Vouched(*seen.lock()))));
+            let freshness = Freshness::start(bed.host.clone(), peers, bed.network.clone());
+            let later = async {
+                while bed.requests_sent() == 0 {
+                    bed.host.sleep(Duration::from_millis(1)).await;
+                }
+                *chain.lock() = Height(60);
+                freshness.height().await
+            };
+            let heights = futures::join!(freshness.height(), later);
+            assert_eq!(heights, (Some(Height(47)), Some(Height(57))));
+        });
+    }
+
+    #[test]
+    fn a_validator_answers_only_once_open_and_never_goes_down() {
+        Testbed::run(4, 3, async |bed| {
+            let freshness = among(&bed, ME, [None; 4]);
+            freshness.vouch(Height(9));
+            assert_eq!(freshness.answer(), None);
+            freshness.open(Height(7));
+            freshness.vouch(Height(8));
+            assert_eq!(freshness.answer(), Some(Height(9)));
+        });
+    }
+}

@@ -1,1 +1,187 @@
+//! One node's view of a network whose other members are scripts, on the deterministic runtime.
 
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use commonware_consensus::{
+    simplex::types::{Finalize, Notarization, Notarize, Nullification, Nullify, Proposal},
+    types::{Epoch, Round, View},
+};
+use commonware_cryptography::sha256;
+use commonware_parallel::Sequential;
+use commonware_runtime::{Runner, Supervisor, deterministic};
+use commonware_utils::non_empty;
+use futures::{FutureExt, StreamExt, channel::mpsc, future::BoxFuture, stream};
+use tollway_ledger::State;
+use tollway_protocol::{
+    Amount, EngineFinalization, Genesis, Hash, Network, Rules, ValidatorSecret, VoteScheme, decode,
+    encode, limits::PROTOCOL_VERSION,
+};
+
+use crate::{
+    Host, Workers,
+    peers::{Channel, Directory, Link, Numbered, Outbox, PeerId, Peers, Request, Response, To},
+};
+
+pub const ME: PeerId = PeerId(0);
+const LATENCY: Duration = Duration::from_millis(5);
+
+pub struct Testbed {
+    context: deterministic::Context,
+    pub host: Host,
+    pub network: Arc<Network>,
+    signers: Vec<VoteScheme>,
+    requests: Arc<AtomicUsize>,
+}
+
+/// How a peer answers. `None` is silence.
+type Script = Box<dyn Fn(PeerId, Request) -> BoxFuture<'static, Option<Response>> + Send + Sync>;
+
+impl Testbed {
+    pub fn run(validators: u8, k: u64, test: impl AsyncFnOnce(Self)) {
+        let runner = deterministic::Runner::timed(Duration::from_secs(600));
+        runner.start(|context| test(Self::new(context, "test", validators, k)));
+    }
+
+    /// The same validators on the same disk, under another genesis.
+    pub fn other_network(&self) -> Self {
+        Self::new(self.context(), "other", self.signers.len() as u8, self.network.rules().k)
+    }
+
+    fn new(context: deterministic::Context, name: &str, validators: u8, k: u64) -> Self {
+        let secrets: Vec<_> =
+            (0..validators).map(|number| ValidatorSecret::from_seed([number; 32])).collect();
+        let genesis = Genesis {
+            version: PROTOCOL_VERSION,
+            name: name.into(),
+            rules: Rules { k, ..Rules::default() },
+            validators: secrets.iter().map(ValidatorSecret::public).collect(),
+            account_keys: Hash::ZERO,
+            supply: Amount(1),
+            state: *State::genesis(&[Amount(1)], vec![0; 32].into()).summary(),
+        };
+        let network = Arc::new(Network::new(genesis).unwrap());
+        let signers = secrets.iter().map(|secret| network.vote_signer(secret).unwrap()).collect();
+        let workers = Workers::Simulated(Arc::new(|_| Duration::from_millis(1)));
+        let host = Host::new(context.child("host"), workers);
+        Self { context, host, network, signers, requests: Arc::default() }
+    }
+
+    pub fn context(&self) -> deterministic::Context {
+        self.context.child("node")
+    }
+
+    /// The peers of validator [`ME`].
+    pub fn peers<Answer: Future<Output = Option<Response>> + Send + 'static>(
+        &self,
+        script: impl Fn(PeerId, Request) -> Answer + Send + Sync + 'static,
+    ) -> Peers {
+        self.peers_of(ME, script)
+    }
+
+    /// A number beyond the validators' is a follower's.
+    pub fn peers_of<Answer: Future<Output = Option<Response>> + Send + 'static>(
+        &self,
+        me: PeerId,
+        script: impl Fn(PeerId, Request) -> Answer + Send + Sync + 'static,
+    ) -> Peers {
+        let (responses, inbox) = mpsc::unbounded();
+        let mut inboxes = Channel::ALL.map(|_| stream::pending().boxed());
+        inboxes[Channel::Responses as usize] = inbox.boxed();
+        let outbox = Arc::new(Scripted {
+            host: self.host.clone(),
+            script: Box::new(move |peer, request| script(peer, request).boxed()),
+            responses,
+            requests: self.requests.clone(),
+        });
+        let follower = ValidatorSecret::from_seed([u8::MAX; 32]).identity.public();
+        let followers = (me.index() == self.signers.len()).then_some(follower);
+        let directory = Directory::new(&self.network, followers.as_slice()).unwrap();
+        Peers::start(self.host.clone(), Link { directory, outbox, inboxes }, me, self.signers.len())
+    }
+
+    pub fn requests_sent(&self) -> usize {
+        self.requests.load(Relaxed)
+    }
+
+    pub fn notarize(&self, voter: usize, view: u64) -> Notarize<VoteScheme, sha256::Digest> {
+        Notarize::sign(&self.signers[voter], proposal(view, block_in(view))).unwrap()
+    }
+
+    pub fn nullify(&self, voter: usize, view: u64) -> Nullify<VoteScheme> {
+        Nullify::sign::<sha256::Digest>(&self.signers[voter], round(view)).unwrap()
+    }
+
+    pub fn finalize(&self, voter: usize, view: u64) -> Finalize<VoteScheme, sha256::Digest> {
+        Finalize::sign(&self.signers[voter], proposal(view, block_in(view))).unwrap()
+    }
+
+    pub fn notarization(
+        &self,
+        voters: &[usize],
+        view: u64,
+    ) -> Notarization<VoteScheme, sha256::Digest> {
+        let votes: Vec<_> = voters.iter().map(|&voter| self.notarize(voter, view)).collect();
+        let keys = self.network.vote_verifier();
+        Notarization::from_notarizes(keys, non_empty![@votes.iter()], &Sequential).unwrap()
+    }
+
+    pub fn nullification(&self, voters: &[usize], view: u64) -> Nullification<VoteScheme> {
+        let votes: Vec<_> = voters.iter().map(|&voter| self.nullify(voter, view)).collect();
+        let keys = self.network.vote_verifier();
+        Nullification::from_nullifies(keys, non_empty![@votes.iter()], &Sequential).unwrap()
+    }
+
+    /// Signed by the last validators, and so not by [`ME`].
+    pub fn finalization(&self, view: u64, block: Hash) -> EngineFinalization {
+        let quorum = self.signers.iter().rev().take(self.network.quorum());
+        let votes: Vec<_> =
+            quorum.map(|signer| Finalize::sign(signer, proposal(view, block)).unwrap()).collect();
+        let keys = self.network.vote_verifier();
+        EngineFinalization::from_finalizes(keys, non_empty![@votes.iter()], &Sequential).unwrap()
+    }
+}
+
+/// The hash of the block that votes in `view` are for.
+pub fn block_in(view: u64) -> Hash {
+    Hash::tagged("block", &view)
+}
+
+pub fn round(view: u64) -> Round {
+    Round::new(Epoch::zero(), View::new(view))
+}
+
+fn proposal(view: u64, block: Hash) -> Proposal<sha256::Digest> {
+    Proposal::new(round(view), View::new(view - 1), block.into())
+}
+
+struct Scripted {
+    host: Host,
+    script: Script,
+    responses: mpsc::UnboundedSender<(PeerId, Bytes)>,
+    requests: Arc<AtomicUsize>,
+}
+
+impl Outbox for Scripted {
+    fn send(&self, to: To, _: Channel, bytes: Bytes) {
+        let To::One(peer) = to else { panic!("a request goes to one peer") };
+        let Numbered { number, body } = decode(&bytes).unwrap();
+        self.requests.fetch_add(1, Relaxed);
+        let answer = (self.script)(peer, body);
+        let (host, responses) = (self.host.clone(), self.responses.clone());
+        self.host.spawn("peer", async move {
+            if let Some(body) = answer.await {
+                host.sleep(LATENCY).await;
+                responses.unbounded_send((peer, encode(&Numbered { number, body }).into())).ok();
+            }
+        });
+    }
+
+    fn block(&self, _: PeerId) {}
+}

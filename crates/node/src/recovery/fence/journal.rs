@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// Holds a mark while the journal is being removed. Half a journal could pass for a whole one.
-const CONDEMNED: &str = "votes-condemned";
+pub(super) const CONDEMNED: &str = "votes-condemned";
 
 const PAGE_BYTES: NonZeroU16 = NonZeroU16::new(4084).unwrap();
 const CACHED_PAGES: NonZeroUsize = NonZeroUsize::new(64).unwrap();

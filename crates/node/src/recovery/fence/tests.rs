@@ -1,1 +1,228 @@
+use std::{future::ready, num::NonZeroUsize, time::Duration};
 
+use commonware_codec::Encode;
+use commonware_consensus::Viewable;
+use commonware_cryptography::certificate::Verifier;
+use commonware_runtime::{Blob, ReadOptions, Storage, WriteOptions};
+use commonware_storage::journal::segmented::variable;
+
+use super::{
+    evidence::{Activity, Artifact},
+    *,
+};
+use crate::recovery::testbed::{ME, Testbed, block_in, round};
+
+const OTHERS: &[usize] = &[1, 2, 3];
+const WITH_ME: &[usize] = &[0, 1, 2];
+
+impl Testbed {
+    async fn write_journal(&self, artifacts: &[Artifact]) {
+        let config = variable::Config {
+            partition: Journal::PARTITION.into(),
+            compression: None,
+            codec_config: self.network.vote_verifier().certificate_codec_config(),
+            page_cache: Journal::page_cache(),
+            write_buffer: NonZeroUsize::new(1 << 16).unwrap(),
+        };
+        let mut log = variable::Journal::init(self.context(), config).await.unwrap();
+        for artifact in artifacts {
+            (log, _, _) = log.append(artifact.view().get(), artifact).await.unwrap();
+        }
+        log.sync_all().await.unwrap();
+    }
+
+    async fn journal(&self) -> Journal {
+        Journal::inspect(self.context(), &self.host, &self.network, ME).await
+    }
+
+    /// View 10 is finalized, and this node has voted for everything since, up to view 12.
+    fn history(&self) -> Vec<Artifact> {
+        vec![
+            Artifact::Finalization(self.finalization(10, block_in(10))),
+            Artifact::Notarize(self.notarize(0, 11)),
+            Artifact::Notarization(self.notarization(WITH_ME, 11)),
+            Artifact::Certification(round(11), true),
+            Artifact::Finalize(self.finalize(0, 11)),
+            Artifact::Notarize(self.notarize(0, 12)),
+        ]
+    }
+
+    /// The floor that this node is given when validators 1, 2 and 3 say this, if it is given any.
+    async fn floor(&self, said: [Option<Testimony>; 3]) -> Option<u64> {
+        let peers = self
+            .peers(move |peer, _| ready(said[peer.index() - 1].clone().map(Response::Testimony)));
+        let journal = self.journal().await;
+        let witness = Witness::new(self.network.clone(), &journal);
+        let cleared = clear(self.context(), &journal, &witness, &self.host, &peers, &self.network);
+        Some(self.host.timeout(Duration::from_secs(10), cleared).await?.floor_view)
+    }
+}
+
+fn shows(exhibits: &[Artifact]) -> Option<Testimony> {
+    let exhibits = exhibits.iter().map(Encode::encode).collect();
+    Some(Testimony { is_forgetful: false, tip: None, exhibits })
+}
+
+fn forgetful() -> Option<Testimony> {
+    Some(Testimony { is_forgetful: true, ..Testimony::default() })
+}
+
+#[test]
+fn a_new_network_starts_once_a_quorum_is_up() {
+    Testbed::run(4, 3, async |bed| {
+        assert_eq!(bed.floor([forgetful(), None, None]).await, None);
+        assert_eq!(bed.floor([forgetful(), forgetful(), None]).await, Some(0));
+        let voted = shows(&[Artifact::Nullify(bed.nullify(0, 1))]);
+        assert_eq!(bed.floor([forgetful(), voted, None]).await, Some(0));
+    });
+}
+
+#[test]
+fn a_lone_validator_needs_no_witness() {
+    Testbed::run(1, 3, async |bed| assert_eq!(bed.floor([None, None, None]).await, Some(0)));
+}
+
+#[test]
+fn an_empty_disk_sits_out_two_views_beyond_the_highest_certificate() {
+    Testbed::run(4, 3, async |bed| {
+        let low = shows(&[Artifact::Notarization(bed.notarization(OTHERS, 40))]);
+        let high = shows(&[Artifact::Nullification(bed.nullification(OTHERS, 41))]);
+        assert_eq!(bed.floor([low, high, None]).await, Some(43));
+        let first = shows(&[Artifact::Nullification(bed.nullification(OTHERS, 1))]);
+        assert_eq!(bed.floor([first, shows(&[]), None]).await, Some(3));
+    });
+}
+
+#[test]
+fn an_empty_disk_does_not_rely_on_a_witness_that_forgot_too() {
+    Testbed::run(4, 3, async |bed| {
+        let sound = shows(&[Artifact::Notarization(bed.notarization(OTHERS, 40))]);
+        assert_eq!(bed.floor([sound, forgetful(), None]).await, None);
+    });
+}
+
+#[test]
+fn an_intact_disk_rejoins_at_once_while_f_others_are_down() {
+    Testbed::run(4, 3, async |bed| {
+        let history = bed.history();
+        bed.write_journal(&history).await;
+        let settled = Artifact::Nullify(bed.nullify(0, 9));
+        let without_me = Artifact::Notarization(bed.notarization(OTHERS, 90));
+        let said = [shows(&history[1..]), shows(&[settled, without_me]), None];
+        assert_eq!(bed.floor(said).await, Some(0));
+        assert_eq!(bed.journal().await.pledged(), [block_in(11)]);
+    });
+}
+
+#[test]
+fn one_forgotten_signature_shows_a_disk_to_be_old() {
+    Testbed::run(4, 3, async |bed| {
+        let reached = shows(&[Artifact::Notarization(bed.notarization(WITH_ME, 11))]);
+        for (forgotten, floor) in [
+            (Artifact::Nullify(bed.nullify(0, 12)), 13),
+            (Artifact::Finalize(bed.finalize(0, 12)), 13),
+            (Artifact::Notarization(bed.notarization(WITH_ME, 30)), 32),
+        ] {
+            bed.write_journal(&bed.history()).await;
+            let said = [reached.clone(), reached.clone(), shows(&[forgotten])];
+            assert_eq!(bed.floor(said).await, Some(floor));
+            assert!(bed.journal().await.is_empty());
+        }
+    });
+}
+
+#[test]
+fn forged_evidence_neither_condemns_a_journal_nor_raises_a_floor() {
+    Testbed::run(4, 3, async |bed| {
+        let other = bed.other_network();
+        let lie = shows(&[
+            Artifact::Notarize(other.notarize(0, 500)),
+            Artifact::Notarization(other.notarization(WITH_ME, u64::MAX)),
+        ]);
+        let truth = shows(&[Artifact::Notarization(bed.notarization(WITH_ME, 11))]);
+        let said = [lie, truth.clone(), truth];
+        assert_eq!(bed.floor(said.clone()).await, Some(13));
+        bed.write_journal(&bed.history()).await;
+        assert_eq!(bed.floor(said).await, Some(0));
+    });
+}
+
+#[test]
+fn a_journal_that_this_engine_did_not_write_counts_as_empty() {
+    Testbed::run(4, 3, async |bed| {
+        let mut gapped = bed.history();
+        gapped.retain(|artifact| artifact.view().get() != 11);
+        let borrowed = vec![Artifact::Nullify(bed.nullify(1, 1))];
+        for artifacts in [gapped, borrowed, bed.other_network().history()] {
+            bed.write_journal(&artifacts).await;
+            assert!(bed.journal().await.is_empty());
+        }
+    });
+}
+
+#[test]
+fn a_journal_half_removed_counts_as_empty() {
+    Testbed::run(4, 3, async |bed| {
+        bed.write_journal(&bed.history()).await;
+        bed.context().open(journal::CONDEMNED, b"mark").await.unwrap();
+        assert!(bed.journal().await.is_empty());
+        bed.write_journal(&bed.history()).await;
+        assert!(!bed.journal().await.is_empty());
+    });
+}
+
+#[test]
+fn no_flipped_bit_loses_a_vote_unnoticed() {
+    Testbed::run(4, 3, async |bed| {
+        let (disk, history) = (bed.context(), bed.history());
+        let latest = shows(&history[4..]);
+        for view in 10..=12_u64 {
+            for offset in (0..400).step_by(23).chain(4080..4096) {
+                disk.remove(Journal::PARTITION, None).await.ok();
+                bed.write_journal(&history).await;
+                let (file, _) = disk.open(Journal::PARTITION, &view.to_be_bytes()).await.unwrap();
+                let byte = file.read_at(offset, 1, ReadOptions::default()).await.unwrap();
+                let flipped = vec![byte.coalesce().as_ref()[0] ^ 0x10];
+                file.write_at(offset, flipped, WriteOptions::SYNC).await.unwrap();
+                drop(file);
+
+                let floor = bed.floor([latest.clone(), latest.clone(), latest.clone()]).await;
+                let is_whole = bed.journal().await.evidence().count() == 5;
+                assert!(is_whole || floor >= Some(12), "view {view}, byte {offset}: {floor:?}");
+            }
+        }
+    });
+}
+
+#[test]
+fn a_witness_shows_each_asker_its_own_latest_signatures() {
+    Testbed::run(4, 3, async |bed| {
+        bed.write_journal(&bed.history()).await;
+        let witness = Witness::new(bed.network.clone(), &bed.journal().await);
+        witness.observe(&Activity::Nullify(bed.nullify(1, 13)));
+        witness.observe(&Activity::Nullify(bed.nullify(1, 12)));
+        witness.observe(&Activity::Nullify(bed.nullify(2, 99)));
+        witness.observe(&Activity::Nullification(bed.nullification(&[0, 2, 3], 12)));
+
+        let expected = shows(&[
+            Artifact::Nullify(bed.nullify(1, 13)),
+            Artifact::Notarization(bed.notarization(WITH_ME, 11)),
+            Artifact::Nullification(bed.nullification(&[0, 2, 3], 12)),
+        ]);
+        let tip = Some((&bed.finalization(10, block_in(10))).into());
+        assert_eq!(witness.testify(PeerId(1)), Testimony { tip, ..expected.unwrap() });
+    });
+}
+
+#[test]
+fn a_witness_that_lost_its_journal_says_so_until_it_has_passed_its_floor() {
+    Testbed::run(4, 3, async |bed| {
+        let witness = Witness::new(bed.network.clone(), &bed.journal().await);
+        witness.saw(&(&bed.finalization(41, block_in(41))).into());
+        assert!(witness.testify(PeerId(1)).is_forgetful);
+        witness.forgot_up_to(42);
+        assert!(witness.testify(PeerId(1)).is_forgetful);
+        witness.saw(&(&bed.finalization(42, block_in(42))).into());
+        assert!(!witness.testify(PeerId(1)).is_forgetful);
+    });
+}

@@ -51,14 +51,7 @@ impl Snapshots {
         network: Arc<Network>,
         genesis_keys: Bytes,
     ) -> Self {
-        let snapshots = Self(Arc::new(Shared {
-            host,
-            network,
-            genesis_keys,
-            shelf: Box::new(context),
-            kept: Mutex::default(),
-            writing: tokio::sync::Mutex::default(),
-        }));
+        let snapshots = Self::empty(context, host, network, genesis_keys);
         let Shared { shelf, network, kept, .. } = &*snapshots.0;
         for height in snapshots.must("list the snapshots", shelf.heights()).await {
             let opening = async {
@@ -75,6 +68,16 @@ impl Snapshots {
             }
         }
         snapshots
+    }
+
+    fn empty(
+        context: impl Runtime,
+        host: Host,
+        network: Arc<Network>,
+        genesis_keys: Bytes,
+    ) -> Self {
+        let (shelf, kept, writing) = (Box::new(context), Mutex::default(), Default::default());
+        Self(Arc::new(Shared { host, network, genesis_keys, shelf, kept, writing }))
     }
 
     /// The heights of the states that are saved, ascending.
