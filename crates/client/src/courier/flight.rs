@@ -77,8 +77,8 @@ impl Frontier {
             is_due.then(|| self.scouted = Some(now)).is_some()
         };
         match flight.state {
-            State::Unheard if !is_submission => Some(Fault::Down),
-            State::Unheard => (is_behind(self.heard) || scout()).then_some(Fault::Down),
+            State::Unheard if !is_submission => Some(Fault::Silent),
+            State::Unheard => (is_behind(self.heard) || scout()).then_some(Fault::Silent),
             State::Accepted if !is_submission => {
                 (now - flight.sent_at >= 2 * timing.patience).then_some(Fault::Slow)
             }

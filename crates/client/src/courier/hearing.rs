@@ -24,6 +24,7 @@ impl Courier {
             Ok(None) => return self.land(key, None, at),
             Err(error) => return self.land(key, Some(error), at),
         };
+        self.roster.hear_from(node);
         if flight.state == State::Unheard {
             flight.state = State::Accepted;
             self.frontier.heard = self.frontier.heard.max(Some(sent_at));

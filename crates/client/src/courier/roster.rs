@@ -11,7 +11,9 @@ pub(super) type NodeNumber = usize;
 pub(super) enum Fault {
     /// It took transfers and fell behind other nodes. An honest node can look like this.
     Slow,
-    /// It is unreachable, silent, not ready or caught lying.
+    /// It has said nothing. It may be paused or cut off, or only very busy.
+    Silent,
+    /// It is unreachable, not ready or caught lying.
     Down,
 }
 
@@ -32,13 +34,16 @@ impl Standing {
         (self.fault.is_some() || is_resting).then_some((self.fault, self.strikes))
     }
 
+    fn is_down(&self) -> bool {
+        self.fault >= Some(Fault::Silent)
+    }
+
     fn is_due_trial(&self, now: Instant) -> bool {
         self.fault.is_some() && self.trial_at.is_some_and(|at| at <= now)
     }
 
     fn shun(&mut self, now: Instant) {
-        let is_down = self.fault == Some(Fault::Down);
-        let longest = if is_down { limits::SHUN_DOWN_MAX } else { limits::SHUN_SLOW_MAX };
+        let longest = if self.is_down() { limits::SHUN_DOWN_MAX } else { limits::SHUN_SLOW_MAX };
         let doubling = 2_u32.saturating_pow(self.strikes.saturating_sub(1));
         self.trial_at = Some(now + limits::SHUN_MIN.saturating_mul(doubling).min(longest));
     }
@@ -83,7 +88,7 @@ impl Roster {
 
     /// Whether any node is not known to be down.
     pub fn has_hope(&self) -> bool {
-        self.standings.iter().any(|standing| standing.fault != Some(Fault::Down))
+        self.standings.iter().any(|standing| !standing.is_down())
     }
 
     /// The node failed a request sent at `asked_at`.
@@ -101,6 +106,14 @@ impl Roster {
         standing.fault = Some(fault);
         standing.struck_at = Some(now);
         standing.shun(now);
+    }
+
+    /// A node that answers late was busy, not gone.
+    pub fn hear_from(&mut self, node: NodeNumber) {
+        let fault = &mut self.standings[node].fault;
+        if *fault == Some(Fault::Silent) {
+            *fault = Some(Fault::Slow);
+        }
     }
 
     /// The node proved its answer to a request sent at `asked_at`.
@@ -124,7 +137,7 @@ impl Roster {
         // If more than a third look slow or busy, it is the chain that is. Shunning them all would
         // only pile the load on the rest.
         shunned.sort_by_key(|&node| std::cmp::Reverse(standings[node].blame(now)));
-        let down = shunned.partition_point(|&node| standings[node].fault == Some(Fault::Down));
+        let down = shunned.partition_point(|&node| standings[node].is_down());
         trusted.extend(shunned.drain(down.max((nodes / 3).max(1)).min(shunned.len())..));
 
         // So few might all be liars, so the shunned get their trials without waiting for volume.

@@ -1,0 +1,169 @@
+//! A chain with real proofs and no consensus: one process holds every validator's key.
+
+use std::{collections::HashMap, sync::Arc};
+
+use commonware_codec::Encode;
+use commonware_consensus::{
+    simplex::types::{Finalize, Proposal},
+    types::{Epoch, Round, View},
+};
+use commonware_cryptography::{bls12381::primitives::group::G1, sha256::Digest};
+use commonware_math::algebra::Additive;
+use commonware_parallel::Sequential;
+use commonware_utils::non_empty;
+use tollway_ledger::State;
+use tollway_protocol::{
+    Absence, AccountId, Amount, BalanceProof, Batch, Block, Certificate, EngineFinalization, Entry,
+    Finality, Finalization, Genesis, Hash, Header, Height, Network, Outline, Position,
+    ReceiptProof, Rules, SignedTransfer, Timestamp, ValidatorSecret, VoteScheme, limits,
+    test_seed::TestSeed,
+};
+
+pub const SEED: TestSeed = TestSeed([7; 32]);
+pub const ACCOUNTS: u32 = 100;
+pub const OPENING_BALANCE: Amount = Amount(1_000_000_000);
+
+pub struct Chain {
+    pub network: Arc<Network>,
+    secrets: Vec<ValidatorSecret>,
+    /// By height, less one.
+    blocks: Vec<(Block, Finality)>,
+    /// By height.
+    states: Vec<State>,
+    positions: HashMap<SignedTransfer, Position>,
+}
+
+impl Chain {
+    pub fn new(validators: u16) -> Self {
+        let secret = |number| ValidatorSecret::from_seed(SEED.node_seed(number));
+        let secrets: Vec<_> = (0..validators).map(secret).collect();
+        let keys = (0..ACCOUNTS).flat_map(|number| SEED.account_key(AccountId(number)).public().0);
+        let keys: Vec<u8> = keys.collect();
+        let account_keys = Hash::of(&[&keys]);
+        let state = State::genesis(&[OPENING_BALANCE; ACCOUNTS as usize], keys.into());
+        let genesis = Genesis {
+            version: limits::PROTOCOL_VERSION,
+            name: "scripted".into(),
+            rules: Rules { k: 1, block_interval_ms: 100, ..Rules::default() },
+            validators: secrets.iter().map(ValidatorSecret::public).collect(),
+            account_keys,
+            supply: Amount(OPENING_BALANCE.0 * u64::from(ACCOUNTS)),
+            state: *state.summary(),
+        };
+        let network = Arc::new(Network::new(genesis).unwrap());
+        Self { network, secrets, blocks: vec![], states: vec![state], positions: HashMap::new() }
+    }
+
+    pub fn tip(&self) -> Header {
+        let tip = self.blocks.last().map(|(block, _)| block.header().clone());
+        tip.unwrap_or_else(|| self.network.genesis_header())
+    }
+
+    /// Commits `batches`, leaving out of each the places beside it.
+    pub fn commit(&mut self, time: Timestamp, batches: Vec<(Vec<SignedTransfer>, Vec<u16>)>) {
+        let (batches, omitted): (Vec<_>, Vec<_>) =
+            batches.into_iter().map(|(rows, omit)| (Arc::new(Batch::new(&rows)), omit)).unzip();
+        let entries = Entry::list(batches.iter().map(Arc::as_ref).zip(omitted));
+        let (parent, state) = (self.tip(), self.states.last().unwrap());
+        let header = Header {
+            height: parent.height.next(),
+            view: parent.view + 100,
+            parent: parent.hash(),
+            time,
+            transfers: entries.iter().map(Entry::transfers).sum(),
+            entries: entries.len() as u32,
+            entries_root: Entry::tree(&entries).root(),
+            carried: *state.summary(),
+        };
+        let block = Block::new(Outline { header: header.clone(), entries }, batches).unwrap();
+        let transfers: Vec<_> = block.transfers().map(|signed| &signed.transfer).collect();
+        self.states.push(state.execute(self.network.rules(), &transfers).unwrap());
+        for (index, signed) in (0..).zip(block.transfers()) {
+            let earlier = self.positions.insert(*signed, Position { height: header.height, index });
+            assert_eq!(earlier, None);
+        }
+        let finalization = self.finalize(&header, 0);
+        self.blocks.push((block, Finality { header, descendants: vec![], finalization }));
+    }
+
+    /// Signed by a quorum, starting from validator `first`.
+    pub fn finalize(&self, header: &Header, first: usize) -> Finalization {
+        let votes = self.votes(header, first, self.network.quorum());
+        let (scheme, votes) = (self.network.vote_verifier(), non_empty![@votes.iter()]);
+        (&EngineFinalization::from_finalizes(scheme, votes, &Sequential).unwrap()).into()
+    }
+
+    /// Truly signed by those it names, who are one too few. The engine would not assemble it.
+    pub fn finalize_short(&self, header: &Header) -> Finalization {
+        let votes = self.votes(header, 0, self.network.quorum() - 1);
+        let mut signers = vec![0; self.secrets.len().div_ceil(8)];
+        let mut sum = G1::zero();
+        for vote in &votes {
+            let signer = usize::from(vote.attestation.signer);
+            signers[signer / 8] |= 1 << (signer % 8);
+            sum += vote.attestation.signature.get().unwrap();
+        }
+        let count = (self.secrets.len() as u64).to_be_bytes();
+        Finalization(
+            [&votes[0].proposal.encode()[..], &count, &signers, &sum.encode()].concat().into(),
+        )
+    }
+
+    fn votes(
+        &self,
+        header: &Header,
+        first: usize,
+        count: usize,
+    ) -> Vec<Finalize<VoteScheme, Digest>> {
+        let round = Round::new(Epoch::zero(), View::new(header.view));
+        let proposal = Proposal::new(round, View::new(header.view - 100), header.hash().into());
+        let vote = |secret| {
+            Finalize::sign(&self.network.vote_signer(secret).unwrap(), proposal.clone()).unwrap()
+        };
+        self.secrets.iter().cycle().skip(first).take(count).map(vote).collect()
+    }
+
+    pub fn position(&self, signed: &SignedTransfer) -> Option<Position> {
+        self.positions.get(signed).copied()
+    }
+
+    pub fn block(&self, height: Height) -> &(Block, Finality) {
+        &self.blocks[height.0 as usize - 1]
+    }
+
+    pub fn certificate(&self, Position { height, index }: Position) -> Certificate {
+        let (number, place) = self.block(height).0.locate(index).unwrap();
+        self.certificate_of(height, number, vec![place])
+    }
+
+    pub fn certificate_of(&self, height: Height, entry: usize, places: Vec<u16>) -> Certificate {
+        let (block, finality) = self.block(height);
+        let batch = block.batches()[entry].transfers();
+        let transfers = places.iter().map(|&place| batch[usize::from(place)]).collect();
+        Certificate { transfers, inclusion: block.prove(finality.clone(), entry, places) }
+    }
+
+    pub fn absence(&self, validator: u16, transfers: &[SignedTransfer]) -> Absence {
+        let identity = &self.secrets[usize::from(validator)].identity;
+        Absence::sign(&self.network, validator, identity, transfers)
+    }
+
+    /// Of the balance after block `height`, whose child must be committed.
+    pub fn balance_proof(&self, account: AccountId, height: Height) -> Option<BalanceProof> {
+        let path = self.states[height.0 as usize].prove(account).unwrap()?;
+        let finality = self.block(height.next()).1.clone();
+        Some(BalanceProof { finality, leaf: path.leaf, siblings: path.siblings })
+    }
+
+    /// `None` until the block's child is committed.
+    pub fn receipt_proof(&self, certificate: Certificate) -> Option<ReceiptProof> {
+        let height = certificate.inclusion.finality.header.height;
+        let settlement = self.blocks.get(height.0 as usize)?.1.clone();
+        let opens = |(_, signed): &(u32, &SignedTransfer)| {
+            matches!(signed.transfer.to, tollway_protocol::Payee::New(_))
+        };
+        let openings = (0..).zip(self.block(height).0.transfers()).filter(opens);
+        let openings = openings.map(|(index, _)| index).collect();
+        Some(ReceiptProof { certificate, settlement, openings })
+    }
+}

@@ -1,0 +1,229 @@
+//! Delivery gets past bad nodes, and never claims more than it knows.
+
+use std::time::{Duration, Instant};
+
+use tollway_client::{Client, Outcome, Policy};
+use tollway_protocol::{AccountId, Amount, Code, SignedTransfer, stream::Event};
+
+use crate::server::{PLENTY, Script, Script::*, Stage};
+
+const BRIEF: Duration = Duration::from_secs(2);
+
+fn assert_certified(stage: &Stage, transfers: &[SignedTransfer], outcomes: &[Outcome]) {
+    assert_eq!(transfers.len(), outcomes.len());
+    for (signed, outcome) in transfers.iter().zip(outcomes) {
+        let Outcome::Certified { position, certificate } = outcome else {
+            panic!("{outcome:?} with {:?}", stage.world().scripts)
+        };
+        assert_eq!(Some(*position), stage.world().chain.position(signed));
+        assert!(certificate.transfers.contains(signed));
+    }
+}
+
+/// Enough payments, one after another, that every node has a turn to be first.
+async fn pay_in_turn(stage: &Stage, client: &Client, count: usize) {
+    for _ in 0..count {
+        let transfers = stage.payments(1);
+        assert_certified(stage, &transfers, &client.deliver(&transfers, PLENTY).await);
+    }
+}
+
+fn rows_through(stage: &Stage, node: usize) -> usize {
+    stage.world().submitted.iter().filter(|(through, ..)| *through == node).count()
+}
+
+#[tokio::test]
+async fn a_large_load_is_spread_over_the_nodes() {
+    let stage = Stage::new(&[Honest; 4]).await;
+    let transfers = stage.payments(4096);
+    assert_certified(&stage, &transfers, &stage.client().deliver(&transfers, PLENTY).await);
+    assert!((0..4).all(|node| rows_through(&stage, node) > 0));
+}
+
+#[tokio::test]
+async fn no_single_bad_node_stops_a_payment_or_falsifies_its_outcome() {
+    let misplace = |event: &mut Event| {
+        if let Event::Certified { inclusion, .. } = event {
+            inclusion.entry.first_index += 1;
+        }
+    };
+    let mut scripts = vec![Dead, Paused, Censor, ClaimExpired(0), Tamper(misplace)];
+    scripts.extend(Code::ALL.iter().map(|&code| Refuse(code, u32::MAX)));
+    scripts.extend([Code::BadSignature, Code::Expired, Code::Overloaded].map(OrderAndRefuse));
+    let play = async |script: Script| {
+        let stage = Stage::new(&[script, Honest, Honest, Honest]).await;
+        pay_in_turn(&stage, &stage.client_of([0, 1]), 3).await;
+        assert!(matches!(script, Dead) || rows_through(&stage, 0) > 0, "{script:?} had no turn");
+    };
+    futures::future::join_all(scripts.into_iter().map(play)).await;
+}
+
+#[tokio::test]
+async fn a_node_that_withholds_is_shunned_and_taken_back_once_it_works() {
+    for script in [Paused, Censor] {
+        let stage = Stage::new(&[script, Honest]).await;
+        let client = stage.client();
+        pay_in_turn(&stage, &client, 12).await;
+        assert!(rows_through(&stage, 0) < rows_through(&stage, 1) / 2);
+
+        stage.world().scripts[0] = Honest;
+        let start = Instant::now();
+        while rows_through(&stage, 0) < 200 {
+            assert!(start.elapsed() < PLENTY);
+            client.deliver(&stage.payments(200), PLENTY).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_stalled_chain_does_not_multiply_the_traffic() {
+    let stage = Stage::new(&[Honest; 4]).await;
+    stage.world().is_halted = true;
+    let policy = Policy { linger: Duration::ZERO, ..Policy::default() };
+    let (intake, mut outcomes) = stage.client().pipeline(policy);
+    for (tag, signed) in (0..).zip(stage.payments(100)) {
+        intake.send([(tag, signed)]).await;
+        stage.until(|world| world.submitted.iter().any(|(_, row, _)| *row == signed)).await;
+    }
+    tokio::time::sleep(BRIEF).await;
+    let (copies, stall) = {
+        let submitted = &stage.world().submitted;
+        (submitted.len() - 100, submitted[0].2.elapsed())
+    };
+    // One scout for each 400 ms of patience, where a timer for each request would send hundreds.
+    assert!(copies as u128 <= 1 + stall.as_millis() / 400, "{copies} copies in {stall:?}");
+
+    stage.world().is_halted = false;
+    drop(intake);
+    let mut certified = 0;
+    while let Some(delivered) = outcomes.next().await {
+        certified += delivered.iter().filter_map(|row| row.outcome.position()).count();
+    }
+    assert_eq!(certified, 100);
+}
+
+#[tokio::test]
+async fn a_transfer_short_of_reserve_waits_for_funds_and_holds_no_other_up() {
+    let stage = Stage::new(&[Honest; 4]).await;
+    stage.world().unfunded.insert(AccountId(2));
+    let (intake, mut outcomes) = stage.client().pipeline(Policy::default());
+    intake.send([(20, stage.payment(2, PLENTY)), (10, stage.payment(1, PLENTY))]).await;
+    let mut next = async || {
+        let delivered = outcomes.next().await.unwrap();
+        (delivered.len(), delivered[0].tag, delivered[0].outcome.position().is_some())
+    };
+    assert_eq!(next().await, (1, 10, true));
+    stage.world().unfunded.clear();
+    assert_eq!(next().await, (1, 20, true));
+}
+
+#[tokio::test]
+async fn a_retry_waits_as_long_as_it_was_asked_to() {
+    let stage = Stage::new(&[Refuse(Code::Overloaded, 900); 4]).await;
+    let (intake, _outcomes) = stage.client().pipeline(Policy::default());
+    intake.send([(0, stage.payment(1, PLENTY))]).await;
+    stage.until(|world| world.submitted.len() >= 3).await;
+    let times: Vec<_> = stage.world().submitted.iter().map(|&(.., at)| at).collect();
+    assert!(times.windows(2).all(|pair| pair[1] - pair[0] >= Duration::from_millis(900)));
+}
+
+#[tokio::test]
+async fn delivering_again_after_a_crash_finds_the_first_position() {
+    let stage = Stage::new(&[Honest; 4]).await;
+    let transfers = stage.payments(3);
+    assert_certified(&stage, &transfers, &stage.client().deliver(&transfers, PLENTY).await);
+    assert_certified(&stage, &transfers, &stage.client().deliver(&transfers, PLENTY).await);
+    assert_certified(&stage, &transfers, &stage.client().resolve(&transfers, PLENTY).await);
+}
+
+#[tokio::test]
+async fn resolving_submits_nothing_and_ends_in_expiry() {
+    let stage = Stage::new(&[Dead, Honest, Honest, Honest]).await;
+    let outcomes = stage.client().resolve(&[stage.payment(1, BRIEF)], PLENTY).await;
+    assert_eq!(outcomes, [Outcome::Expired { last_refusal: None }]);
+    assert!(stage.world().submitted.is_empty());
+}
+
+#[tokio::test]
+async fn a_transfer_that_is_never_funded_expires_with_the_reason() {
+    let stage = Stage::new(&[Honest; 7]).await;
+    stage.world().unfunded.insert(AccountId(1));
+    let outcomes = stage.client().deliver(&[stage.payment(1, 3 * BRIEF)], PLENTY).await;
+    assert_eq!(outcomes, [Outcome::Expired { last_refusal: Some(Code::InsufficientReserve) }]);
+}
+
+#[tokio::test]
+async fn the_word_of_f_validators_is_not_an_expiry_however_many_nodes_repeat_it() {
+    let liars = [ClaimExpired(0), ClaimExpired(1), ClaimExpired(0), ClaimExpired(1)];
+    let stage = Stage::new(&[&liars[..], &[Honest; 3]].concat()).await;
+    let outcomes = stage.client_of(0..4).deliver(&stage.payments(1), BRIEF).await;
+    assert!(matches!(outcomes[0], Outcome::Unknown { .. }), "{outcomes:?}");
+
+    stage.world().scripts[3] = ClaimExpired(2);
+    let outcomes = stage.client_of(0..4).deliver(&stage.payments(1), PLENTY).await;
+    assert_eq!(outcomes, [Outcome::Expired { last_refusal: None }]);
+}
+
+#[tokio::test]
+async fn a_bad_signature_takes_the_word_of_more_nodes_than_can_lie() {
+    let stage = Stage::new(&[Honest; 4]).await;
+    let mut forged = stage.payment(1, PLENTY);
+    forged.signature.0[0] ^= 1;
+    let outcomes = stage.client_of([0, 0]).deliver(&[forged], BRIEF).await;
+    assert!(matches!(outcomes[0], Outcome::Unknown { .. }), "{outcomes:?}");
+    let outcomes = stage.client().deliver(&[forged], PLENTY).await;
+    assert_eq!(outcomes, [Outcome::Refused(Code::BadSignature)]);
+}
+
+#[tokio::test]
+async fn invalid_terms_are_refused_without_asking_anyone() {
+    let stage = Stage::new(&[Dead]).await;
+    let mut signed = stage.payment(1, PLENTY);
+    signed.transfer.amount = Amount::ZERO;
+    let outcomes = stage.client().deliver(&[signed], PLENTY).await;
+    assert_eq!(outcomes, [Outcome::Refused(Code::ZeroAmount)]);
+}
+
+#[tokio::test]
+async fn a_deadline_ends_in_doubt_whatever_the_nodes_do() {
+    for script in [Dead, Paused, Censor, Refuse(Code::Overloaded, u32::MAX)] {
+        let stage = Stage::new(&[script; 4]).await;
+        let outcomes = stage.client().deliver(&stage.payments(1), BRIEF / 2).await;
+        assert!(matches!(outcomes[0], Outcome::Unknown { .. }), "{script:?}: {outcomes:?}");
+    }
+}
+
+#[tokio::test]
+async fn giving_up_says_whether_any_node_may_still_hold_the_transfer() {
+    for (first, always_refused) in [(Honest, true), (Dead, true), (Censor, false)] {
+        let stage = Stage::new(&[first, Honest]).await;
+        stage.world().unfunded.insert(AccountId(1));
+        let (intake, mut outcomes) = stage.client().pipeline(Policy::default());
+        intake.send([(0, stage.payment(1, PLENTY))]).await;
+        stage.until(|world| world.submitted.iter().filter(|row| row.0 == 1).count() >= 5).await;
+        // A long hint keeps the transfer at rest, so that no request is under way at the end.
+        let asked = {
+            let mut world = stage.world();
+            world.scripts.fill(Refuse(Code::InsufficientReserve, u32::MAX));
+            world.submitted.len()
+        };
+        stage.until(|world| world.submitted.len() > asked).await;
+        tokio::time::sleep(BRIEF).await;
+        intake.abandon().await;
+        let last_refusal = Some(Code::InsufficientReserve);
+        let outcome = outcomes.next().await.unwrap().remove(0).outcome;
+        assert_eq!(outcome, Outcome::Unknown { last_refusal, always_refused }, "{first:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_full_pipeline_makes_its_sender_wait_until_outcomes_are_read() {
+    let stage = Stage::new(&[Honest]).await;
+    let policy = Policy { capacity: 1024, ..Policy::default() };
+    let (intake, mut outcomes) = stage.client().pipeline(policy);
+    intake.send((0..).zip(stage.payments(1024))).await;
+    let mut one_more = Box::pin(intake.send([(1024, stage.payment(1, PLENTY))]));
+    assert!(tokio::time::timeout(BRIEF / 2, &mut one_more).await.is_err());
+    outcomes.next().await.unwrap();
+    tokio::time::timeout(PLENTY, one_more).await.unwrap();
+}

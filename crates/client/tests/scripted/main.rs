@@ -1,0 +1,8 @@
+//! The client against small scripted nodes, honest and not, that share a pretend chain.
+
+mod attempts;
+mod chain;
+mod delivery;
+mod reads;
+mod server;
+mod vectors;

@@ -1,0 +1,46 @@
+//! Reads give a proven answer or none.
+
+use std::time::Duration;
+
+use tollway_protocol::{AccountId, Amount, Code};
+
+use crate::{
+    chain::{ACCOUNTS, OPENING_BALANCE},
+    server::{PLENTY, Script::*, Stage},
+};
+
+#[tokio::test]
+async fn a_balance_is_found_past_nodes_that_lie_stall_or_deny_the_account() {
+    let denier = Refuse(Code::UnknownAccount, 0);
+    let stage = Stage::new(&[Inflate, Stale, Paused, Dead, denier, Honest]).await;
+    let paid = stage.client_of([5]).deliver(&stage.payments(1), PLENTY).await;
+    let height = paid[0].position().map(|position| position.height);
+    // Each client starts at a node of its own choosing.
+    for _ in 0..8 {
+        let account = stage.client().balance(AccountId(1), height, PLENTY).await.unwrap();
+        assert_eq!(account.balance, Amount(OPENING_BALANCE.0 - 11));
+    }
+}
+
+#[tokio::test]
+async fn a_false_balance_or_receipt_is_an_error() {
+    let stage = Stage::new(&[Inflate, Honest]).await;
+    let (client, signed) = (stage.client(), stage.payment(1, PLENTY));
+    let position = client.deliver(&[signed], PLENTY).await[0].position();
+    let receipt = client.receipt(&signed, PLENTY).await.unwrap();
+    assert_eq!((Some(receipt.position), receipt.fee), (position, Amount(1)));
+
+    let (liar, terms) = (&client.nodes()[0], signed.transfer);
+    assert!(liar.transfer(terms.from, terms.id, None).await.unwrap_err().is_lie());
+    assert!(liar.account(terms.from, Default::default()).await.unwrap_err().is_lie());
+}
+
+#[tokio::test]
+async fn an_account_is_unknown_only_on_the_word_of_more_nodes_than_can_lie() {
+    let stage = Stage::new(&[Honest, Honest, Paused, Paused]).await;
+    let (missing, brief) = (AccountId(ACCOUNTS), Duration::from_secs(1));
+    let error = stage.client().balance(missing, None, PLENTY).await.unwrap_err();
+    assert_eq!(error.code(), Some(Code::UnknownAccount));
+    let error = stage.client_of([0, 2, 3]).balance(missing, None, brief).await.unwrap_err();
+    assert_eq!(error.code(), None);
+}

@@ -1,0 +1,313 @@
+//! Nodes that follow a script, in front of one [`Chain`].
+
+use std::{
+    collections::HashSet,
+    convert::Infallible,
+    sync::{Arc, Mutex, MutexGuard},
+    time::{Duration, Instant, SystemTime},
+};
+
+use axum::{
+    Json, Router,
+    body::{Body, Bytes},
+    extract::{Path, Query, State},
+    http::StatusCode,
+    response::{IntoResponse, Response},
+    routing::{get, post},
+};
+use tokio::{net::TcpListener, sync::mpsc};
+use tollway_client::Client;
+use tollway_protocol::{
+    AccountId, Amount, Code, Height, Network, Payee, SignedTransfer, Timestamp, Transfer,
+    TransferId,
+    api::{self, Hex},
+    decode,
+    stream::{Event, Refusal, Row, Submission},
+};
+
+use crate::chain::{Chain, SEED};
+
+/// Far longer than any test needs, even on a crowded machine.
+pub const PLENTY: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Copy, Debug)]
+pub enum Script {
+    Honest,
+    /// Nothing listens at its address.
+    Dead,
+    /// Takes requests and never answers.
+    Paused,
+    /// Accepts transfers, drops them, and says no more.
+    Censor,
+    /// Refuses everything, with this hint.
+    Refuse(Code, u32),
+    /// Has transfers ordered, and says that it refused them.
+    OrderAndRefuse(Code),
+    /// Drops transfers, and signs as this validator that they expired.
+    ClaimExpired(u16),
+    /// Honest, but for what this does to each event.
+    Tamper(fn(&mut Event)),
+    /// Reports one more unit of money than it proves.
+    Inflate,
+    /// Proves the balances of genesis.
+    Stale,
+}
+
+pub struct World {
+    pub chain: Chain,
+    pub scripts: Vec<Script>,
+    pub is_halted: bool,
+    /// Honest nodes refuse these senders for want of reserve.
+    pub unfunded: HashSet<AccountId>,
+    /// Every row submitted: through which node, and when.
+    pub submitted: Vec<(usize, SignedTransfer, Instant)>,
+    accepted: Vec<SignedTransfer>,
+}
+
+#[derive(Clone)]
+pub struct Stage {
+    world: Arc<Mutex<World>>,
+    urls: Vec<String>,
+}
+
+impl Stage {
+    /// One validator for each script.
+    pub async fn new(scripts: &[Script]) -> Self {
+        let mut chain = Chain::new(scripts.len() as u16);
+        chain.commit(now(), vec![]);
+        let world = World {
+            chain,
+            scripts: scripts.to_vec(),
+            is_halted: false,
+            unfunded: HashSet::new(),
+            submitted: vec![],
+            accepted: vec![],
+        };
+        let mut stage = Self { world: Arc::new(world.into()), urls: vec![] };
+        for (number, script) in scripts.iter().enumerate() {
+            if matches!(script, Script::Dead) {
+                stage.urls.push(format!("http://127.0.0.1:1/{number}"));
+                continue;
+            }
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            stage.urls.push(format!("http://{}", listener.local_addr().unwrap()));
+            let router = Router::new()
+                .route("/v1/{errand}", post(answer))
+                .route("/v1/accounts/{number}", get(account))
+                .route("/v1/transfers/{from}/{id}", get(transfer))
+                .with_state((stage.clone(), number));
+            tokio::spawn(axum::serve(listener, router).into_future());
+        }
+        tokio::spawn(stage.clone().make_blocks());
+        stage
+    }
+
+    pub fn world(&self) -> MutexGuard<'_, World> {
+        self.world.lock().unwrap()
+    }
+
+    pub fn client(&self) -> Client {
+        self.client_of(0..self.urls.len())
+    }
+
+    /// With a network of its own, so that it remembers nothing that another checked.
+    pub fn client_of(&self, nodes: impl IntoIterator<Item = usize>) -> Client {
+        let network = Network::new(self.world().chain.network.genesis().clone()).unwrap();
+        Client::new(network.into(), nodes.into_iter().map(|node| &self.urls[node])).unwrap()
+    }
+
+    pub fn payment(&self, from: u32, lifetime: Duration) -> SignedTransfer {
+        let transfer = Transfer {
+            from: AccountId(from),
+            to: Payee::Account(AccountId(99)),
+            amount: Amount(10),
+            fee_limit: Amount(1),
+            id: TransferId::random(),
+            expires_at: now().plus(lifetime),
+        };
+        transfer.sign(&self.world().chain.network, &SEED.account_key(transfer.from))
+    }
+
+    pub fn payments(&self, count: usize) -> Vec<SignedTransfer> {
+        (0..count).map(|_| self.payment(1, PLENTY)).collect()
+    }
+
+    pub async fn until(&self, holds: impl Fn(&World) -> bool) {
+        let start = Instant::now();
+        while !holds(&self.world()) {
+            assert!(start.elapsed() < PLENTY, "the condition never held");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    async fn make_blocks(self) {
+        loop {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            let (mut world, time) = (self.world(), now());
+            if world.is_halted {
+                continue;
+            }
+            let mut seen = HashSet::new();
+            let mut rows = std::mem::take(&mut world.accepted);
+            rows.retain(|signed| {
+                let is_new = world.chain.position(signed).is_none() && seen.insert(*signed);
+                is_new && signed.transfer.expires_at >= time
+            });
+            world.chain.commit(time, rows.chunks(64).map(|rows| (rows.into(), vec![])).collect());
+        }
+    }
+}
+
+impl World {
+    fn judge(&self, signed: &SignedTransfer) -> Option<Code> {
+        let Transfer { from, expires_at, .. } = signed.transfer;
+        if self.chain.position(signed).is_some() {
+            Some(Code::Duplicate)
+        } else if expires_at < self.chain.tip().time {
+            Some(Code::Expired)
+        } else if self.unfunded.contains(&from) {
+            Some(Code::InsufficientReserve)
+        } else {
+            let is_signed =
+                signed.is_signed_by(&self.chain.network, &SEED.account_key(from).public());
+            (!is_signed).then_some(Code::BadSignature)
+        }
+    }
+
+    fn refusal(
+        &mut self,
+        node: usize,
+        signed: SignedTransfer,
+        submits: bool,
+    ) -> Option<(Code, u32)> {
+        let script = self.scripts[node];
+        if let Script::Refuse(code, hint) = script {
+            return Some((code, hint));
+        }
+        if !submits || matches!(script, Script::Censor | Script::ClaimExpired(_)) {
+            return None;
+        }
+        let verdict = self.judge(&signed);
+        self.accepted.extend(verdict.is_none().then_some(signed));
+        match script {
+            Script::OrderAndRefuse(code) => Some((code, 0)),
+            _ => verdict.map(|code| (code, 0)),
+        }
+    }
+
+    fn event(&self, node: usize, row: Row, signed: SignedTransfer) -> Option<Event> {
+        let rows = vec![row];
+        let expired = |validator| {
+            let absence = Some(self.chain.absence(validator, &[signed]));
+            Event::Expired { rows: vec![row], absence }
+        };
+        match (self.scripts[node], self.chain.position(&signed)) {
+            (Script::Censor | Script::OrderAndRefuse(_), _) => None,
+            (Script::ClaimExpired(validator), _) => Some(expired(validator)),
+            (_, Some(position)) => {
+                let inclusion = self.chain.certificate(position).inclusion.into();
+                Some(Event::Certified { rows, inclusion })
+            }
+            _ => (signed.transfer.expires_at < self.chain.tip().time).then(|| expired(node as u16)),
+        }
+    }
+}
+
+async fn answer(
+    State((stage, node)): State<(Stage, usize)>,
+    Path(errand): Path<String>,
+    Query(wait): Query<api::Wait>,
+    body: Bytes,
+) -> Body {
+    let (transfers, submits) =
+        (decode::<Submission>(&body).unwrap().transfers, errand == "transfers");
+    let script = stage.world().scripts[node];
+    if submits {
+        let record = transfers.iter().map(|&signed| (node, signed, Instant::now()));
+        stage.world().submitted.extend(record);
+    }
+    if matches!(script, Script::Paused) {
+        return std::future::pending().await;
+    }
+    let (mut refusals, mut waiting) = (vec![], vec![]);
+    for (row, signed) in (0..).zip(transfers) {
+        match stage.world().refusal(node, signed, submits) {
+            Some((code, retry_after_ms)) => refusals.push(Refusal { row, code, retry_after_ms }),
+            None => waiting.push((row, signed)),
+        }
+    }
+    let (frames, mut outgoing) = mpsc::unbounded_channel();
+    let send = move |mut event| {
+        if let Script::Tamper(tamper) = script {
+            tamper(&mut event);
+        }
+        _ = frames.send(Ok::<_, Infallible>(event.frame()));
+    };
+    send(Event::Refused(refusals));
+    let end = Instant::now() + Duration::from_millis(wait.wait_ms.unwrap());
+    tokio::spawn(async move {
+        while !waiting.is_empty() && Instant::now() < end {
+            waiting.retain(|&(row, signed)| {
+                stage.world().event(node, row, signed).map(&send).is_none()
+            });
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    });
+    Body::from_stream(futures::stream::poll_fn(move |context| outgoing.poll_recv(context)))
+}
+
+async fn account(
+    State((stage, node)): State<(Stage, usize)>,
+    Path(account): Path<AccountId>,
+) -> Response {
+    let script = stage.world().scripts[node];
+    let chain = match script {
+        Script::Paused => return std::future::pending().await,
+        Script::Refuse(code, _) => return problem(code),
+        _ => &stage.world().chain,
+    };
+    let is_stale = matches!(script, Script::Stale);
+    let height = if is_stale { Height::GENESIS } else { chain.tip().carried.height };
+    let Some(proof) = chain.balance_proof(account, height) else {
+        return problem(Code::UnknownAccount);
+    };
+    let proven = proof.leaf[account.index() % proof.leaf.len()];
+    let balance = Amount(proven.0 + u64::from(matches!(script, Script::Inflate)));
+    let (key, proof) = (SEED.account_key(account).public(), Some(Hex(proof)));
+    let account =
+        api::Account { account, key, balance, height, settled: true, spendable: balance, proof };
+    Json(account).into_response()
+}
+
+async fn transfer(
+    State((stage, node)): State<(Stage, usize)>,
+    Path((_, id)): Path<(AccountId, TransferId)>,
+) -> Response {
+    let world = stage.world();
+    let report = || {
+        let &(_, signed, _) = world.submitted.iter().find(|(_, row, _)| row.transfer.id == id)?;
+        let certificate = world.chain.certificate(world.chain.position(&signed)?);
+        let proof = world.chain.receipt_proof(certificate.clone())?;
+        let mut receipt = proof.verify(&world.chain.network).unwrap()[0];
+        receipt.fee.0 += u64::from(matches!(world.scripts[node], Script::Inflate));
+        Some(api::TransferReport {
+            status: api::Stage::Settled,
+            height: world.chain.tip().height,
+            transfer: Some(signed.into()),
+            position: Some(receipt.position),
+            certificate: Some(Hex(certificate)),
+            receipt: Some(receipt),
+            receipt_proof: Some(Hex(proof)),
+        })
+    };
+    report().map_or_else(|| problem(Code::NotReady), |report| Json(report).into_response())
+}
+
+fn problem(code: Code) -> Response {
+    let problem = api::Problem::new(code, 0);
+    (StatusCode::from_u16(problem.status).unwrap(), Json(problem)).into_response()
+}
+
+fn now() -> Timestamp {
+    SystemTime::now().into()
+}

@@ -1,0 +1,249 @@
+//! `docs/vectors.json`, which every client is tested against, is what this code makes and accepts.
+//!
+//! After a deliberate change of format, run this test with `TOLLWAY_WRITE_VECTORS=1`.
+
+use serde_json::{Value, json};
+use tollway_protocol::{
+    AccountId, Amount, BalanceProof, Certificate, Code, Finalization, Height, Payee, PublicKey,
+    ReceiptProof, SignedTransfer, Timestamp, Transfer, TransferId,
+    api::{self, Hex},
+    encode,
+    stream::{Event, Refusal, Submission},
+};
+
+use crate::chain::{Chain, SEED};
+
+const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
+const TIME: Timestamp = Timestamp(1_800_000_000_000);
+
+#[test]
+fn the_published_vectors_are_current() {
+    let vectors = vectors();
+    if std::env::var_os("TOLLWAY_WRITE_VECTORS").is_some() {
+        std::fs::write(PATH, format!("{vectors:#}\n")).unwrap();
+    }
+    let published: Value = serde_json::from_slice(&std::fs::read(PATH).unwrap()).unwrap();
+    assert!(published == vectors, "docs/vectors.json is not what the code makes");
+}
+
+fn vectors() -> Value {
+    // Ten validators need a second byte of signers.
+    let mut chain = Chain::new(10);
+    let network = chain.network.clone();
+    let opening = |seed| Payee::New(SEED.account_key(AccountId(seed)).public());
+    let payees = (0..13).map(|row| match row {
+        2 | 9 => opening(1000 + row),
+        _ => Payee::Account(AccountId(50 + row)),
+    });
+    let sign = |(row, to): (u8, Payee)| {
+        let transfer = Transfer {
+            from: AccountId(1 + u32::from(row)),
+            to,
+            amount: Amount(250 + u64::from(row)),
+            fee_limit: Amount(100),
+            id: TransferId([row; 16]),
+            expires_at: Timestamp(TIME.0 + 30_000),
+        };
+        transfer.sign(&network, &SEED.account_key(transfer.from))
+    };
+    let rows: Vec<_> = (0..).zip(payees).map(sign).collect();
+    let batches = [(&rows[..4], vec![]), (&rows[4..11], vec![1, 3]), (&rows[11..], vec![])];
+    chain.commit(TIME, batches.map(|(rows, omitted)| (rows.to_vec(), omitted)).into());
+    chain.commit(Timestamp(TIME.0 + 100), vec![]);
+
+    let transfer = |signed: &SignedTransfer| {
+        let key = SEED.account_key(signed.transfer.from);
+        json!({
+            "secret_key": hex::encode(key.seed()),
+            "public_key": key.public(),
+            "json": api::Transfer::from(*signed),
+            "encoding": Hex(signed),
+        })
+    };
+    json!({
+        "test_seed": SEED,
+        "genesis": network.genesis(),
+        "network": network.id(),
+        "codes": Code::ALL,
+        "transfers": rows[1..3].iter().map(transfer).collect::<Value>(),
+        "terms": terms(&chain, rows[0]),
+        "submission": Hex(Submission { network: network.id(), transfers: rows[1..3].to_vec() }),
+        "stream": stream(&chain, &rows),
+        "certificates": certificates(&chain),
+        "absences": absences(&chain, &rows),
+        "balances": balances(&chain),
+        "receipts": receipts(&chain),
+    })
+}
+
+/// `result` is null where the proof must be rejected.
+fn case(name: &str, proof: impl serde::Serialize, result: Option<impl serde::Serialize>) -> Value {
+    assert_eq!(result.is_none(), name.starts_with("false"), "{name}");
+    json!({ "name": name, "encoding": proof, "result": result })
+}
+
+fn terms(chain: &Chain, signed: SignedTransfer) -> Value {
+    let fair = signed.transfer;
+    let terms = [
+        fair,
+        Transfer { to: Payee::Account(fair.from), ..fair },
+        Transfer { amount: Amount::ZERO, ..fair },
+        Transfer { fee_limit: Amount::ZERO, ..fair },
+        Transfer { amount: Amount(u64::MAX), ..fair },
+        Transfer { to: Payee::New(PublicKey([0; 32])), ..fair },
+    ];
+    let case = |transfer: Transfer| {
+        let refusal = transfer.worst_case_debit(chain.network.rules()).err();
+        json!({ "encoding": Hex(SignedTransfer { transfer, ..signed }), "refusal": refusal })
+    };
+    terms.into_iter().map(case).collect()
+}
+
+fn stream(chain: &Chain, rows: &[SignedTransfer]) -> Value {
+    let refusal = Refusal { row: 0, code: Code::Overloaded, retry_after_ms: 750 };
+    let inclusion = chain.certificate_of(Height(1), 0, vec![1, 3]).inclusion.into();
+    let events = [
+        Event::Refused(vec![refusal]),
+        Event::Certified { rows: vec![2, 1], inclusion },
+        Event::Expired { rows: vec![3], absence: Some(chain.absence(4, &rows[5..6])) },
+        Event::Expired { rows: vec![4], absence: None },
+    ];
+    json!({
+        "transfers": ([0, 3, 1, 5, 7].map(|row| Hex(rows[row]))),
+        "body": hex::encode(events.map(|event| event.frame()).concat()),
+    })
+}
+
+fn certificates(chain: &Chain) -> Value {
+    let of = |entry, places: &[u16]| chain.certificate_of(Height(1), entry, places.to_vec());
+    let edited = |edit: &dyn Fn(&mut Certificate)| {
+        let mut certificate = of(1, &[0, 4, 5, 6]);
+        edit(&mut certificate);
+        certificate
+    };
+    let with_finalization = |edit: &dyn Fn(&mut Vec<u8>)| {
+        edited(&|certificate| {
+            let finalization = &mut certificate.inclusion.finality.finalization;
+            let mut bytes = finalization.0.to_vec();
+            edit(&mut bytes);
+            *finalization = Finalization(bytes.into());
+        })
+    };
+    let (header, child) = (&chain.block(Height(1)).1.header, &chain.block(Height(2)).1);
+    let through_child = |certificate: &mut Certificate| {
+        certificate.inclusion.finality.descendants = vec![child.header.clone()];
+        certificate.inclusion.finality.finalization = child.finalization.clone();
+    };
+    let signers = |bytes: &[u8]| bytes.len() - 48 - 2;
+    let cases = [
+        ("one transfer", of(0, &[2])),
+        ("a whole batch, in the odd entry", of(2, &[0, 1])),
+        ("several, after omissions", edited(&|_| ())),
+        (
+            "another quorum",
+            edited(&|c| c.inclusion.finality.finalization = chain.finalize(header, 3)),
+        ),
+        ("a finalized child", edited(&through_child)),
+        ("false: left out of the block", of(1, &[3])),
+        ("false: another amount", edited(&|c| c.transfers[0].transfer.amount.0 += 1)),
+        ("false: an unproven extra transfer", edited(&|c| c.transfers.push(c.transfers[0]))),
+        (
+            "false: places out of order",
+            edited(&|c| {
+                c.transfers.reverse();
+                c.inclusion.places.reverse()
+            }),
+        ),
+        ("false: a spare sibling", edited(&|c| c.inclusion.siblings.push(header.parent))),
+        ("false: an omission hidden", edited(&|c| c.inclusion.entry.omitted.clear())),
+        ("false: another height", edited(&|c| c.inclusion.finality.header.height.0 += 1)),
+        (
+            "false: not that child's parent",
+            edited(&|c| {
+                through_child(c);
+                c.inclusion.finality.header.view += 1
+            }),
+        ),
+        ("false: another view signed", with_finalization(&|bytes| bytes[1] ^= 1)),
+        (
+            "false: other signers",
+            with_finalization(&|bytes| {
+                let at = signers(bytes);
+                bytes[at] = !bytes[at]
+            }),
+        ),
+        (
+            "false: a signer who does not exist",
+            with_finalization(&|bytes| {
+                let at = signers(bytes);
+                bytes[at + 1] |= 0x80
+            }),
+        ),
+        ("false: a byte after the finalization", with_finalization(&|bytes| bytes.push(0))),
+        (
+            "false: one signer short of a quorum",
+            edited(&|c| c.inclusion.finality.finalization = chain.finalize_short(header)),
+        ),
+    ];
+    let case = |(name, proof): (&str, Certificate)| {
+        case(name, Hex(&proof), proof.verify(&chain.network).ok())
+    };
+    cases.into_iter().map(case).collect()
+}
+
+fn absences(chain: &Chain, rows: &[SignedTransfer]) -> Value {
+    let (absent, absence) = ([rows[5], rows[7]], chain.absence(4, &[rows[5], rows[7]]));
+    let renamed = |validator| tollway_protocol::Absence { validator, ..absence.clone() };
+    let cases = [
+        ("two transfers", &absent[..], absence.clone()),
+        ("false: only one of them", &absent[..1], absence.clone()),
+        ("false: another validator", &absent[..], renamed(5)),
+        ("false: no such validator", &absent[..], renamed(10)),
+    ];
+    let case =
+        |(name, transfers, absence): (&str, &[SignedTransfer], tollway_protocol::Absence)| {
+            let result = absence.verify(&chain.network, transfers).ok().map(|()| absence.validator);
+            let mut case = case(name, Hex(absence), result);
+            case["transfers"] =
+                transfers.iter().map(|signed| hex::encode(encode(signed))).collect();
+            case
+        };
+    cases.into_iter().map(case).collect()
+}
+
+fn balances(chain: &Chain) -> Value {
+    let of = |account| chain.balance_proof(AccountId(account), Height(1)).unwrap();
+    let cases = [
+        ("a sender", 3, of(3)),
+        ("a new account, in the last leaf", 101, of(101)),
+        ("false: past the last account", 102, of(101)),
+        ("false: another leaf", 19, of(3)),
+        ("false: another balance", 3, BalanceProof { leaf: [Amount(5); 16], ..of(3) }),
+    ];
+    let case = |(name, account, proof): (&str, u32, BalanceProof)| {
+        let result = proof.verify(&chain.network, AccountId(account)).ok();
+        let result =
+            result.map(|(balance, height)| json!({ "balance": balance, "height": height }));
+        let mut case = case(name, Hex(proof), result);
+        case["account"] = account.into();
+        case
+    };
+    cases.into_iter().map(case).collect()
+}
+
+fn receipts(chain: &Chain) -> Value {
+    let proof = chain.receipt_proof(chain.certificate_of(Height(1), 1, vec![4, 5])).unwrap();
+    let own_block = chain.block(Height(1)).1.clone();
+    let cases = [
+        ("a payment and an opening", proof.clone()),
+        ("false: other openings", ReceiptProof { openings: vec![7], ..proof.clone() }),
+        (
+            "false: another block's state",
+            ReceiptProof { settlement: own_block, openings: vec![], ..proof },
+        ),
+    ];
+    let case = |(name, proof): (&str, ReceiptProof)| {
+        case(name, Hex(&proof), proof.verify(&chain.network).ok())
+    };
+    cases.into_iter().map(case).collect()
+}
