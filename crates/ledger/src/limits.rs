@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tollway_protocol::limits::BATCH_TRANSFERS_MAX;
+
 /// The fewest transfers or changes worth waking another thread for.
 pub const TASK_ITEMS_MIN: usize = 1024;
 
@@ -23,5 +25,12 @@ pub const LIVE_GRACE: Duration = Duration::from_secs(2);
 /// A snapshot chunk is a subtree of this many levels: 4,096 leaves, or 512 KiB.
 pub const CHUNK_LEVELS: usize = 6;
 
-/// No budget is smaller, so that a throttled node goes on learning its speed.
-pub const BUDGET_TRANSFERS_MIN: u32 = 1024;
+/// No budget is smaller, so that any batch fits and a throttled node goes on learning its speed.
+pub const BUDGET_TRANSFERS_MIN: u32 = BATCH_TRANSFERS_MAX as u32;
+
+/// The blocks whose median speed a node goes by.
+pub const PACE_SAMPLES: usize = 5;
+
+/// A block that is smaller or quicker than these shows its fixed costs, and not the node's speed.
+pub const PACE_TRANSFERS_MIN: u32 = BUDGET_TRANSFERS_MIN / 2;
+pub const PACE_DURATION_MIN: Duration = Duration::from_millis(20);

@@ -1,48 +1,89 @@
 //! How large a block the executors can keep up with.
+//!
+//! The carried root is the hard bound on lag, and a chain that runs into it loses its cadence. So
+//! each node works out a budget from its own speed and backlog, and a proposer keeps to the largest
+//! that a quorum can meet. No block's validity depends on any of this.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use tollway_protocol::Rules;
 
-use crate::limits::BUDGET_TRANSFERS_MIN;
+use crate::limits::{BUDGET_TRANSFERS_MIN, PACE_DURATION_MIN, PACE_SAMPLES, PACE_TRANSFERS_MIN};
+
+/// The part of the time for execution that a budget fills. The rest absorbs slow blocks.
+const LOAD: f64 = 0.9;
+
+/// The part of the excess backlog that one block makes up for. Budgets reach the proposer late, so
+/// asking for all of it at once would have it made up for twice.
+const REPAYMENT: f64 = 0.5;
+
+/// What spreading a block and voting on it take, where execution cannot overlap them.
+const VOTING: Duration = Duration::from_millis(120);
+
+/// Until a node has timed a block, it supposes this many cores and this much beside the burn.
+const SUPPOSED_CORES: f64 = 8.0;
+const SUPPOSED_OVERHEAD_US: f64 = 2.0;
 
 /// One node's estimate of how fast it executes.
 #[derive(Clone, Debug, Default)]
 pub struct Pace {
-    transfers: f64,
-    seconds: f64,
+    /// Of the latest telling blocks, in transfers a second.
+    speeds: VecDeque<f64>,
 }
 
 impl Pace {
     /// Notes that executing a block of this many transfers took this long by the wall clock.
     pub fn record(&mut self, transfers: u32, took: Duration) {
-        if took >= Duration::from_millis(20) && transfers > 0 {
-            self.transfers = 0.7 * self.transfers + f64::from(transfers);
-            self.seconds = 0.7 * self.seconds + took.as_secs_f64();
+        // A clock that stood still or was set back has measured nothing.
+        if took.is_zero() {
+            return;
+        }
+        let speed = f64::from(transfers) / took.as_secs_f64();
+        // Fixed costs make a small block look slow, but never fast: it can raise the estimate.
+        let is_large = transfers >= PACE_TRANSFERS_MIN && took >= PACE_DURATION_MIN;
+        let is_faster = self.speed().is_some_and(|known| speed > known);
+        if is_large || is_faster {
+            self.speeds.push_front(speed);
+            self.speeds.truncate(PACE_SAMPLES);
         }
     }
 
-    /// The most transfers that this node would have in the next block.
+    /// The most transfers that this node would have in the next block, given how many it has been
+    /// handed and not finished executing.
     pub fn budget(&self, rules: &Rules, backlog_transfers: u64) -> u32 {
-        let guess = 8e6 / (rules.burn_us as f64 + 2.0);
-        let speed = if self.seconds > 0.0 { self.transfers / self.seconds } else { guess };
-        let interval = rules.block_interval().as_secs_f64();
-        let after_voting = (interval - 0.12).max(interval / 4.0);
-        let seconds = match rules.k {
-            0 => after_voting / 2.0,
-            1 => after_voting,
-            _ => interval,
-        };
-        let block = (0.9 * speed * seconds) as u64;
-        let budget = block.saturating_sub(backlog_transfers.saturating_sub(block));
-        budget.max(BUDGET_TRANSFERS_MIN.into()).min(rules.block_transfers_max.into()) as u32
+        let supposed = SUPPOSED_CORES * 1e6 / (rules.burn_us as f64 + SUPPOSED_OVERHEAD_US);
+        let capacity = self.speed().unwrap_or(supposed) * execution_time(rules).as_secs_f64();
+        let excess = (backlog_transfers as f64 - capacity).max(0.0);
+        let budget = (LOAD * capacity - REPAYMENT * excess) as u32;
+        budget.max(BUDGET_TRANSFERS_MIN).min(rules.block_transfers_max)
+    }
+
+    /// The median, which a block or two that were paused half way cannot move far.
+    fn speed(&self) -> Option<f64> {
+        let mut speeds = Vec::from(self.speeds.clone());
+        speeds.sort_by(f64::total_cmp);
+        speeds.get(speeds.len() / 2).copied()
     }
 }
 
-/// The largest budget that a quorum can meet. With fewer budgets than that, the smallest known.
+/// How long one execution of a block may take without stretching the interval.
+fn execution_time(rules: &Rules) -> Duration {
+    let interval = rules.block_interval();
+    let beside_voting = interval.saturating_sub(VOTING).max(interval / 4);
+    match rules.k {
+        // The proposer executes, and then the voters do.
+        0 => beside_voting / 2,
+        1 => beside_voting,
+        _ => interval,
+    }
+}
+
+/// The largest budget that a quorum can meet, or with fewer budgets than that, the smallest known.
+///
+/// The slowest f cannot lower it, and f liars cannot raise it above every honest budget.
 pub fn agreed(budgets: &[u32], quorum: usize) -> u32 {
     let mut budgets = budgets.to_vec();
     budgets.sort_unstable();
-    let budget = budgets.get(budgets.len().saturating_sub(quorum.max(1)));
+    let budget = budgets.get(budgets.len().saturating_sub(quorum));
     budget.copied().unwrap_or_default().max(BUDGET_TRANSFERS_MIN)
 }

@@ -122,3 +122,47 @@ impl fmt::Debug for State {
 fn balance_in(leaf: &Leaf, at: usize) -> Amount {
     Amount(u64::from_le_bytes(leaf.as_chunks().0[at]))
 }
+
+#[cfg(test)]
+mod tests {
+    use tollway_protocol::{Payee, Rules, Timestamp, Transfer, TransferId};
+
+    use super::*;
+
+    const VICTIM: AccountId = AccountId(70_000);
+
+    fn healthy() -> State {
+        State::genesis(&vec![Amount(100); 80_000], vec![0; 80_000 * KEY_BYTES].into())
+    }
+
+    /// As if memory had failed: one balance differs, and no hash does.
+    fn corrupted(balance: u64) -> State {
+        let mut state = healthy();
+        let balances = &mut Arc::get_mut(&mut state.0).unwrap().balances;
+        let leaf = balances.leaf_unhashed(VICTIM.index() / LEAF_BALANCES);
+        leaf.as_chunks_mut().0[VICTIM.index() % LEAF_BALANCES] = balance.to_le_bytes();
+        state
+    }
+
+    #[test]
+    fn a_corrupted_balance_is_never_proved_or_put_in_a_chunk() {
+        let state = corrupted(101);
+        assert_eq!(state.prove(VICTIM), Err(Damaged));
+        assert_eq!(state.chunk(1), Err(Damaged));
+        assert_eq!(state.prove(AccountId(0)), healthy().prove(AccountId(0)));
+    }
+
+    #[test]
+    fn using_a_corrupted_balance_changes_the_root_or_is_a_breach() {
+        let root = |state: State, from, to| {
+            let (amount, fee_limit) = (Amount(50), Amount(1));
+            let (to, id, expires_at) = (Payee::Account(to), TransferId([0; 16]), Timestamp(0));
+            let transfer = Transfer { from, to, amount, fee_limit, id, expires_at };
+            state.execute(&Rules::default(), &[&transfer]).map(|state| state.summary().root())
+        };
+        for (from, to) in [(VICTIM, AccountId(1)), (AccountId(1), VICTIM)] {
+            assert_ne!(root(corrupted(101), from, to).unwrap(), root(healthy(), from, to).unwrap());
+        }
+        assert_eq!(root(corrupted(50), VICTIM, AccountId(1)), Err(Breach::Overdrawn(VICTIM)));
+    }
+}

@@ -44,6 +44,15 @@ impl Tree {
         tree.top_hash = Editor { place, apply }.rewrite(level, top)?[0];
         Ok(tree)
     }
+
+    /// A leaf to change behind the back of the hashes above it.
+    #[cfg(test)]
+    pub fn leaf_unhashed(&mut self, place: usize) -> &mut Leaf {
+        let page = (2..=self.top_level())
+            .rev()
+            .fold(&mut self.top, |node, level| &mut node.own_branch().children[turn(place, level)]);
+        &mut page.own_page().leaves[turn(place, 1)]
+    }
 }
 
 struct Editor<Place, Apply> {

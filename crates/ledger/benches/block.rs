@@ -1,0 +1,121 @@
+//! What one block costs the ledger at rush hour, with no burn: 12 million accounts, 5.4 million
+//! live ids, cold riders, one collector that a third of them pay, and one sender of 4,000 debits.
+//!
+//! `RAYON_NUM_THREADS=1 cargo bench -p tollway-ledger` gives core time. Every iteration has a fresh
+//! block, since one that was used before would find its accounts in the cache.
+
+use std::{collections::VecDeque, hint::black_box, sync::Arc};
+
+use bytes::Bytes;
+use criterion::{BatchSize::PerIteration, Criterion, SamplingMode, Throughput};
+use tollway_ledger::{LiveIds, Reserve, State, Summary, burn};
+use tollway_protocol::{AccountId, Amount, Height, Payee, Rules, Timestamp, Transfer, TransferId};
+
+/// The allocator of the `tollway` program.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const ACCOUNTS: u32 = 12_000_000;
+const PEAK: u32 = 45_000;
+/// More than a lifetime's worth, so that ids are expiring as fast as they come.
+const HISTORY: u64 = 150;
+
+fn main() {
+    let mut criterion = Criterion::default().sample_size(10).configure_from_args();
+    let balances = vec![Amount(1 << 40); ACCOUNTS as usize];
+    let keys = Bytes::from(vec![0; 32 * ACCOUNTS as usize]);
+    let genesis = || State::genesis(&balances, keys.clone());
+    criterion.bench_function("genesis", |bencher| bencher.iter_with_large_drop(genesis));
+    criterion
+        .bench_function("burn/10000", |bencher| bencher.iter(|| burn::run(black_box(1), 10_000)));
+    admit(&mut criterion, genesis());
+    execute(&mut criterion, genesis());
+    commit(&mut criterion);
+    criterion.final_summary();
+}
+
+fn admit(criterion: &mut Criterion, base: State) {
+    let ancestors = [2, 1].map(|height| Arc::new(summary(height, PEAK))).to_vec();
+    let live = Arc::new(live_ids());
+    let reserve = Reserve::new(Rules::default(), Height(3), base, ancestors, live);
+    by_size(
+        criterion,
+        "admit",
+        |size| block(HISTORY, size),
+        |block| {
+            let admission = reserve.admit(time(HISTORY), &block.iter().collect::<Vec<_>>());
+            assert_eq!(admission.refused, []);
+        },
+    );
+}
+
+/// Takes in the cost of dropping the state that falls out of use.
+fn execute(criterion: &mut Criterion, genesis: State) {
+    let mut states = VecDeque::from(vec![genesis; 4]);
+    by_size(
+        criterion,
+        "execute",
+        |size| block(0, size),
+        |block| {
+            let next = states[3].execute(&Rules::default(), &block.iter().collect::<Vec<_>>());
+            states.push_back(next.expect("every account is funded"));
+            states.pop_front();
+        },
+    );
+}
+
+fn commit(criterion: &mut Criterion) {
+    let (live, mut heights) = (live_ids(), HISTORY..);
+    let next = |size| summary(heights.next().expect("heights do not run out"), size);
+    by_size(criterion, "commit", next, |summary| live.commit(summary, time(summary.height().0)));
+}
+
+fn by_size<T>(
+    criterion: &mut Criterion,
+    name: &str,
+    mut make: impl FnMut(u32) -> T,
+    mut run: impl FnMut(&T),
+) {
+    let mut group = criterion.benchmark_group(name);
+    group.sampling_mode(SamplingMode::Flat);
+    for size in [PEAK, 200_000, 1500, 0] {
+        group.throughput(Throughput::Elements(size.into()));
+        group.bench_function(size.to_string(), |bencher| {
+            bencher.iter_batched_ref(|| make(size), |input| run(input), PerIteration);
+        });
+    }
+}
+
+fn live_ids() -> LiveIds {
+    let live = LiveIds::default();
+    (0..HISTORY).for_each(|height| live.commit(&summary(height, PEAK), time(height)));
+    live
+}
+
+fn summary(height: u64, size: u32) -> Summary {
+    Summary::of(&Rules::default(), Height(height), &block(height, size).iter().collect::<Vec<_>>())
+}
+
+fn block(height: u64, size: u32) -> Vec<Transfer> {
+    let rider = || rand::random_range(1000..ACCOUNTS);
+    let transfer = |index: u32| {
+        let (from, to) = match index % 45 {
+            0..4 => (1, rider()),
+            4..19 => (rider(), 2),
+            _ => (rider(), rand::random_range(3..1000)),
+        };
+        Transfer {
+            from: AccountId(from),
+            to: Payee::Account(AccountId(to)),
+            amount: Amount(250),
+            fee_limit: Amount(1),
+            id: TransferId::random(),
+            expires_at: time(height).plus(Rules::default().lifetime_max()),
+        }
+    };
+    (0..size).map(transfer).collect()
+}
+
+fn time(height: u64) -> Timestamp {
+    Timestamp(500 * height)
+}

@@ -1,0 +1,91 @@
+use std::time::Duration;
+
+use tollway_ledger::{Pace, throttle::agreed};
+use tollway_protocol::Rules;
+
+use crate::queue::{Outcome, SCENARIOS};
+
+fn outcomes(name: &str, k: u64) -> impl Iterator<Item = Outcome> {
+    let scenario = SCENARIOS.into_iter().find(|scenario| scenario.name == name).unwrap();
+    (0..20).map(move |seed| scenario.outcome(&scenario.run::<Pace>(k, seed)))
+}
+
+fn pace(blocks: &[(u32, u64)]) -> Pace {
+    let mut pace = Pace::default();
+    blocks.iter().for_each(|&(transfers, ms)| pace.record(transfers, Duration::from_millis(ms)));
+    pace
+}
+
+#[test]
+fn overload_neither_collapses_nor_oscillates() {
+    for name in ["burst", "heavy burn", "slow node", "cores lost"] {
+        for outcome in (2..=8).flat_map(|k| outcomes(name, k)) {
+            assert!(outcome.yield_share > 0.85 && outcome.swing < 0.05, "{name}: {outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn the_cadence_holds_through_a_burst_a_slow_node_noise_and_pauses() {
+    for name in ["burst", "slow node", "noisy speed", "pauses"] {
+        for outcome in outcomes(name, 3) {
+            assert!(
+                outcome.longest_gap_s < 0.51 && outcome.yield_share > 0.75,
+                "{name}: {outcome:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_cadence_holds_when_execution_cannot_overlap_voting() {
+    for outcome in [0, 1].into_iter().flat_map(|k| outcomes("burst", k)) {
+        assert!(outcome.longest_gap_s < 0.51 && outcome.yield_share > 0.3, "{outcome:?}");
+    }
+}
+
+#[test]
+fn a_quiet_spell_does_not_throttle_the_first_blocks_of_a_peak() {
+    assert!(outcomes("quiet, then peak", 3).all(|outcome| outcome.start_share > 0.99));
+}
+
+#[test]
+fn a_budget_follows_speed_k_and_backlog_between_its_bounds() {
+    let table = [
+        (3, 100_000, 0, 90_000),
+        (3, 100_000, 100_000, 90_000),
+        (3, 100_000, 140_000, 70_000),
+        (3, 100_000, u64::MAX, 1024),
+        (1, 100_000, 0, 68_400),
+        (0, 100_000, 0, 34_200),
+        (3, 600, 0, 1024),
+        (3, u32::MAX, 0, 400_000),
+    ];
+    for (k, in_half_a_second, backlog, budget) in table {
+        let rules = Rules { k, ..Rules::default() };
+        assert_eq!(pace(&[(in_half_a_second, 500)]).budget(&rules, backlog), budget);
+    }
+}
+
+#[test]
+fn quick_blocks_of_the_smallest_budget_lift_it_again() {
+    let stalled = [(1024, 5000); 5];
+    assert_eq!(pace(&stalled).budget(&Rules::default(), 0), 1024);
+    let recovered = [&stalled[..], &[(1024, 2); 3]].concat();
+    assert_eq!(pace(&recovered).budget(&Rules::default(), 0), 230_400);
+}
+
+#[test]
+fn empty_tiny_and_untimed_blocks_leave_the_estimate_alone() {
+    let odd = [[(100_000, 500)], [(0, 0)], [(0, 900)], [(10, 900)], [(5000, 0)]];
+    assert_eq!(pace(&odd.concat()).budget(&Rules::default(), 0), 90_000);
+}
+
+#[test]
+fn no_faulty_minority_sets_the_agreed_budget() {
+    assert_eq!(agreed(&[50_000, 0, 70_000, 60_000], 3), 50_000);
+    assert_eq!(agreed(&[50_000, u32::MAX, 70_000, 60_000], 3), 60_000);
+    assert_eq!(agreed(&[70_000, 60_000], 3), 60_000);
+    assert_eq!(agreed(&[0, 0, 0], 3), 1024);
+    assert_eq!(agreed(&[], 3), 1024);
+}
