@@ -1,12 +1,25 @@
 //! A Tollway node: a validator, or a follower if its identity is not in genesis.
 
+mod chain;
+mod execution;
 mod host;
+mod leaders;
 pub mod limits;
+mod metrics;
+mod node;
+mod ordering;
 pub mod peers;
 pub mod process;
 pub mod recovery;
+pub mod spread;
 pub mod store;
 mod watch;
 
+pub use chain::Tip;
 pub use host::{Host, Priority, Runtime, Workers};
+pub use leaders::Leaders;
+pub use metrics::Stages;
+pub use node::{Node, Setup, start};
+pub use ordering::Commit;
+pub use spread::Backlog;
 pub use watch::Watch;

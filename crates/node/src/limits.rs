@@ -160,3 +160,131 @@ pub const STORE_SEARCHED_BLOCKS_MAX: usize = 8;
 
 /// The headers between a block and the finalization that proves it.
 pub const STORE_DESCENDANTS_MAX: usize = 4096;
+
+// Spreading
+
+/// The shortest that a batch gathers transfers.
+pub const CUT_INTERVAL_MIN: Duration = Duration::from_millis(10);
+
+/// For this long before a block is due, batches are cut as often as they ever are.
+pub const CUT_HASTE: Duration = Duration::from_millis(80);
+
+/// Signatures checked in one go. More gain little, and keep the first waiting.
+pub const CHECK_TOGETHER_TRANSFERS: usize = 1024;
+
+/// The pool holds this many blocks' worth, and each lane its equal part of as much again.
+pub const POOL_BLOCKS: u64 = 4;
+
+/// A block's worth, at least, so that a node which executes slowly still holds what others order.
+pub const POOL_BUDGET_MIN: u64 = 100_000;
+
+/// A batch that this many blocks have passed over is dropped. Its gateway offers it again.
+pub const POOL_AGE_BLOCKS: u64 = 16;
+
+/// For this many blocks, the pool remembers which batches were ordered.
+pub const POOL_MEMORY_BLOCKS: usize = 8;
+
+/// How long a gateway that sent a forgery is ignored.
+pub const FORGER_SHUNNED: Duration = Duration::from_secs(30);
+
+/// How long before its block is due a leader starts hearing from the others.
+pub const HOLDINGS_LEAD: Duration = Duration::from_millis(150);
+
+/// How long a leader whose block is due waits for a quorum to report.
+pub const HOLDINGS_WAIT: Duration = Duration::from_millis(100);
+
+/// Outlines kept from one leader.
+pub const PROPOSALS_A_LEADER: usize = 2;
+
+/// How long the parts of a proposal get to arrive unasked.
+pub const PROPOSAL_GRACE: Duration = Duration::from_millis(600);
+
+/// How long one peer has to supply something before a second is asked too.
+pub const PROPOSAL_PATIENCE: Duration = Duration::from_millis(80);
+pub const HISTORY_PATIENCE: Duration = Duration::from_millis(800);
+
+/// The pause after every peer was asked in vain.
+pub const FETCH_RETRY: Duration = Duration::from_millis(50);
+
+/// The most in one response.
+pub const FETCH_BYTES: usize = 1 << 20;
+pub const FETCH_BATCHES_MAX: usize = 512;
+pub const FETCH_HEADERS_MAX: u16 = 128;
+
+/// Requests under way for one block.
+pub const FETCHES_A_BLOCK: usize = 6;
+
+/// A block is coded in stripes of at most this size.
+pub const STRIPE_BYTES: usize = 1 << 20;
+pub const STRIPES_MAX: usize = 160;
+
+/// Batches waiting for a leader to check them.
+pub const CODED_BATCHES_QUEUED: usize = 4096;
+
+// Ordering
+
+/// How much longer than the block interval a leader has to propose. A dead one costs this much.
+pub const LEADER_GRACE: Duration = Duration::from_millis(300);
+
+/// How much longer than that its block has to be notarized and saved.
+pub const VOTING_GRACE: Duration = Duration::from_millis(700);
+
+/// A validator silent for a whole view and this much more loses its turns without any wait.
+pub const SKIP_GRACE: Duration = Duration::from_millis(100);
+
+/// How often a validator repeats its vote to give up a view.
+pub const NULLIFY_RETRY: Duration = Duration::from_secs(1);
+
+/// A proposal late by less than the block interval over this is stamped as if on time.
+pub const LATENESS_DIVISOR: u32 = 5;
+
+/// A leader halves its block for each such span that the block is overdue, up to a point.
+pub const HALVING_AFTER: Duration = Duration::from_secs(3);
+pub const HALVINGS_MAX: u128 = 5;
+
+/// Views below the latest finalized one that the engine still tracks.
+pub const VIEWS_RETAINED: u64 = 8;
+
+pub const ENGINE_MAILBOX: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+pub const JOURNAL_BUFFER_BYTES: NonZeroUsize = NonZeroUsize::new(16 << 10).unwrap();
+
+/// Committed blocks waiting for the gateway.
+pub const COMMITS_QUEUED: usize = 16;
+
+// Catching up
+
+/// How long a starting node waits to hear where the chain is before it replays its own blocks.
+pub const INFORMED_WAIT: Duration = Duration::from_secs(3);
+
+/// Blocks being fetched at once, and committed beyond k ahead of execution.
+pub const CATCH_UP_BLOCKS_AHEAD: usize = 4;
+
+/// The pause after catching up has failed.
+pub const CATCH_UP_RETRY: Duration = Duration::from_millis(250);
+
+/// Further behind than this, a node looks for a snapshot however small the blocks are.
+pub const REPLAY_BLOCKS_MAX: u64 = 2048;
+
+/// Settled states waiting to be considered for a snapshot.
+pub const SETTLEMENTS_QUEUED: usize = 16;
+
+/// An idle chain doubles the interval between snapshots this many times.
+pub const SNAPSHOT_DOUBLINGS_MAX: u32 = 5;
+
+/// Blocks are kept this much longer than a transfer lives, for peers that are catching up.
+pub const RETENTION_SLACK: Duration = Duration::from_secs(20);
+
+/// The pace of filling in old history, and the pauses when there is none to fill or none to be had.
+pub const BACKFILL_BYTES_A_SECOND: f64 = 40e6;
+pub const BACKFILL_CHECK: Duration = Duration::from_secs(1);
+pub const BACKFILL_RETRY: Duration = Duration::from_secs(10);
+
+/// Requests from one peer that wait to be answered.
+pub const REQUESTS_A_PEER: usize = 64;
+
+/// Shared equally among the validators, who may each go over by the burst.
+pub const SERVED_BYTES_A_SECOND: f64 = 200e6;
+pub const SERVED_BURST_BYTES: usize = 4 << 20;
+
+/// The least that a request is charged as, since even a refusal costs a look at the disk.
+pub const REQUEST_COST_BYTES: usize = 16 << 10;

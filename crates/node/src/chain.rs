@@ -1,0 +1,241 @@
+//! The recent blocks, committed or not, and what is derived from each.
+//!
+//! A block is held only if this node judged it valid or a quorum did. What is derived from it (its
+//! summary and the state after it) never changes, so a fork costs nothing to follow and a rollback
+//! is only forgetting.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::{Arc, OnceLock},
+};
+
+use tokio::sync::OnceCell;
+use tollway_ledger::{LiveIds, Reserve, State, Summary};
+use tollway_protocol::{Block, Finality, Hash, Header, Height, Rules, Transfer};
+
+use crate::store::Store;
+
+pub struct Held {
+    pub block: Arc<Block>,
+    pub summary: Arc<Summary>,
+    /// The state after the block, once it is executed.
+    pub state: OnceLock<State>,
+    saved: OnceCell<()>,
+}
+
+impl Held {
+    pub fn new(block: Arc<Block>, summary: Summary) -> Arc<Self> {
+        let summary = Arc::new(summary);
+        Arc::new(Self { block, summary, state: OnceLock::new(), saved: OnceCell::new() })
+    }
+
+    /// Holds a block that a quorum vouched for, without judging it again.
+    pub fn vouched(rules: &Rules, block: Arc<Block>) -> Arc<Self> {
+        let summary = Summary::of(rules, block.height(), &terms(&block));
+        Self::new(block, summary)
+    }
+
+    pub fn header(&self) -> &Header {
+        self.block.header()
+    }
+
+    /// Returns once the block is on disk.
+    pub async fn save(&self, store: &Store) {
+        self.saved.get_or_init(|| store.put(self.block.clone())).await;
+    }
+}
+
+/// A block's transfers without their signatures.
+pub fn terms(block: &Block) -> Vec<&Transfer> {
+    let mut terms = Vec::with_capacity(block.header().transfers as usize);
+    terms.extend(block.transfers().map(|signed| &signed.transfer));
+    terms
+}
+
+/// Whether a node may vote and answer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// With what it is doing, for its operator.
+    Recovering(String),
+    Current,
+    /// With the evidence.
+    Diverged(String),
+}
+
+/// What a current node knows for certain: all that its gateway may answer from.
+pub struct Tip {
+    /// The highest committed block.
+    pub ordered: Header,
+    /// For the block after the highest committed one that can have one yet.
+    pub reserve: Reserve,
+    /// After the highest committed block that is executed.
+    pub executed: State,
+    /// The highest state whose root is committed, and the block that carries it.
+    pub settled: Option<(State, Finality)>,
+    /// The states from the settled one to the executed one.
+    pub recent: Vec<State>,
+}
+
+struct Committed {
+    held: Arc<Held>,
+    /// Genesis has none.
+    finality: Option<Finality>,
+}
+
+pub struct Chain {
+    rules: Rules,
+    live_ids: Arc<LiveIds>,
+    pub standing: Standing,
+    /// Consecutive. The first is settled: it has its state, and that state's root is committed.
+    committed: VecDeque<Committed>,
+    /// Descendants of the last committed block.
+    tentative: BTreeMap<(Height, Hash), Arc<Held>>,
+}
+
+impl Chain {
+    pub fn new(rules: Rules, live_ids: Arc<LiveIds>) -> Self {
+        let standing = Standing::Recovering("starting".into());
+        Self { rules, live_ids, standing, committed: VecDeque::new(), tentative: BTreeMap::new() }
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.standing == Standing::Current
+    }
+
+    /// Forgets every block, and with them every state.
+    pub fn clear(&mut self, activity: &str) {
+        self.standing = Standing::Recovering(activity.into());
+        self.committed.clear();
+        self.tentative.clear();
+    }
+
+    /// Says what a recovering node is doing.
+    pub fn note(&mut self, activity: String) {
+        if let Standing::Recovering(_) = self.standing {
+            self.standing = Standing::Recovering(activity);
+        }
+    }
+
+    /// Keeps the first evidence, since what follows from it proves nothing more.
+    pub fn diverge(&mut self, evidence: String) {
+        if !matches!(self.standing, Standing::Diverged(_)) {
+            self.standing = Standing::Diverged(evidence);
+        }
+    }
+
+    /// Holds a block if its parent is the last committed block or one of its descendants.
+    /// Returns the copy that is held, which may have come first.
+    pub fn hold(&mut self, held: Arc<Held>) -> Option<Arc<Held>> {
+        if let Some(first) = self.get(held.block.hash()) {
+            return Some(first.clone());
+        }
+        let parent = self.get(held.header().parent)?;
+        (parent.block.height() >= self.ordered()?.height).then_some(())?;
+        self.tentative.insert((held.block.height(), held.block.hash()), held.clone());
+        Some(held)
+    }
+
+    /// Commits the child of the last committed block. A cleared chain takes any settled block that
+    /// has its state. Returns how many executed blocks this rolls back.
+    pub fn commit(&mut self, held: Arc<Held>, finality: Option<Finality>) -> usize {
+        let (height, hash) = (held.block.height(), held.block.hash());
+        match self.committed.back() {
+            Some(last) => assert_eq!(last.held.block.hash(), held.header().parent, "two chains"),
+            None => assert!(held.state.get().is_some(), "a chain starts from a state"),
+        }
+        let held = self.tentative.remove(&(height, hash)).unwrap_or(held);
+        self.committed.push_back(Committed { held, finality });
+
+        let mut descendants = vec![hash];
+        let mut rolled_back = 0;
+        self.tentative.retain(|&(_, hash), held| {
+            let descends = descendants.contains(&held.header().parent);
+            if descends {
+                descendants.push(hash);
+            } else if held.state.get().is_some() {
+                rolled_back += 1;
+            }
+            descends
+        });
+        rolled_back
+    }
+
+    /// Settles the next block if it is executed and its root is committed, or finds a divergence.
+    /// Returns the block that is no longer needed, so that it can be freed outside the lock.
+    pub fn settle(&mut self) -> Option<Arc<Held>> {
+        let ours = self.committed.get(1)?.held.state.get()?.summary();
+        let carrier = self.committed.get(1 + self.rules.k as usize)?.held.header();
+        if *ours != carrier.carried {
+            let evidence = format!("committed: {carrier:#?}\ncomputed here: {ours:#?}");
+            self.diverge(evidence);
+            return None;
+        }
+        self.committed.pop_front().map(|committed| committed.held)
+    }
+
+    pub fn get(&self, hash: Hash) -> Option<&Arc<Held>> {
+        self.blocks().rev().find(|held| held.block.hash() == hash)
+    }
+
+    /// Every block held, parents before children.
+    pub fn blocks(&self) -> impl DoubleEndedIterator<Item = &Arc<Held>> {
+        self.committed.iter().map(|committed| &committed.held).chain(self.tentative.values())
+    }
+
+    /// A block and its ancestors, as far as they are held.
+    pub fn lineage(&self, hash: Hash) -> impl Iterator<Item = &Arc<Held>> {
+        std::iter::successors(self.get(hash), |held| self.get(held.header().parent))
+    }
+
+    pub fn ordered(&self) -> Option<&Header> {
+        self.committed.back().map(|committed| committed.held.header())
+    }
+
+    /// The state after the highest committed block that is executed.
+    pub fn executed(&self) -> Option<&State> {
+        self.committed.iter().rev().find_map(|committed| committed.held.state.get())
+    }
+
+    /// The highest settled block, and the block that carries its root.
+    pub fn settled(&self) -> Option<(&Arc<Held>, Option<&Finality>)> {
+        let carrier = self.committed.get(self.rules.k as usize);
+        Some((&self.committed.front()?.held, carrier.and_then(|block| block.finality.as_ref())))
+    }
+
+    /// How many committed blocks await execution.
+    pub fn lag(&self) -> u64 {
+        let unexecuted = |committed: &&Committed| committed.held.state.get().is_none();
+        self.committed.iter().filter(unexecuted).count() as u64
+    }
+
+    /// The state at `height` among a block and its ancestors.
+    pub fn state_at(&self, block: Hash, height: Height) -> Option<&State> {
+        self.lineage(block).find(|held| held.block.height() == height)?.state.get()
+    }
+
+    /// The reserve for a child of `parent`, once its base is executed.
+    pub fn reserve(&self, parent: Hash) -> Option<Reserve> {
+        let height = self.get(parent)?.block.height().next();
+        let base = self.state_at(parent, self.rules.base_height(height))?;
+        // At or below this, the base accounts for every debit and the live ids for every id.
+        let covered = base.height().min(self.ordered()?.height);
+        let ancestors = self.lineage(parent).take_while(|held| held.block.height() > covered);
+        let summaries = ancestors.map(|held| held.summary.clone()).collect();
+        Some(Reserve::new(self.rules, height, base.clone(), summaries, self.live_ids.clone()))
+    }
+
+    /// `None` unless the node is current.
+    pub fn tip(&self) -> Option<Tip> {
+        self.is_current().then_some(())?;
+        let committed = || self.committed.iter().map(|committed| &committed.held);
+        let recent: Vec<State> = committed().map_while(|held| held.state.get().cloned()).collect();
+        let (_, carrier) = self.settled()?;
+        Some(Tip {
+            ordered: self.ordered()?.clone(),
+            reserve: committed().rev().find_map(|held| self.reserve(held.block.hash()))?,
+            executed: recent.last()?.clone(),
+            settled: recent.first().cloned().zip(carrier.cloned()),
+            recent,
+        })
+    }
+}

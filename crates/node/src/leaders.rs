@@ -1,0 +1,39 @@
+//! Who leads each view: every validator in turn, in an order shuffled by the network's id, so that
+//! neighbours in genesis (often one site) do not fail in a row.
+
+use std::sync::Arc;
+
+use commonware_consensus::{
+    simplex::elector::{Config, Elector, RoundRobin},
+    types::{Epoch, Round, View},
+};
+use commonware_cryptography::certificate::Scheme;
+use tollway_protocol::{Network, VoteScheme};
+
+use crate::peers::{Directory, PeerId};
+
+#[derive(Clone)]
+pub struct Leaders(Arc<[PeerId]>);
+
+impl Leaders {
+    pub fn new(network: &Network) -> Self {
+        let participants = network.vote_verifier().participants();
+        let elector = Config::<VoteScheme>::build(elector(network), participants);
+        let directory = Directory::new(network, &[]).expect("genesis was checked");
+        let leader = |view| {
+            let participant = elector.elect(Round::new(Epoch::zero(), View::new(view)), ());
+            directory.peer(&participants[participant.get() as usize]).expect("it is in genesis")
+        };
+        let turns = participants.len() as u64;
+        Self((turns..2 * turns).map(leader).collect())
+    }
+
+    pub fn of(&self, view: u64) -> PeerId {
+        self.0[(view % self.0.len() as u64) as usize]
+    }
+}
+
+/// The same order, for the engine.
+pub fn elector(network: &Network) -> RoundRobin {
+    RoundRobin::shuffled(&network.id().0)
+}

@@ -1,0 +1,76 @@
+//! What ordering, spreading and execution count. `docs/operating.md` says what to make of each.
+
+use std::time::Duration;
+
+use prometheus_client::metrics::{
+    counter::Counter,
+    family::Family,
+    gauge::Gauge,
+    histogram::{Histogram, exponential_buckets},
+};
+
+use crate::{Host, chain::Chain};
+
+type Label = [(&'static str, &'static str); 1];
+
+/// How long each stage of a transfer's way takes.
+#[derive(Clone)]
+pub struct Stages(Family<Label, Histogram, fn() -> Histogram>);
+
+impl Stages {
+    pub fn observe(&self, stage: &'static str, took: Duration) {
+        self.0.get_or_create(&[("stage", stage)]).observe(took.as_secs_f64());
+    }
+}
+
+#[derive(Clone)]
+pub struct Metrics {
+    pub stages: Stages,
+    pub ordered_transfers: Counter,
+    pub omitted_transfers: Counter,
+    pub executed_transfers: Counter,
+    pub budget: Gauge,
+    pub backlog: Gauge,
+    pub voting: Gauge,
+    events: Family<Label, Counter>,
+    ordered_height: Gauge,
+    executed_height: Gauge,
+    settled_height: Gauge,
+}
+
+impl Metrics {
+    pub fn new(host: &Host) -> Self {
+        let counter = |name, help| host.metric(name, help, Counter::default());
+        let gauge = |name, help| host.metric(name, help, Gauge::default());
+        let buckets: fn() -> Histogram = || Histogram::new(exponential_buckets(0.0005, 1.3, 38));
+        let stages = Family::new_with_constructor(buckets);
+        Self {
+            stages: Stages(host.metric("stage_seconds", "Time spent in each stage", stages)),
+            ordered_transfers: counter("ordered_transfers", "Transfers in committed blocks"),
+            omitted_transfers: counter("omitted_transfers", "Transfers that blocks left out"),
+            executed_transfers: counter("executed_transfers", "Transfers executed, on any fork"),
+            budget: gauge("budget_transfers", "Transfers a block that this node can execute"),
+            backlog: gauge("backlog_transfers", "Unordered transfers held, from every gateway"),
+            voting: gauge("voting", "Whether this node vouches for new blocks"),
+            events: host.metric("events", "Rare events, by kind", Family::default()),
+            ordered_height: gauge("ordered_height", "The highest committed block"),
+            executed_height: gauge("executed_height", "The highest committed block executed"),
+            settled_height: gauge("settled_height", "The highest block whose root is committed"),
+        }
+    }
+
+    /// Counts something that is rare when all is well.
+    pub fn event(&self, kind: &'static str) {
+        self.events.get_or_create(&[("kind", kind)]).inc();
+    }
+
+    pub fn record_chain(&self, chain: &Chain) {
+        if let (Some(ordered), Some(executed), Some((settled, _))) =
+            (chain.ordered(), chain.executed(), chain.settled())
+        {
+            self.ordered_height.set(ordered.height.0 as i64);
+            self.executed_height.set(executed.height().0 as i64);
+            self.settled_height.set(settled.block.height().0 as i64);
+        }
+    }
+}

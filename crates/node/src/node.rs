@@ -1,0 +1,212 @@
+//! Starts a node's parts, and gives its gateway one handle on them all.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tollway_ledger::LiveIds;
+use tollway_protocol::{Height, Network, SecretKey, SignedTransfer, ValidatorSecret, api};
+
+use crate::{
+    Host, Runtime, Watch,
+    chain::{Chain, Standing, Tip},
+    execution::Execution,
+    limits,
+    metrics::{Metrics, Stages},
+    ordering::{Commit, Committer, Ordering},
+    peers::{Link, Peers},
+    recovery::{CatchUp, Freshness, Journal, Snapshots, Upkeep, Witness, join, serve},
+    spread::{Backlog, Spread},
+    store::Store,
+};
+
+pub struct Setup {
+    pub network: Arc<Network>,
+    pub secret: ValidatorSecret,
+    /// The first accounts' keys, 32 bytes each.
+    pub genesis_keys: Bytes,
+    /// Their balances, 8 bytes each, little-endian.
+    pub genesis_balances: Bytes,
+    /// How long blocks are kept. `None` keeps them all.
+    pub retention: Option<Duration>,
+    /// The fewest blocks between two snapshots. Nodes that agree on it can share a download.
+    pub snapshot_interval: u64,
+}
+
+#[derive(Clone)]
+pub struct Node {
+    pub host: Host,
+    pub network: Arc<Network>,
+    pub identity: SecretKey,
+    /// This node's number in genesis, unless it is a follower.
+    pub validator: Option<u16>,
+    pub store: Store,
+    pub live_ids: Arc<LiveIds>,
+    /// `None` while the node is recovering or diverged.
+    pub tip: Watch<Option<Arc<Tip>>>,
+    pub stages: Stages,
+    ordering: Ordering,
+    has_joined: Watch<bool>,
+    commits: Arc<Mutex<Option<mpsc::Receiver<Commit>>>>,
+}
+
+/// Starts a node on whatever its storage holds. It catches up, and then votes, by itself.
+///
+/// # Panics
+/// If the link's directory does not list the node.
+pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) -> Node {
+    let network = setup.network.clone();
+    let identity = setup.secret.identity.clone();
+    let me = link.directory.peer_with_identity(&identity.public()).expect("a node lists itself");
+    let peers = Peers::start(host.clone(), link, me, network.validators().len());
+    let metrics = Metrics::new(&host);
+
+    let store = Store::open(context.child("store"), host.clone(), network.clone()).await;
+    let keys = setup.genesis_keys.clone();
+    let snapshots =
+        Snapshots::open(context.child("snapshots"), host.clone(), network.clone(), keys).await;
+    let journal = Journal::inspect(context.child("inspect"), &host, &network, me).await;
+
+    let live_ids = Arc::new(LiveIds::default());
+    let chain = Chain::new(*network.rules(), live_ids.clone());
+    let (execution, settlements) =
+        Execution::start(host.clone(), *network.rules(), metrics.clone(), chain);
+    let ordering = Ordering {
+        spread: Spread::start(
+            host.clone(),
+            network.clone(),
+            peers.clone(),
+            store.clone(),
+            execution.clone(),
+            metrics.clone(),
+        ),
+        freshness: Freshness::start(host.clone(), peers.clone(), network.clone()),
+        witness: Witness::new(network.clone(), &journal),
+        host: host.clone(),
+        network: network.clone(),
+        peers,
+        store: store.clone(),
+        execution,
+        metrics,
+        finalized: Watch::default(),
+    };
+
+    let (committed, commits) = mpsc::channel(limits::COMMITS_QUEUED);
+    let committer = Committer::new(ordering.clone(), live_ids.clone(), committed);
+    let (is_informed, has_joined) = (Watch::default(), Watch::default());
+    let catch_up = CatchUp::new(ordering.clone(), committer, snapshots.clone(), &setup);
+    let upkeep = Upkeep::new(ordering.clone(), snapshots.clone(), &setup);
+    let signer = network.vote_signer(&setup.secret);
+    let node = Node {
+        validator: signer.is_some().then_some(me.0),
+        tip: ordering.execution.tip(),
+        stages: ordering.metrics.stages.clone(),
+        commits: Arc::new(Mutex::new(Some(commits))),
+        has_joined: has_joined.clone(),
+        ordering: ordering.clone(),
+        host: host.clone(),
+        network,
+        identity,
+        store,
+        live_ids,
+    };
+    host.spawn("serve", serve(ordering.clone(), snapshots));
+    host.spawn("catch_up", catch_up.run(is_informed.clone()));
+    host.spawn("snapshot_and_prune", upkeep.clone().snapshot_and_prune(settlements));
+    host.spawn("backfill", upkeep.backfill());
+    host.spawn("join", join(context, ordering, journal, signer, is_informed, has_joined));
+    host.spawn("show_voting", node.clone().show_voting());
+    node
+}
+
+impl Node {
+    /// Committed blocks, ascending. Heights are skipped in a recovery, or if the reader is slow.
+    ///
+    /// # Panics
+    /// If called twice: there is one reader.
+    pub fn commits(&self) -> mpsc::Receiver<Commit> {
+        self.commits.lock().take().expect("commits have one reader")
+    }
+
+    /// Sends on transfers whose signatures have been checked. They may be left out, or lost.
+    pub fn offer(&self, transfers: Vec<SignedTransfer>) {
+        self.ordering.spread.offer(transfers);
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        self.ordering.spread.backlog()
+    }
+
+    /// An answer from this height or later is fresh for a read that began before the call.
+    pub async fn fresh_height(&self) -> Option<Height> {
+        self.ordering.freshness.height().await
+    }
+
+    /// Stops the node voting and answering until it has rebuilt its state.
+    pub fn report_damage(&self, evidence: impl ToString) {
+        self.ordering.execution.change(|chain| chain.diverge(evidence.to_string()));
+    }
+
+    /// `pending` is left at 0: only the gateway knows it.
+    pub fn status(&self) -> api::Status {
+        let Ordering { execution, peers, spread, .. } = &self.ordering;
+        let (ordered, executed, settled, standing) = execution.read(|chain| {
+            let ordered = chain.ordered().map(|header| header.height);
+            let executed = chain.executed().map(|state| state.height());
+            let settled = chain.settled().map(|(held, _)| held.block.height());
+            (ordered, executed, settled, chain.standing.clone())
+        });
+        let (history, backlog, voting) = (self.store.history(), self.backlog(), self.is_voting());
+        let activity = match standing {
+            Standing::Recovering(activity) => activity,
+            Standing::Diverged(_) => "diverged".into(),
+            Standing::Current if voting => "voting".into(),
+            Standing::Current if self.validator.is_none() => "following".into(),
+            Standing::Current if self.has_joined.get() => "behind".into(),
+            Standing::Current => "waiting out the views in which it may have voted".into(),
+        };
+        let now = self.host.now();
+        let describe = |peer| {
+            let heard = if peer == peers.me() { now } else { peers.last_heard(peer) };
+            api::Peer {
+                validator: peer.0,
+                silent_ms: (heard.0 > 0).then(|| now.since(heard).as_millis() as u64),
+                executed_height: executed
+                    .filter(|_| peer == peers.me())
+                    .or(spread.executed_by(peer)),
+            }
+        };
+        api::Status {
+            network: self.network.id(),
+            validator: self.validator,
+            ordered_height: ordered
+                .max(history.as_ref().map(|kept| *kept.end()))
+                .unwrap_or_default(),
+            executed_height: executed.unwrap_or_default(),
+            settled_height: settled.unwrap_or_default(),
+            earliest_height: history.map(|kept| *kept.start()),
+            voting,
+            activity,
+            time_ms: now,
+            pending: 0,
+            backlog: backlog.all,
+            budget: backlog.budget,
+            peers: peers.validators().map(describe).collect(),
+        }
+    }
+
+    /// Whether it could vouch for a block proposed now, give or take one still executing.
+    fn is_voting(&self) -> bool {
+        let k = self.network.rules().k;
+        let keeps_up = |chain: &Chain| chain.is_current() && chain.lag() <= k.max(1);
+        self.has_joined.get() && self.ordering.execution.read(keeps_up)
+    }
+
+    async fn show_voting(self) {
+        loop {
+            self.ordering.metrics.voting.set(self.is_voting().into());
+            self.host.sleep(self.network.rules().block_interval()).await;
+        }
+    }
+}

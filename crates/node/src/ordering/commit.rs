@@ -1,0 +1,226 @@
+//! From a finalization to committed blocks, one height at a time and none skipped.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, future::Either, stream};
+use tokio::sync::{mpsc, oneshot};
+use tollway_ledger::{LiveIds, State};
+use tollway_protocol::{Block, Finality, Finalization, Hash, Header, Height, Outline};
+
+use super::{Finalized, Ordering};
+use crate::{
+    Priority,
+    chain::{Held, Standing},
+    limits,
+    peers::{Request, Response},
+    spread::Need,
+};
+
+/// A block, as soon as it is known to be committed.
+#[derive(Clone)]
+pub struct Commit {
+    pub block: Arc<Block>,
+    pub finality: Finality,
+}
+
+/// No peer could supply something, perhaps because all have pruned it.
+pub struct Missing;
+
+/// Consecutive committed headers, the highest first, each with its own finalization if it is known.
+pub type Lineage = Vec<(Header, Option<Finalization>)>;
+
+pub struct Committer {
+    ordering: Ordering,
+    live_ids: Arc<LiveIds>,
+    commits: mpsc::Sender<Commit>,
+    /// The highest block whose ids are in `live_ids`. They outlast any state.
+    ids_height: Height,
+    /// The settled state that a cleared chain starts from, until its block is reached.
+    start: Option<State>,
+}
+
+impl Committer {
+    pub fn new(ordering: Ordering, live_ids: Arc<LiveIds>, commits: mpsc::Sender<Commit>) -> Self {
+        Self { ordering, live_ids, commits, ids_height: Height::GENESIS, start: None }
+    }
+
+    /// Throws away every state, and goes on from `state`, whose root is committed.
+    pub fn restart_from(&mut self, state: State) {
+        let Ordering { network, execution, .. } = &self.ordering;
+        execution.change(|chain| chain.clear("loading recent blocks"));
+        self.start = None;
+        if state.height() > Height::GENESIS {
+            self.start = Some(state);
+            return;
+        }
+        let outline = Outline { header: network.genesis_header(), entries: Vec::new() };
+        let block = Block::new(outline, Vec::new()).expect("genesis names no batch");
+        let held = Held::vouched(network.rules(), Arc::new(block));
+        held.state.get_or_init(|| state);
+        execution.change(|chain| chain.commit(held, None));
+    }
+
+    /// The height after which blocks have to be executed.
+    pub fn height(&self) -> Height {
+        let ordered = || self.ordering.execution.read(|chain| Some(chain.ordered()?.height));
+        self.start.as_ref().map(State::height).or_else(ordered).unwrap_or_default()
+    }
+
+    /// Whether the chain still waits for the block of the state that it starts from.
+    pub fn is_starting(&self) -> bool {
+        self.start.is_some()
+    }
+
+    /// The header that `target` finalizes.
+    pub async fn top(&self, target: Finalized) -> Result<Lineage, Missing> {
+        let outline = self.ordering.spread.outline(target.hash, Need::Proposal { leader: None });
+        Ok(vec![(outline.await.ok_or(Missing)?.header, Some(target.finalization))])
+    }
+
+    /// Extends `lineage` down over every block that is needed: to execute it, to start from it, or
+    /// because a transfer in it may not have expired.
+    pub async fn trace(&self, lineage: &mut Lineage) -> Result<(), Missing> {
+        let lowest = if self.start.is_some() { self.height() } else { self.height().next() };
+        let live_from = lineage[0].0.time.minus(self.ordering.network.rules().lifetime_max());
+        let is_enough = |header: &Header| {
+            header.height <= lowest
+                && (header.height <= self.ids_height.next() || header.time < live_from)
+        };
+        loop {
+            if let Some(last) = lineage.iter().position(|(header, _)| is_enough(header)) {
+                lineage.truncate(last + 1);
+                return Ok(());
+            }
+            let (child, _) = lineage.last().expect("it starts with a header");
+            lineage.extend(self.ordering.ancestors(&child.clone()).await?);
+        }
+    }
+
+    /// Commits a traced lineage, as fast as execution follows. Stops early on a divergence.
+    pub async fn commit(&mut self, lineage: Lineage) -> Result<(), Missing> {
+        let ordering = self.ordering.clone();
+        let top = lineage[0].0.height;
+        let blocks = (0..lineage.len()).rev().map(|place| {
+            let need = if place == 0 { Need::Proposal { leader: None } } else { Need::History };
+            (place, lineage[place].0.hash(), need)
+        });
+        let mut blocks = stream::iter(blocks.collect::<Vec<_>>())
+            .map(|(place, hash, need)| {
+                let held = ordering.obtain(hash, need);
+                async move { (place, held.await) }
+            })
+            .buffered(limits::CATCH_UP_BLOCKS_AHEAD);
+        while let Some((place, held)) = blocks.next().await {
+            let (held, finalization) = (held.ok_or(Missing)?, lineage[place].1.clone());
+            let height = held.block.height();
+            self.commit_one(held, finality(&lineage[..=place]), finalization).await;
+
+            let activity = format!("catching up: block {height} of {top}");
+            if !ordering.execution.read(|chain| chain.is_current()) {
+                ordering.execution.change(|chain| chain.note(activity));
+            }
+            let lag_max = ordering.network.rules().k + limits::CATCH_UP_BLOCKS_AHEAD as u64;
+            let has_diverged = ordering.execution.find(|chain| match chain.standing {
+                Standing::Diverged(_) => Some(true),
+                _ => (chain.lag() <= lag_max).then_some(false),
+            });
+            if has_diverged.await {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn commit_one(&mut self, held: Arc<Held>, finality: Finality, own: Option<Finalization>) {
+        let Ordering { host, store, spread, execution, metrics, .. } = &self.ordering;
+        let header = held.header().clone();
+
+        // Certificates go out before this node's own disk has the block: a quorum's already do.
+        if header.height > self.ids_height {
+            let (live_ids, summary) = (self.live_ids.clone(), held.summary.clone());
+            host.compute(Priority::Vote, move || live_ids.commit(&summary, header.time)).await;
+            self.ids_height = header.height;
+            let commit = Commit { block: held.block.clone(), finality: finality.clone() };
+            let _ = self.commits.try_send(commit);
+            spread.commit(&held.block);
+            self.record(&held.block);
+        }
+        held.save(store).await;
+        store.commit(&header, own).await;
+
+        if let Some(state) = self.start.take_if(|state| state.height() == header.height) {
+            held.state.get_or_init(|| state);
+        } else if header.height <= self.height() {
+            return;
+        }
+        for _ in 0..execution.change(|chain| chain.commit(held, Some(finality))) {
+            metrics.event("executed_block_rolled_back");
+        }
+    }
+
+    fn record(&self, block: &Block) {
+        let Ordering { host, execution, metrics, .. } = &self.ordering;
+        let omitted = block.outline().entries.iter().map(|entry| entry.omitted.len() as u64);
+        metrics.ordered_transfers.inc_by(block.header().transfers.into());
+        metrics.omitted_transfers.inc_by(omitted.sum());
+        if execution.read(|chain| chain.is_current()) {
+            metrics.stages.observe("block_time_to_commit", host.now().since(block.header().time));
+        }
+    }
+}
+
+impl Ordering {
+    /// Some ancestors of a committed block, from its parent down.
+    pub async fn ancestors(&self, child: &Header) -> Result<Lineage, Missing> {
+        let top = child.height.minus(1);
+        let stored = self.store.header(top).await.filter(|(one, _)| one.hash() == child.parent);
+        let held = || self.execution.read(|c| Some((c.get(child.parent)?.header().clone(), None)));
+        if let Some(parent) = stored.or_else(held) {
+            return Ok(vec![parent]);
+        }
+        let accept = async |response| {
+            let Response::Headers(mut headers) = response else { return None };
+            headers.truncate(limits::FETCH_HEADERS_MAX.into());
+            let (network, mut hash) = (self.network.clone(), child.parent);
+            let check = move || {
+                let is_sound = headers.iter().all(|(header, finalization)| {
+                    let own = std::mem::replace(&mut hash, header.parent);
+                    header.hash() == own
+                        && finalization.as_ref().is_none_or(|f| network.finalized(f) == Ok(own))
+                });
+                (is_sound && !headers.is_empty()).then_some(headers)
+            };
+            self.host.compute(Priority::Intake, check).await
+        };
+        let request = Request::Headers { top, count: limits::FETCH_HEADERS_MAX };
+        self.peers.fetch(&request, None, limits::HISTORY_PATIENCE, accept).await.ok_or(Missing)
+    }
+
+    /// Starts getting a committed block at once, so that several can be on their way.
+    fn obtain(&self, hash: Hash, need: Need) -> impl Future<Output = Option<Arc<Held>>> + use<> {
+        if let Some(held) = self.execution.read(|chain| chain.get(hash).cloned()) {
+            return Either::Left(std::future::ready(Some(held)));
+        }
+        let (ordering, (done, obtained)) = (self.clone(), oneshot::channel());
+        self.host.spawn("obtain_block", async move {
+            let Some(block) = ordering.spread.block(hash, need).await else { return };
+            let rules = *ordering.network.rules();
+            let vouched = move || Held::vouched(&rules, block);
+            let held = ordering.host.compute(Priority::Intake, vouched).await;
+            if done.send(held.clone()).is_ok() {
+                held.save(&ordering.store).await;
+            }
+        });
+        Either::Right(async { obtained.await.ok() })
+    }
+}
+
+/// Proves the lowest block of a lineage whose highest has a finalization.
+fn finality(lineage: &[(Header, Option<Finalization>)]) -> Finality {
+    let finalized = |(place, (_, own)): (usize, &(_, Option<_>))| Some((place, own.clone()?));
+    let (place, finalization) =
+        lineage.iter().enumerate().rev().find_map(finalized).expect("the highest has one");
+    let mut headers = lineage[place..].iter().rev().map(|(header, _)| header.clone());
+    let header = headers.next().expect("the range holds `place`");
+    Finality { header, descendants: headers.collect(), finalization }
+}

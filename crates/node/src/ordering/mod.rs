@@ -1,0 +1,140 @@
+//! Agrees on the order of blocks, with Commonware's `simplex`.
+//!
+//! The engine asks three things of a validator:
+//!
+//! - to **propose** a block when it leads;
+//! - to **verify** a proposal. A yes is its *notarize* vote, which vouches for the block's contents
+//!   and for the root that it carries;
+//! - to **certify** a block that a quorum notarized. A yes is its *finalize* vote, which says that
+//!   the block is on its disk.
+//!
+//! A node that is not current says yes to nothing. Whatever a quorum finalizes is then committed,
+//! by validators and followers alike.
+
+mod commit;
+mod engine;
+mod propose;
+mod transport;
+mod verify;
+
+use std::sync::Arc;
+
+pub use commit::{Commit, Committer, Missing};
+use tollway_protocol::{EngineFinalization, Finalization, Hash, Network};
+pub use transport::overhear;
+
+use crate::{
+    Host, Priority, Watch,
+    chain::{Chain, Held},
+    execution::Execution,
+    limits,
+    metrics::Metrics,
+    peers::Peers,
+    recovery::{Freshness, Witness},
+    spread::{Need, Spread},
+    store::Store,
+};
+
+/// A finalization that has been checked.
+#[derive(Clone)]
+pub struct Finalized {
+    pub view: u64,
+    pub hash: Hash,
+    pub finalization: Finalization,
+}
+
+#[derive(Clone)]
+pub struct Ordering {
+    pub host: Host,
+    pub network: Arc<Network>,
+    pub peers: Peers,
+    pub store: Store,
+    pub spread: Spread,
+    pub execution: Execution,
+    pub freshness: Freshness,
+    pub witness: Witness,
+    pub metrics: Metrics,
+    /// The latest that this node knows.
+    pub finalized: Watch<Option<Finalized>>,
+}
+
+impl Ordering {
+    /// Takes note of a finalization that has been checked.
+    pub fn learn(&self, finalization: &EngineFinalization) {
+        let view = finalization.proposal.round.view().get();
+        self.spread.enter(view + 1);
+        self.finalized.update(|latest| {
+            if latest.as_ref().is_none_or(|latest| latest.view < view) {
+                let hash = finalization.proposal.payload.into();
+                *latest = Some(Finalized { view, hash, finalization: finalization.into() });
+            }
+        });
+    }
+
+    pub fn finalized_view(&self) -> u64 {
+        self.finalized.read(|latest| latest.as_ref().map_or(0, |latest| latest.view))
+    }
+
+    /// Returns when this node may vote to finalize a notarized block.
+    async fn certify(&self, hash: Hash) {
+        let started = self.host.clock();
+        let held = self.adopt(hash).await;
+        held.save(&self.store).await;
+        self.execution.until(Chain::is_current).await;
+        self.freshness.vouch(held.block.height());
+        self.metrics.stages.observe("save", self.host.since(started));
+    }
+
+    /// Holds a notarized block, and any ancestors that it needs, for as long as that takes.
+    ///
+    /// They need no judging: a notarization shows that f + 1 honest validators found them valid.
+    async fn adopt(&self, hash: Hash) -> Arc<Held> {
+        let held =
+            self.execution.find(|chain| chain.get(hash).filter(|_| chain.is_current()).cloned());
+        let fetch = async {
+            loop {
+                self.execution.until(Chain::is_current).await;
+                self.fetch_notarized(hash).await;
+                self.host.sleep(limits::FETCH_RETRY).await;
+            }
+        };
+        commonware_macros::select! {
+            held = held => held,
+            never = fetch => never,
+        }
+    }
+
+    async fn fetch_notarized(&self, mut hash: Hash) -> Option<()> {
+        let need = Need::Proposal { leader: None };
+        let mut missing = Vec::new();
+        while self.execution.read(|chain| chain.get(hash).is_none()) {
+            let outline = self.spread.outline(hash, need).await?;
+            // What is finalized is for the committer to fetch, and it may be a long way.
+            (outline.header.view > self.finalized_view()).then_some(())?;
+            hash = outline.header.parent;
+            missing.push(outline);
+        }
+        while let Some(outline) = missing.pop() {
+            let (rules, block) =
+                (*self.network.rules(), self.spread.assemble(outline, need).await?);
+            let held =
+                self.host.compute(Priority::Vote, move || Held::vouched(&rules, block)).await;
+            self.hold(held)?;
+        }
+        Some(())
+    }
+
+    /// Holds a block, which starts its execution, and starts saving it.
+    fn hold(&self, held: Arc<Held>) -> Option<Arc<Held>> {
+        let held = self.execution.change(|chain| {
+            let held = chain.hold(held)?;
+            if held.block.height().above(chain.ordered()?.height) > self.network.rules().k.max(1) {
+                self.metrics.event("more_than_k_unfinalized");
+            }
+            Some(held)
+        })?;
+        let (saving, store) = (held.clone(), self.store.clone());
+        self.host.spawn("save_block", async move { saving.save(&store).await });
+        Some(held)
+    }
+}

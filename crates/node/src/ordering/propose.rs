@@ -1,0 +1,125 @@
+//! A leader's turn: wait for the block's time, take the batches that wait, and leave out what the
+//! reserve refuses.
+
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use tollway_ledger::{Reserve, Summary};
+use tollway_protocol::{Batch, Block, Entry, Hash, Header, Outline, Timestamp, Transfer};
+
+use super::Ordering;
+use crate::{
+    Priority,
+    chain::{Chain, Held},
+    limits,
+    spread::{Pooled, are_signed},
+};
+
+/// A block without its header.
+struct Body {
+    entries: Vec<Entry>,
+    batches: Vec<Arc<Batch>>,
+}
+
+impl Ordering {
+    /// `None` gives up the turn at once, which costs the network less than keeping it waiting.
+    pub(super) async fn propose(&self, view: u64, parent: Hash) -> Option<Hash> {
+        let rules = *self.network.rules();
+        self.execution.read(Chain::is_current).then_some(())?;
+        let parent = self.adopt(parent).await;
+        let (hash, height) = (parent.block.hash(), parent.block.height().next());
+
+        // A quorum has executed this far, or it could not have voted for the parent.
+        let behind = rules.base_height(parent.block.height());
+        let is_slow = |chain: &Chain| {
+            chain.state_at(hash, behind).is_none()
+                && chain.executed().is_none_or(|s| s.height() < behind)
+        };
+        if self.execution.read(is_slow) {
+            self.metrics.event("turn_given_up");
+            return None;
+        }
+
+        let due = parent.header().time.plus(rules.block_interval());
+        self.host.sleep(due.since(self.host.now()).min(rules.block_interval())).await;
+        let reserve = self.execution.find(|chain| chain.reserve(hash)).await;
+        let started = self.host.clock();
+        let candidates = self.spread.candidates(view, hash, self.halvings(due)).await;
+
+        // Slightly late counts as on time, so that small delays do not add up.
+        let time =
+            due.max(self.host.now().minus(rules.block_interval() / limits::LATENESS_DIVISOR));
+        let (ordering, base) = (self.clone(), reserve.clone());
+        let fill = move || ordering.fill(&base, time, candidates);
+        let (body, summary) = self.host.compute(Priority::Vote, fill).await;
+
+        let body = Arc::new(body);
+        let own_state = match rules.k {
+            0 => Some(self.execution.execute(&parent, body.clone(), |body| body.terms()).await?),
+            _ => None,
+        };
+        let header = Header {
+            height,
+            view,
+            parent: hash,
+            time,
+            transfers: body.entries.iter().map(Entry::transfers).sum(),
+            entries: body.entries.len() as u32,
+            entries_root: Entry::tree(&body.entries).root(),
+            carried: *own_state.as_ref().unwrap_or(reserve.base()).summary(),
+        };
+        let outline = Outline { header, entries: body.entries.clone() };
+        let block = Block::new(outline, body.batches.clone()).expect("it was made of these");
+        let held = Held::new(Arc::new(block), summary);
+        if let Some(state) = own_state {
+            held.state.get_or_init(|| state);
+        }
+        let held = self.hold(held).filter(|_| self.execution.read(Chain::is_current))?;
+        self.spread.announce(&held.block);
+        self.metrics.stages.observe("propose", self.host.since(started));
+        Some(held.block.hash())
+    }
+
+    /// Timeouts are fixed, so blocks too large for them could fail forever. The longer the chain
+    /// has stood still, the smaller the block that tries to move it.
+    fn halvings(&self, due: Timestamp) -> u32 {
+        let overdue = self.host.now().since(due);
+        (overdue.as_millis() / limits::HALVING_AFTER.as_millis()).min(limits::HALVINGS_MAX) as u32
+    }
+
+    fn fill(&self, reserve: &Reserve, time: Timestamp, candidates: Vec<Pooled>) -> (Body, Summary) {
+        let is_sound = |Pooled { batch, is_checked }: &Pooled| {
+            let is_sound =
+                *is_checked || are_signed(&self.network, reserve.base(), batch.transfers());
+            if !is_sound {
+                self.spread.discard(batch.name());
+            }
+            is_sound
+        };
+        let batches: Vec<_> =
+            candidates.into_par_iter().filter(is_sound).map(|p| p.batch).collect();
+
+        let offered = batches.iter().flat_map(|batch| batch.transfers());
+        let offered: Vec<&Transfer> = offered.map(|signed| &signed.transfer).collect();
+        let admission = reserve.admit(time, &offered);
+
+        let mut refused = admission.refused.iter().map(|&(number, _)| number).peekable();
+        let mut end = 0;
+        let entries = Entry::list(batches.iter().map(|batch| {
+            let start = end;
+            end += batch.transfers().len();
+            let omitted = std::iter::from_fn(|| refused.next_if(|&number| number < end));
+            (&**batch, omitted.map(|number| (number - start) as u16).collect())
+        }));
+        (Body { entries, batches }, admission.summary)
+    }
+}
+
+impl Body {
+    fn terms(&self) -> Vec<&Transfer> {
+        let kept = self.entries.iter().zip(&self.batches).flat_map(|(entry, batch)| {
+            entry.places().map(|place| &batch.transfers()[usize::from(place)].transfer)
+        });
+        kept.collect()
+    }
+}

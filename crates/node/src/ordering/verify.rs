@@ -1,0 +1,134 @@
+//! A voter's verdict on a proposal.
+//!
+//! *Invalid* is only for what every honest node would say at any time. Missing data, an unexecuted
+//! base and a time in the future are waited out. A root that differs may be this node's own fault,
+//! so it abstains.
+
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use tollway_ledger::{Reserve, Summary};
+use tollway_protocol::{Block, Code, Hash, Header, Outline, Rules};
+
+use super::Ordering;
+use crate::{
+    Priority,
+    chain::{Chain, Held, terms},
+    limits,
+    peers::PeerId,
+    spread::{Need, are_signed},
+};
+
+/// Why this node does not vouch for a proposal.
+#[derive(Debug, thiserror::Error)]
+pub enum Objection {
+    #[error("its {0} is wrong")]
+    Header(&'static str),
+    #[error("it has a transfer that no block may have: {0}")]
+    Transfer(Code),
+    #[error("it carries a root that this node did not compute")]
+    Root,
+    #[error("this node is not current, or the chain has moved on")]
+    Stale,
+}
+
+impl Objection {
+    pub fn is_invalid(&self) -> bool {
+        matches!(self, Self::Header(_) | Self::Transfer(_))
+    }
+}
+
+impl Ordering {
+    pub(super) async fn verify(
+        &self,
+        view: u64,
+        leader: Option<PeerId>,
+        parent: Hash,
+        hash: Hash,
+    ) -> Result<(), Objection> {
+        let (rules, need) = (*self.network.rules(), Need::Proposal { leader });
+        self.execution.read(Chain::is_current).then_some(()).ok_or(Objection::Stale)?;
+        let started = self.host.clock();
+        let outline = self.persist(|| self.spread.outline(hash, need)).await;
+        check_outline(&rules, view, &self.adopt(parent).await.block, &outline)?;
+        let header = outline.header.clone();
+        self.metrics.stages.observe("proposal_arrives", self.host.now().since(header.time));
+
+        let block = self.persist(|| self.spread.assemble(outline.clone(), need)).await;
+        self.metrics.stages.observe("assemble", self.host.since(started));
+
+        let started = self.host.clock();
+        let reserve = self.execution.find(|chain| chain.reserve(parent)).await;
+        self.metrics.stages.observe("await_base", self.host.since(started));
+        if rules.k > 0 && header.carried != *reserve.base().summary() {
+            return Err(Objection::Root);
+        }
+
+        let started = self.host.clock();
+        let (ordering, judged) = (self.clone(), block.clone());
+        let judge = move || ordering.judge(&reserve, &judged);
+        let summary = self.host.compute(Priority::Vote, judge).await?;
+        self.metrics.stages.observe("judge", self.host.since(started));
+
+        self.host.sleep(header.time.since(self.host.now().plus(rules.clock_tolerance()))).await;
+        self.hold(Held::new(block, summary)).ok_or(Objection::Stale)?;
+        // Looked up afresh: if the node has been repaired meanwhile, so has this state.
+        let computed = self.execution.find(|chain| {
+            let state = chain.state_at(hash, header.carried.height)?;
+            chain.is_current().then(|| *state.summary())
+        });
+        (computed.await == header.carried).then_some(()).ok_or(Objection::Root)
+    }
+
+    fn judge(&self, reserve: &Reserve, block: &Arc<Block>) -> Result<Summary, Objection> {
+        let admission = reserve.admit(block.header().time, &terms(block));
+        if let Some(&(_, code)) = admission.refused.first() {
+            return Err(Objection::Transfer(code));
+        }
+        let parts = block.parts().zip(self.spread.checked(block));
+        let unchecked =
+            parts.filter(|(_, is_checked)| !is_checked).flat_map(|((entry, batch), _)| {
+                entry.places().map(|place| &batch.transfers()[usize::from(place)])
+            });
+        let unchecked: Vec<_> = unchecked.collect();
+        let are_sound = unchecked
+            .par_chunks(limits::CHECK_TOGETHER_TRANSFERS)
+            .all(|chunk| are_signed(&self.network, reserve.base(), chunk.iter().copied()));
+        are_sound.then_some(admission.summary).ok_or(Objection::Transfer(Code::BadSignature))
+    }
+
+    /// Tries until it works. The engine withdraws its question when the view ends.
+    async fn persist<T, Attempt: Future<Output = Option<T>>>(
+        &self,
+        attempt: impl Fn() -> Attempt,
+    ) -> T {
+        loop {
+            if let Some(found) = attempt().await {
+                return found;
+            }
+            self.host.sleep(limits::FETCH_RETRY).await;
+        }
+    }
+}
+
+/// All that can be said of a block from its outline and its parent.
+fn check_outline(
+    rules: &Rules,
+    view: u64,
+    parent: &Block,
+    outline: &Outline,
+) -> Result<(), Objection> {
+    let Header { height, time, carried, .. } = outline.header;
+    let checks = [
+        ("view", outline.header.view == view),
+        ("parent", outline.header.parent == parent.hash()),
+        ("height", height == parent.height().next()),
+        ("time", time >= parent.header().time.plus(rules.block_interval())),
+        ("carried height", carried.height == rules.carried_height(height)),
+        ("size or numbering", outline.is_well_formed(rules)),
+    ];
+    match checks.into_iter().find(|(_, holds)| !holds) {
+        Some((field, _)) => Err(Objection::Header(field)),
+        None => Ok(()),
+    }
+}

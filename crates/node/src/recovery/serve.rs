@@ -1,0 +1,108 @@
+//! Answers peers' requests. Each peer has its own queue and its own share of the link, so that no
+//! few of them can use up either.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use tokio::sync::mpsc;
+use tollway_protocol::{Hash, Height, decode};
+
+use super::Snapshots;
+use crate::{
+    limits,
+    ordering::Ordering,
+    peers::{Channel, Numbered, PeerId, Request, Response},
+};
+
+pub async fn serve(ordering: Ordering, snapshots: Snapshots) {
+    let Ordering { host, peers, witness, freshness, .. } = &ordering;
+    let open_queue = |peer| {
+        let (queue, requests) = mpsc::channel(limits::REQUESTS_A_PEER);
+        let server = Server { ordering: ordering.clone(), snapshots: snapshots.clone() };
+        host.spawn("serve_peer", server.serve_peer(PeerId(peer as u16), requests));
+        queue
+    };
+    let queues: Vec<_> = (0..peers.directory().keys().len()).map(open_queue).collect();
+
+    let mut inbox = peers.take_inbox(Channel::Requests);
+    while let Some((peer, bytes)) = inbox.next().await {
+        let Ok(Numbered { number, body }) = decode(&bytes) else { continue };
+        let response = match body {
+            Request::Testimony => Response::Testimony(witness.testify(peer)),
+            Request::Vouched => freshness.answer().map_or(Response::Nothing, Response::Vouched),
+            body => match queues[peer.index()].try_send(Numbered { number, body }) {
+                Ok(()) => continue,
+                Err(_) => Response::Nothing,
+            },
+        };
+        peers.respond(peer, number, response);
+    }
+}
+
+struct Server {
+    ordering: Ordering,
+    snapshots: Snapshots,
+}
+
+impl Server {
+    async fn serve_peer(self, peer: PeerId, mut requests: mpsc::Receiver<Numbered<Request>>) {
+        let Ordering { host, peers, network, .. } = &self.ordering;
+        let share = limits::SERVED_BYTES_A_SECOND / network.validators().len() as f64;
+        let time_for = |bytes: usize| Duration::from_secs_f64(bytes as f64 / share);
+        let mut owed = Duration::ZERO;
+        let mut last = host.clock();
+        while let Some(Numbered { number, body }) = requests.recv().await {
+            let response = self.answer(body).await.unwrap_or(Response::Nothing);
+            let bytes = peers.respond(peer, number, response).max(limits::REQUEST_COST_BYTES);
+            owed = owed.saturating_sub(host.since(last)) + time_for(bytes);
+            last = host.clock();
+            host.sleep(owed.saturating_sub(time_for(limits::SERVED_BURST_BYTES))).await;
+        }
+    }
+
+    async fn answer(&self, request: Request) -> Option<Response> {
+        match request {
+            Request::Outline(hash) => {
+                self.ordering.spread.own_outline(hash).await.map(Response::Outline)
+            }
+            Request::Batches { block, wanted } => {
+                self.batches(block, wanted).await.map(Response::Batches)
+            }
+            Request::Headers { top, count } => Some(self.headers(top, count).await),
+            Request::Snapshot(request) => Some(self.snapshots.serve(request).await),
+            Request::Testimony | Request::Vouched => None,
+        }
+    }
+
+    async fn batches(&self, block: Hash, wanted: Vec<(u32, Hash)>) -> Option<Vec<Bytes>> {
+        let Ordering { spread, execution, store, .. } = &self.ordering;
+        (wanted.len() <= limits::FETCH_BATCHES_MAX).then_some(())?;
+        let batches = match spread.pooled(wanted.iter().map(|&(_, name)| name)) {
+            Some(batches) => batches,
+            None => match execution.read(|chain| Some(chain.get(block)?.block.clone())) {
+                Some(block) => {
+                    let batch = |&(number, _): &(u32, _)| block.batches().get(number as usize);
+                    wanted
+                        .iter()
+                        .map(|one| Some(batch(one)?.bytes().clone()))
+                        .collect::<Option<_>>()?
+                }
+                None => {
+                    let numbers: Vec<u32> = wanted.iter().map(|&(number, _)| number).collect();
+                    store.batches(block, &numbers).await?
+                }
+            },
+        };
+        (batches.iter().map(Bytes::len).sum::<usize>() <= limits::FETCH_BYTES).then_some(batches)
+    }
+
+    async fn headers(&self, top: Height, count: u16) -> Response {
+        let mut headers = Vec::new();
+        for height in (1..=top.0).rev().take(count.min(limits::FETCH_HEADERS_MAX).into()) {
+            let Some(header) = self.ordering.store.header(Height(height)).await else { break };
+            headers.push(header);
+        }
+        Response::Headers(headers)
+    }
+}

@@ -1,0 +1,134 @@
+//! Background work that makes later recoveries quick and keeps the disk level: snapshots, pruning,
+//! and filling in the history that a recovery skipped.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::sync::{mpsc, oneshot};
+use tollway_protocol::{Header, Height, StateSummary, Timestamp, limits::TRANSFER_BYTES_MAX};
+
+use super::Snapshots;
+use crate::{Setup, chain::Chain, execution::Settled, limits, ordering::Ordering, spread::Need};
+
+#[derive(Clone)]
+pub struct Upkeep {
+    ordering: Ordering,
+    snapshots: Snapshots,
+    retention: Option<Duration>,
+    snapshot_interval: u64,
+}
+
+/// How many transfers take up about as many bytes as a snapshot does.
+pub fn snapshot_cost(state: &StateSummary) -> u64 {
+    u64::from(state.accounts) / 16
+}
+
+impl Upkeep {
+    pub fn new(ordering: Ordering, snapshots: Snapshots, setup: &Setup) -> Self {
+        let snapshot_interval = setup.snapshot_interval.max(1);
+        Self { ordering, snapshots, retention: setup.retention, snapshot_interval }
+    }
+
+    pub async fn snapshot_and_prune(self, mut settlements: mpsc::Receiver<Settled>) {
+        let mut transfers = 0;
+        let mut saving: Option<oneshot::Receiver<()>> = None;
+        while let Some(settled) = settlements.recv().await {
+            transfers += u64::from(settled.transfers);
+            let height = settled.state.height().0;
+            if height % self.snapshot_interval != 0 {
+                continue;
+            }
+            let transfers = std::mem::take(&mut transfers);
+            let cost = snapshot_cost(settled.state.summary());
+            let is_due = is_due(height / self.snapshot_interval, transfers, cost);
+            saving.take_if(|done| done.now_or_never().is_some());
+            if saving.is_none() {
+                let (upkeep, (done, finished)) = (self.clone(), oneshot::channel());
+                saving = Some(finished);
+                self.ordering.host.spawn("snapshot", async move {
+                    if is_due {
+                        upkeep.snapshot(settled).await;
+                    }
+                    upkeep.prune().await;
+                    let _ = done.send(());
+                });
+            }
+        }
+    }
+
+    async fn snapshot(&self, Settled { state, carrier, .. }: Settled) {
+        if let Err(damage) = self.snapshots.save(state, carrier).await {
+            self.ordering.execution.change(|chain| chain.diverge(damage.to_string()));
+        }
+    }
+
+    /// Keeps what the operator asked for, and whatever a start from any kept snapshot would need.
+    async fn prune(&self) -> Option<()> {
+        let store = &self.ordering.store;
+        let retained = store.height_at(self.horizon()?)?;
+        let below = retained.min(*self.snapshots.heights().first()?).minus(1);
+        store.prune(below).await;
+        Some(())
+    }
+
+    /// The time of the oldest block worth keeping. `None` keeps all.
+    fn horizon(&self) -> Option<Timestamp> {
+        let top = self.ordering.execution.read(|chain| Some(chain.ordered()?.time))?;
+        let needed = self.ordering.network.rules().lifetime_max() + limits::RETENTION_SLACK;
+        Some(top.minus(self.retention?.max(needed)))
+    }
+
+    /// Extends history downwards, over the gap that a snapshot or damage has left.
+    pub async fn backfill(self) {
+        let Ordering { host, execution, .. } = &self.ordering;
+        loop {
+            execution.until(Chain::is_current).await;
+            match self.lowest_wanting_parent().await {
+                Some(lowest) if self.fill_below(&lowest).await.is_some() => {}
+                Some(_) => host.sleep(limits::BACKFILL_RETRY).await,
+                None => host.sleep(limits::BACKFILL_CHECK).await,
+            }
+        }
+    }
+
+    async fn lowest_wanting_parent(&self) -> Option<Header> {
+        let store = &self.ordering.store;
+        let (lowest, _) = store.header(*store.history()?.start()).await?;
+        let is_retained = self.horizon().is_none_or(|horizon| lowest.time > horizon);
+        (lowest.height > Height(1) && is_retained).then_some(lowest)
+    }
+
+    async fn fill_below(&self, lowest: &Header) -> Option<()> {
+        let Ordering { host, store, spread, .. } = &self.ordering;
+        for (header, finalization) in self.ordering.ancestors(lowest).await.ok()? {
+            store.put(spread.block(header.hash(), Need::History).await?).await;
+            store.commit(&header, finalization).await;
+            let bytes = f64::from(header.transfers) * TRANSFER_BYTES_MAX as f64;
+            host.sleep(Duration::from_secs_f64(bytes / limits::BACKFILL_BYTES_A_SECOND)).await;
+            if self.lowest_wanting_parent().await.is_none_or(|lowest| lowest != header) {
+                break;
+            }
+        }
+        Some(())
+    }
+}
+
+/// Whether to save the state at the end of interval `number`, in which `transfers` were executed.
+///
+/// The quieter the chain, the rounder the number has to be, so a snapshot never costs much more
+/// than the blocks since the last. It depends on the chain alone, so all nodes save the same ones.
+fn is_due(number: u64, transfers: u64, snapshot_cost: u64) -> bool {
+    let roundness = number.trailing_zeros();
+    roundness >= limits::SNAPSHOT_DOUBLINGS_MAX || transfers << roundness >= snapshot_cost
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_due;
+
+    #[test]
+    fn a_quieter_chain_saves_fewer_snapshots_but_never_none() {
+        let saved = |transfers| (1..=64).filter(|&number| is_due(number, transfers, 1000)).count();
+        assert_eq!([saved(1000), saved(500), saved(130), saved(0)], [64, 32, 8, 2]);
+    }
+}

@@ -1,0 +1,41 @@
+//! Cuts this gateway's transfers into batches.
+//!
+//! Large batches are cheap and small ones are quick. Blocks come on a schedule, so only the last
+//! batches before a block need to be quick.
+
+use std::{sync::Arc, time::Duration};
+
+use tollway_protocol::{Batch, limits::BATCH_TRANSFERS_MAX};
+
+use super::{Pooled, Spread};
+use crate::{Priority, limits};
+
+impl Spread {
+    pub(super) async fn cut_batches(self) {
+        loop {
+            self.uncut.until(|uncut| !uncut.is_empty()).await;
+            let started = self.host.clock();
+            let full = self.uncut.until(|uncut| uncut.len() >= BATCH_TRANSFERS_MAX);
+            self.host.timeout(patience(self.next_block_in()), full).await;
+
+            let transfers = self.uncut.update(std::mem::take);
+            let cut = move || -> Vec<_> {
+                let count = transfers.len().div_ceil(BATCH_TRANSFERS_MAX);
+                transfers.chunks(transfers.len().div_ceil(count)).map(Batch::new).collect()
+            };
+            for batch in self.host.compute(Priority::Vote, cut).await {
+                let batch = Arc::new(batch);
+                self.send_batch(&batch);
+                self.store.stage(&batch);
+                let pooled = Pooled { batch, is_checked: true };
+                self.pool.update(|pool| pool.insert(self.peers.me(), pooled));
+            }
+            self.metrics.stages.observe("cut", self.host.since(started));
+        }
+    }
+}
+
+/// How long a batch may gather transfers: half the time that is to spare, and a little more.
+fn patience(next_block_in: Duration) -> Duration {
+    next_block_in.saturating_sub(limits::CUT_HASTE) / 2 + limits::CUT_INTERVAL_MIN
+}

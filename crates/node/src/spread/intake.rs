@@ -1,0 +1,114 @@
+//! Batches from other gateways: bounded by lane, then checked, then pooled.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{FutureExt, Stream, StreamExt};
+use tokio::sync::Semaphore;
+use tollway_ledger::State;
+use tollway_protocol::{Batch, Network, SignedTransfer, limits::TRANSFER_BYTES_MAX};
+
+use super::{Pooled, Spread};
+use crate::{Priority, limits, peers::PeerId};
+
+impl Spread {
+    pub(super) async fn take_batches(self, mut inbox: impl Stream<Item = (PeerId, Bytes)> + Unpin) {
+        let workers = Arc::new(Semaphore::new(self.host.parallelism(Priority::Intake)));
+        while let Some(first) = inbox.next().await {
+            let worker = workers.clone().acquire_owned().await.expect("it is never closed");
+            // Signatures are cheaper by the thousand, so take all that came meanwhile.
+            let mut bytes = 0;
+            let mut arrivals = Vec::new();
+            let mut next = Some(first);
+            while let Some((lane, batch)) = next.take() {
+                if self.has_room_for(lane) {
+                    bytes += batch.len();
+                    arrivals.push((lane, batch));
+                } else {
+                    self.metrics.event("batch_refused");
+                }
+                if bytes < limits::CHECK_TOGETHER_TRANSFERS * TRANSFER_BYTES_MAX {
+                    next = inbox.next().now_or_never().flatten();
+                }
+            }
+            let spread = self.clone();
+            self.host.spawn("check_batches", async move {
+                spread.check_and_pool(arrivals).await;
+                drop(worker);
+            });
+        }
+    }
+
+    /// A lane may always fill its equal part of the pool, and the rest while there is room.
+    fn has_room_for(&self, lane: PeerId) -> bool {
+        if self.forgers.lock().get(&lane).is_some_and(|&until| self.host.now() < until) {
+            return false;
+        }
+        let budget = u64::from(self.execution.budget()).max(limits::POOL_BUDGET_MIN);
+        let transfers = limits::POOL_BLOCKS * budget;
+        let batches = limits::POOL_BLOCKS * u64::from(self.network.rules().block_batches_max);
+        let lanes = self.network.validators().len() as u64;
+        let (own, all) = self.pool.read(|pool| (pool.lane(lane), pool.total()));
+        (all.transfers < transfers || own.transfers < transfers / lanes)
+            && (all.batches < batches || own.batches < batches / lanes)
+    }
+
+    async fn check_and_pool(&self, arrivals: Vec<(PeerId, Bytes)>) {
+        let started = self.host.clock();
+        // Only a committed state will do: on a fork, the same account can have another key.
+        let keys = self.execution.read(|chain| chain.executed().cloned());
+        let spread = self.clone();
+        let checked = move || spread.check(arrivals, keys.as_ref());
+        let checked = self.host.compute(Priority::Intake, checked).await;
+        self.metrics.stages.observe("check_batches", self.host.since(started));
+
+        for (_, pooled) in &checked {
+            self.store.stage(&pooled.batch);
+        }
+        self.pool.update(|pool| checked.into_iter().for_each(|(lane, new)| pool.insert(lane, new)));
+    }
+
+    fn check(&self, arrivals: Vec<(PeerId, Bytes)>, keys: Option<&State>) -> Vec<(PeerId, Pooled)> {
+        let mut batches = Vec::new();
+        for (lane, bytes) in arrivals {
+            let Ok(batch) = Batch::decode(bytes) else {
+                self.shun(lane, "a malformed batch");
+                continue;
+            };
+            if self.pool.read(|pool| pool.is_new(batch.name())) {
+                let accounts = keys.map_or(0, State::accounts);
+                let is_checked = batch.transfers().iter().all(|t| t.transfer.from.0 < accounts);
+                batches.push((lane, Pooled { batch: Arc::new(batch), is_checked }));
+            }
+        }
+        let Some(keys) = keys else { return batches };
+        let all = batches.iter().flat_map(|(_, pooled)| pooled.batch.transfers());
+        if !are_signed(&self.network, keys, all) {
+            batches.retain(|(lane, pooled)| {
+                let is_sound = are_signed(&self.network, keys, pooled.batch.transfers());
+                if !is_sound {
+                    self.shun(*lane, "a forged transfer");
+                }
+                is_sound
+            });
+        }
+        batches
+    }
+
+    /// An honest gateway checks what it sends, so one bad batch is proof.
+    fn shun(&self, lane: PeerId, offence: &str) {
+        tracing::warn!(peer = %lane, offence, "ignoring a gateway's batches for a while");
+        self.metrics.event("lane_shunned");
+        self.forgers.lock().insert(lane, self.host.now().plus(limits::FORGER_SHUNNED));
+    }
+}
+
+/// Whether each transfer whose sender exists in `keys` is signed by that sender.
+pub fn are_signed<'a>(
+    network: &Network,
+    keys: &State,
+    transfers: impl IntoIterator<Item = &'a SignedTransfer>,
+) -> bool {
+    let claims = transfers.into_iter().filter_map(|t| Some((t, keys.key(t.transfer.from)?)));
+    SignedTransfer::are_signed_by(network, claims)
+}

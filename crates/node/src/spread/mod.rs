@@ -1,0 +1,191 @@
+//! Gets transfers from gateways to leaders, and blocks from leaders to everyone.
+
+mod coded;
+mod cutter;
+mod fetch;
+mod holdings;
+mod intake;
+mod pool;
+mod proposals;
+
+use std::{ops::Deref, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+pub use fetch::Need;
+use foldhash::{HashMap, HashSet};
+pub use holdings::Holdings;
+use holdings::Reports;
+pub use intake::are_signed;
+use parking_lot::Mutex;
+pub use pool::Pooled;
+use pool::{Load, Pool};
+use proposals::Proposals;
+use tollway_protocol::{
+    Block, Hash, Height, Network, SignedTransfer, Timestamp, encode, limits::BATCH_TRANSFERS_MAX,
+};
+
+use crate::{
+    Host, Watch,
+    execution::Execution,
+    leaders::Leaders,
+    metrics::Metrics,
+    peers::{Channel, PeerId, Peers, To},
+    store::Store,
+};
+
+/// Unordered transfers, beside what a block can take.
+#[derive(Clone, Copy, Debug)]
+pub struct Backlog {
+    /// From this gateway.
+    pub own: u64,
+    /// From every gateway, as far as this node has them.
+    pub all: u64,
+    pub budget: u64,
+}
+
+#[derive(Clone)]
+pub struct Spread(Arc<Shared>);
+
+pub struct Shared {
+    host: Host,
+    network: Arc<Network>,
+    peers: Peers,
+    leaders: Leaders,
+    store: Store,
+    execution: Execution,
+    metrics: Metrics,
+    /// The view that ordering is in.
+    view: Watch<u64>,
+    uncut: Watch<Vec<SignedTransfer>>,
+    pool: Watch<Pool>,
+    proposals: Watch<Proposals>,
+    reports: Watch<Reports>,
+    /// Gateways caught sending what no honest one would, and until when each is ignored.
+    forgers: Mutex<HashMap<PeerId, Timestamp>>,
+}
+
+impl Deref for Spread {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
+}
+
+impl Spread {
+    pub fn start(
+        host: Host,
+        network: Arc<Network>,
+        peers: Peers,
+        store: Store,
+        execution: Execution,
+        metrics: Metrics,
+    ) -> Self {
+        let spread = Self(Arc::new(Shared {
+            leaders: Leaders::new(&network),
+            host: host.clone(),
+            network,
+            peers,
+            store,
+            execution,
+            metrics,
+            view: Watch::default(),
+            uncut: Watch::default(),
+            pool: Watch::default(),
+            proposals: Watch::default(),
+            reports: Watch::default(),
+            forgers: Mutex::default(),
+        }));
+        host.spawn("cut_batches", spread.clone().cut_batches());
+        host.spawn("follow_leaders", spread.clone().follow_leaders());
+        host.spawn("take_bulk", spread.clone().take_bulk());
+        host.spawn("take_proposals", spread.clone().take_proposals());
+        host.spawn("take_holdings", spread.clone().take_holdings());
+        if spread.peers.is_validator(spread.peers.me()) {
+            host.spawn("report_holdings", spread.clone().report_holdings());
+        }
+        spread
+    }
+
+    /// Sends on transfers whose signatures this node has checked.
+    pub fn offer(&self, mut transfers: Vec<SignedTransfer>) {
+        self.uncut.update(|uncut| uncut.append(&mut transfers));
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        let uncut = self.uncut.read(Vec::len) as u64;
+        let (own, all) = self.pool.read(|pool| (pool.lane(self.peers.me()), pool.total()));
+        Backlog {
+            own: own.transfers + uncut,
+            all: all.transfers + uncut,
+            budget: self.execution.budget().into(),
+        }
+    }
+
+    /// Notes that ordering has reached `view`.
+    pub fn enter(&self, view: u64) {
+        if view > self.view.get() {
+            self.view.update(|current| *current = view.max(*current));
+        }
+    }
+
+    /// The batches for the block of `view`, leaving out those in its ancestors. The block is at
+    /// most the size that a quorum can execute, halved `halvings` times.
+    pub async fn candidates(&self, view: u64, parent: Hash, halvings: u32) -> Vec<Pooled> {
+        let rules = self.network.rules();
+        let budget = self.agreed_budget(view).await.min(rules.block_transfers_max);
+        let room = Load {
+            transfers: u64::from(budget.unbounded_shr(halvings)).max(BATCH_TRANSFERS_MAX as u64),
+            batches: rules.block_batches_max.into(),
+        };
+        let named: HashSet<Hash> = self.execution.read(|chain| {
+            let ordered = chain.ordered().map(|header| header.height);
+            let unordered =
+                chain.lineage(parent).filter(|held| Some(held.block.height()) > ordered);
+            unordered.flat_map(|held| held.block.batches()).map(|batch| batch.name()).collect()
+        });
+        self.pool.read(|pool| pool.select(room, |name| !named.contains(&name)))
+    }
+
+    /// Sends out a block that this node proposes.
+    pub fn announce(&self, block: &Arc<Block>) {
+        self.peers.send(To::All, Channel::Proposals, encode(block.outline()));
+        self.host.spawn("send_shards", self.clone().send_shards(block.clone()));
+    }
+
+    /// For each of a block's batches, whether all its signatures were checked on arrival.
+    pub fn checked(&self, block: &Block) -> Vec<bool> {
+        let is_checked = |pool: &Pool, name| pool.get(name).is_some_and(|pooled| pooled.is_checked);
+        self.pool.read(|pool| block.batches().iter().map(|b| is_checked(pool, b.name())).collect())
+    }
+
+    pub fn discard(&self, batch: Hash) {
+        self.pool.update(|pool| pool.remove(batch));
+    }
+
+    pub fn commit(&self, block: &Block) {
+        let total = self.pool.update(|pool| {
+            pool.commit(block);
+            pool.total()
+        });
+        self.metrics.backlog.set(total.transfers as i64);
+    }
+
+    /// The batches with these names, if all of them wait for a block.
+    pub fn pooled(&self, names: impl Iterator<Item = Hash>) -> Option<Vec<Bytes>> {
+        self.pool
+            .read(|pool| names.map(|name| Some(pool.get(name)?.batch.bytes().clone())).collect())
+    }
+
+    /// How far a validator said it had executed, when this node last led.
+    pub fn executed_by(&self, peer: PeerId) -> Option<Height> {
+        self.reports.read(|reports| Some(reports.get(&peer)?.executed))
+    }
+
+    /// The time until the next block is due, by this node's clock.
+    fn next_block_in(&self) -> Duration {
+        let interval = self.network.rules().block_interval();
+        let latest = self.execution.read(|chain| chain.blocks().map(|b| b.header().time).max());
+        latest.unwrap_or_default().plus(interval).since(self.host.now()).min(interval)
+    }
+}

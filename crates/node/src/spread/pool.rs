@@ -1,0 +1,128 @@
+//! The batches that wait for a block, by the gateway that sent them.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use foldhash::{HashMap, HashSet};
+use tollway_protocol::{Batch, Block, Hash};
+
+use crate::{limits, peers::PeerId};
+
+#[derive(Clone)]
+pub struct Pooled {
+    pub batch: Arc<Batch>,
+    /// Every signature in it was checked, and holds.
+    pub is_checked: bool,
+}
+
+struct Slot {
+    pooled: Pooled,
+    lane: PeerId,
+    /// How many blocks the pool had seen committed when the batch arrived.
+    arrived_after: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Load {
+    pub transfers: u64,
+    pub batches: u64,
+}
+
+#[derive(Default)]
+pub struct Pool {
+    /// By order of arrival.
+    slots: BTreeMap<u64, Slot>,
+    numbers: HashMap<Hash, u64>,
+    arrivals: u64,
+    lanes: HashMap<PeerId, Load>,
+    total: Load,
+    commits: u64,
+    /// The batches of the latest committed blocks, which may yet arrive from a slow gateway.
+    ordered: VecDeque<HashSet<Hash>>,
+}
+
+impl Pool {
+    /// Whether the batch is neither here nor lately ordered.
+    pub fn is_new(&self, name: Hash) -> bool {
+        !self.numbers.contains_key(&name) && !self.ordered.iter().any(|names| names.contains(&name))
+    }
+
+    pub fn insert(&mut self, lane: PeerId, pooled: Pooled) {
+        if self.numbers.contains_key(&pooled.batch.name()) {
+            return;
+        }
+        for load in [self.lanes.entry(lane).or_default(), &mut self.total] {
+            load.transfers += pooled.batch.transfers().len() as u64;
+            load.batches += 1;
+        }
+        self.numbers.insert(pooled.batch.name(), self.arrivals);
+        self.slots.insert(self.arrivals, Slot { pooled, lane, arrived_after: self.commits });
+        self.arrivals += 1;
+    }
+
+    pub fn remove(&mut self, name: Hash) -> Option<Pooled> {
+        let slot = self.slots.remove(&self.numbers.remove(&name)?)?;
+        for load in [self.lanes.entry(slot.lane).or_default(), &mut self.total] {
+            load.transfers -= slot.pooled.batch.transfers().len() as u64;
+            load.batches -= 1;
+        }
+        Some(slot.pooled)
+    }
+
+    pub fn get(&self, name: Hash) -> Option<&Pooled> {
+        Some(&self.slots[self.numbers.get(&name)?].pooled)
+    }
+
+    pub fn lane(&self, lane: PeerId) -> Load {
+        self.lanes.get(&lane).copied().unwrap_or_default()
+    }
+
+    pub fn total(&self) -> Load {
+        self.total
+    }
+
+    /// The batches still here that came after the first `arrivals`, oldest first.
+    pub fn since(&self, arrivals: u64) -> impl Iterator<Item = (PeerId, &Pooled)> {
+        self.slots.range(arrivals..).map(|(_, slot)| (slot.lane, &slot.pooled))
+    }
+
+    /// Drops what a committed block names, and what too many blocks have passed over. Age is
+    /// counted in blocks, so that a halted chain loses nothing.
+    pub fn commit(&mut self, block: &Block) {
+        let names: HashSet<Hash> = block.batches().iter().map(|batch| batch.name()).collect();
+        for batch in block.batches() {
+            self.remove(batch.name());
+        }
+        self.ordered.push_front(names);
+        self.ordered.truncate(limits::POOL_MEMORY_BLOCKS);
+
+        self.commits += 1;
+        while let Some((_, oldest)) = self.slots.first_key_value()
+            && self.commits - oldest.arrived_after > limits::POOL_AGE_BLOCKS
+        {
+            self.remove(oldest.pooled.batch.name());
+        }
+    }
+
+    /// Batches for a block, up to `room`, with the lanes taking turns: when there is not room for
+    /// everything, each gateway gets an equal part or all that it asked for.
+    pub fn select(&self, room: Load, mut is_eligible: impl FnMut(Hash) -> bool) -> Vec<Pooled> {
+        let mut taken: HashMap<PeerId, u64> = HashMap::default();
+        let mut queue: Vec<(u64, &Pooled)> = Vec::new();
+        for (lane, pooled) in self.since(0).filter(|(_, pooled)| is_eligible(pooled.batch.name())) {
+            let before = taken.entry(lane).or_default();
+            queue.push((*before, pooled));
+            *before += pooled.batch.transfers().len() as u64;
+        }
+        queue.sort_by_key(|&(before, _)| before);
+
+        let mut transfers = 0;
+        let fitting = queue.into_iter().take(room.batches as usize).take_while(|(_, pooled)| {
+            transfers += pooled.batch.transfers().len() as u64;
+            transfers <= room.transfers
+        });
+        fitting.map(|(_, pooled)| pooled.clone()).collect()
+    }
+}
