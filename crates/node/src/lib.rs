@@ -2,6 +2,7 @@
 
 mod chain;
 mod execution;
+pub mod gateway;
 mod host;
 mod leaders;
 pub mod limits;

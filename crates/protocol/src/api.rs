@@ -222,7 +222,7 @@ pub struct Absence {
 #[into_params(parameter_in = Query)]
 pub struct TransferQuery {
     /// The transfer's expiry, which says where in history to look. Without it, only a transfer
-    /// that is unexpired, or expired within the last lifetime, is found.
+    /// that is unexpired, or was ordered within the longest lifetime, is found.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expires_at: Option<Timestamp>,
 }

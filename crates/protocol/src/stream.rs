@@ -30,6 +30,7 @@ pub struct Refusal {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Event {
     /// The first event is always of this kind, even if empty: the rows it leaves out were accepted.
+    /// It comes again only if history is pruned, or holds a row's terms under another signature.
     Refused(Vec<Refusal>),
     /// These rows are committed. They are in the order of the proof's places.
     Certified { rows: Vec<Row>, inclusion: Box<Inclusion> },

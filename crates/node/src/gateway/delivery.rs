@@ -1,0 +1,80 @@
+//! Follows the chain: hands out certificates, and offers again what a block left behind.
+
+use std::time::SystemTime;
+
+use commonware_macros::select;
+use tokio::sync::mpsc;
+use tollway_ledger::Reserve;
+use tollway_protocol::{Height, stream::Event};
+
+use super::{Gateway, pending::Notice};
+use crate::{Commit, Priority, Tip};
+
+impl Gateway {
+    pub(super) async fn follow(self, mut commits: mpsc::Receiver<Commit>) {
+        let mut delivered = Height::GENESIS;
+        // The last reserve that pending transfers were judged by.
+        let mut reserve: Option<Reserve> = None;
+        loop {
+            let judged = reserve.as_ref().map_or(Height::GENESIS, Reserve::height);
+            // A reserve that knows of an undelivered block would count its transfers twice.
+            let is_new =
+                |tip: &Tip| (judged.next()..=delivered.next()).contains(&tip.reserve.height());
+            let gateway = self.clone();
+            select! {
+                commit = commits.recv() => {
+                    let Some(commit) = commit else { return };
+                    delivered = commit.block.height();
+                    let reserve = reserve.clone().filter(|reserve| reserve.height() == delivered);
+                    let committed_at = self.node.host.clock();
+                    let deliver = move || gateway.deliver(commit, reserve.as_ref(), committed_at);
+                    self.node.host.compute(Priority::Vote, deliver).await;
+                },
+                tip = self.node.tip.find(|tip| tip.clone().filter(|tip| is_new(tip))) => {
+                    reserve = Some(tip.reserve.clone());
+                    self.node.host.compute(Priority::Vote, move || gateway.revive(&tip)).await;
+                },
+            }
+        }
+    }
+
+    /// Works entry by entry, so that the first certificates leave while the rest are being found.
+    fn deliver(&self, commit: Commit, reserve: Option<&Reserve>, committed_at: SystemTime) {
+        let Commit { block, finality } = &commit;
+        for number in 0..block.batches().len() {
+            let mut matches = self.pending.lock().take_ordered(block, number);
+            matches.sort_by_key(|found| found.submitter.number);
+            for own in
+                matches.chunk_by(|left, right| left.submitter.number == right.submitter.number)
+            {
+                let submitter = &own[0].submitter;
+                let waited = committed_at.duration_since(submitter.accepted_at).unwrap_or_default();
+                self.node.stages.observe("accepted_to_committed", waited);
+                if submitter.notices.is_closed() {
+                    continue;
+                }
+                let rows = own.iter().map(|found| found.row).collect();
+                let places = own.iter().map(|found| found.place).collect();
+                let inclusion = Box::new(block.prove(finality.clone(), number, places));
+                let event = Event::Certified { rows, inclusion };
+                let _ = submitter.notices.send(Notice::Certified { event, committed_at });
+            }
+            self.metrics.ordered.inc_by(matches.len() as u64);
+        }
+        let mut pending = self.pending.lock();
+        pending.conclude(block, reserve, &self.node.live_ids);
+        self.metrics.pending.set(pending.len() as i64);
+        self.metrics.restrained.set(pending.restrained_senders() as i64);
+        drop(pending);
+        self.history.remember(commit);
+    }
+
+    fn revive(&self, tip: &Tip) {
+        let (time, queued) = (self.next_block_time(tip), self.node.backlog().own);
+        let revived = self.pending.lock().revive(&tip.reserve, time, queued);
+        if !revived.is_empty() {
+            self.metrics.offered_again.inc_by(revived.len() as u64);
+            self.node.offer(revived);
+        }
+    }
+}

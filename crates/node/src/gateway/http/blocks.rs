@@ -1,0 +1,81 @@
+//! Committed blocks and their transfers.
+
+use std::{convert::Infallible, sync::Arc};
+
+use axum::{
+    Json,
+    body::Body,
+    extract::State,
+    http::{
+        HeaderMap,
+        header::{ACCEPT, CONTENT_TYPE},
+    },
+    response::{IntoResponse, Response},
+};
+use borsh::BorshSerialize;
+use futures::stream::iter;
+use tokio::sync::OwnedSemaphorePermit;
+use tollway_protocol::{
+    Height,
+    api::{Block, BlockTransfers, PAGE_TRANSFERS_MAX, Page},
+    encode, stream,
+};
+
+use super::{Api, Parameters, Segments, problem::Problems};
+use crate::gateway::{Gateway, Rejection};
+
+/// A committed block
+#[utoipa::path(
+    get, path = "/v1/blocks/{height}", params(("height" = u64, Path)),
+    responses((status = 200, description = "The block", body = Block), Problems),
+)]
+pub(super) async fn block(
+    State(gateway): State<Gateway>,
+    Segments(height): Segments<Height>,
+) -> Result<Json<Block>, Rejection> {
+    gateway.block(height).await.map(Json)
+}
+
+/// A block's transfers, in order
+///
+/// With `Accept: application/octet-stream` they come all at once, in their binary encoding.
+#[utoipa::path(
+    get, path = "/v1/blocks/{height}/transfers", params(("height" = u64, Path), Page),
+    responses((status = 200, description = "One page", body = BlockTransfers), Problems),
+)]
+pub(super) async fn transfers(
+    State(api): State<Api>,
+    Segments(height): Segments<Height>,
+    Parameters(Page { start, limit }): Parameters<Page>,
+    headers: HeaderMap,
+) -> Result<Response, Rejection> {
+    let permit = api.take(&api.downloads, 1)?;
+    let block = api.gateway.block_contents(height).await?;
+    let accept = headers.get(ACCEPT).and_then(|accept| accept.to_str().ok());
+    if accept.is_some_and(|accept| accept.contains(stream::CONTENT_TYPE)) {
+        return Ok(([(CONTENT_TYPE, stream::CONTENT_TYPE)], binary(block, permit)).into_response());
+    }
+    let limit = limit.unwrap_or(PAGE_TRANSFERS_MAX).clamp(1, PAGE_TRANSFERS_MAX);
+    let all = block.iter().flat_map(|block| block.transfers());
+    let transfers = all.skip(start as usize).take(limit as usize).map(|&t| t.into()).collect();
+    let total = block.as_ref().map_or(0, |block| block.header().transfers);
+    let next = start.checked_add(limit).filter(|&next| next < total);
+    Ok(Json(BlockTransfers { height, start, transfers, next }).into_response())
+}
+
+/// Encodes an entry at a time, as the client takes them.
+fn binary(block: Option<Arc<tollway_protocol::Block>>, permit: OwnedSemaphorePermit) -> Body {
+    let Some(block) = block else { return encode(&0_u32).into() };
+    let count = encode(&block.header().transfers);
+    let entries = (0..block.batches().len()).map(move |number| {
+        let _held_until_the_end = &permit;
+        let (entry, batch) = (&block.outline().entries[number], &block.batches()[number]);
+        let mut bytes = Vec::with_capacity(batch.bytes().len());
+        for place in entry.places() {
+            let transfer = &batch.transfers()[usize::from(place)];
+            transfer.serialize(&mut bytes).expect("writing to memory cannot fail");
+        }
+        bytes
+    });
+    Body::from_stream(iter([count].into_iter().chain(entries).map(Ok::<_, Infallible>)))
+}

@@ -1,0 +1,212 @@
+//! A submission's way in: cheap refusals, then signatures, then the lane.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::sync::mpsc;
+use tollway_protocol::{
+    Code, SignedTransfer, Timestamp, Transfer,
+    limits::SUBMISSION_TRANSFERS_MAX,
+    stream::{Event, Refusal, Row},
+};
+
+use super::{Events, Gateway, Rejection, Source, pending::Submitter, room::Room};
+use crate::{Tip, limits::CHAIN_SILENCE_MAX};
+
+/// What has been decided about a submission's rows so far.
+#[derive(Default)]
+struct Sorting {
+    refused: Vec<(Row, Code)>,
+    /// The same bytes are pending for an earlier request.
+    repeated: Vec<(Row, SignedTransfer)>,
+}
+
+/// A row that nothing but its signature can be held against, yet.
+struct Candidate {
+    row: Row,
+    /// Whether it took a free place in the queue, rather than one owed to its sender.
+    has_place: bool,
+}
+
+impl Gateway {
+    /// Accepts what it can of `transfers`, and tells what becomes of them for as long as `wait`.
+    ///
+    /// What was accepted stays accepted if the events are dropped.
+    pub async fn submit(
+        &self,
+        source: Source,
+        transfers: Vec<SignedTransfer>,
+        wait: Duration,
+    ) -> Result<Events, Rejection> {
+        check_length(&transfers)?;
+        let refused = |code| {
+            self.metrics.count_refused(code, transfers.len());
+            self.come_back(code)
+        };
+        let arrived_at = self.node.host.clock();
+        let tip = self.open_tip().map_err(refused)?;
+        let unverified =
+            self.signatures.ahead_of(source).ok_or_else(|| refused(Code::Overloaded))?;
+        let room = Room::new(self.node.backlog(), self.node.network.validators().len(), unverified);
+
+        let mut sorting = Sorting::default();
+        let candidates = self.screen(&tip, room, &transfers, &mut sorting);
+        let unchecked: Vec<_> = candidates.iter().map(|c| transfers[c.row as usize]).collect();
+        let verdicts = self.signatures.check(source, tip.reserve.base(), &unchecked).await;
+        let mut verified = Vec::with_capacity(candidates.len());
+        for (candidate, is_signed) in candidates.into_iter().zip(verdicts) {
+            match is_signed {
+                true => verified.push(candidate),
+                false => sorting.refused.push((candidate.row, Code::BadSignature)),
+            }
+        }
+
+        let (notices, inbox) = mpsc::unbounded_channel();
+        let accepted_at = self.node.host.clock();
+        let submitter = Arc::new(Submitter { number: self.number_request(), accepted_at, notices });
+        self.accept(room, &transfers, verified, &submitter, &mut sorting);
+        self.node.stages.observe("intake", self.node.host.since(arrived_at));
+
+        let Sorting { mut refused, repeated } = sorting;
+        let mut events = Events::new(self.clone(), inbox, wait);
+        if let Err(rows) = events.watch(repeated) {
+            refused.extend(rows.into_iter().map(|row| (row, Code::Overloaded)));
+        }
+        events.announce(self.refusals(refused, transfers.len())?);
+        Ok(events)
+    }
+
+    /// The tip, unless this node should take nothing: it is recovering, cut off or too far behind.
+    fn open_tip(&self) -> Result<Arc<Tip>, Code> {
+        let tip = self.current_tip().ok_or(Code::NotReady)?;
+        // A lag of one block is the block that is being executed.
+        let lag_max = self.rules().k.max(2);
+        if tip.ordered.height.above(tip.executed.height()) >= lag_max {
+            return Err(Code::Overloaded);
+        }
+        Ok(tip)
+    }
+
+    /// The tip, if it is recent by this node's clock. If not, either the node hears no commits or
+    /// its clock is wrong, and its clients are better off elsewhere.
+    pub(super) fn current_tip(&self) -> Option<Arc<Tip>> {
+        let now = self.node.host.now();
+        let silence_max = CHAIN_SILENCE_MAX + self.rules().block_interval();
+        self.node.tip.get().filter(|tip| now.since(tip.ordered.time) <= silence_max)
+    }
+
+    /// The earliest time that the next block is likely to have.
+    pub(super) fn next_block_time(&self, tip: &Tip) -> Timestamp {
+        self.node.host.now().max(tip.ordered.time.plus(self.rules().block_interval()))
+    }
+
+    /// Refuses what can be refused unverified. No row counts against another's sender here, or a
+    /// forgery could take a real transfer's id or reserve.
+    fn screen(
+        &self,
+        tip: &Tip,
+        mut room: Room,
+        transfers: &[SignedTransfer],
+        sorting: &mut Sorting,
+    ) -> Vec<Candidate> {
+        let time = self.next_block_time(tip);
+        let pending = self.pending.lock();
+        let is_full = pending.is_full();
+        let standings: Vec<_> =
+            transfers.iter().map(|t| pending.standing(t, room.capacity)).collect();
+        drop(pending);
+
+        let mut candidates = Vec::with_capacity(transfers.len());
+        for ((row, signed), standing) in (0..).zip(transfers).zip(standings) {
+            let has_place = room.free > 0;
+            if standing.is_pending {
+                sorting.repeated.push((row, *signed));
+            } else if is_full {
+                sorting.refused.push((row, Code::Overloaded));
+            } else if let Err(code) =
+                standing.judge(&tip.reserve, time, &signed.transfer, has_place)
+            {
+                sorting.refused.push((row, code));
+            } else {
+                room.free = room.free.saturating_sub(1);
+                candidates.push(Candidate { row, has_place });
+            }
+        }
+        candidates
+    }
+
+    /// Judges verified rows again, now that they count against each other, and offers those that
+    /// pass. It is all under one lock, so that no commit slips by between a verdict and its effect.
+    fn accept(
+        &self,
+        room: Room,
+        transfers: &[SignedTransfer],
+        verified: Vec<Candidate>,
+        submitter: &Arc<Submitter>,
+        sorting: &mut Sorting,
+    ) {
+        let mut pending = self.pending.lock();
+        let Some(tip) = self.node.tip.get() else {
+            return sorting.refused.extend(verified.iter().map(|c| (c.row, Code::NotReady)));
+        };
+        let time = self.next_block_time(&tip);
+        let has_missed_blocks = tip.reserve.height() <= pending.height();
+        let is_in_a_missed_block = |transfer: &Transfer| {
+            let ordered = || self.node.live_ids.find(transfer.from, transfer.id);
+            has_missed_blocks && ordered().is_some_and(|ordered| ordered.expires_at >= time)
+        };
+
+        let mut accepted = Vec::with_capacity(verified.len());
+        for Candidate { row, has_place } in verified {
+            let signed = transfers[row as usize];
+            let standing = pending.standing(&signed, room.capacity);
+            if standing.is_pending {
+                sorting.repeated.push((row, signed));
+                continue;
+            }
+            let verdict = match is_in_a_missed_block(&signed.transfer) {
+                true => Err(Code::Duplicate),
+                false => standing.judge(&tip.reserve, time, &signed.transfer, has_place),
+            };
+            match verdict.and_then(|debit| pending.accept(signed, debit, submitter, row)) {
+                Ok(()) => accepted.push(signed),
+                Err(code) => sorting.refused.push((row, code)),
+            }
+        }
+        drop(pending);
+        if !accepted.is_empty() {
+            self.metrics.accepted.inc_by(accepted.len() as u64);
+            self.node.offer(accepted);
+        }
+    }
+
+    /// The first event of a submission of `rows` rows, unless it is all turned away for now.
+    fn refusals(&self, mut refused: Vec<(Row, Code)>, rows: usize) -> Result<Event, Rejection> {
+        for same in refused.chunk_by(|(_, left), (_, right)| left == right) {
+            self.metrics.count_refused(same[0].1, same.len());
+        }
+        for code in [Code::Overloaded, Code::NotReady] {
+            if refused.len() == rows && refused.iter().all(|&(_, refusal)| refusal == code) {
+                return Err(self.come_back(code));
+            }
+        }
+        refused.sort_unstable();
+        let hint_ms = if refused.is_empty() { 0 } else { self.retry_hint_ms() };
+        let refusal = |(row, code): (Row, Code)| Refusal {
+            row,
+            code,
+            retry_after_ms: if code.is_retryable() { hint_ms } else { 0 },
+        };
+        Ok(Event::Refused(refused.into_iter().map(refusal).collect()))
+    }
+}
+
+pub(super) fn check_length(transfers: &[SignedTransfer]) -> Result<(), Rejection> {
+    match transfers.len() {
+        0 => Err(Rejection::because(Code::Malformed, "there are no transfers")),
+        1..=SUBMISSION_TRANSFERS_MAX => Ok(()),
+        _ => Err(Rejection::because(
+            Code::Oversized,
+            format!("a request holds at most {SUBMISSION_TRANSFERS_MAX} transfers"),
+        )),
+    }
+}

@@ -1,0 +1,317 @@
+//! The transfers that this gateway accepted, each kept until it is ordered or has expired.
+//!
+//! No clock, task or disk is used here: the caller brings blocks and reserves, and gets back what
+//! to offer. Every transfer leaves with exactly one [`Notice`] to whoever submitted it.
+
+use std::{sync::Arc, time::SystemTime};
+
+use foldhash::{HashMap, fast::RandomState};
+use indexmap::IndexMap;
+use tokio::sync::mpsc;
+use tollway_ledger::{LiveIds, Reserve};
+use tollway_protocol::{
+    AccountId, Amount, Block, Code, Height, SignedTransfer, Timestamp, Transfer, TransferId,
+    stream::{Event, Row},
+};
+
+use super::{restraint::Restraints, senders::Senders};
+use crate::limits::{
+    LOST_AFTER_BLOCKS, LOST_IN_QUEUE_AFTER_BLOCKS, PENDING_TRANSFERS_MAX, RECHECKS_PER_BACKOFF,
+};
+
+/// A request that waits for some transfers.
+pub struct Submitter {
+    /// Tells submitters apart in an order that a simulation repeats.
+    pub number: u64,
+    pub accepted_at: SystemTime,
+    /// Holds at most one notice for each row.
+    pub notices: mpsc::UnboundedSender<Notice>,
+}
+
+pub enum Notice {
+    Certified {
+        event: Event,
+        committed_at: SystemTime,
+    },
+    /// The transfer has expired, or its id is in the ledger. History says what became of it.
+    Over(Row, SignedTransfer),
+}
+
+/// A pending transfer that a block holds.
+pub struct Match {
+    pub place: u16,
+    pub submitter: Arc<Submitter>,
+    pub row: Row,
+}
+
+/// What can be said of a transfer before its signature is checked.
+pub struct Standing {
+    /// These very bytes are pending.
+    pub is_pending: bool,
+    /// The sender's debits in flight.
+    spent: Amount,
+    is_owed_a_place: bool,
+    is_restrained: bool,
+}
+
+impl Standing {
+    /// The transfer's worst-case debit, if this gateway should carry it. `has_place` says whether
+    /// the queue has a free place for it.
+    pub fn judge(
+        &self,
+        reserve: &Reserve,
+        time: Timestamp,
+        transfer: &Transfer,
+        has_place: bool,
+    ) -> Result<Amount, Code> {
+        if !has_place && !self.is_owed_a_place {
+            return Err(Code::Overloaded);
+        }
+        let debit = reserve.judge(transfer, time, self.spent)?;
+        if self.is_restrained {
+            return Err(Code::Overloaded);
+        }
+        Ok(debit)
+    }
+}
+
+#[derive(Default)]
+pub struct Pending {
+    /// Iterates in an order that does not depend on the hasher's seed.
+    transfers: IndexMap<(AccountId, TransferId), Carried, RandomState>,
+    senders: Senders,
+    restraints: Restraints,
+    /// The last block concluded.
+    height: Height,
+    /// How many transfers have gone into the lane, ever.
+    offered: u64,
+    /// The sender of each transfer matched in the block not yet concluded.
+    ordered: Vec<AccountId>,
+    /// The transfers that it omitted. Another copy of one may still be further on in it.
+    omitted: Vec<(AccountId, TransferId)>,
+}
+
+struct Carried {
+    signed: SignedTransfer,
+    submitter: Arc<Submitter>,
+    row: Row,
+    whereabouts: Whereabouts,
+    /// The block after which it came to be there.
+    since: Height,
+    /// How often it was given up for lost, or found not to fit.
+    setbacks: u32,
+}
+
+#[derive(Clone, Copy)]
+enum Whereabouts {
+    /// It counts against its sender, and `serial` transfers went into the lane before it.
+    InFlight { debit: Amount, serial: u64 },
+    /// It waits here for its sender to be able to pay, and stands in no other transfer's way.
+    Parked,
+}
+
+impl Pending {
+    pub fn len(&self) -> usize {
+        self.transfers.len()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.len() >= PENDING_TRANSFERS_MAX
+    }
+
+    pub fn restrained_senders(&self) -> usize {
+        self.restraints.len()
+    }
+
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    pub fn get(&self, from: AccountId, id: TransferId) -> Option<&SignedTransfer> {
+        self.transfers.get(&(from, id)).map(|carried| &carried.signed)
+    }
+
+    pub fn spent(&self, sender: AccountId) -> Amount {
+        self.senders.of(sender).debits
+    }
+
+    /// `capacity` is that of this gateway's queue.
+    pub fn standing(&self, signed: &SignedTransfer, capacity: u64) -> Standing {
+        let Transfer { from, id, .. } = signed.transfer;
+        let sender = self.senders.of(from);
+        Standing {
+            is_pending: self.get(from, id) == Some(signed),
+            spent: sender.debits,
+            is_owed_a_place: self.senders.is_owed_a_place(sender, capacity),
+            is_restrained: !self.restraints.allow(from, sender.transfers, self.height),
+        }
+    }
+
+    /// Takes on a verified transfer that the reserve admits. The caller offers it.
+    pub fn accept(
+        &mut self,
+        signed: SignedTransfer,
+        debit: Amount,
+        submitter: &Arc<Submitter>,
+        row: Row,
+    ) -> Result<(), Code> {
+        let Transfer { from, id, .. } = signed.transfer;
+        if self.is_full() {
+            return Err(Code::Overloaded);
+        }
+        let indexmap::map::Entry::Vacant(vacancy) = self.transfers.entry((from, id)) else {
+            return Err(Code::Duplicate);
+        };
+        let whereabouts = Whereabouts::InFlight { debit, serial: self.offered };
+        let submitter = submitter.clone();
+        vacancy.insert(Carried {
+            signed,
+            submitter,
+            row,
+            whereabouts,
+            since: self.height,
+            setbacks: 0,
+        });
+        self.senders.add(from, debit, self.height);
+        self.offered += 1;
+        Ok(())
+    }
+
+    /// Removes the transfers that entry `number` of a committed block orders, through any lane.
+    pub fn take_ordered(&mut self, block: &Block, number: usize) -> Vec<Match> {
+        let mut matches = Vec::new();
+        if self.transfers.is_empty() {
+            return matches;
+        }
+        let omitted = &block.outline().entries[number].omitted;
+        for (place, signed) in (0..).zip(block.batches()[number].transfers()) {
+            let key = (signed.transfer.from, signed.transfer.id);
+            let found = self.transfers.get_full(&key);
+            let Some((index, ..)) = found.filter(|(.., carried)| carried.signed == *signed) else {
+                continue;
+            };
+            if omitted.binary_search(&place).is_ok() {
+                self.omitted.push(key);
+                continue;
+            }
+            let (_, mut carried) = self.transfers.swap_remove_index(index).expect("just found");
+            carried.park(&mut self.senders, block.height());
+            self.ordered.push(key.0);
+            matches.push(Match { place, submitter: carried.submitter, row: carried.row });
+        }
+        matches
+    }
+
+    /// Ends a block whose every entry went through [`Self::take_ordered`].
+    ///
+    /// `reserve` is the one that the block was judged by, if known. It shows which omissions were
+    /// the leader's own choice, and those are not held against the sender.
+    pub fn conclude(&mut self, block: &Block, reserve: Option<&Reserve>, live_ids: &LiveIds) {
+        let header = block.header();
+        self.height = header.height;
+        let mut omitted = Vec::new();
+        for key in self.omitted.drain(..) {
+            if let Some(carried) = self.transfers.get_mut(&key)
+                && carried.park(&mut self.senders, header.height)
+            {
+                omitted.push(carried.signed.transfer);
+            }
+        }
+        let spent = spent_in(block, &omitted);
+        let would_have_fitted = |transfer: &Transfer| {
+            reserve.is_some_and(|r| r.judge(transfer, header.time, spent[&transfer.from]).is_ok())
+                && live_ids.find(transfer.from, transfer.id).is_none()
+        };
+        let wasted = omitted.iter().filter(|transfer| !would_have_fitted(transfer));
+        let wasted: Vec<AccountId> = wasted.map(|transfer| transfer.from).collect();
+        self.restraints.record(header.height, &self.ordered, &wasted);
+        self.ordered.clear();
+
+        self.transfers.retain(|_, carried| {
+            let has_expired = carried.signed.transfer.expires_at < header.time;
+            if has_expired {
+                carried.hand_back(&mut self.senders);
+            }
+            !has_expired
+        });
+        self.senders.cool(header.height);
+    }
+
+    /// The omitted and lost transfers that `reserve` admits at `time`, to be offered again.
+    /// `queued` is how many transfers are still in this node's lane.
+    pub fn revive(
+        &mut self,
+        reserve: &Reserve,
+        time: Timestamp,
+        queued: u64,
+    ) -> Vec<SignedTransfer> {
+        let first_queued = self.offered.saturating_sub(queued);
+        let mut revived = Vec::new();
+        self.transfers.retain(|&(from, _), carried| {
+            if !carried.is_due(reserve.height(), first_queued) {
+                return true;
+            }
+            let was_lost = carried.park(&mut self.senders, self.height);
+            let sender = self.senders.of(from);
+            match reserve.judge(&carried.signed.transfer, time, sender.debits) {
+                Err(Code::Duplicate) => {
+                    carried.hand_back(&mut self.senders);
+                    return false;
+                }
+                Ok(debit) if self.restraints.allow(from, sender.transfers, self.height) => {
+                    carried.whereabouts = Whereabouts::InFlight { debit, serial: self.offered };
+                    carried.setbacks = if was_lost { carried.setbacks + 1 } else { 0 };
+                    self.senders.add(from, debit, self.height);
+                    self.offered += 1;
+                    revived.push(carried.signed);
+                }
+                _ => carried.setbacks += 1,
+            }
+            true
+        });
+        revived
+    }
+}
+
+impl Carried {
+    /// Whether it was in flight until now.
+    fn park(&mut self, senders: &mut Senders, height: Height) -> bool {
+        self.since = height;
+        let Whereabouts::InFlight { debit, .. } = self.whereabouts else { return false };
+        senders.remove(self.signed.transfer.from, debit);
+        self.whereabouts = Whereabouts::Parked;
+        true
+    }
+
+    fn hand_back(&mut self, senders: &mut Senders) {
+        self.park(senders, self.since);
+        // Whoever stopped waiting can ask later.
+        let _ = self.submitter.notices.send(Notice::Over(self.row, self.signed));
+    }
+
+    /// Whether to judge it again for block `next`. A long queue is no sign of loss, and offering
+    /// its transfers twice would only make it longer.
+    fn is_due(&self, next: Height, first_queued: u64) -> bool {
+        let patience = match self.whereabouts {
+            Whereabouts::Parked => u64::from(self.setbacks / RECHECKS_PER_BACKOFF),
+            Whereabouts::InFlight { serial, .. } if serial >= first_queued => {
+                LOST_IN_QUEUE_AFTER_BLOCKS << self.setbacks.min(u8::BITS)
+            }
+            Whereabouts::InFlight { .. } => LOST_AFTER_BLOCKS << self.setbacks.min(u8::BITS),
+        };
+        next.above(self.since) > patience
+    }
+}
+
+/// The worst-case debits in `block` of each sender of `transfers`.
+fn spent_in(block: &Block, transfers: &[Transfer]) -> HashMap<AccountId, Amount> {
+    let mut spent: HashMap<_, _> = transfers.iter().map(|t| (t.from, Amount::ZERO)).collect();
+    if !spent.is_empty() {
+        for SignedTransfer { transfer, .. } in block.transfers() {
+            if let Some(total) = spent.get_mut(&transfer.from) {
+                *total = total.saturating_add(transfer.amount).saturating_add(transfer.fee_limit);
+            }
+        }
+    }
+    spent
+}

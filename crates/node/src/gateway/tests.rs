@@ -1,0 +1,341 @@
+//! The gateway's bookkeeping against a real ledger, with blocks cut by hand.
+
+use std::{sync::Arc, time::SystemTime};
+
+use tokio::sync::mpsc;
+use tollway_ledger::{LiveIds, Reserve, State, Summary};
+use tollway_protocol::{
+    AccountId, Amount, Batch, Block, Code, Entry, Hash, Header, Height, Outline, Payee, Rules,
+    Signature, SignedTransfer, Timestamp, Transfer, TransferId, stream::Row,
+};
+
+use super::{
+    pending::{Notice, Pending, Submitter},
+    restraint::Restraints,
+    senders::Senders,
+};
+use crate::limits::{
+    HOT_MEMORY_BLOCKS, HOT_TRANSFERS_MIN, LOST_AFTER_BLOCKS, LOST_IN_QUEUE_AFTER_BLOCKS,
+    RESTRAINT_MEMORY_BLOCKS, RESTRAINT_PAUSE_BLOCKS_MAX,
+};
+
+const PAYER: AccountId = AccountId(1);
+const BANK: AccountId = AccountId(2);
+const BLOCK_MS: u64 = 500;
+
+/// A chain on which the payer holds 100.
+struct Chain {
+    rules: Rules,
+    states: Vec<State>,
+    summaries: Vec<Arc<Summary>>,
+    live_ids: Arc<LiveIds>,
+}
+
+/// One gateway's pending transfers, and what their submitter hears.
+struct Desk {
+    pending: Pending,
+    submitter: Arc<Submitter>,
+    notices: mpsc::UnboundedReceiver<Notice>,
+}
+
+/// Its worst-case debit is `debit`. Nothing here checks signatures.
+fn payment(id: u32, debit: u64) -> SignedTransfer {
+    let transfer = Transfer {
+        from: PAYER,
+        to: Payee::Account(BANK),
+        amount: Amount(debit - 1),
+        fee_limit: Amount(1),
+        id: TransferId(u128::from(id).to_le_bytes()),
+        expires_at: Timestamp(100 * BLOCK_MS),
+    };
+    SignedTransfer { transfer, signature: Signature([0; 64]) }
+}
+
+fn top_up(amount: u64) -> SignedTransfer {
+    let mut signed = payment(0, amount + 1);
+    (signed.transfer.from, signed.transfer.to) = (BANK, Payee::Account(PAYER));
+    signed
+}
+
+impl Chain {
+    fn new() -> Self {
+        let genesis = State::genesis(&[0, 100, 1_000_000].map(Amount), vec![0; 3 * 32].into());
+        let live_ids = Arc::default();
+        Self { rules: Rules::default(), states: vec![genesis], summaries: Vec::new(), live_ids }
+    }
+
+    fn next_height(&self) -> Height {
+        Height(self.states.len() as u64)
+    }
+
+    fn next_time(&self) -> Timestamp {
+        Timestamp(self.next_height().0 * BLOCK_MS)
+    }
+
+    fn reserve(&self) -> Reserve {
+        let height = self.next_height();
+        let base = self.states[self.rules.base_height(height).0 as usize].clone();
+        Reserve::new(self.rules, height, base, self.summaries.clone(), self.live_ids.clone())
+    }
+
+    /// Commits a block of one batch, less the `censored` places and whatever does not fit.
+    fn commit(&mut self, transfers: &[SignedTransfer], censored: &[u16]) -> Block {
+        let places = (0..transfers.len() as u16).filter(|place| !censored.contains(place));
+        let places: Vec<u16> = places.collect();
+        let terms: Vec<_> = places.iter().map(|&at| &transfers[usize::from(at)].transfer).collect();
+        let admission = self.reserve().admit(self.next_time(), &terms);
+        let mut omitted = censored.to_vec();
+        omitted.extend(admission.refused.iter().map(|&(number, _)| places[number]));
+        omitted.sort_unstable();
+
+        let batch = (!transfers.is_empty()).then(|| Arc::new(Batch::new(transfers)));
+        let entries = Entry::list(batch.as_deref().map(|batch| (batch, omitted)));
+        let header = Header {
+            height: self.next_height(),
+            view: 0,
+            parent: Hash::ZERO,
+            time: self.next_time(),
+            transfers: entries.iter().map(Entry::transfers).sum(),
+            entries: entries.len() as u32,
+            entries_root: Entry::tree(&entries).root(),
+            carried: *self.states[0].summary(),
+        };
+        let block = Block::new(Outline { header, entries }, batch.into_iter().collect()).unwrap();
+        let ordered: Vec<_> = block.transfers().map(|signed| &signed.transfer).collect();
+        self.states.push(self.states.last().unwrap().execute(&self.rules, &ordered).unwrap());
+        self.live_ids.commit(&admission.summary, block.header().time);
+        self.summaries.push(Arc::new(admission.summary));
+        block
+    }
+
+    /// Commits a block and delivers it. Returns the rows that it ordered.
+    fn run(&mut self, desk: &mut Desk, transfers: &[SignedTransfer], censored: &[u16]) -> Vec<Row> {
+        let reserve = self.reserve();
+        let block = self.commit(transfers, censored);
+        desk.deliver(self, &block, &reserve)
+    }
+}
+
+impl Desk {
+    fn new() -> Self {
+        let (sender, notices) = mpsc::unbounded_channel();
+        let submitter =
+            Submitter { number: 0, accepted_at: SystemTime::UNIX_EPOCH, notices: sender };
+        Self { pending: Pending::default(), submitter: Arc::new(submitter), notices }
+    }
+
+    fn accept(&mut self, chain: &Chain, signed: SignedTransfer, row: Row) -> Result<(), Code> {
+        let standing = self.pending.standing(&signed, u64::MAX);
+        let debit = standing.judge(&chain.reserve(), chain.next_time(), &signed.transfer, true)?;
+        self.pending.accept(signed, debit, &self.submitter, row)
+    }
+
+    fn deliver(&mut self, chain: &Chain, block: &Block, reserve: &Reserve) -> Vec<Row> {
+        let entries = 0..block.batches().len();
+        let matches = entries.flat_map(|number| self.pending.take_ordered(block, number));
+        let rows = matches.map(|found| found.row).collect();
+        self.pending.conclude(block, Some(reserve), &chain.live_ids);
+        rows
+    }
+
+    fn revive(&mut self, chain: &Chain, queued: u64) -> Vec<SignedTransfer> {
+        self.pending.revive(&chain.reserve(), chain.next_time(), queued)
+    }
+
+    /// How many empty blocks pass before anything is offered again.
+    fn blocks_until_revival(&mut self, chain: &mut Chain, queued: u64) -> Option<u64> {
+        (1..50).find(|_| {
+            chain.run(self, &[], &[]);
+            !self.revive(chain, queued).is_empty()
+        })
+    }
+
+    fn handed_back(&mut self) -> Vec<Row> {
+        let row = |notice| match notice {
+            Notice::Over(row, _) => row,
+            Notice::Certified { .. } => unreachable!("delivery sends those"),
+        };
+        std::iter::from_fn(|| self.notices.try_recv().ok()).map(row).collect()
+    }
+}
+
+#[test]
+fn debits_in_flight_count_against_their_sender_until_ordered() {
+    let (mut chain, mut desk) = (Chain::new(), Desk::new());
+    assert_eq!(desk.accept(&chain, payment(1, 60), 0), Ok(()));
+    assert_eq!(desk.accept(&chain, payment(2, 41), 1), Err(Code::InsufficientReserve));
+    assert_eq!(chain.run(&mut desk, &[payment(1, 60)], &[]), [0]);
+    assert_eq!(desk.pending.spent(PAYER), Amount::ZERO);
+    assert_eq!(desk.accept(&chain, payment(2, 41), 1), Err(Code::InsufficientReserve));
+    assert_eq!(desk.accept(&chain, payment(3, 40), 2), Ok(()));
+}
+
+#[test]
+fn other_terms_under_the_same_id_are_never_taken_for_the_transfer() {
+    let (mut chain, mut desk) = (Chain::new(), Desk::new());
+    desk.accept(&chain, payment(1, 10), 0).unwrap();
+    assert_eq!(desk.accept(&chain, payment(1, 20), 1), Err(Code::Duplicate));
+    assert!(chain.run(&mut desk, &[payment(1, 20), payment(1, 10)], &[]).is_empty());
+    assert_eq!(desk.revive(&chain, 0), []);
+    assert_eq!(desk.handed_back(), [0]);
+}
+
+#[test]
+fn a_transfer_omitted_in_one_place_and_ordered_in_another_is_simply_ordered() {
+    let (mut chain, mut desk) = (Chain::new(), Desk::new());
+    desk.accept(&chain, payment(1, 10), 7).unwrap();
+    assert_eq!(chain.run(&mut desk, &[payment(1, 10), payment(1, 10)], &[0]), [7]);
+    assert_eq!((desk.pending.len(), desk.pending.restrained_senders()), (0, 0));
+}
+
+#[test]
+fn a_censored_transfer_is_offered_again_at_once_and_its_sender_is_not_blamed() {
+    let (mut chain, mut desk) = (Chain::new(), Desk::new());
+    desk.accept(&chain, payment(1, 10), 0).unwrap();
+    for _ in 0..10 {
+        assert!(chain.run(&mut desk, &[payment(1, 10)], &[0]).is_empty());
+        assert_eq!(desk.pending.restrained_senders(), 0);
+        assert_eq!(desk.revive(&chain, 0), [payment(1, 10)]);
+    }
+}
+
+#[test]
+fn an_omitted_transfer_is_not_spread_again_until_it_can_be_paid() {
+    let (mut chain, mut desk) = (Chain::new(), Desk::new());
+    desk.accept(&chain, payment(1, 80), 0).unwrap();
+    chain.run(&mut desk, &[payment(2, 80), payment(1, 80)], &[]);
+    for _ in 0..5 {
+        assert_eq!(desk.revive(&chain, 0), []);
+        chain.run(&mut desk, &[], &[]);
+    }
+    chain.run(&mut desk, &[top_up(60)], &[]);
+    assert_eq!(desk.blocks_until_revival(&mut chain, 0), Some(chain.rules.k - 1));
+    assert_eq!(chain.run(&mut desk, &[payment(1, 80)], &[]), [0]);
+}
+
+#[test]
+fn a_parked_transfer_does_not_hold_up_one_that_fits() {
+    let (mut chain, mut desk) = (Chain::new(), Desk::new());
+    desk.accept(&chain, payment(1, 80), 0).unwrap();
+    chain.run(&mut desk, &[payment(2, 80), payment(1, 80)], &[]);
+    assert_eq!(desk.accept(&chain, payment(3, 20), 1), Ok(()));
+}
+
+#[test]
+fn a_lost_transfer_is_offered_again_ever_more_slowly_and_a_queued_one_is_given_time() {
+    let (mut chain, mut desk) = (Chain::new(), Desk::new());
+    desk.accept(&chain, payment(1, 10), 0).unwrap();
+    assert_eq!(desk.blocks_until_revival(&mut chain, 0), Some(LOST_AFTER_BLOCKS));
+    assert_eq!(desk.blocks_until_revival(&mut chain, 0), Some(2 * LOST_AFTER_BLOCKS));
+
+    let (mut chain, mut desk) = (Chain::new(), Desk::new());
+    desk.accept(&chain, payment(1, 10), 0).unwrap();
+    assert_eq!(desk.blocks_until_revival(&mut chain, 1), Some(LOST_IN_QUEUE_AFTER_BLOCKS));
+}
+
+#[test]
+fn a_transfer_ordered_in_a_block_that_was_never_delivered_is_handed_back() {
+    let (mut chain, mut desk) = (Chain::new(), Desk::new());
+    desk.accept(&chain, payment(1, 10), 3).unwrap();
+    chain.commit(&[payment(1, 10)], &[]);
+    assert_eq!(desk.blocks_until_revival(&mut chain, 0), None);
+    assert_eq!(desk.handed_back(), [3]);
+    assert_eq!(desk.pending.spent(PAYER), Amount::ZERO);
+}
+
+#[test]
+fn a_transfer_is_handed_back_only_once_a_block_is_past_its_expiry() {
+    let (mut chain, mut desk) = (Chain::new(), Desk::new());
+    let mut signed = payment(1, 10);
+    signed.transfer.expires_at = Timestamp(2 * BLOCK_MS);
+    desk.accept(&chain, signed, 0).unwrap();
+    chain.run(&mut desk, &[], &[]);
+    chain.run(&mut desk, &[], &[]);
+    assert!(desk.handed_back().is_empty());
+    chain.run(&mut desk, &[], &[]);
+    assert_eq!(desk.handed_back(), [0]);
+    assert_eq!((desk.pending.len(), desk.pending.spent(PAYER)), (0, Amount::ZERO));
+}
+
+#[test]
+fn a_sender_that_races_twenty_gateways_soon_wastes_little_and_still_spends_all_its_income() {
+    const INCOME: u64 = 100;
+    const SETTLING_BLOCKS: u32 = 30;
+    let mut chain = Chain::new();
+    let mut desks: Vec<Desk> = (0..20).map(|_| Desk::new()).collect();
+    let mut ids = 1..;
+    let (mut carried, mut ordered) = (Vec::new(), Vec::new());
+    for round in 0..SETTLING_BLOCKS + 30 {
+        let mut income = top_up(INCOME);
+        income.transfer.id = payment(round, 2).transfer.id;
+        let mut offered = vec![income];
+        desks.rotate_left(1);
+        for desk in &mut desks {
+            offered.extend(desk.revive(&chain, 0));
+            let payments = ids.by_ref().map(|id| payment(id, 4));
+            offered.extend(payments.take_while(|&signed| desk.accept(&chain, signed, 0).is_ok()));
+        }
+        let reserve = chain.reserve();
+        let block = chain.commit(&offered, &[]);
+        desks.iter_mut().for_each(|desk| drop(desk.deliver(&chain, &block, &reserve)));
+        carried.push(offered.len() as u64 - 1);
+        ordered.push(u64::from(block.header().transfers) - 1);
+    }
+    let late = |counts: &[u64]| counts[SETTLING_BLOCKS as usize..].iter().sum::<u64>();
+    assert_eq!(carried[0], 20 * ordered[0]);
+    assert!(late(&carried) <= 3 * late(&ordered));
+    assert!(late(&ordered) * 4 >= 29 * INCOME);
+}
+
+#[test]
+fn restraint_pauses_grow_to_a_bound_and_are_forgotten() {
+    let mut restraints = Restraints::default();
+    let mut height = Height(1);
+    let mut pauses = Vec::new();
+    for _ in 0..8 {
+        restraints.record(height, &[], &[PAYER]);
+        let pause = (0..).find(|&blocks| restraints.allow(PAYER, 0, height.plus(blocks))).unwrap();
+        pauses.push(pause);
+        height = height.plus(pause + 1);
+    }
+    assert_eq!(pauses[..5], [0, 1, 2, 4, 8]);
+    assert_eq!(pauses[7], RESTRAINT_PAUSE_BLOCKS_MAX);
+    assert!(!restraints.allow(PAYER, 1, height));
+    restraints.record(height.plus(RESTRAINT_MEMORY_BLOCKS), &[], &[]);
+    assert!(restraints.allow(PAYER, 1_000_000, height));
+}
+
+/// Adds transfers of `sender` for as long as a full queue of `capacity` owes it a place.
+fn places_owed(senders: &mut Senders, sender: impl Fn(u32) -> AccountId, capacity: u64) -> usize {
+    let take = |&number: &u32| {
+        let is_owed = senders.is_owed_a_place(senders.of(sender(number)), capacity);
+        if is_owed {
+            senders.add(sender(number), Amount(1), Height(1));
+        }
+        is_owed
+    };
+    (0..).take_while(take).count()
+}
+
+#[test]
+fn a_hot_sender_that_fills_the_queue_leaves_riders_and_other_hot_senders_their_parts() {
+    let mut senders = Senders::default();
+    (0..1000).for_each(|_| senders.add(PAYER, Amount(1), Height(1)));
+    assert_eq!(places_owed(&mut senders, |_| PAYER, 1000), 0);
+    assert_eq!(places_owed(&mut senders, |_| BANK, 1000), 250);
+    assert_eq!(places_owed(&mut senders, |number| AccountId(10 + number), 1000), 500);
+}
+
+#[test]
+fn riders_that_fill_the_queue_leave_a_hot_sender_its_part_until_it_cools() {
+    let mut senders = Senders::default();
+    (0..HOT_TRANSFERS_MIN).for_each(|_| senders.add(PAYER, Amount(1), Height(1)));
+    (0..HOT_TRANSFERS_MIN).for_each(|_| senders.remove(PAYER, Amount(1)));
+    (10..1010).for_each(|number| senders.add(AccountId(number), Amount(1), Height(1)));
+    senders.cool(Height(2));
+    assert_eq!(places_owed(&mut senders, |_| BANK, 1000), 0);
+    assert_eq!(places_owed(&mut senders, |_| PAYER, 1000), 500);
+    senders.cool(Height(2 + HOT_MEMORY_BLOCKS));
+    (0..500).for_each(|_| senders.remove(PAYER, Amount(1)));
+    assert_eq!(places_owed(&mut senders, |_| PAYER, 1000), 0);
+}
