@@ -11,8 +11,8 @@ pub const ORDERS_QUEUED_MAX: usize = 4096;
 /// Answers waiting for the courier to read them.
 pub const NEWS_QUEUED_MAX: usize = 4096;
 
-/// Refused transfers sent again in one [`TICK`], so that a backlog does not become a flood.
-pub const RETRIES_PER_TICK_MAX: usize = 8192;
+/// Refused transfers sent again, unless a policy says otherwise.
+pub const RETRIES_PER_SECOND: usize = 400_000;
 
 /// The longest JSON answer that is read.
 pub const JSON_BYTES_MAX: usize = 16 << 20;

@@ -6,12 +6,12 @@ use std::{
 };
 
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
-use tollway_protocol::SignedTransfer;
+use tollway_protocol::{SignedTransfer, Transfer};
 
 use crate::{
     Outcome,
     courier::{Customer, Errand, Handle, Order},
-    limits::FLIGHT_ROWS_MAX,
+    limits::{FLIGHT_ROWS_MAX, RETRIES_PER_SECOND},
 };
 
 /// The caller's own number for a transfer, handed back with its outcome.
@@ -26,6 +26,8 @@ pub struct Policy {
     pub timeout: Duration,
     /// How many transfers may be under way, or have unread outcomes, before sending waits.
     pub capacity: usize,
+    /// How many refused transfers may be sent again, so that a backlog does not become a flood.
+    pub retries_per_second: usize,
 }
 
 impl Default for Policy {
@@ -34,6 +36,7 @@ impl Default for Policy {
             linger: Duration::from_millis(1),
             timeout: Duration::from_secs(120),
             capacity: 1 << 20,
+            retries_per_second: RETRIES_PER_SECOND,
         }
     }
 }
@@ -41,6 +44,7 @@ impl Default for Policy {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Delivered {
     pub tag: Tag,
+    pub transfer: Transfer,
     pub outcome: Outcome,
     /// When the outcome was known, which may be before it is read.
     pub at: Instant,
@@ -72,18 +76,29 @@ impl Intake {
 
     /// Hands transfers over. Waits only while the pipeline is at its capacity.
     pub async fn send(&self, transfers: impl IntoIterator<Item = (Tag, SignedTransfer)>) {
+        self.send_avoiding(None, transfers).await;
+    }
+
+    /// As [`Self::send`], but the first attempt passes over one of the client's nodes if it can.
+    pub async fn send_avoiding(
+        &self,
+        avoided: Option<usize>,
+        transfers: impl IntoIterator<Item = (Tag, SignedTransfer)>,
+    ) {
         const NEVER: Duration = Duration::from_secs(1 << 30);
         let deadline = Instant::now() + self.timeout.min(NEVER);
         let mut transfers = transfers.into_iter().peekable();
         while transfers.peek().is_some() {
             let transfers = transfers.by_ref().take(FLIGHT_ROWS_MAX).collect();
             self.courier
-                .order(Order { customer: self.customer.clone(), transfers, deadline })
+                .order(Order { customer: self.customer.clone(), transfers, deadline, avoided })
                 .await;
         }
     }
 
     /// Gives up on every transfer handed over so far that has no outcome yet.
+    ///
+    /// As at a timeout, a retry that has just left gets a moment to be answered.
     pub async fn abandon(&self) {
         self.courier.abandon().await;
     }

@@ -85,6 +85,6 @@ impl Courier {
 /// The first node in line that may have something new to say.
 fn destination(parcel: &Parcel, line: &[NodeNumber]) -> NodeNumber {
     let unheard = || line.iter().copied().filter(|&node| !parcel.has_testimony_of(node));
-    let another = || unheard().find(|&node| Some(node) != parcel.last_node);
+    let another = || unheard().find(|&node| Some(node) != parcel.last_node.or(parcel.avoided));
     parcel.referrer().or_else(another).or_else(|| unheard().next()).unwrap_or(line[0])
 }

@@ -33,7 +33,7 @@ pub(crate) use self::timing::Timing;
 use self::{
     flight::{Flight, FlightKey, Frontier, News},
     parcel::{Parcel, ParcelKey, Step},
-    roster::Roster,
+    roster::{NodeNumber, Roster},
 };
 use crate::{Client, Delivered, Node, Outcome, Policy, Tag, limits, pipeline::Report};
 
@@ -53,6 +53,7 @@ pub(crate) struct Order {
     pub customer: Arc<Customer>,
     pub transfers: Vec<(Tag, SignedTransfer)>,
     pub deadline: Instant,
+    pub avoided: Option<NodeNumber>,
 }
 
 enum Command {
@@ -82,6 +83,9 @@ impl Handle {
             fresh: Vec::new(),
             again: Vec::new(),
             paused: BinaryHeap::new(),
+            retries_per_tick: policy
+                .retries_per_second
+                .div_ceil(1000 / limits::TICK.as_millis() as usize),
             concluded: Vec::new(),
             room: None,
             news,
@@ -115,6 +119,7 @@ struct Courier {
     /// Ready for another. They travel apart from the fresh, so that they never hold those up.
     again: Vec<ParcelKey>,
     paused: BinaryHeap<Reverse<(Instant, ParcelKey)>>,
+    retries_per_tick: usize,
     /// Outcomes not yet reported, in runs for one customer.
     concluded: Vec<(Arc<Customer>, Vec<Delivered>)>,
     /// The parcels' share of the capacity.
@@ -159,21 +164,31 @@ impl Courier {
 
     fn obey(&mut self, command: Command) {
         let now = Instant::now();
-        let Command::Order(Order { customer, transfers, deadline }, room) = command else {
-            let keys: Vec<_> = self.parcels.keys().collect();
-            return keys.into_iter().for_each(|key| self.give_up(key, now));
+        let Command::Order(Order { customer, transfers, deadline, avoided }, room) = command else {
+            return self.abandon(now);
         };
         match &mut self.room {
             Some(held) => held.merge(room),
             None => self.room = Some(room),
         }
         for (tag, signed) in transfers {
-            let key = self.parcels.insert(Parcel::new(tag, signed, customer.clone(), deadline));
+            let key =
+                self.parcels.insert(Parcel::new(tag, signed, customer.clone(), deadline, avoided));
             match signed.transfer.worst_case_debit(self.network.rules()) {
                 Ok(_) => self.fresh.push(key),
                 Err(code) => self.conclude(key, Outcome::Refused(code), now),
             }
         }
+    }
+
+    /// Brings every deadline forward to now. The next rounds deal with the parcels on flights.
+    fn abandon(&mut self, now: Instant) {
+        self.flights.values_mut().for_each(|flight| flight.deadline = Some(now));
+        self.parcels.values_mut().for_each(|parcel| parcel.deadline = now);
+        let grounded = self.parcels.iter().filter(|(_, parcel)| parcel.carrier.is_none());
+        let keys: Vec<_> = grounded.map(|(key, _)| key).collect();
+        self.paused.clear();
+        keys.into_iter().for_each(|key| self.give_up(key, now));
     }
 
     /// Takes a parcel from its carrier, if it has one.
@@ -195,8 +210,8 @@ impl Courier {
     }
 
     fn conclude(&mut self, key: ParcelKey, outcome: Outcome, at: Instant) {
-        let Some(Parcel { tag, customer, .. }) = self.parcels.remove(key) else { return };
-        let delivered = Delivered { tag, outcome, at };
+        let Some(Parcel { tag, signed, customer, .. }) = self.parcels.remove(key) else { return };
+        let delivered = Delivered { tag, transfer: signed.transfer, outcome, at };
         match self.concluded.last_mut() {
             Some((last, run)) if Arc::ptr_eq(last, &customer) => run.push(delivered),
             _ => self.concluded.push((customer, vec![delivered])),

@@ -21,6 +21,8 @@ pub(super) struct Parcel {
     /// The flight whose failure sends it on. Earlier ones can still bring a proof.
     pub carrier: Option<FlightKey>,
     pub last_node: Option<NodeNumber>,
+    /// The node that the first flight should not go to.
+    pub avoided: Option<NodeNumber>,
     /// The last node said that it has an answer to look up.
     is_referred: bool,
     /// Submissions that may have reached a node which has not disowned them.
@@ -58,6 +60,7 @@ impl Parcel {
         signed: SignedTransfer,
         customer: Arc<Customer>,
         deadline: Instant,
+        avoided: Option<NodeNumber>,
     ) -> Self {
         Self {
             tag,
@@ -66,6 +69,7 @@ impl Parcel {
             deadline,
             carrier: None,
             last_node: None,
+            avoided,
             is_referred: false,
             copies_at_large: 0,
             setbacks: 0,

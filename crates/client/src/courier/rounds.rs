@@ -7,13 +7,12 @@ use super::{
     flight::{FlightKey, State},
     parcel::{ParcelKey, Step},
 };
-use crate::limits;
 
 impl Courier {
     pub(super) fn make_rounds(&mut self, now: Instant) {
         let keys: Vec<_> = self.flights.keys().collect();
         keys.into_iter().for_each(|key| self.inspect(key, now));
-        for _ in 0..limits::RETRIES_PER_TICK_MAX {
+        for _ in 0..self.retries_per_tick {
             match self.paused.peek() {
                 Some(&Reverse((due, key))) if due <= now => self.again.push(key),
                 _ => break,
@@ -35,7 +34,11 @@ impl Courier {
             }
             return;
         }
-        if flight.deadline.is_some_and(|deadline| deadline <= now) {
+        // Giving up on a retry before its answer would turn a known refusal into a doubt.
+        let is_answer_near = !flight.is_fresh
+            && flight.state == State::Unheard
+            && now - flight.sent_at < self.timing.patience;
+        if !is_answer_near && flight.deadline.is_some_and(|deadline| deadline <= now) {
             let carried = self.carried_by(key);
             let deadlines = carried.iter().map(|&parcel| self.parcels[parcel].deadline);
             self.flights[key].deadline = deadlines.filter(|&deadline| deadline > now).min();
