@@ -59,6 +59,12 @@ impl Folder {
         Ok(Network::new(read_json(&self.path.join("genesis.json"))?)?)
     }
 
+    pub fn opening_balances(&self) -> Result<Vec<u64>> {
+        let path = self.path.join("accounts.balances");
+        let bytes = fs::read(&path).with_context(|| format!("reading {}", path.display()))?;
+        Ok(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
+    }
+
     pub fn seed(&self) -> Result<TestSeed> {
         let path = self.path.join(SEED_FILE);
         let read = || Ok::<_, anyhow::Error>(fs::read_to_string(&path)?.trim().parse()?);
@@ -69,4 +75,9 @@ impl Folder {
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let read = || Ok::<_, anyhow::Error>(serde_json::from_slice(&fs::read(path)?)?);
     read().with_context(|| format!("reading {}", path.display()))
+}
+
+pub fn write_json(path: &Path, value: &impl serde::Serialize) -> Result<()> {
+    fs::write(path, serde_json::to_vec(value)?)
+        .with_context(|| format!("writing {}", path.display()))
 }

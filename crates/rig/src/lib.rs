@@ -1,6 +1,15 @@
 //! Load, faults and checks for Tollway networks. None of this is linked into `tollway`.
 
+pub mod audit;
+pub mod bench;
 pub mod folder;
 pub mod funding;
+mod limits;
+pub mod load;
 pub mod local;
+pub mod outcomes;
+pub mod plot;
 pub mod probe;
+pub mod report;
+mod table;
+pub mod trace;

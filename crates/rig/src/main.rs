@@ -1,15 +1,57 @@
 //! The `tollway-rig` program.
 
-use std::path::PathBuf;
+use std::{fs, path::PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use tollway_rig::{folder::Folder, probe::Probe};
+use tollway_rig::{
+    audit::{self, Ledger},
+    bench::Bench,
+    folder::{Folder, write_json},
+    load,
+    plot::Plot,
+    probe::Probe,
+    report::{self, REPORT_FILE, Report, Window},
+    trace::{Trace, Traffic},
+};
 
 /// Load, faults and checks for Tollway networks.
 #[derive(Parser)]
 #[command(version)]
 enum Command {
+    /// Measure a fresh local network under rush-hour traffic, and check every answer.
+    Bench(Bench),
+    /// Write a funding.csv and a trace.csv of rush-hour traffic.
+    Trace {
+        #[arg(long)]
+        out: PathBuf,
+        /// Write no trace: `load` can generate the same rows itself.
+        #[arg(long)]
+        funding_only: bool,
+        #[command(flatten)]
+        traffic: Traffic,
+    },
+    /// Replay a trace against a running network, open loop, verifying every certificate.
+    Load(Load),
+    /// Check the answers of a load against the ledger.
+    Audit(Audit),
+    /// Add up the records of a load's shards, and report on them.
+    Report {
+        /// Each a record.json, or the folder that holds it.
+        #[arg(required = true)]
+        records: Vec<PathBuf>,
+        #[command(flatten)]
+        window: Window,
+        /// Write the report to this file as JSON too.
+        #[arg(long)]
+        out: Option<PathBuf>,
+        /// Print each second's figures too.
+        #[arg(long)]
+        timeline: bool,
+    },
+    /// Draw reports as SVG.
+    #[command(subcommand)]
+    Plot(Plot),
     /// Show how far each node of a network has got.
     Status {
         /// The network's folder.
@@ -18,10 +60,112 @@ enum Command {
     },
 }
 
-#[tokio::main]
-async fn main() -> Result<()> {
-    match Command::parse() {
-        Command::Status { dir } => status(&Folder::open(dir)?).await,
+#[derive(clap::Args)]
+struct Load {
+    /// The network's folder.
+    #[arg(long)]
+    dir: PathBuf,
+    /// Without one, rows are generated as the `trace` command would write them.
+    #[arg(long, conflicts_with = "Traffic")]
+    trace: Option<PathBuf>,
+    #[command(flatten)]
+    options: load::Options,
+    #[command(flatten)]
+    window: Window,
+    #[command(flatten, next_help_heading = "Generated traffic")]
+    traffic: Traffic,
+}
+
+#[derive(clap::Args)]
+struct Audit {
+    /// The network's folder.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The folder that `load` wrote.
+    #[arg(long)]
+    out: PathBuf,
+    /// The number of the node to read the ledger from.
+    #[arg(long, default_value_t = 0)]
+    node: usize,
+    /// Read the ledger from the folder that `tollway export` wrote instead.
+    #[arg(long, conflicts_with = "node")]
+    export: Option<PathBuf>,
+}
+
+fn main() -> Result<()> {
+    let command = Command::parse();
+    if let Command::Bench(bench) = &command {
+        bench.confine()?;
+    }
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(command.run());
+    // After a failure, a sender may still be working through its trace.
+    runtime.shutdown_background();
+    result
+}
+
+impl Command {
+    async fn run(self) -> Result<()> {
+        match self {
+            Self::Bench(bench) => bench.run().await,
+            Self::Trace { out, funding_only, traffic } => {
+                fs::create_dir_all(&out)?;
+                traffic.funding().write(&out.join("funding.csv"))?;
+                if !funding_only {
+                    Trace::write(&out.join("trace.csv"), traffic.rows())?;
+                }
+                Ok(())
+            }
+            Self::Load(load) => load.run().await,
+            Self::Audit(audit) => audit.run().await,
+            Self::Report { records, window, out, timeline } => {
+                let report = Report::of(&report::gather(&records)?, window);
+                if timeline {
+                    println!("{}", report.timeline_text());
+                }
+                println!("{report}");
+                out.map_or(Ok(()), |out| write_json(&out, &report))
+            }
+            Self::Plot(plot) => plot.draw(),
+            Self::Status { dir } => status(&Folder::open(dir)?).await,
+        }
+    }
+}
+
+impl Load {
+    async fn run(self) -> Result<()> {
+        let folder = Folder::open(self.dir)?;
+        let trace = match self.trace {
+            Some(path) => Trace::File(std::path::absolute(path)?),
+            None => {
+                let accounts = folder.network()?.genesis().state.accounts;
+                ensure!(
+                    accounts == self.traffic.accounts,
+                    "the network needs --accounts {accounts}"
+                );
+                Trace::Generated(self.traffic)
+            }
+        };
+        let report = Report::of(&load::load(&folder, &trace, &self.options).await?, self.window);
+        println!("{report}");
+        write_json(&self.options.out.join(REPORT_FILE), &report)
+    }
+}
+
+impl Audit {
+    async fn run(self) -> Result<()> {
+        let folder = Folder::open(self.dir)?;
+        let ledger = match &self.export {
+            Some(export) => Ledger::read_export(export)?,
+            None => {
+                let node = Probe::new(folder.apis().get(self.node).context("no such node")?);
+                audit::fetch(&node, &self.out, None).await?
+            }
+        };
+        let verdict = audit::audit(&folder, &self.out, &ledger).await?;
+        println!("{verdict}");
+        ensure!(verdict.is_clean(), "some answers were wrong");
+        Ok(())
     }
 }
 

@@ -1,0 +1,216 @@
+//! A benchmark in one go: a fresh local network, a load, an audit and a report.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tollway_protocol::{
+    AccountId, Amount, Height, Network, Payee, SecretKey, SignedTransfer, Timestamp, Transfer,
+    TransferId, limits::BATCH_TRANSFERS_MAX,
+};
+
+use crate::{
+    audit::{self, Ledger},
+    folder::write_json,
+    load::{self, Options},
+    local::{LocalNetwork, Setup},
+    probe::Probe,
+    report::{REPORT_FILE, Report, Wait, Window},
+    trace::{Trace, Traffic},
+};
+
+/// A rate is *held* if every group's p99 is under this.
+const HELD_WITHIN: Wait = Wait::Ms(1000);
+
+/// A search stops once the highest rate held is within this much of the lowest not held.
+const SEARCH_PRECISION: f64 = 0.05;
+const SEARCH_RUNS_MAX: usize = 10;
+
+/// Often enough to stay ahead of pruning, and so seldom that a short run is never disturbed.
+const COPY_INTERVAL: Duration = Duration::from_secs(120);
+
+const SIGNATURE_TRIALS: usize = 41;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Bench {
+    #[command(flatten)]
+    pub setup: Setup,
+    #[command(flatten)]
+    pub traffic: Traffic,
+    #[command(flatten)]
+    pub window: Window,
+    /// Keep the report and the nodes' logs in this folder.
+    #[arg(long)]
+    pub out: Option<PathBuf>,
+    /// Look for the highest rate held with p99 under 1 s, starting from --rate.
+    #[arg(long, conflicts_with = "plan")]
+    pub search: bool,
+    /// Run the nodes and the load on only this many cores.
+    #[arg(long)]
+    pub cores: Option<usize>,
+    /// Give each node this many cores that no other node uses.
+    #[arg(long)]
+    pub pin: Option<usize>,
+    /// Rows to keep signed ahead of their time, so that signing takes no cores from the nodes.
+    #[arg(long, value_name = "ROWS", default_value_t = 30_000_000)]
+    pub sign_ahead: usize,
+    /// Print each second's figures too.
+    #[arg(long)]
+    pub timeline: bool,
+}
+
+impl Bench {
+    /// Applies `--cores`. Threads and nodes inherit it, so this must come before any is started.
+    pub fn confine(&self) -> Result<()> {
+        self.cores.map_or(Ok(()), |cores| run_on(allowed_cores()?.get(..cores)))
+    }
+
+    /// Fails if any answer was wrong.
+    pub async fn run(&self) -> Result<()> {
+        if self.search { self.search().await } else { self.once(self.traffic.rate).await.map(drop) }
+    }
+
+    async fn search(&self) -> Result<()> {
+        let (mut held, mut missed, mut rate) = (0, None, self.traffic.rate);
+        for _ in 0..SEARCH_RUNS_MAX {
+            if self.once(rate).await?.p99_ms < HELD_WITHIN {
+                held = rate;
+            } else {
+                missed = Some(rate);
+            }
+            rate = missed.map_or(rate.saturating_add(rate / 2), |missed| held.midpoint(missed));
+            if missed.is_some_and(|missed| {
+                f64::from(missed - held) <= SEARCH_PRECISION * f64::from(held)
+            }) {
+                break;
+            }
+        }
+        println!(
+            "highest_rate={held} missed_at={}",
+            missed.map_or("none".into(), |rate| rate.to_string())
+        );
+        Ok(())
+    }
+
+    async fn once(&self, rate: u32) -> Result<Report> {
+        let scratch = tempfile::tempdir()?;
+        let traffic = Traffic { rate, ..self.traffic.clone() };
+        let mut network = LocalNetwork::init(scratch.path(), &self.setup, &traffic.funding())?;
+        let result = self.measure(&mut network, traffic, &scratch.path().join("run")).await;
+        if let Some(out) = &self.out {
+            let out = if self.search { out.join(rate.to_string()) } else { out.clone() };
+            fs::create_dir_all(&out)?;
+            for node in network.started() {
+                fs::copy(network.log_path(node), out.join(format!("node-{node}.log")))?;
+            }
+            if let Ok(report) = &result {
+                write_json(&out.join(REPORT_FILE), report)?;
+            }
+        }
+        result
+    }
+
+    async fn measure(
+        &self,
+        network: &mut LocalNetwork,
+        traffic: Traffic,
+        out: &Path,
+    ) -> Result<Report> {
+        let launched = Instant::now();
+        self.start(network)?;
+        network.wait_until_committing().await?;
+        let launch_seconds = launched.elapsed().as_secs_f64();
+        let signature_us = time_signature_check(&network.folder().network()?);
+
+        let process_ids = network.started().map(|node| Ok(network.process(node)?.id()));
+        let options = Options {
+            sign_ahead: self.sign_ahead,
+            process_ids: process_ids.collect::<Result<_>>()?,
+            ..Options::new(out)
+        };
+        let (trace, mut ledger) = (Trace::Generated(traffic), Ledger::starting_at(Height(1)));
+        let record = tokio::select! {
+            record = load::load(network.folder(), &trace, &options) => record?,
+            Err(error) = keep_copying(network.probe(0), &mut ledger) => return Err(error),
+        };
+        let report = Report::of(&record, self.window);
+        if self.timeline {
+            println!("{}", report.timeline_text());
+        }
+        println!("{report}");
+
+        network.ensure_alive()?;
+        let ledger = audit::fetch(network.probe(0), out, Some(ledger)).await?;
+        let verdict = audit::audit(network.folder(), out, &ledger).await?;
+        println!("{verdict}");
+        ensure!(verdict.is_clean(), "some answers were wrong");
+        let cpu_ratio = report.cpu_us() / signature_us;
+        println!(
+            "launch_s={launch_seconds:.1} signature_us={signature_us:.2} cpu_ratio={cpu_ratio:.2}"
+        );
+        Ok(report)
+    }
+
+    fn start(&self, network: &mut LocalNetwork) -> Result<()> {
+        let Some(share) = self.pin else { return network.start_all() };
+        let cores = allowed_cores()?;
+        for node in 0..self.setup.validators {
+            run_on(cores.get(node * share..(node + 1) * share))?;
+            network.start(node)?;
+        }
+        run_on(Some(&cores))
+    }
+}
+
+/// Copies blocks during a long run, before the node prunes them.
+async fn keep_copying(node: &Probe, ledger: &mut Ledger) -> Result<()> {
+    loop {
+        tokio::time::sleep(COPY_INTERVAL).await;
+        for height in ledger.end().0..=node.status().await?.executed_height.0 {
+            ledger.extend(node, Height(height)).await?;
+            // One block at a time, with a rest, so that the copying makes no spike of its own.
+            tokio::time::sleep(COPY_INTERVAL / 1000).await;
+        }
+    }
+}
+
+fn allowed_cores() -> Result<Vec<usize>> {
+    let allowed = sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect())
+}
+
+/// Moves this thread, and whatever it starts from now on.
+fn run_on(cores: Option<&[usize]>) -> Result<()> {
+    let mut set = CpuSet::new();
+    cores.context("there are not that many cores")?.iter().for_each(|&core| set.set(core));
+    Ok(sched_setaffinity(None, &set)?)
+}
+
+/// Microseconds a signature in a full batch, each by another key: the median of several trials.
+fn time_signature_check(network: &Network) -> f64 {
+    let claim = |number| {
+        let (key, one) = (SecretKey::generate(), Amount(1));
+        let transfer = Transfer {
+            from: AccountId(number),
+            to: Payee::Account(AccountId::FEE_COLLECTOR),
+            amount: one,
+            fee_limit: one,
+            id: TransferId::random(),
+            expires_at: Timestamp(0),
+        };
+        (transfer.sign(network, &key), key.public())
+    };
+    let claims: Vec<_> = (0..BATCH_TRANSFERS_MAX as u32).map(claim).collect();
+    let mut trials = [(); SIGNATURE_TRIALS].map(|()| {
+        let start = Instant::now();
+        let claims = claims.iter().map(|(signed, key)| (signed, *key));
+        assert!(SignedTransfer::are_signed_by(network, claims), "we signed them ourselves");
+        start.elapsed()
+    });
+    trials.sort_unstable();
+    trials[SIGNATURE_TRIALS / 2].as_secs_f64() * 1e6 / BATCH_TRANSFERS_MAX as f64
+}

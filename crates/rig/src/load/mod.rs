@@ -1,0 +1,259 @@
+//! Replays a trace against a running network, open loop, and records what became of each row.
+//!
+//! `script` reads the trace, `signer` signs it ahead of time, and `sender` sends each row when it
+//! is due: `payments` through the client, and `junk` past it. Answers land in the `tally`, which
+//! keeps a few bytes a row. The trace is then read once more, to write the outcomes and the record.
+
+mod junk;
+mod monitor;
+mod payments;
+mod script;
+mod sender;
+mod signer;
+mod tally;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::{Arc, mpsc},
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use indicatif::{ProgressBar, ProgressStyle};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    runtime::Handle,
+    task::{JoinHandle, spawn_blocking},
+};
+use tollway_client::Client;
+use tollway_protocol::Height;
+
+use self::{
+    monitor::Monitor,
+    payments::Payments,
+    script::{Part, Prospect, Script},
+    sender::Sender,
+    signer::Signer,
+    tally::Tally,
+};
+use crate::{
+    folder::{Folder, read_json, write_json},
+    limits::{QUIET, SIGNING_ROWS, WIND_DOWN},
+    local::Usage,
+    outcomes::{self, Answer},
+    probe::Probe,
+    report::{self, Record},
+    trace::{Shard, Trace},
+};
+
+/// Time for the first rows to be signed and the threads to start.
+const HEAD_START: Duration = Duration::from_millis(300);
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+const STATUS_WAIT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// The folder for outcomes.csv and record.json.
+    #[arg(long)]
+    pub out: PathBuf,
+    /// Send only part I of N, counting from 0.
+    #[arg(long, value_name = "I/N", default_value = "0/1")]
+    pub shard: Shard,
+    /// Use only the nodes with these numbers.
+    #[arg(long, value_delimiter = ',')]
+    pub nodes: Vec<usize>,
+    /// Time zero, in seconds since the Unix epoch, so that shards agree on it.
+    #[arg(long, value_name = "SECONDS")]
+    pub start_at: Option<f64>,
+    /// Rows to keep signed ahead of their time, at 170 bytes each.
+    #[arg(long, value_name = "ROWS", default_value_t = 4_000_000)]
+    pub sign_ahead: usize,
+    /// The nodes' process ids, if they are known, to read their usage from the kernel.
+    #[arg(skip)]
+    pub process_ids: Vec<u32>,
+}
+
+/// What an audit needs to know of a run, beside its outcomes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Run {
+    pub trace: Trace,
+    pub shard: Shard,
+    /// No row can be in this block or an earlier one.
+    pub height_before: Height,
+    /// No certified row is in a later block than this.
+    pub height_after: Height,
+}
+
+impl Options {
+    pub fn new(out: impl Into<PathBuf>) -> Self {
+        Self {
+            out: out.into(),
+            shard: Shard::WHOLE,
+            nodes: Vec::new(),
+            start_at: None,
+            sign_ahead: 4_000_000,
+            process_ids: Vec::new(),
+        }
+    }
+}
+
+impl Run {
+    const FILE: &str = "run.json";
+
+    pub fn read(out: &Path) -> Result<Self> {
+        read_json(&out.join(Self::FILE))
+    }
+}
+
+/// Runs the trace and writes the results to `options.out`. Prints `started` at time zero.
+pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<Record> {
+    fs::create_dir_all(&options.out)?;
+    let network = Arc::new(folder.network()?);
+    let nodes = chosen_nodes(folder, &options.nodes)?;
+    let client = Client::new(network.clone(), nodes.iter().map(|&node| folder.api(node)))?;
+    let signer = Signer::new(network.clone(), folder.seed()?);
+
+    let (script, lines, signing_time) = {
+        let (trace, signer, opening) = (trace.clone(), signer.clone(), folder.opening_balances()?);
+        let (shard, sign_ahead, fee) = (options.shard, options.sign_ahead, network.rules().fee);
+        spawn_blocking(move || {
+            let script = Script::survey(&trace, shard, fee, opening)?;
+            let (lines, rows) = (script.lines()?, script.rows.min(sign_ahead));
+            anyhow::Ok((script, lines, signer.time_for(rows)))
+        })
+        .await??
+    };
+    let height_before = greet(&client).await;
+
+    let wall_zero = match options.start_at {
+        Some(seconds) => UNIX_EPOCH + Duration::try_from_secs_f64(seconds)?,
+        None => SystemTime::now() + HEAD_START + signing_time.mul_f32(1.2),
+    };
+    let lead = wall_zero.duration_since(SystemTime::now());
+    let zero = Instant::now() + lead.context("--start-at had passed once the trace was read")?;
+    let (ready, signed) = mpsc::sync_channel(options.sign_ahead / SIGNING_ROWS + 1);
+    let signing = spawn_blocking({
+        let signer = signer.clone();
+        move || signer.sign_all(lines, wall_zero.into(), ready)
+    });
+
+    let tally = Arc::new(Mutex::new(Tally::new(zero, script.rows)));
+    let payments = [Prospect::Funded, Prospect::Hopeful, Prospect::Hopeless]
+        .map(|prospect| Payments::open(&client, prospect, &signer, &tally));
+    let sender = Sender {
+        first_node: options.shard.index as usize,
+        intakes: payments.each_ref().map(|payments| payments.intake.clone()),
+        tally: tally.clone(),
+        client,
+        zero,
+    };
+    let runtime = Handle::current();
+    let sending = spawn_blocking(move || sender.run(&runtime, signed.into_iter().flatten()));
+    let watched = nodes.iter().skip(options.shard.index as usize);
+    let watched = watched
+        .step_by(options.shard.count as usize)
+        .map(|&node| (node, Probe::new(folder.api(node)), options.process_ids.get(node).copied()));
+    let monitor = Monitor::start(zero, watched);
+
+    tokio::time::sleep_until(zero.into()).await;
+    println!("started at {:.3}", wall_zero.duration_since(UNIX_EPOCH)?.as_secs_f64());
+    let usage_before = Usage::of(std::process::id())?;
+    wait_for_quiet(&script, &tally, &sending).await;
+    signing.await??;
+    wind_down(&payments, &tally).await;
+
+    let mut record = Record::new(script.length_us, network.validators().len());
+    record.nodes = monitor.finish().await;
+    record.load_cpu_seconds = Usage::of(std::process::id())?.cpu_seconds - usage_before.cpu_seconds;
+    let out = options.out.clone();
+    let write = move || write_outcomes(&script, &signer, &tally.lock(), record, &out);
+    let record = spawn_blocking(write).await??;
+    let height_after = record.last_height().unwrap_or(height_before);
+    let run = Run { trace: trace.clone(), shard: options.shard, height_before, height_after };
+    write_json(&options.out.join(Run::FILE), &run)?;
+    write_json(&options.out.join(report::RECORD_FILE), &record)?;
+    Ok(record)
+}
+
+fn chosen_nodes(folder: &Folder, chosen: &[usize]) -> Result<Vec<usize>> {
+    ensure!(chosen.iter().all(|&node| node < folder.nodes()), "--nodes names no such node");
+    Ok(if chosen.is_empty() { (0..folder.nodes()).collect() } else { chosen.to_vec() })
+}
+
+/// Opens the connections before they are timed, and returns a height that the chain has reached.
+async fn greet(client: &Client) -> Height {
+    let ask = |node: &tollway_client::Node| {
+        let node = node.clone();
+        async move { tokio::time::timeout(STATUS_WAIT, node.status()).await.ok()?.ok() }
+    };
+    let statuses = join_all(client.nodes().iter().map(ask)).await;
+    let mut heights: Vec<_> = statuses.iter().flatten().map(|node| node.ordered_height).collect();
+    heights.sort_unstable();
+    // The middle one, since the highest may be a liar's.
+    heights.get(heights.len() / 2).copied().unwrap_or_default()
+}
+
+/// Returns once all is sent, and either all is answered or nothing has committed for a while.
+async fn wait_for_quiet(script: &Script, tally: &Mutex<Tally>, sending: &JoinHandle<()>) {
+    let style = ProgressStyle::with_template("{elapsed} {wide_bar} {human_pos}/{human_len} {msg}");
+    let progress = ProgressBar::new(script.rows as u64).with_style(style.expect("it is valid"));
+    let mut all_sent_at = None;
+    loop {
+        tokio::time::sleep(PROGRESS_INTERVAL).await;
+        if sending.is_finished() {
+            all_sent_at.get_or_insert_with(Instant::now);
+        }
+        let Tally { sent, concluded, certified, last_commit, .. } = *tally.lock();
+        progress.set_position(sent);
+        progress.set_message(format!("sent, {certified} certified, {} waiting", sent - concluded));
+        if all_sent_at.is_some_and(|at| concluded == sent || last_commit.max(at).elapsed() > QUIET)
+        {
+            return progress.finish_and_clear();
+        }
+    }
+}
+
+async fn wind_down(payments: &[Payments], tally: &Mutex<Tally>) {
+    tally.lock().is_ending = true;
+    join_all(payments.iter().map(Payments::wind_down)).await;
+    let deadline = Instant::now() + WIND_DOWN;
+    let is_done = |tally: &Tally| tally.concluded == tally.sent;
+    while !is_done(&tally.lock()) && Instant::now() < deadline {
+        tokio::time::sleep(PROGRESS_INTERVAL).await;
+    }
+}
+
+fn write_outcomes(
+    script: &Script,
+    signer: &Signer,
+    tally: &Tally,
+    mut record: Record,
+    out: &Path,
+) -> Result<Record> {
+    let mut file = outcomes::Writer::create(out)?;
+    let mut senders = vec!["riders".to_owned()];
+    senders.extend(script.hot_senders.iter().map(|account| format!("account {account}")));
+    record.name_groups(senders);
+    for line in script.lines()? {
+        let line = line?;
+        let outcome = tally.outcome(&line);
+        file.write(Answer { row: line.number, id: signer.id(line.id_of), outcome })?;
+        let hot = script.hot_senders.iter().position(|&account| account == line.row.terms.from);
+        let group = hot.map_or(0, |place| place + 1);
+        let class = match line.part {
+            Part::Payment { prospect: Prospect::Funded, .. } => report::Class::Funded { group },
+            Part::Payment { .. } => report::Class::Unfunded,
+            Part::Invalid => report::Class::Invalid,
+            Part::Forgery => report::Class::Forged,
+            Part::Repeat { .. } => report::Class::Repeat,
+        };
+        record.add(class, line.row.at_us, outcome);
+    }
+    file.finish()?;
+    record.send_lateness = tally.send_lateness.clone();
+    record.read_lateness = tally.read_lateness.clone();
+    Ok(record)
+}

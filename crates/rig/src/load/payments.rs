@@ -1,0 +1,114 @@
+//! Sees payments through the client to their outcomes, and signs again those that expire.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
+
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use tokio::task::JoinHandle;
+use tollway_client::{Client, Delivered, Intake, Outcome, Outcomes, Policy, Tag};
+use tollway_protocol::{Code, SignedTransfer, Transfer};
+
+use super::{
+    script::{Prospect, Slot},
+    signer::Signer,
+    tally::Tally,
+};
+use crate::limits;
+
+/// One pipeline for each prospect, so that retries of the unfunded delay no one else.
+pub struct Payments {
+    pub intake: Intake,
+    reader: JoinHandle<()>,
+}
+
+impl Payments {
+    pub fn open(
+        client: &Client,
+        prospect: Prospect,
+        signer: &Signer,
+        tally: &Arc<Mutex<Tally>>,
+    ) -> Self {
+        let policy = Policy {
+            linger: Duration::ZERO,
+            timeout: Duration::MAX,
+            capacity: limits::UNDER_WAY_ROWS_MAX,
+            ..Policy::default()
+        };
+        let policy = match prospect {
+            Prospect::Funded => policy,
+            Prospect::Hopeful => {
+                Policy { retries_per_second: limits::HOPEFUL_RETRIES_PER_SECOND, ..policy }
+            }
+            // Given up just short of their expiry, which would take f + 1 look-ups to prove.
+            Prospect::Hopeless => Policy {
+                retries_per_second: limits::HOPELESS_RETRIES_PER_SECOND,
+                timeout: signer.lifetime().mul_f32(0.9),
+                ..policy
+            },
+        };
+        let (intake, outcomes) = client.pipeline(policy);
+        let reader = tokio::spawn(read(outcomes, intake.clone(), signer.clone(), tally.clone()));
+        Self { intake, reader }
+    }
+
+    /// Stops retrying. Each row still under way then concludes with what is known of it.
+    pub async fn wind_down(&self) {
+        self.intake.abandon().await;
+    }
+}
+
+impl Drop for Payments {
+    fn drop(&mut self) {
+        self.reader.abort();
+    }
+}
+
+async fn read(mut outcomes: Outcomes, intake: Intake, signer: Signer, tally: Arc<Mutex<Tally>>) {
+    while let Some(delivered) = outcomes.next().await {
+        let expired = note(&mut tally.lock(), delivered);
+        if !expired.is_empty() {
+            // Apart from this task, because sending waits for room that only reading makes.
+            tokio::spawn(sign_again(expired, intake.clone(), signer.clone()));
+        }
+    }
+}
+
+/// Returns the transfers that have certainly expired, and so are safe to sign again.
+fn note(tally: &mut Tally, delivered: Vec<Delivered>) -> Vec<(Tag, Transfer)> {
+    if let Some(first) = delivered.first() {
+        tally.read_lateness.record(Instant::now() - first.at);
+    }
+    let mut expired = Vec::new();
+    for Delivered { tag, transfer, outcome, at } in delivered {
+        match outcome {
+            Outcome::Certified { position, .. } => tally.certify(tag as Slot, position, at),
+            Outcome::Expired { .. } if !tally.is_ending => {
+                expired.push((tag, transfer));
+                continue;
+            }
+            Outcome::Expired { last_refusal } => {
+                tally.refuse(tag as Slot, last_refusal.unwrap_or(Code::Expired));
+            }
+            Outcome::Refused(code)
+            | Outcome::Unknown { last_refusal: Some(code), always_refused: true } => {
+                tally.refuse(tag as Slot, code);
+            }
+            Outcome::Unknown { .. } => {}
+        }
+        tally.concluded += 1;
+    }
+    expired
+}
+
+/// The id stays, so that an audit would see the two as one payment made twice.
+async fn sign_again(expired: Vec<(Tag, Transfer)>, intake: Intake, signer: Signer) {
+    let sign = move || {
+        let now = SystemTime::now().into();
+        let sign = |(tag, transfer)| (tag, signer.renew(transfer, now));
+        expired.into_par_iter().map(sign).collect::<Vec<(Tag, SignedTransfer)>>()
+    };
+    intake.send(tokio::task::spawn_blocking(sign).await.expect("signing does not panic")).await;
+}

@@ -1,0 +1,79 @@
+//! What is known so far of each row of a run.
+
+use std::time::Instant;
+
+use tollway_protocol::{Code, Height, Position};
+
+use super::script::{Line, Part, Slot};
+use crate::{outcomes::Outcome, report::Waits};
+
+/// The one thing kept for every row, so it is kept small.
+#[derive(Clone, Copy)]
+enum Fate {
+    Open,
+    Refused(Code),
+    Certified { height: Height, index: u32, at_us: u64 },
+}
+
+pub struct Tally {
+    zero: Instant,
+    fates: Vec<Fate>,
+    pub sent: u64,
+    pub concluded: u64,
+    pub certified: u64,
+    pub last_commit: Instant,
+    /// Nothing is signed again from now on.
+    pub is_ending: bool,
+    /// How long after its time each request left.
+    pub send_lateness: Waits,
+    /// How long each answer lay in this process before it was read.
+    pub read_lateness: Waits,
+}
+
+impl Tally {
+    pub fn new(zero: Instant, rows: usize) -> Self {
+        Self {
+            zero,
+            fates: vec![Fate::Open; rows],
+            sent: 0,
+            concluded: 0,
+            certified: 0,
+            last_commit: zero,
+            is_ending: false,
+            send_lateness: Waits::default(),
+            read_lateness: Waits::default(),
+        }
+    }
+
+    /// Keeps the first certificate, whether it came for the row or for a repeat of it.
+    pub fn certify(&mut self, slot: Slot, Position { height, index }: Position, at: Instant) {
+        if !matches!(self.fates[slot], Fate::Certified { .. }) {
+            let at_us = (at - self.zero).as_micros() as u64;
+            self.fates[slot] = Fate::Certified { height, index, at_us };
+            self.certified += 1;
+            self.last_commit = self.last_commit.max(at);
+        }
+    }
+
+    pub fn refuse(&mut self, slot: Slot, code: Code) {
+        if matches!(self.fates[slot], Fate::Open) {
+            self.fates[slot] = Fate::Refused(code);
+        }
+    }
+
+    pub fn outcome(&self, line: &Line) -> Outcome {
+        let fate = match (line.part, self.fates[line.slot]) {
+            (_, own @ Fate::Certified { .. }) => own,
+            // A refusal of a repeat says nothing of whether those bytes are in the ledger.
+            (Part::Repeat { original, .. }, _) => self.fates[original],
+            (_, own) => own,
+        };
+        match fate {
+            Fate::Open => Outcome::Unknown,
+            Fate::Refused(code) => Outcome::Refused(code),
+            Fate::Certified { height, index, at_us } => {
+                Outcome::Certified { height, index, wait_us: at_us.saturating_sub(line.row.at_us) }
+            }
+        }
+    }
+}

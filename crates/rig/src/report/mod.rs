@@ -1,0 +1,193 @@
+//! Turns what a run recorded into the figures that people read.
+
+mod nodes;
+mod record;
+mod text;
+mod waits;
+
+use std::{collections::BTreeMap, ops::Range, path::Path};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    nodes::{NodeCost, StageTime},
+    record::{Class, Gauges, Group, Record, Sample, Stage},
+    waits::{Wait, Waits},
+};
+use crate::{
+    folder::read_json,
+    limits::{LATENESS_MAX_MS, UNREAD_MAX_MS},
+};
+
+pub const RECORD_FILE: &str = "record.json";
+pub const REPORT_FILE: &str = "report.json";
+
+/// The seconds of a run that its figures cover.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct Window {
+    /// Leave the first seconds out of the figures, as a warm-up.
+    #[arg(long, default_value_t = 0)]
+    pub from_second: usize,
+    /// Leave this second and all later ones out of the figures.
+    #[arg(long)]
+    pub until_second: Option<usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub validators: usize,
+    pub seconds: Range<usize>,
+    /// Funded rows that fell due, a second.
+    pub offered: f64,
+    /// Payments certified a second.
+    pub rate: f64,
+    /// Of whichever group fared worst.
+    pub p99_ms: Wait,
+    pub groups: Vec<GroupWaits>,
+    pub longest_gap_ms: u64,
+    pub lag_max: u64,
+    /// Of the whole run: rows by class, and then by outcome.
+    pub outcomes: BTreeMap<String, BTreeMap<String, u64>>,
+    pub nodes: Vec<NodeCost>,
+    pub stages: Vec<StageTime>,
+    pub load: LoadCost,
+    /// Of the whole run.
+    pub timeline: Vec<Second>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GroupWaits {
+    pub name: String,
+    pub funded: u64,
+    pub never_committed: u64,
+    pub p50_ms: Wait,
+    pub p99_ms: Wait,
+    pub worst_ms: Wait,
+}
+
+/// The load tool's own part in the figures.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LoadCost {
+    pub cores: f64,
+    pub sent_late_p99_ms: Wait,
+    pub read_late_p99_ms: Wait,
+    pub was_bottleneck: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Second {
+    pub offered: u64,
+    pub certified: u64,
+    /// Of the rows due in this second, in whichever group fared worst.
+    pub p99_ms: Wait,
+    pub lag: Option<u64>,
+    /// The longest time between two commits that ended in this second.
+    pub gap_ms: u64,
+}
+
+/// Reads and adds up the records of a run's shards. Each path is a record, or its folder.
+pub fn gather(paths: &[impl AsRef<Path>]) -> Result<Record> {
+    let read = |path: &Path| -> Result<Record> {
+        read_json(&if path.is_dir() { path.join(RECORD_FILE) } else { path.to_owned() })
+    };
+    let (first, rest) = paths.split_first().context("there are no records")?;
+    let mut record = read(first.as_ref())?;
+    rest.iter().try_for_each(|path| record.merge(read(path.as_ref())?))?;
+    Ok(record)
+}
+
+impl Report {
+    pub fn of(record: &Record, window: Window) -> Self {
+        let end = record.seconds.min(window.until_second.unwrap_or(usize::MAX));
+        let seconds = window.from_second.min(end)..end;
+        let timeline = timeline(record);
+        let within = &timeline[seconds.clone()];
+        let groups: Vec<_> = record.groups.iter().map(|group| waits(group, &seconds)).collect();
+        let offered: u64 = within.iter().map(|second| second.offered).sum();
+        let rate = rate(record, &seconds);
+        Self {
+            validators: record.validators,
+            offered: offered as f64 / seconds.len().max(1) as f64,
+            p99_ms: groups.iter().map(|group| group.p99_ms).max().unwrap_or(Wait::Ms(0)),
+            longest_gap_ms: within.iter().map(|second| second.gap_ms).max().unwrap_or(0),
+            lag_max: within.iter().filter_map(|second| second.lag).max().unwrap_or(0),
+            outcomes: record.outcomes.clone(),
+            nodes: nodes::costs(record, &seconds, rate),
+            stages: nodes::stages(record, &seconds),
+            load: load_cost(record),
+            seconds,
+            rate,
+            groups,
+            timeline,
+        }
+    }
+
+    /// The CPU time for each transfer of the node that used the most.
+    pub fn cpu_us(&self) -> f64 {
+        self.nodes.iter().map(|node| node.cpu_us).fold(0.0, f64::max)
+    }
+}
+
+fn waits(group: &Group, seconds: &Range<usize>) -> GroupWaits {
+    let waits: Waits = group.waits[seconds.clone()].iter().sum();
+    GroupWaits {
+        name: group.name.clone(),
+        funded: waits.count(),
+        never_committed: waits.endless(),
+        p50_ms: waits.percentile(50),
+        p99_ms: waits.percentile(99),
+        worst_ms: waits.percentile(100),
+    }
+}
+
+/// The first second of a run is left out if there is another, since the pipeline starts empty.
+fn rate(record: &Record, seconds: &Range<usize>) -> f64 {
+    let is_filling = seconds.start == 0 && seconds.len() > 1;
+    let seconds = seconds.start + usize::from(is_filling)..seconds.end;
+    let certified: u64 = seconds.clone().filter_map(|second| record.certified.get(second)).sum();
+    certified as f64 / seconds.len().max(1) as f64
+}
+
+fn timeline(record: &Record) -> Vec<Second> {
+    let second = |second: usize| {
+        let waits = || record.groups.iter().filter_map(|group| group.waits.get(second));
+        Second {
+            offered: waits().map(Waits::count).sum(),
+            certified: record.certified.get(second).copied().unwrap_or(0),
+            p99_ms: waits().map(|waits| waits.percentile(99)).max().unwrap_or(Wait::Ms(0)),
+            lag: None,
+            gap_ms: 0,
+        }
+    };
+    let mut timeline: Vec<_> =
+        (0..record.seconds.max(record.certified.len())).map(second).collect();
+    for sample in record.nodes.values().flatten() {
+        if let Some(second) = timeline.get_mut((sample.at_ms / 1000) as usize) {
+            second.lag = second.lag.max(sample.lag);
+        }
+    }
+
+    // The trace's end closes the last gap, or a chain that halted for good would show none.
+    let end_ms = record.seconds as u64 * 1000 - 1;
+    let mut moments: Vec<_> = record.commits.values().copied().chain([0]).collect();
+    moments.sort_unstable();
+    moments.extend((moments.last() < Some(&end_ms)).then_some(end_ms));
+    for pair in moments.windows(2) {
+        let second = &mut timeline[(pair[1] / 1000) as usize];
+        second.gap_ms = second.gap_ms.max(pair[1] - pair[0]);
+    }
+    timeline
+}
+
+fn load_cost(record: &Record) -> LoadCost {
+    let (sent_late, read_late) =
+        (record.send_lateness.percentile(99), record.read_lateness.percentile(99));
+    LoadCost {
+        cores: record.load_cpu_seconds / record.seconds as f64,
+        sent_late_p99_ms: sent_late,
+        read_late_p99_ms: read_late,
+        was_bottleneck: sent_late > Wait::Ms(LATENESS_MAX_MS)
+            || read_late > Wait::Ms(UNREAD_MAX_MS),
+    }
+}

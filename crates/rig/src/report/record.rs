@@ -1,0 +1,172 @@
+//! All that a run measured, second by second, in a form that adds up over shards.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tollway_protocol::Height;
+
+use super::Waits;
+use crate::{local::Usage, outcomes::Outcome};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Record {
+    pub validators: usize,
+    /// The length of the trace, rounded up.
+    pub seconds: usize,
+    pub groups: Vec<Group>,
+    /// Payments certified in each second, whenever they were due.
+    pub certified: Vec<u64>,
+    /// When the first certificate from each block was verified, in milliseconds.
+    pub commits: BTreeMap<Height, u64>,
+    /// Rows by class, and then by outcome.
+    pub outcomes: BTreeMap<String, BTreeMap<String, u64>>,
+    pub nodes: BTreeMap<usize, Vec<Sample>>,
+    pub send_lateness: Waits,
+    pub read_lateness: Waits,
+    pub load_cpu_seconds: f64,
+}
+
+/// The riders, or one hot sender.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Group {
+    pub name: String,
+    /// The waits of the funded rows that fell due in each second.
+    pub waits: Vec<Waits>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Class {
+    Funded { group: usize },
+    Unfunded,
+    Invalid,
+    Forged,
+    Repeat,
+}
+
+/// One node at one moment. What it did not answer is missing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sample {
+    pub at_ms: u64,
+    /// Blocks ordered and not yet executed.
+    pub lag: Option<u64>,
+    pub usage: Option<Usage>,
+    pub gauges: Option<Gauges>,
+}
+
+/// Totals since the node started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Gauges {
+    pub sent_bytes: f64,
+    pub received_bytes: f64,
+    pub stages: BTreeMap<String, Stage>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Stage {
+    pub seconds: f64,
+    pub count: f64,
+    /// Bounds in seconds, ascending, each with how many observations were within it.
+    pub buckets: Vec<(f64, f64)>,
+}
+
+impl Record {
+    pub fn new(length_us: u64, validators: usize) -> Self {
+        Self { seconds: second(length_us) + 1, validators, ..Self::default() }
+    }
+
+    pub fn name_groups(&mut self, names: Vec<String>) {
+        let group = |name| Group { name, waits: vec![Waits::default(); self.seconds] };
+        self.groups = names.into_iter().map(group).collect();
+    }
+
+    pub fn add(&mut self, class: Class, due_us: u64, outcome: Outcome) {
+        let outcome_name = match outcome {
+            Outcome::Certified { .. } => "certified",
+            Outcome::Refused(code) => code.name(),
+            Outcome::Unknown => "unknown",
+        };
+        *entry(entry(&mut self.outcomes, class.name()), outcome_name) += 1;
+
+        if let (
+            Class::Funded { .. } | Class::Unfunded,
+            Outcome::Certified { height, wait_us, .. },
+        ) = (class, outcome)
+        {
+            self.count_certified(second(due_us + wait_us), 1);
+            self.note_commit(height, (due_us + wait_us) / 1000);
+        }
+        if let Class::Funded { group } = class {
+            let waits = &mut self.groups[group].waits[second(due_us)];
+            match outcome {
+                Outcome::Certified { wait_us, .. } => waits.record(Duration::from_micros(wait_us)),
+                Outcome::Refused(_) | Outcome::Unknown => waits.record_endless(),
+            }
+        }
+    }
+
+    pub fn last_height(&self) -> Option<Height> {
+        self.commits.keys().next_back().copied()
+    }
+
+    /// Adds another shard of the same trace.
+    pub fn merge(&mut self, other: Self) -> anyhow::Result<()> {
+        let shape = |record: &Self| {
+            (
+                record.seconds,
+                record.groups.iter().map(|group| group.name.clone()).collect::<Vec<_>>(),
+            )
+        };
+        anyhow::ensure!(shape(self) == shape(&other), "the records are of different traces");
+        for (ours, theirs) in self.groups.iter_mut().zip(&other.groups) {
+            ours.waits.iter_mut().zip(&theirs.waits).for_each(|(ours, theirs)| ours.merge(theirs));
+        }
+        for (second, count) in other.certified.into_iter().enumerate() {
+            self.count_certified(second, count);
+        }
+        other.commits.into_iter().for_each(|(height, at_ms)| self.note_commit(height, at_ms));
+        for (class, outcomes) in other.outcomes {
+            for (outcome, count) in outcomes {
+                *entry(entry(&mut self.outcomes, &class), &outcome) += count;
+            }
+        }
+        self.nodes.extend(other.nodes);
+        self.send_lateness.merge(&other.send_lateness);
+        self.read_lateness.merge(&other.read_lateness);
+        self.load_cpu_seconds += other.load_cpu_seconds;
+        Ok(())
+    }
+
+    fn count_certified(&mut self, second: usize, count: u64) {
+        self.certified.resize(self.certified.len().max(second + 1), 0);
+        self.certified[second] += count;
+    }
+
+    fn note_commit(&mut self, height: Height, at_ms: u64) {
+        let first = self.commits.entry(height).or_insert(at_ms);
+        *first = at_ms.min(*first);
+    }
+}
+
+impl Class {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Funded { .. } => "funded",
+            Self::Unfunded => "unfunded",
+            Self::Invalid => "invalid",
+            Self::Forged => "forged",
+            Self::Repeat => "repeat",
+        }
+    }
+}
+
+fn second(at_us: u64) -> usize {
+    (at_us / 1_000_000) as usize
+}
+
+/// As `BTreeMap::entry`, without making a string for each of millions of rows.
+fn entry<'a, T: Default>(map: &'a mut BTreeMap<String, T>, key: &str) -> &'a mut T {
+    if !map.contains_key(key) {
+        map.insert(key.to_owned(), T::default());
+    }
+    map.get_mut(key).expect("it was just inserted")
+}

@@ -1,0 +1,289 @@
+//! A city's rush hour, drawn from a seed.
+//!
+//! A top-up service pays riders. Riders pay fares to one collector, singly or through gates that
+//! submit in bulk, and buy from shops. Most appear once, some come back, and some hold nothing
+//! until they are topped up. Every honest row is funded. Junk, if asked for, comes on top.
+
+use std::{collections::VecDeque, ops::Range};
+
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use serde::{Deserialize, Serialize};
+
+use super::{Kind, Plan, Row, Terms};
+use crate::funding::Funding;
+
+const COLLECTOR: u32 = 1;
+const SERVICE: u32 = 2;
+const FIRST_SHOP: u32 = 3;
+
+/// Enough that a small network's riders, who must come back again and again, stay funded.
+const RIDER_BALANCE: u64 = 100_000_000;
+const SERVICE_BALANCE: u64 = 1 << 50;
+const FARE: Range<u64> = 150..450;
+const PURCHASE: Range<u64> = 100..3000;
+const TOP_UP: Range<u64> = 1000..5000;
+const FEE_LIMIT: Range<u64> = 1..4;
+
+/// 4,000 debits in a block of 500 ms.
+const TOP_UPS_A_SECOND: f64 = 8000.0;
+const TOP_UP_SHARE_MAX: f64 = 0.3;
+/// Of top-ups, those to a rider who has nothing, and travels once the money has surely arrived.
+const FIRST_TOP_UP_SHARE: f64 = 0.1;
+const FIRST_FARE_DELAY_US: u64 = 4_000_000;
+/// Of riders' transfers, those that reach the ledger through a gate's back end.
+const BULK_SHARE: f64 = 0.2;
+const BULK_ROWS: Range<u32> = 10..91;
+const BULK_ROWS_MEAN: f64 = 50.0;
+/// Of riders' other transfers, those that are fares.
+const FARE_SHARE: f64 = 0.45;
+const RETURNING_SHARE: f64 = 0.1;
+/// Of forgeries, those that run ahead of the real transfer to spoil its id.
+const SHADOW_SHARE: f64 = 0.1;
+const REMEMBERED_ROWS: usize = 1 << 18;
+/// The rate is taken as constant for this long.
+const STEP_US: u64 = 1000;
+
+#[derive(Clone, Debug, Serialize, Deserialize, clap::Args)]
+pub struct Traffic {
+    /// Accounts in the network.
+    #[arg(long, default_value_t = 12_000_000, value_parser = clap::value_parser!(u32).range(100..))]
+    pub accounts: u32,
+    /// Honest transfers a second.
+    #[arg(long, default_value_t = 90_000)]
+    pub rate: u32,
+    #[arg(long, default_value_t = 60)]
+    pub seconds: u32,
+    /// Ramps and plateaus instead of one rate, such as 10:0-90000,60:90000,5:270000.
+    #[arg(long, conflicts_with_all = ["rate", "seconds"])]
+    pub plan: Option<Plan>,
+    /// Forged, unfunded and replayed transfers a second, in equal parts.
+    #[arg(long, default_value_t = 0)]
+    pub junk: u32,
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+}
+
+impl Traffic {
+    pub fn steady(accounts: u32, rate: u32, seconds: u32) -> Self {
+        Self { accounts, rate, seconds, plan: None, junk: 0, seed: 1 }
+    }
+
+    /// Depends on the number of accounts alone, so one network serves any traffic of its size.
+    pub fn funding(&self) -> Funding {
+        let City { newcomers, penniless, .. } = City::of(self.accounts);
+        Funding::uniform(self.accounts, RIDER_BALANCE)
+            .with(0, FIRST_SHOP, 0)
+            .with(SERVICE, 1, SERVICE_BALANCE)
+            .with(newcomers.start, penniless.end - newcomers.start, 0)
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = Row> + use<> {
+        Generator {
+            plan: self.plan.clone().unwrap_or_else(|| Plan::steady(self.seconds, self.rate)),
+            junk_rate: self.junk.into(),
+            city: City::of(self.accounts),
+            random: Xoshiro256PlusPlus::seed_from_u64(self.seed),
+            now_us: 0.0,
+            bulk_rows_left: 0,
+            topped_up: VecDeque::new(),
+            shadowed: None,
+            recent: VecDeque::new(),
+        }
+    }
+}
+
+struct City {
+    shops: Range<u32>,
+    riders: Range<u32>,
+    /// Start with nothing, and get topped up.
+    newcomers: Range<u32>,
+    /// Never have anything.
+    penniless: Range<u32>,
+}
+
+impl City {
+    fn of(accounts: u32) -> Self {
+        let first_rider = FIRST_SHOP + accounts.div_ceil(1000);
+        let (first_newcomer, first_penniless) = (accounts / 100 * 94, accounts / 100 * 98);
+        Self {
+            shops: FIRST_SHOP..first_rider,
+            riders: first_rider..first_newcomer,
+            newcomers: first_newcomer..first_penniless,
+            penniless: first_penniless..accounts,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Arrival {
+    TopUp,
+    Single,
+    Bulk,
+    Junk,
+}
+
+struct Generator {
+    plan: Plan,
+    junk_rate: f64,
+    city: City,
+    random: Xoshiro256PlusPlus,
+    now_us: f64,
+    bulk_rows_left: u32,
+    /// Newcomers yet to pay their first fare, each with the time from which they will.
+    topped_up: VecDeque<(u64, u32)>,
+    /// A fare that was forged, and is still to be paid.
+    shadowed: Option<Terms>,
+    /// Riders' latest transfers.
+    recent: VecDeque<Terms>,
+}
+
+impl Iterator for Generator {
+    type Item = Row;
+
+    fn next(&mut self) -> Option<Row> {
+        let (terms, kind) = if self.bulk_rows_left > 0 {
+            self.bulk_rows_left -= 1;
+            (self.fare(), Kind::Pay)
+        } else {
+            match self.next_arrival()? {
+                Arrival::TopUp => (self.top_up(), Kind::Pay),
+                Arrival::Single => (self.single(), Kind::Pay),
+                Arrival::Bulk => {
+                    self.bulk_rows_left = self.random.random_range(BULK_ROWS) - 1;
+                    (self.fare(), Kind::Pay)
+                }
+                Arrival::Junk => self.junk(),
+            }
+        };
+        Some(Row { at_us: self.now_us as u64, terms, kind })
+    }
+}
+
+impl Generator {
+    /// Moves the clock to the next arrival of four Poisson processes.
+    fn next_arrival(&mut self) -> Option<Arrival> {
+        loop {
+            let rate = self.plan.rate_at(self.now_us as u64)?;
+            let top_ups = TOP_UPS_A_SECOND.min(rate * TOP_UP_SHARE_MAX);
+            let rates = [
+                (Arrival::Single, (rate - top_ups) * (1.0 - BULK_SHARE)),
+                (Arrival::TopUp, top_ups),
+                (Arrival::Bulk, (rate - top_ups) * BULK_SHARE / BULK_ROWS_MEAN),
+                (Arrival::Junk, self.junk_rate),
+            ];
+            let total: f64 = rates.iter().map(|(_, rate)| rate).sum();
+            let gap_us = -self.random.random::<f64>().ln() / total * 1e6;
+            let step_end_us = ((self.now_us as u64 / STEP_US + 1) * STEP_US) as f64;
+            self.now_us = step_end_us.min(self.now_us + gap_us);
+            if self.now_us < step_end_us {
+                let mut draw = self.random.random::<f64>() * total;
+                for (arrival, rate) in rates {
+                    draw -= rate;
+                    if draw < 0.0 {
+                        return Some(arrival);
+                    }
+                }
+            }
+        }
+    }
+
+    fn top_up(&mut self) -> Terms {
+        let rider = if self.random.random_bool(FIRST_TOP_UP_SHARE) {
+            let newcomer = self.random.random_range(self.city.newcomers.clone());
+            self.topped_up.push_back((self.now_us as u64 + FIRST_FARE_DELAY_US, newcomer));
+            newcomer
+        } else {
+            self.random.random_range(self.city.riders.clone())
+        };
+        self.terms(SERVICE, rider, TOP_UP)
+    }
+
+    fn single(&mut self) -> Terms {
+        let now_us = self.now_us as u64;
+        if let Some(fare) = self.shadowed.take() {
+            fare
+        } else if let Some((_, newcomer)) = self.topped_up.pop_front_if(|(at, _)| *at <= now_us) {
+            self.terms(newcomer, COLLECTOR, FARE)
+        } else if self.random.random_bool(FARE_SHARE) {
+            self.fare()
+        } else {
+            let shop = self.random.random_range(self.city.shops.clone());
+            self.rider_pays(shop, PURCHASE)
+        }
+    }
+
+    fn fare(&mut self) -> Terms {
+        self.rider_pays(COLLECTOR, FARE)
+    }
+
+    fn rider_pays(&mut self, payee: u32, amounts: Range<u64>) -> Terms {
+        let returning = self.random.random_bool(RETURNING_SHARE).then(|| self.recall()).flatten();
+        let rider = match returning {
+            Some(earlier) => earlier.from.0,
+            None => self.random.random_range(self.city.riders.clone()),
+        };
+        let terms = self.terms(rider, payee, amounts);
+        if self.recent.len() == REMEMBERED_ROWS {
+            self.recent.pop_front();
+        }
+        self.recent.push_back(terms);
+        terms
+    }
+
+    fn junk(&mut self) -> (Terms, Kind) {
+        match (self.random.random_range(0..3), self.recall()) {
+            (0, Some(earlier)) => (earlier, Kind::Repeat),
+            (1, _) => {
+                let sender = self.random.random_range(self.city.penniless.clone());
+                (self.terms(sender, COLLECTOR, FARE), Kind::Pay)
+            }
+            _ => {
+                let victim = self.random.random_range(self.city.riders.clone());
+                let fare = self.terms(victim, COLLECTOR, FARE);
+                if self.random.random_bool(SHADOW_SHARE) {
+                    self.shadowed = Some(fare);
+                }
+                (fare, Kind::Forged)
+            }
+        }
+    }
+
+    fn recall(&mut self) -> Option<Terms> {
+        self.recent.get(self.random.random_range(0..self.recent.len().max(1))).copied()
+    }
+
+    fn terms(&mut self, from: u32, to: u32, amounts: Range<u64>) -> Terms {
+        Terms::new(from, to, self.random.random_range(amounts), self.random.random_range(FEE_LIMIT))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+    use crate::trace::Trace;
+
+    #[test]
+    fn rush_hour_has_its_rate_its_collector_its_service_and_cold_riders() {
+        let rows: Vec<_> = Traffic::steady(12_000_000, 90_000, 5).rows().collect();
+        let count = |test: fn(&Terms) -> bool| rows.iter().filter(|row| test(&row.terms)).count();
+        let senders: HashSet<_> = rows.iter().map(|row| row.terms.from).collect();
+
+        assert!(rows.is_sorted_by_key(|row| row.at_us));
+        assert!((441_000..459_000).contains(&rows.len()), "{}", rows.len());
+        assert!(count(|terms| terms.to.0 == COLLECTOR) > rows.len() / 3);
+        assert!((39_000..41_000).contains(&count(|terms| terms.from.0 == SERVICE)));
+        assert!((rows.len() * 3 / 4..rows.len() * 9 / 10).contains(&senders.len()));
+    }
+
+    #[test]
+    fn a_written_trace_reads_back_as_the_rows_that_its_seed_gives() {
+        let traffic = Traffic { junk: 3000, ..Traffic::steady(1000, 2000, 2) };
+        let folder = tempfile::tempdir().unwrap();
+        let file = Trace::write(&folder.path().join("trace.csv"), traffic.rows()).unwrap();
+
+        assert!(file.rows().unwrap().map(Result::unwrap).eq(traffic.rows()));
+        assert!(Traffic { seed: 2, ..traffic.clone() }.rows().ne(traffic.rows()));
+    }
+}
