@@ -11,6 +11,7 @@ mod setup;
 use std::{path::PathBuf, process::ExitCode};
 
 use clap::{CommandFactory, Parser, Subcommand};
+use tollway_node::process;
 
 use crate::{
     output::Output,
@@ -49,6 +50,8 @@ enum Command {
     Genesis(ceremony::GenesisOptions),
     /// Check a real network's genesis, and write a node's configuration for it.
     Join(ceremony::JoinOptions),
+    /// Run one validator or follower in the foreground.
+    Node(process::Options),
     /// Write a node's blocks, transfers and balances as CSV files.
     Export(export::Options),
     /// Calibrate the burn, and show the time asked for beside the time measured.
@@ -65,6 +68,7 @@ impl Command {
             Self::Keygen(options) => output.print(&ceremony::keygen(options)?),
             Self::Genesis(options) => output.print(&ceremony::genesis(&options)?),
             Self::Join(options) => output.print(&ceremony::join(&options)?),
+            Self::Node(options) => process::run(&options, |link, _, _| link, |router, _| router),
             Self::Export(options) => output.print(&export::run(options)?),
             Self::Burn(options) => output.print(&burn::run(&options)?),
             Self::Completions { shell } => {

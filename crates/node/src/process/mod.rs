@@ -13,7 +13,132 @@ mod transport;
 mod vitals;
 mod workers;
 
+use std::{
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, anyhow};
+use axum::Router;
+use commonware_runtime::{Runner, Spawner, Supervisor, tokio as runtime};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tollway_protocol::ValidatorSecret;
+
 pub use address::Address;
 pub use config::{Api, Config, Follower, History, Peer, Retention, TlsFiles};
 pub use folder::{Cluster, ClusterNode, Folder};
 pub use stop::StopSignals;
+
+use crate::{
+    Host, Node, Setup,
+    gateway::{Gateway, http},
+    limits,
+    peers::Link,
+};
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// The node's folder, with its node.toml.
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// How many cores to use, in place of what node.toml says.
+    #[arg(long)]
+    pub threads: Option<NonZeroUsize>,
+    /// Stop when standard input closes, so as not to outlive the program that started this one.
+    #[arg(long)]
+    pub until_stdin_closes: bool,
+}
+
+/// Runs a node until it is told to stop, or cannot go on.
+///
+/// All that passes between the node and its peers goes through what `wrap_link` returns, and all
+/// between it and its clients through what `wrap_router` returns.
+pub fn run(
+    options: &Options,
+    wrap_link: impl FnOnce(Link, &Host, &Setup) -> Link,
+    wrap_router: impl FnOnce(Router, &Node) -> Router,
+) -> Result<()> {
+    logs::start();
+    logs::exit_on_panic();
+    allow_open_files();
+    let dir = &options.dir;
+    let config = Config::read(dir)?;
+    let setup = load(dir, &config)?;
+    let tls = config.api.tls.as_ref();
+    let tls =
+        tls.map(|files| http::Tls::load(&dir.join(&files.certificate), &dir.join(&files.key)));
+    let tls = tls.transpose().context("cannot use `api.tls`")?;
+    let data = dir.join("data");
+    let _lock = claim::folder(&data)?;
+    // The transport binds its own port, and can only panic if that fails.
+    drop(claim::port(config.listen, "listen")?);
+    let api = claim::port(config.api.listen, "api.listen")?;
+    api.set_nonblocking(true)?;
+
+    let identity = setup.secret.identity.public();
+    let threads = options.threads.or(config.threads).map(NonZeroUsize::get);
+    let threads = threads.unwrap_or_else(|| workers::default_threads(&config, identity));
+    let runtime = runtime::Config::new()
+        .with_storage_directory(&data)
+        .with_worker_threads(threads.clamp(2, limits::SOCKET_THREADS_MAX))
+        .with_tcp_nodelay(Some(true))
+        .with_connect_timeout(limits::CONNECT_TIMEOUT)
+        .with_read_write_timeout(limits::CONNECTION_SILENCE);
+    runtime::Runner::new(runtime).start(async |context| {
+        let mut signals = StopSignals::listen()?;
+        let host = Host::new(context.child("host"), workers::start(threads)?);
+        host.collect(vitals::Vitals { data });
+        let serve = async {
+            let link = transport::connect(context.child("transport"), &config, &setup.network, &setup.secret.identity)?;
+            let link = wrap_link(link, &host, &setup);
+            let network = setup.network.id();
+            let node = crate::start(context.child("node"), host.clone(), link, setup).await;
+            let router = wrap_router(http::router(Gateway::start(node.clone())), &node);
+            tracing::info!(%network, %identity, validator = node.validator, api = %config.api.listen, threads, "started");
+            http::serve(router, tokio::net::TcpListener::from_std(api)?, tls).await;
+            Err(anyhow!("the API's listener closed"))
+        };
+        let mut serve = std::pin::pin!(serve);
+        let result = tokio::select! {
+            reason = host.failure() => Err(anyhow!(reason)),
+            result = &mut serve => result,
+            () = signals.received() => Ok(()),
+            () = stop::stdin_closed(), if options.until_stdin_closes => Ok(()),
+        };
+        tracing::info!("stopping");
+        // What was promised is on disk already, so a task that is slow to stop loses nothing.
+        drop(context.child("stop").stop(0, Some(limits::SHUTDOWN_TIMEOUT)).await);
+        result
+    })
+}
+
+/// Reads what the configuration names, and checks it all against genesis.
+fn load(dir: &Path, config: &Config) -> Result<Setup> {
+    let folder = Folder::new(dir.join(&config.network));
+    let network = Arc::new(folder.network()?);
+    config
+        .check(&network)
+        .with_context(|| format!("a mistake in {}", Config::path(dir).display()))?;
+    let History { retention, snapshot_interval } = config.history;
+    Ok(Setup {
+        secret: ValidatorSecret::from_seed(secret_file::read(&dir.join(&config.key))?),
+        genesis_keys: folder.account_keys(network.genesis())?,
+        genesis_balances: folder.account_balances(network.genesis())?,
+        retention: match retention {
+            Retention::For(duration) => Some(duration),
+            Retention::Forever => None,
+        },
+        snapshot_interval: (snapshot_interval.as_millis() as u64)
+            .div_ceil(network.rules().block_interval_ms),
+        network,
+    })
+}
+
+/// The usual soft limit of 1,024 is fewer than the clients that a gateway serves.
+fn allow_open_files() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "could not raise the limit on open files");
+    }
+}
