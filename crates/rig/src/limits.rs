@@ -1,4 +1,4 @@
-//! The bounds of the load tool.
+//! The bounds of the load tool, the checker and the fault runs.
 
 use std::time::Duration;
 
@@ -53,3 +53,12 @@ pub const UNREAD_MAX_MS: u64 = 100;
 
 /// Examples that an audit keeps of each kind of wrong answer.
 pub const EXAMPLES_MAX: usize = 5;
+
+/// A funded transfer that is offered through this much calm, and never ordered, was starved.
+pub const STARVATION: Duration = Duration::from_secs(10);
+
+/// Two statuses further apart than this say nothing of what a node was doing between them.
+pub const STATUS_GAP_MAX: Duration = Duration::from_secs(1);
+
+/// How long after a node says that it has stopped voting a vote decided earlier may still leave.
+pub const VOTE_IN_FLIGHT_MAX: Duration = Duration::from_secs(2);

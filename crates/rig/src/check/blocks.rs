@@ -1,0 +1,102 @@
+//! Replays the ledger, holding each block against the rules.
+
+use foldhash::HashMap;
+use rayon::prelude::*;
+use tollway_protocol::{AccountId, Network, Position, PublicKey, SignedTransfer};
+
+use super::{
+    Findings, History, LedgerBlock,
+    Promise::{Admission, Conservation, Payable, Roots, Saved},
+    model::{Model, worst_case},
+};
+
+const SIGNATURES_AT_ONCE: usize = 512;
+
+pub fn replay<'a>(history: &'a History, network: &Network, findings: &mut Findings) -> Model<'a> {
+    let mut model = Model::new(history, network.genesis_header().hash());
+    let is_genesis = model.states[0].balances_root == history.genesis.state.balances_root;
+    findings.require(Roots, is_genesis, || "genesis has the root of other balances".into());
+    for block in &history.ledger {
+        link(&model, block, findings);
+        admit(&mut model, block, findings);
+        let unpaid = model.execute(block);
+        let height = model.top();
+        findings.require(Payable, unpaid.is_empty(), || {
+            format!("block {height} cannot pay for {:?}", block.transfers[unpaid[0] as usize])
+        });
+        let carried = &block.header.carried;
+        let is_right = carried.height == height.minus(model.rules.k)
+            && (model.agrees_with(carried) || *carried == history.genesis.state);
+        findings.require(Roots, is_right, || {
+            format!("block {height} carries a state that replaying does not give: {carried:?}")
+        });
+        findings.blocks += 1;
+        findings.transfers += block.transfers.len() as u64;
+    }
+    signatures(&model, network, findings);
+    let (supply, first) = (model.supply(), history.genesis.supply);
+    findings.require(Conservation, supply == first.0.into(), || {
+        format!("the balances add up to {supply} after block {}, and not {first}", model.top())
+    });
+    model
+}
+
+fn link(model: &Model, LedgerBlock { header, transfers }: &LedgerBlock, findings: &mut Findings) {
+    let (height, parent) = (model.top().next(), &model.states[model.states.len() - 1]);
+    let is_next = (header.height, header.parent) == (height, parent.hash)
+        && header.transfers as usize == transfers.len();
+    findings.require(Saved, is_next, || format!("{header:?} is not block {height} of this chain"));
+    let is_bounded =
+        header.time > parent.time && header.transfers <= model.rules.block_transfers_max;
+    findings.require(Admission, is_bounded, || {
+        format!("{header:?} is too large, or no later than its parent at {}", parent.time)
+    });
+}
+
+fn admit<'a>(model: &mut Model<'a>, block: &'a LedgerBlock, findings: &mut Findings) {
+    let (parent, time) = (model.top(), block.header.time);
+    let (height, base) = (parent.next(), model.base(parent.next()));
+    let mut spent = HashMap::<AccountId, i128>::default();
+    for (index, signed) in (0..).zip(&block.transfers) {
+        let transfer = &signed.transfer;
+        let blame = |flaw: &str| format!("transfer {index} of block {height} {flaw}: {transfer:?}");
+        let flaw = model.flaw(transfer, height, time);
+        findings.require(Admission, flaw.is_none(), || blame(flaw.unwrap_or_default()));
+
+        let spent = spent.entry(transfer.from).or_default();
+        *spent += worst_case(transfer) as i128;
+        let excess = *spent - model.available(transfer.from, base, parent);
+        findings
+            .require(Admission, excess <= 0, || blame(&format!("is {excess} over the reserve")));
+        let is_at_limit = *spent > model.available(transfer.from, base.minus(1), parent);
+        findings.transfers_at_limit += u64::from(is_at_limit);
+
+        let earlier = model.ids.insert((transfer.from, transfer.id), transfer.expires_at);
+        let first = *model.positions.entry(signed).or_insert(Position { height, index });
+        let is_new = first == Position { height, index } && earlier.is_none_or(|end| end < time);
+        findings.require(Saved, is_new, || blame("repeats a live id"));
+    }
+}
+
+fn signatures(model: &Model, network: &Network, findings: &mut Findings) {
+    let senders: foldhash::HashSet<_> = model.ids.keys().map(|(from, _)| *from).collect();
+    let keys: HashMap<AccountId, PublicKey> =
+        senders.into_par_iter().filter_map(|from| Some((from, model.key(from)?))).collect();
+    let are_signed = |transfers: &[SignedTransfer]| {
+        let claims =
+            transfers.iter().map(|signed| Some((signed, *keys.get(&signed.transfer.from)?)));
+        let claims = claims.collect::<Option<Vec<_>>>();
+        claims.is_some_and(|claims| SignedTransfer::are_signed_by(network, claims))
+    };
+    let forgery = |block: &LedgerBlock| {
+        let run =
+            block.transfers.par_chunks(SIGNATURES_AT_ONCE).find_first(|run| !are_signed(run))?;
+        run.iter().find(|signed| !are_signed(&[**signed])).copied()
+    };
+    let forgeries: Vec<_> = model.history.ledger.par_iter().map(forgery).collect();
+    for (height, forgery) in (1..).zip(forgeries) {
+        findings.require(Admission, forgery.is_none(), || {
+            format!("block {height} holds a forgery: {forgery:?}")
+        });
+    }
+}

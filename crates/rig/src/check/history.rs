@@ -1,0 +1,247 @@
+//! What was sent, heard and signed during a run: plain values, with no clock or runtime of their own.
+
+use std::{collections::BTreeSet, ops::Range, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollway_protocol::{
+    AccountId, Amount, Code, Genesis, Hash, Header, Height, Position, SignedTransfer, StateSummary,
+    api, encode, test_seed::TestSeed,
+};
+
+/// A validator's number in genesis. Followers come after the validators.
+pub type NodeNumber = u16;
+
+/// Microseconds on a clock that never goes back. Moments of different diaries are never compared.
+pub type Moment = u64;
+
+pub fn moment(since_start: Duration) -> Moment {
+    since_start.as_micros() as Moment
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct History {
+    pub genesis: Genesis,
+    /// Gives the keys of the first accounts.
+    pub seed: TestSeed,
+    pub first_balances: Vec<Amount>,
+    /// Their word and their votes are not judged. Their certificates are.
+    pub liars: BTreeSet<NodeNumber>,
+    /// Every committed block from 1 on, read after everything in the diaries was heard.
+    pub ledger: Vec<LedgerBlock>,
+    pub diaries: Vec<Diary>,
+    pub vote_logs: Vec<VoteLog>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LedgerBlock {
+    pub header: Header,
+    pub transfers: Vec<SignedTransfer>,
+}
+
+/// What the clients that share one clock sent and heard.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Diary {
+    /// By [`Ticket`].
+    pub sent: Vec<Sent>,
+    /// In any order.
+    pub exchanges: Vec<Exchange>,
+    /// When the network owed progress: no overload, and a quorum of honest validators in touch.
+    pub calm: Vec<Range<Moment>>,
+    /// When the last fault ended. Each honest validator must be seen to catch up after it.
+    pub healed_at: Option<Moment>,
+}
+
+/// A transfer's place in [`Diary::sent`].
+pub type Ticket = u32;
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Sent {
+    pub signed: SignedTransfer,
+    /// When it was first sent.
+    pub at: Moment,
+    /// Until when its client went on offering it to any node that would take it, and it was
+    /// unexpired. `None` if it was offered once.
+    pub pursued_until: Option<Moment>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Exchange {
+    /// `None` for what a client concluded from several nodes, which must be true whoever lies.
+    pub node: Option<NodeNumber>,
+    /// No later than the request left.
+    pub began: Moment,
+    /// No earlier than the answer arrived.
+    pub ended: Moment,
+    pub heard: Heard,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Heard {
+    /// The node took these transfers in.
+    Accepted(Vec<Ticket>),
+    /// The client verified a certificate for each.
+    Certified(Vec<(Ticket, Position)>),
+    Refused {
+        ticket: Ticket,
+        code: Code,
+        is_certain: bool,
+        retry_after_ms: Option<u32>,
+    },
+    /// They expired unordered.
+    Absent(Vec<Ticket>),
+    Balance {
+        account: AccountId,
+        balance: Amount,
+        height: Height,
+        is_settled: bool,
+    },
+    /// How far a transfer had come after block `height`.
+    Report {
+        ticket: Ticket,
+        height: Height,
+        progress: Progress,
+    },
+    /// `contents` is [`contents_hash`] of the transfers that the node gave, if it was asked.
+    Block {
+        height: Height,
+        hash: Hash,
+        state_root: Option<Hash>,
+        contents: Option<Hash>,
+    },
+    /// Every balance at once. `balances_root` is [`super::balances_root`] of those given.
+    State {
+        summary: StateSummary,
+        balances_root: Hash,
+    },
+    Status {
+        ordered: Height,
+        executed: Height,
+        is_voting: bool,
+    },
+    /// A read was refused, as any may be.
+    Declined(Code),
+    /// The node was given time to catch up, and still could not show a block that it should keep.
+    Lacks(Height),
+    /// The client could tell by itself that the answer was false.
+    Nonsense(String),
+    /// The node's process ended though nobody ended it.
+    Stopped(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Progress {
+    Unordered,
+    Expired,
+    Ordered(Position),
+    Executed { position: Position, fee: Amount, opened: Option<AccountId> },
+}
+
+/// All that one validator signed, over all its restarts and disks, in order.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct VoteLog {
+    pub validator: NodeNumber,
+    /// The moments are the validator's own, and may begin anew at each start.
+    pub acts: Vec<(Moment, Act)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Act {
+    /// It is not voting until it says so.
+    Started,
+    /// What its status says from now on. Look just before noting a *notarize*, too.
+    Voting(bool),
+    Notarize {
+        view: u64,
+        block: Hash,
+    },
+    Nullify {
+        view: u64,
+    },
+    Finalize {
+        view: u64,
+        block: Hash,
+    },
+    /// A header that some vote may name. Those in the ledger need not be noted.
+    Saw(Box<Header>),
+}
+
+impl History {
+    pub fn new(genesis: Genesis, seed: TestSeed, first_balances: Vec<Amount>) -> Self {
+        Self {
+            genesis,
+            seed,
+            first_balances,
+            liars: BTreeSet::new(),
+            ledger: Vec::new(),
+            diaries: Vec::new(),
+            vote_logs: Vec::new(),
+        }
+    }
+
+    /// Adds another record of the same network. Where the two ledgers differ, the check says so.
+    pub fn merge(&mut self, mut other: Self) -> anyhow::Result<()> {
+        anyhow::ensure!(self.genesis == other.genesis, "the histories are of different networks");
+        if other.ledger.len() > self.ledger.len() {
+            std::mem::swap(&mut self.ledger, &mut other.ledger);
+        }
+        let as_heard = |LedgerBlock { header, transfers }: &LedgerBlock| {
+            let (height, hash, contents) = (header.height, header.hash(), contents_hash(transfers));
+            let heard = Heard::Block { height, hash, state_root: None, contents: Some(contents) };
+            Exchange { node: None, began: 0, ended: 0, heard }
+        };
+        let exchanges = other.ledger.iter().map(as_heard).collect();
+        self.diaries.push(Diary { exchanges, ..Diary::default() });
+        self.diaries.append(&mut other.diaries);
+        self.vote_logs.append(&mut other.vote_logs);
+        self.liars.append(&mut other.liars);
+        Ok(())
+    }
+
+    /// Whether what this source says has to be true.
+    pub(super) fn binds(&self, node: Option<NodeNumber>) -> bool {
+        node.is_none_or(|node| !self.liars.contains(&node))
+    }
+}
+
+impl Diary {
+    pub fn send(&mut self, sent: Sent) -> Ticket {
+        self.sent.push(sent);
+        (self.sent.len() - 1) as Ticket
+    }
+
+    pub(super) fn signed(&self, ticket: Ticket) -> &SignedTransfer {
+        &self.sent[ticket as usize].signed
+    }
+}
+
+pub fn contents_hash(transfers: &[SignedTransfer]) -> Hash {
+    Hash::of(&[&encode(&transfers)])
+}
+
+impl From<&api::Status> for Heard {
+    fn from(status: &api::Status) -> Self {
+        let (ordered, executed) = (status.ordered_height, status.executed_height);
+        Self::Status { ordered, executed, is_voting: status.voting }
+    }
+}
+
+impl From<&api::Account> for Heard {
+    fn from(&api::Account { account, balance, height, settled, .. }: &api::Account) -> Self {
+        Self::Balance { account, balance, height, is_settled: settled }
+    }
+}
+
+impl From<&api::TransferReport> for Progress {
+    fn from(report: &api::TransferReport) -> Self {
+        match (report.receipt, report.position) {
+            (Some(receipt), _) => Self::Executed {
+                position: receipt.position,
+                fee: receipt.fee,
+                opened: receipt.opened,
+            },
+            (None, Some(position)) => Self::Ordered(position),
+            (None, None) if report.status == api::Stage::Expired => Self::Expired,
+            (None, None) => Self::Unordered,
+        }
+    }
+}

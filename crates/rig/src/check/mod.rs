@@ -1,0 +1,37 @@
+//! The checker: a [`History`] in, a verdict on each promise out.
+//!
+//! It is written from the promises and the wire format alone, and its model shares no code with the
+//! ledger that nodes run. `docs/testing.md` lists what each verdict covers.
+
+mod answers;
+mod blocks;
+mod history;
+mod model;
+mod timing;
+mod tree;
+mod verdict;
+mod votes;
+
+use tollway_protocol::{GenesisError, Network};
+
+pub use self::{
+    history::{
+        Act, Diary, Exchange, Heard, History, LedgerBlock, Moment, NodeNumber, Progress, Sent,
+        Ticket, VoteLog, contents_hash, moment,
+    },
+    tree::balances_root,
+    verdict::{Findings, Promise, Verdict},
+};
+
+pub fn check(history: &History) -> Result<Findings, GenesisError> {
+    let network = Network::new(history.genesis.clone())?;
+    let mut findings = Findings::new();
+    let model = blocks::replay(history, &network, &mut findings);
+    let mut answers = answers::Answers::new(&model, &mut findings);
+    for diary in &history.diaries {
+        diary.exchanges.iter().for_each(|exchange| answers.check(diary, exchange));
+    }
+    history.diaries.iter().for_each(|diary| timing::check(&model, diary, &mut findings));
+    votes::check(&model, &mut findings);
+    Ok(findings)
+}

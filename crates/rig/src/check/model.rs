@@ -1,0 +1,221 @@
+//! The ledger as the documents describe it: one transfer after another, with every past balance kept.
+
+use foldhash::HashMap;
+use tollway_protocol::{
+    AccountId, Amount, Hash, Header, Height, Payee, Position, PublicKey, Rules, SignedTransfer,
+    StateSummary, Timestamp, Transfer, TransferId,
+};
+
+use super::{History, LedgerBlock, Progress, tree::BalanceTree};
+
+pub struct Model<'a> {
+    pub history: &'a History,
+    pub rules: Rules,
+    /// By height, from genesis.
+    pub states: Vec<State>,
+    /// The latest expiry under each sender and id.
+    pub ids: HashMap<(AccountId, TransferId), Timestamp>,
+    pub positions: HashMap<&'a SignedTransfer, Position>,
+    balances: Vec<Amount>,
+    changes: HashMap<AccountId, Vec<Change>>,
+    opened_keys: Vec<PublicKey>,
+    tree: BalanceTree,
+}
+
+/// What the model knows after one block.
+pub struct State {
+    pub hash: Hash,
+    pub time: Timestamp,
+    pub accounts: u32,
+    pub balances_root: Hash,
+    pub openings: Vec<u32>,
+}
+
+/// What one block did to one account.
+struct Change {
+    height: Height,
+    balance: Amount,
+    reserved: u128,
+}
+
+pub fn worst_case(transfer: &Transfer) -> u128 {
+    u128::from(transfer.amount.0) + u128::from(transfer.fee_limit.0)
+}
+
+impl<'a> Model<'a> {
+    pub fn new(history: &'a History, genesis_hash: Hash) -> Self {
+        let balances = history.first_balances.clone();
+        let mut tree = BalanceTree::default();
+        let genesis = State {
+            hash: genesis_hash,
+            time: Timestamp(0),
+            accounts: balances.len() as u32,
+            balances_root: tree.update(&balances, 0..balances.len()),
+            openings: Vec::new(),
+        };
+        Self {
+            history,
+            rules: history.genesis.rules,
+            states: vec![genesis],
+            ids: HashMap::default(),
+            positions: HashMap::default(),
+            balances,
+            changes: HashMap::default(),
+            opened_keys: Vec::new(),
+            tree,
+        }
+    }
+
+    pub fn top(&self) -> Height {
+        Height(self.states.len() as u64 - 1)
+    }
+
+    pub fn state(&self, height: Height) -> Option<&State> {
+        self.states.get(height.0 as usize)
+    }
+
+    pub fn block(&self, height: Height) -> Option<&'a LedgerBlock> {
+        self.history.ledger.get((height.0 as usize).checked_sub(1)?)
+    }
+
+    /// The state that block `height` is admitted against.
+    pub fn base(&self, height: Height) -> Height {
+        height.minus(self.rules.k.max(1))
+    }
+
+    pub fn fee(&self, transfer: &Transfer) -> Amount {
+        match transfer.to {
+            Payee::Account(_) => self.rules.fee,
+            Payee::New(_) => self.rules.opening_fee,
+        }
+    }
+
+    pub fn key(&self, account: AccountId) -> Option<PublicKey> {
+        match account.index().checked_sub(self.history.first_balances.len()) {
+            None => Some(self.history.seed.account_key(account).public()),
+            Some(rank) => self.opened_keys.get(rank).copied(),
+        }
+    }
+
+    pub fn supply(&self) -> u128 {
+        self.balances.iter().map(|balance| u128::from(balance.0)).sum()
+    }
+
+    /// `None` unless the account exists after that block.
+    pub fn balance(&self, account: AccountId, height: Height) -> Option<Amount> {
+        if account.0 >= self.state(height)?.accounts {
+            return None;
+        }
+        let first = self.history.first_balances.get(account.index()).copied();
+        self.changes_around(account, height).0.last().map(|change| change.balance).or(first)
+    }
+
+    /// The balance after `base`, less the worst-case debits of the blocks from there to `last`.
+    pub fn available(&self, account: AccountId, base: Height, last: Height) -> i128 {
+        let later = self.changes_around(account, base).1.iter();
+        let reserved: u128 = later.take_while(|c| c.height <= last).map(|c| c.reserved).sum();
+        i128::from(self.balance(account, base).unwrap_or_default().0) - reserved as i128
+    }
+
+    /// Why block `height` may not hold the transfer, reserve, id and signature aside.
+    pub fn flaw(
+        &self,
+        transfer: &Transfer,
+        height: Height,
+        time: Timestamp,
+    ) -> Option<&'static str> {
+        let exists = |account| self.balance(account, self.base(height)).is_some();
+        let (payee_exists, is_empty, is_weak) = match transfer.to {
+            Payee::Account(to) => (exists(to), transfer.amount == Amount::ZERO, false),
+            Payee::New(key) => (true, false, key.is_weak()),
+        };
+        let flaws = [
+            (transfer.to == Payee::Account(transfer.from), "pays its own sender"),
+            (is_empty, "moves nothing"),
+            (is_weak, "opens an account with a weak key"),
+            (transfer.fee_limit < self.fee(transfer), "has a fee limit below the fee"),
+            (worst_case(transfer) > u64::MAX.into(), "overflows"),
+            (transfer.expires_at < time, "has expired"),
+            (transfer.expires_at.since(time) > self.rules.lifetime_max(), "expires too late"),
+            (!exists(transfer.from) || !payee_exists, "names an account that its base lacks"),
+        ];
+        flaws.into_iter().find(|(is_so, _)| *is_so).map(|(_, flaw)| flaw)
+    }
+
+    /// Executes the next block, and returns the indexes of the transfers that could not pay.
+    ///
+    /// Every debit comes before any credit, since a block's transfers may run in any order.
+    pub fn execute(&mut self, block: &LedgerBlock) -> Vec<u32> {
+        let (mut unpaid, mut openings, mut credits) = (Vec::new(), Vec::new(), Vec::new());
+        let mut reserved = HashMap::<AccountId, u128>::default();
+        let existing = self.balances.len();
+        for (index, SignedTransfer { transfer, .. }) in (0..).zip(&block.transfers) {
+            let fee = self.fee(transfer);
+            let payer = self.balances[..existing].get(transfer.from.index());
+            let left = payer.and_then(|held| held.checked_sub(transfer.amount)?.checked_sub(fee));
+            let has_payee = !matches!(transfer.to, Payee::Account(to) if to.index() >= existing);
+            let Some(left) = left.filter(|_| has_payee) else {
+                unpaid.push(index);
+                continue;
+            };
+            self.balances[transfer.from.index()] = left;
+            *reserved.entry(transfer.from).or_default() += worst_case(transfer);
+            let payee = match transfer.to {
+                Payee::Account(to) => to,
+                Payee::New(key) => {
+                    openings.push(index);
+                    self.opened_keys.push(key);
+                    self.balances.push(Amount::ZERO);
+                    AccountId(self.balances.len() as u32 - 1)
+                }
+            };
+            credits.extend([(payee, transfer.amount), (AccountId::FEE_COLLECTOR, fee)]);
+        }
+        for (account, amount) in credits {
+            let balance = &mut self.balances[account.index()];
+            *balance = balance.saturating_add(amount);
+            reserved.entry(account).or_default();
+        }
+
+        let height = self.top().next();
+        for (&account, &reserved) in &reserved {
+            let change = Change { height, balance: self.balances[account.index()], reserved };
+            self.changes.entry(account).or_default().push(change);
+        }
+        self.states.push(State {
+            hash: block.header.hash(),
+            time: block.header.time,
+            accounts: self.balances.len() as u32,
+            balances_root: self.tree.update(&self.balances, reserved.keys().map(|a| a.index())),
+            openings,
+        });
+        unpaid
+    }
+
+    /// Whether all of `summary` that the documents define is the model's.
+    pub fn agrees_with(&self, summary: &StateSummary) -> bool {
+        self.state(summary.height).is_some_and(|state| {
+            (summary.accounts, summary.balances_root) == (state.accounts, state.balances_root)
+                && summary.openings == StateSummary::hash_openings(&state.openings)
+        })
+    }
+
+    /// The committed header that carries the state after block `height`.
+    pub fn carrier(&self, height: Height) -> Option<&'a Header> {
+        self.block(height.plus(self.rules.k)).map(|block| &block.header)
+    }
+
+    /// What a report on the transfer at `position` says once it is executed.
+    pub fn receipt(&self, transfer: &Transfer, position: Position) -> Progress {
+        let before = self.states[position.height.0 as usize - 1].accounts;
+        let rank = self.states[position.height.0 as usize].openings.binary_search(&position.index);
+        let opened = rank.ok().map(|rank| AccountId(before + rank as u32));
+        Progress::Executed { position, fee: self.fee(transfer), opened }
+    }
+
+    /// An account's changes up to block `height`, and those after it.
+    fn changes_around(&self, account: AccountId, height: Height) -> (&[Change], &[Change]) {
+        let changes = self.changes.get(&account).map_or(&[][..], Vec::as_slice);
+        changes.split_at(changes.partition_point(|change| change.height <= height))
+    }
+}

@@ -1,0 +1,136 @@
+//! What honest validators signed.
+
+use foldhash::HashMap;
+use tollway_protocol::{Hash, Header};
+
+use super::{
+    Act, Findings, Moment, NodeNumber,
+    Promise::{CaughtUp, Votes},
+    VoteLog,
+    model::Model,
+    moment,
+};
+use crate::limits::VOTE_IN_FLIGHT_MAX;
+
+/// The first vote of each kind that one validator signed in one view.
+#[derive(Debug, Default)]
+struct Ballot {
+    notarized: Option<Hash>,
+    finalized: Option<Hash>,
+    has_nullified: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Standing {
+    Starting,
+    Voting,
+    WithdrawnSince(Moment),
+}
+
+pub fn check(model: &Model, findings: &mut Findings) {
+    let history = model.history;
+    let seen =
+        history.vote_logs.iter().flat_map(|log| &log.acts).filter_map(|(_, act)| match act {
+            Act::Saw(header) => Some(&**header),
+            _ => None,
+        });
+    let committed = history.ledger.iter().map(|block| &block.header);
+    let headers = seen.chain(committed).map(|header| (header.hash(), header)).collect();
+    let mut ballots = HashMap::default();
+    for log in history.vote_logs.iter().filter(|log| history.binds(Some(log.validator))) {
+        check_log(model, log, &headers, &mut ballots, findings);
+    }
+}
+
+fn check_log(
+    model: &Model,
+    &VoteLog { validator, ref acts }: &VoteLog,
+    headers: &HashMap<Hash, &Header>,
+    ballots: &mut HashMap<(NodeNumber, u64), Ballot>,
+    findings: &mut Findings,
+) {
+    let mut standing = Standing::Starting;
+    for &(at, ref act) in acts {
+        let view = match *act {
+            Act::Notarize { view, .. } | Act::Nullify { view } | Act::Finalize { view, .. } => view,
+            _ => {
+                standing = standing.after(at, act);
+                continue;
+            }
+        };
+        let ballot = ballots.entry((validator, view)).or_default();
+        // To send an old vote again vouches for nothing new.
+        if let (&Act::Notarize { block, .. }, None) = (act, ballot.notarized) {
+            findings.require(CaughtUp, standing.allows_vouching(at), || {
+                format!(
+                    "validator {validator} notarized in view {view} while it said it was not voting"
+                )
+            });
+            if let Some(is_right) = carries_the_right_state(model, headers, block) {
+                findings.require(CaughtUp, is_right, || {
+                    format!("validator {validator} vouched for a wrong root: {:?}", headers[&block])
+                });
+            }
+        }
+        findings.require(Votes, ballot.cast(act), || {
+            format!("validator {validator} signed {act:?}, and has {ballot:?} in that view")
+        });
+    }
+}
+
+/// `None` if the header was not seen, or the state that it should carry is not on the ledger's chain.
+fn carries_the_right_state(
+    model: &Model,
+    headers: &HashMap<Hash, &Header>,
+    block: Hash,
+) -> Option<bool> {
+    let header = headers.get(&block)?;
+    let height = header.height.minus(model.rules.k);
+    if header.carried.height != height {
+        return Some(false);
+    }
+    let (mut ancestor, mut at) = (block, header.height);
+    while model.state(at).is_none_or(|state| state.hash != ancestor) {
+        (ancestor, at) = (headers.get(&ancestor).filter(|_| at > height)?.parent, at.minus(1));
+    }
+    Some(match model.carrier(height) {
+        _ if header.carried == model.history.genesis.state => true,
+        Some(carrier) => header.carried == carrier.carried && model.agrees_with(&header.carried),
+        None => model.agrees_with(&header.carried),
+    })
+}
+
+impl Ballot {
+    /// Whether the vote agrees with those before it.
+    fn cast(&mut self, vote: &Act) -> bool {
+        match *vote {
+            Act::Notarize { block, .. } => *self.notarized.get_or_insert(block) == block,
+            Act::Finalize { block, .. } => {
+                *self.finalized.get_or_insert(block) == block && !self.has_nullified
+            }
+            _ => {
+                self.has_nullified = true;
+                self.finalized.is_none()
+            }
+        }
+    }
+}
+
+impl Standing {
+    fn after(self, at: Moment, act: &Act) -> Self {
+        match (self, act) {
+            (_, Act::Started) => Self::Starting,
+            (_, Act::Voting(true)) => Self::Voting,
+            (Self::Voting, Act::Voting(false)) => Self::WithdrawnSince(at),
+            _ => self,
+        }
+    }
+
+    fn allows_vouching(self, at: Moment) -> bool {
+        match self {
+            Self::Starting => false,
+            Self::Voting => true,
+            Self::WithdrawnSince(since) => at.saturating_sub(since) <= moment(VOTE_IN_FLIGHT_MAX),
+        }
+    }
+}
