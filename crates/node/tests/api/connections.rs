@@ -1,0 +1,62 @@
+use reqwest::{Certificate, Version};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+};
+use tollway_node::gateway::http::{self, Tls};
+
+use crate::served::{Served, serve};
+
+/// All that the node says to `request` before it closes the connection.
+async fn exchange(served: &Served, request: &str) -> String {
+    let mut socket = TcpStream::connect(served.address).await.unwrap();
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).await.unwrap();
+    response
+}
+
+#[test]
+fn clients_that_stall_or_promise_too_much_are_dropped() {
+    serve(async |served| {
+        let post = |length: u64| {
+            format!("POST /v1/transfers HTTP/1.1\r\ncontent-length: {length}\r\n\r\n{{")
+        };
+        let (slow, huge) = (post(100), post(1 << 40));
+        let (silent, unfinished, slow, huge) = tokio::join!(
+            exchange(&served, ""),
+            exchange(&served, "GET /v1/sta"),
+            exchange(&served, &slow),
+            exchange(&served, &huge),
+        );
+        assert_eq!((silent.as_str(), unfinished.as_str()), ("", ""));
+        assert!(slow.starts_with("HTTP/1.1 400") && slow.contains("too slowly"), "{slow}");
+        assert!(huge.starts_with("HTTP/1.1 413") && huge.contains("oversized"), "{huge}");
+    });
+}
+
+#[test]
+fn http2_is_spoken_in_the_clear_and_over_tls() {
+    serve(async |served| {
+        let plain = reqwest::Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
+        let response =
+            plain.get(format!("http://{}/v1/status", served.address)).send().await.unwrap();
+        assert_eq!((response.status().as_u16(), response.version()), (200, Version::HTTP_2));
+
+        let issued = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let (certificate, key) = (folder.path().join("chain.pem"), folder.path().join("key.pem"));
+        std::fs::write(&certificate, issued.cert.pem()).unwrap();
+        assert!(Tls::load(&certificate, &key).err().unwrap().to_string().contains("key.pem"));
+        std::fs::write(&key, issued.signing_key.serialize_pem()).unwrap();
+
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("https://{}/v1/status", listener.local_addr().unwrap());
+        let tls = Tls::load(&certificate, &key).unwrap();
+        tokio::spawn(http::serve(http::router(served.gateway.clone()), listener, Some(tls)));
+        let root = Certificate::from_der(issued.cert.der()).unwrap();
+        let secure = reqwest::Client::builder().no_proxy().tls_certs_only([root]).build().unwrap();
+        let response = secure.get(url).send().await.unwrap();
+        assert_eq!((response.status().as_u16(), response.version()), (200, Version::HTTP_2));
+    });
+}

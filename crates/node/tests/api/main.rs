@@ -1,0 +1,9 @@
+//! The HTTP API of a real node, which is a network by itself.
+
+#![allow(clippy::disallowed_methods, clippy::disallowed_macros, reason = "never simulated")]
+
+mod bad_input;
+mod connections;
+mod payments;
+mod reads;
+mod served;

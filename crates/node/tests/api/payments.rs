@@ -1,0 +1,152 @@
+use futures::future::join_all;
+use tollway_protocol::{
+    Absence, Code, Position, Rules, SignedTransfer, Transfer,
+    api::{Answer, Outcome},
+    stream::Event,
+};
+
+use crate::served::{
+    ACCOUNTS, BALANCE, Served, events, forge, from_now, refusal, rules, serve, serve_with, terms,
+};
+
+/// The position of the transfer in `row`, as its certificate proves it.
+pub fn proved(served: &Served, answer: &Answer, row: usize, signed: &SignedTransfer) -> Position {
+    let Outcome::Ordered { position, certificate } = answer.results[row] else {
+        panic!("row {row} is {:?}", answer.results[row]);
+    };
+    let certificate = &answer.certificates[certificate].0;
+    let place = certificate.transfers.iter().position(|other| other == signed).unwrap();
+    assert_eq!(certificate.verify(&served.network).unwrap()[place], position);
+    position
+}
+
+#[test]
+fn each_transfer_of_a_batch_gets_its_own_result() {
+    serve(async |served| {
+        let batch = [terms(1, 2, 5), terms(3, 3, 5), terms(4, 5, 6)].map(|t| served.sign(t));
+        let answer = served.submit(&batch).await;
+        assert_eq!(refusal(&answer.results[1]), Some(Code::SelfTransfer));
+        assert_ne!(proved(&served, &answer, 0, &batch[0]), proved(&served, &answer, 2, &batch[2]));
+    });
+}
+
+#[test]
+fn the_same_bytes_are_ordered_once_however_they_are_sent() {
+    serve(async |served| {
+        let signed = served.sign(terms(1, 2, 5));
+        let twice = [signed, signed];
+        let answers = join_all((0..4).map(|_| served.submit(&twice))).await;
+        let later = served.ask("/v1/certificates?wait_ms=0", &twice).await;
+        let position = proved(&served, &later, 0, &signed);
+        assert_eq!(proved(&served, &later, 1, &signed), position);
+        for answer in &answers {
+            for row in 0..2 {
+                match refusal(&answer.results[row]) {
+                    Some(code) => assert_eq!(code, Code::Duplicate),
+                    None => assert_eq!(proved(&served, answer, row, &signed), position),
+                }
+            }
+        }
+        let again = served.submit(&[signed]).await.results.remove(0);
+        let Outcome::Refused { problem, position: told } = again else { panic!("{again:?}") };
+        assert_eq!((problem.code, problem.certain, told), (Code::Duplicate, false, Some(position)));
+    });
+}
+
+#[test]
+fn a_forgery_takes_neither_the_id_nor_the_reserve_of_the_real_transfer() {
+    serve(async |served| {
+        let real = served.sign(terms(1, 2, BALANCE - 1));
+        let answer = served.submit(&[forge(real), real]).await;
+        assert_eq!(refusal(&answer.results[0]), Some(Code::BadSignature));
+        proved(&served, &answer, 1, &real);
+    });
+}
+
+#[test]
+fn forgeries_among_concurrent_requests_cost_no_honest_transfer_its_place() {
+    serve(async |served| {
+        let request = async |from: u32| {
+            let mut batch: Vec<_> = (0..5).map(|_| served.sign(terms(from, 0, 1))).collect();
+            let forged = from.is_multiple_of(7).then_some(from as usize % 5);
+            forged.inspect(|&row| batch[row] = forge(batch[row]));
+            let answer = served.submit(&batch).await;
+            for (row, signed) in batch.iter().enumerate() {
+                if Some(row) == forged {
+                    assert_eq!(refusal(&answer.results[row]), Some(Code::BadSignature));
+                } else {
+                    proved(&served, &answer, row, signed);
+                }
+            }
+        };
+        join_all((1..ACCOUNTS).map(request)).await;
+    });
+}
+
+#[test]
+fn a_sender_funded_to_the_unit_gets_all_but_the_one_too_many() {
+    serve(async |served| {
+        let batch: Vec<_> = (0..101).map(|_| served.sign(terms(1, 2, BALANCE / 100 - 1))).collect();
+        let answer = served.submit(&batch).await;
+        (0..100).for_each(|row| _ = proved(&served, &answer, row, &batch[row]));
+        assert_eq!(refusal(&answer.results[100]), Some(Code::InsufficientReserve));
+    });
+}
+
+#[test]
+fn a_transfer_stays_accepted_when_its_request_does_not_wait() {
+    serve(async |served| {
+        let signed = served.sign(terms(1, 2, 5));
+        assert_eq!(
+            refusal(&served.ask("/v1/transfers?wait_ms=0", &[signed]).await.results[0]),
+            None
+        );
+        proved(&served, &served.ask("/v1/certificates?wait_ms=60000", &[signed]).await, 0, &signed);
+    });
+}
+
+#[test]
+fn a_flood_is_partly_refused_with_hints_and_all_that_is_accepted_is_certified() {
+    serve_with(Rules { block_transfers_max: 1024, ..rules() }, 1, async |served| {
+        served.until_ready().await;
+        let flood: Vec<_> = (0..6000).map(|row| served.sign(terms(1 + row % 50, 0, 1))).collect();
+        let request = served.post_binary("/v1/transfers?wait_ms=60000", &flood);
+        let mut events = events(served.patiently(request).await).await.into_iter();
+        let Some(Event::Refused(refused)) = events.next() else { panic!("refusals come first") };
+        assert!(refused.iter().all(|r| r.code == Code::Overloaded && r.retry_after_ms > 0));
+        assert!((flood.len() / 3..flood.len()).contains(&refused.len()), "{}", refused.len());
+
+        let mut told: Vec<_> = refused.iter().map(|refusal| refusal.row).collect();
+        for event in events {
+            let Event::Certified { rows, inclusion } = event else { panic!("{event:?}") };
+            let transfers: Vec<_> = rows.iter().map(|&row| flood[row as usize]).collect();
+            inclusion.verify(&served.network, &transfers).unwrap();
+            told.extend(rows);
+        }
+        told.sort_unstable();
+        assert!(told.into_iter().eq(0..flood.len() as u32));
+    });
+}
+
+#[test]
+fn only_a_transfer_that_expired_unordered_is_declared_absent() {
+    serve(async |served| {
+        let expires_at = from_now(5000);
+        let paid = served.sign(Transfer { expires_at, ..terms(1, 2, 5) });
+        let position = proved(&served, &served.submit(&[paid]).await, 0, &paid);
+        let unsent = served.sign(Transfer { expires_at, ..terms(1, 2, 5) });
+        let namesake = served.sign(Transfer { id: paid.transfer.id, ..unsent.transfer });
+        let namesake = served.sign(Transfer { to: terms(1, 3, 5).to, ..namesake.transfer });
+
+        let answer = served.ask("/v1/certificates?wait_ms=60000", &[unsent, namesake]).await;
+        assert!(from_now(served.network.rules().clock_tolerance_ms) >= expires_at);
+        assert_eq!(answer.results, vec![Outcome::Expired { absence: Some(0) }; 2]);
+        let word = &answer.absences[0];
+        let absence = Absence { validator: word.validator, signature: word.signature };
+        absence.verify(&served.network, &[unsent, namesake]).unwrap();
+
+        let answer = served.ask("/v1/certificates?wait_ms=60000", &[paid, forge(paid)]).await;
+        assert_eq!(proved(&served, &answer, 0, &paid), position);
+        assert_eq!(refusal(&answer.results[1]), Some(Code::Duplicate));
+    });
+}

@@ -1,0 +1,138 @@
+use reqwest::header::ACCEPT;
+use serde_json::Value;
+use tollway_node::limits::RECENT_BLOCKS_MAX;
+use tollway_protocol::{
+    AccountId, Amount, Genesis, Payee, Rules, SecretKey, SignedTransfer, StateSummary, Transfer,
+    api::{Account, Block, BlockTransfers, Stage, TransferReport},
+    decode, encode, stream,
+};
+
+use crate::{
+    payments::proved,
+    served::{ACCOUNTS, BALANCE, eventually, from_now, rules, serve, serve_with, terms},
+};
+
+#[test]
+fn a_balance_comes_from_the_height_asked_for_and_with_a_proof_if_settled() {
+    for k in [0, 3] {
+        serve_with(Rules { k, ..rules() }, 1, async |served| {
+            let signed = served.sign(terms(1, 2, 5));
+            let height = proved(&served, &served.submit(&[signed]).await, 0, &signed).height;
+
+            let payer: Account = served.read(&format!("/v1/accounts/1?min_height={height}")).await;
+            assert_eq!(
+                (payer.balance, payer.spendable),
+                (Amount(BALANCE - 6), Amount(BALANCE - 6))
+            );
+            assert!(payer.height >= height && payer.proof.is_none());
+
+            let payee: Account =
+                served.read(&format!("/v1/accounts/2?min_height={height}&proof=true")).await;
+            let proof = payee.proof.unwrap().0.verify(&served.network, AccountId(2));
+            assert_eq!(proof, Ok((Amount(BALANCE + 5), payee.height)));
+            assert!(payee.settled && payee.height >= height);
+        });
+    }
+}
+
+#[test]
+fn a_receipt_names_the_opened_account_and_is_proved_long_after() {
+    serve(async |served| {
+        let to = Payee::New(SecretKey::generate().public());
+        let opening = served.sign(Transfer { to, fee_limit: Amount(150), ..terms(1, 2, 5) });
+        let answer = served.submit(&[served.sign(terms(3, 4, 5)), opening]).await;
+        let position = proved(&served, &answer, 1, &opening);
+        let forgotten = position.height.plus(RECENT_BLOCKS_MAX as u64 + 1);
+        eventually(async || (served.gateway.status().ordered_height > forgotten).then_some(()))
+            .await;
+
+        let report: TransferReport =
+            served.read(&format!("/v1/transfers/1/{}", opening.transfer.id)).await;
+        assert_eq!((report.status, report.position), (Stage::Settled, Some(position)));
+        let receipt = report.receipt.unwrap();
+        assert_eq!((receipt.fee, receipt.opened), (Amount(100), Some(AccountId(ACCOUNTS))));
+        assert_eq!(report.receipt_proof.unwrap().0.verify(&served.network), Ok(vec![receipt]));
+    });
+}
+
+#[test]
+fn a_transfer_never_sent_is_unknown_until_its_expiry_has_passed() {
+    serve(async |served| {
+        let path = format!("/v1/transfers/1/{}", terms(1, 2, 5).id);
+        let status = async |query: String| {
+            served.read::<TransferReport>(&format!("{path}{query}")).await.status
+        };
+        assert_eq!(status(String::new()).await, Stage::Unknown);
+        assert_eq!(status(format!("?expires_at={}", from_now(50_000))).await, Stage::Unknown);
+        assert_eq!(status(format!("?expires_at={}", u64::MAX)).await, Stage::Unknown);
+        let query = format!("?expires_at={}", from_now(0));
+        eventually(async || (status(query.clone()).await == Stage::Expired).then_some(())).await;
+    });
+}
+
+#[test]
+fn blocks_list_their_transfers_and_carry_the_roots_reported_for_earlier_ones() {
+    serve(async |served| {
+        let batch: Vec<_> = (1..6).map(|from| served.sign(terms(from, 0, 5))).collect();
+        let height = proved(&served, &served.submit(&batch).await, 0, &batch[0]).height;
+        let path = format!("/v1/blocks/{height}");
+        let block =
+            eventually(async || Some(served.read::<Block>(&path).await).filter(|b| b.settled))
+                .await;
+        let carrier: Block = served.read(&format!("/v1/blocks/{}", height.plus(3))).await;
+        assert_eq!(
+            (block.state_root, carrier.carried_height),
+            (Some(carrier.carried_root), height)
+        );
+        assert_eq!(block.finality.unwrap().0.verify(&served.network).unwrap().hash(), block.hash);
+
+        let request = served.get(&format!("{path}/transfers")).header(ACCEPT, stream::CONTENT_TYPE);
+        let whole = served.patiently(request).await.bytes().await.unwrap();
+        assert_eq!(decode::<Vec<SignedTransfer>>(&whole).unwrap(), batch);
+        let (mut paged, mut next) = (Vec::new(), Some(0));
+        while let Some(start) = next {
+            let page: BlockTransfers =
+                served.read(&format!("{path}/transfers?start={start}&limit=2")).await;
+            paged.extend(page.transfers.into_iter().map(SignedTransfer::from));
+            next = page.next;
+        }
+        assert_eq!(paged, batch);
+
+        let genesis: Genesis = served.read("/v1/genesis").await;
+        assert_eq!(
+            served.read::<Block>("/v1/blocks/0").await.state_root,
+            Some(genesis.state.root())
+        );
+        assert!(served.read::<BlockTransfers>("/v1/blocks/0/transfers").await.transfers.is_empty());
+    });
+}
+
+#[test]
+fn all_balances_come_from_one_state() {
+    serve(async |served| {
+        let signed = served.sign(terms(1, 2, 5));
+        let height = proved(&served, &served.submit(&[signed]).await, 0, &signed).height;
+        served.read::<Account>(&format!("/v1/accounts/1?min_height={height}")).await;
+
+        let bytes = served.patiently(served.get("/v1/balances")).await.bytes().await.unwrap();
+        let (summary, balances) = bytes.split_at(encode(&served.network.genesis().state).len());
+        let mut expected = [BALANCE; ACCOUNTS as usize];
+        expected[..3].copy_from_slice(&[BALANCE + 1, BALANCE - 6, BALANCE + 5]);
+        assert_eq!(decode(balances), Ok(expected));
+        assert!(decode::<StateSummary>(summary).unwrap().height >= height);
+    });
+}
+
+#[test]
+fn the_openapi_document_defines_every_schema_that_it_names() {
+    serve(async |served| {
+        let document: Value = served.read("/v1/openapi.json").await;
+        assert!(document["paths"]["/v1/transfers"]["post"].is_object());
+        let text = document.to_string();
+        let references: Vec<_> = text.split(r##""$ref":"#"##).skip(1).collect();
+        assert!(!references.is_empty());
+        for reference in references.iter().map(|rest| rest.split('"').next().unwrap()) {
+            assert!(document.pointer(reference).is_some(), "{reference}");
+        }
+    });
+}

@@ -1,0 +1,216 @@
+//! One validator in this process, behind a real socket.
+
+use std::{
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use bytes::{Bytes, BytesMut};
+use commonware_runtime::{Runner, Supervisor, tokio as runtime};
+use futures::{StreamExt, stream::pending};
+use reqwest::{RequestBuilder, Response, header::CONTENT_TYPE};
+use serde::de::DeserializeOwned;
+use tokio::net::TcpListener;
+use tollway_ledger::State;
+use tollway_node::{
+    Host, Setup, Workers,
+    gateway::{Gateway, http},
+    peers::{Channel, Directory, Link, Outbox, PeerId, To},
+};
+use tollway_protocol::{
+    AccountId, Amount, Code, Genesis, Hash, Network, Payee, Rules, SignedTransfer, Timestamp,
+    Transfer, TransferId, ValidatorSecret,
+    api::{Answer, Outcome, PROBLEM_CONTENT_TYPE, Problem, Submission},
+    encode,
+    limits::PROTOCOL_VERSION,
+    stream::{self, Event},
+    test_seed::TestSeed,
+};
+
+pub const ACCOUNTS: u32 = 100;
+pub const BALANCE: u64 = 1_000_000;
+const SEED: TestSeed = TestSeed([7; 32]);
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Served {
+    pub network: Arc<Network>,
+    pub gateway: Gateway,
+    pub address: SocketAddr,
+    pub client: reqwest::Client,
+}
+
+struct Nobody;
+
+impl Outbox for Nobody {
+    fn send(&self, _: To, _: Channel, _: Bytes) {}
+
+    fn block(&self, _: PeerId) {}
+}
+
+pub fn rules() -> Rules {
+    Rules { block_interval_ms: 100, ..Rules::default() }
+}
+
+/// Runs `test` once the node is ready.
+pub fn serve(test: impl AsyncFnOnce(Served)) {
+    serve_with(rules(), 1, async |served| {
+        served.until_ready().await;
+        test(served).await;
+    });
+}
+
+/// Only the first of `validators` runs.
+pub fn serve_with(rules: Rules, validators: u16, test: impl AsyncFnOnce(Served)) {
+    let setup = setup(rules, validators);
+    let network = setup.network.clone();
+    let folder = tempfile::tempdir().unwrap();
+    let config = runtime::Config::new().with_storage_directory(folder.path());
+    runtime::Runner::new(config.with_worker_threads(2)).start(async |context| {
+        let pool = || rayon::ThreadPoolBuilder::new().num_threads(2).build().unwrap();
+        let host =
+            Host::new(context.child("host"), Workers::Pools(Arc::new([pool(), pool(), pool()])));
+        let link = Link {
+            directory: Directory::new(&network, &[]).unwrap(),
+            outbox: Arc::new(Nobody),
+            inboxes: Channel::ALL.map(|_| pending().boxed()),
+        };
+        let gateway =
+            Gateway::start(tollway_node::start(context.child("node"), host, link, setup).await);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(http::serve(http::router(gateway.clone()), listener, None));
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let test = test(Served { network, gateway, address, client });
+        tokio::time::timeout(PATIENCE, test).await.expect("the test is stuck");
+    });
+}
+
+fn setup(rules: Rules, validators: u16) -> Setup {
+    let secret = |node| ValidatorSecret::from_seed(SEED.node_seed(node));
+    let keys = (0..ACCOUNTS).flat_map(|number| SEED.account_key(AccountId(number)).public().0);
+    let keys: Bytes = keys.collect();
+    let balances = [Amount(BALANCE); ACCOUNTS as usize];
+    let genesis = Genesis {
+        version: PROTOCOL_VERSION,
+        name: "api".into(),
+        rules,
+        validators: (0..validators).map(|node| secret(node).public()).collect(),
+        account_keys: Hash::of(&[&keys]),
+        supply: Amount(BALANCE * u64::from(ACCOUNTS)),
+        state: *State::genesis(&balances, keys.clone()).summary(),
+    };
+    Setup {
+        network: Arc::new(Network::new(genesis).unwrap()),
+        secret: secret(0),
+        genesis_keys: keys,
+        genesis_balances: encode(&balances).into(),
+        retention: None,
+        snapshot_interval: 32,
+    }
+}
+
+pub fn from_now(ms: u64) -> Timestamp {
+    Timestamp::from(SystemTime::now()).plus(Duration::from_millis(ms))
+}
+
+pub fn terms(from: u32, to: u32, amount: u64) -> Transfer {
+    Transfer {
+        from: AccountId(from),
+        to: Payee::Account(AccountId(to)),
+        amount: Amount(amount),
+        fee_limit: Amount(1),
+        id: TransferId::random(),
+        expires_at: from_now(50_000),
+    }
+}
+
+pub fn forge(mut signed: SignedTransfer) -> SignedTransfer {
+    signed.signature.0[0] ^= 1;
+    signed
+}
+
+pub fn refusal(outcome: &Outcome) -> Option<Code> {
+    match outcome {
+        Outcome::Refused { problem, .. } => Some(problem.code),
+        _ => None,
+    }
+}
+
+/// Checks that the response is a well-formed problem.
+pub async fn problem(request: RequestBuilder) -> Problem {
+    let response = request.send().await.unwrap();
+    assert_eq!(response.headers()[CONTENT_TYPE], PROBLEM_CONTENT_TYPE, "{response:?}");
+    let (status, has_hint) = (response.status(), response.headers().contains_key("retry-after"));
+    let problem: Problem = response.json().await.unwrap();
+    assert_eq!((problem.status, problem.retryable), (status.as_u16(), has_hint));
+    problem
+}
+
+pub async fn events(response: Response) -> Vec<Event> {
+    let mut received = BytesMut::from(response.error_for_status().unwrap().bytes().await.unwrap());
+    let events = std::iter::from_fn(|| Event::unframe(&mut received).unwrap()).collect();
+    assert!(received.is_empty());
+    events
+}
+
+/// Tries until `attempt` finds something.
+pub async fn eventually<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
+    loop {
+        match attempt().await {
+            Some(found) => return found,
+            None => tokio::time::sleep(Duration::from_millis(20)).await,
+        }
+    }
+}
+
+impl Served {
+    pub async fn until_ready(&self) {
+        eventually(async || self.gateway.ready().await.ok()).await;
+    }
+
+    pub fn sign(&self, transfer: Transfer) -> SignedTransfer {
+        transfer.sign(&self.network, &SEED.account_key(transfer.from))
+    }
+
+    pub fn get(&self, path: &str) -> RequestBuilder {
+        self.client.get(format!("http://{}{path}", self.address))
+    }
+
+    pub fn post(&self, path: &str) -> RequestBuilder {
+        self.client.post(format!("http://{}{path}", self.address))
+    }
+
+    pub fn post_json(&self, path: &str, transfers: &[SignedTransfer]) -> RequestBuilder {
+        let transfers = transfers.iter().map(|&signed| signed.into()).collect();
+        self.post(path).json(&Submission { network: self.network.id(), transfers })
+    }
+
+    pub fn post_binary(&self, path: &str, transfers: &[SignedTransfer]) -> RequestBuilder {
+        let submission =
+            stream::Submission { network: self.network.id(), transfers: transfers.into() };
+        self.post(path).header(CONTENT_TYPE, stream::CONTENT_TYPE).body(encode(&submission))
+    }
+
+    /// Sends the request again for as long as the node says that it is busy.
+    pub async fn patiently(&self, request: RequestBuilder) -> Response {
+        let is_busy = |response: &Response| matches!(response.status().as_u16(), 429 | 503);
+        eventually(async || {
+            Some(request.try_clone()?.send().await.unwrap()).filter(|response| !is_busy(response))
+        })
+        .await
+    }
+
+    pub async fn read<T: DeserializeOwned>(&self, path: &str) -> T {
+        self.patiently(self.get(path)).await.error_for_status().unwrap().json().await.unwrap()
+    }
+
+    pub async fn ask(&self, path: &str, transfers: &[SignedTransfer]) -> Answer {
+        let response = self.patiently(self.post_json(path, transfers)).await;
+        response.error_for_status().unwrap().json().await.unwrap()
+    }
+
+    pub async fn submit(&self, transfers: &[SignedTransfer]) -> Answer {
+        self.ask("/v1/transfers?wait_ms=60000", transfers).await
+    }
+}
