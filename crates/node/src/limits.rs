@@ -163,8 +163,22 @@ pub const STORE_DESCENDANTS_MAX: usize = 4096;
 
 // Spreading
 
-/// The shortest that a batch gathers transfers.
-pub const CUT_INTERVAL_MIN: Duration = Duration::from_millis(10);
+/// The shortest that a batch gathers transfers grows with the network, within these bounds.
+pub const TICK_A_VALIDATOR: Duration = Duration::from_micros(100);
+pub const TICK_MIN: Duration = Duration::from_millis(3);
+pub const TICK_MAX: Duration = Duration::from_millis(10);
+
+/// How many times in one such tick a validator may tell the leader of new batches.
+pub const REPORTS_A_TICK: u32 = 3;
+
+/// Batches that one validator reports in one view.
+pub const REPORTED_BATCHES_MAX: usize = 16_384;
+
+/// A proposal for a view further than this from ours is dropped. If it matters, it is fetched.
+pub const PROPOSAL_VIEWS_AWAY_MAX: u64 = 4;
+
+/// Proposals that wait at once for their batches to arrive.
+pub const PROPOSALS_EXPANDING: usize = 16;
 
 /// For this long before a block is due, batches are cut as often as they ever are.
 pub const CUT_HASTE: Duration = Duration::from_millis(80);
@@ -197,7 +211,8 @@ pub const HOLDINGS_WAIT: Duration = Duration::from_millis(100);
 pub const PROPOSALS_A_LEADER: usize = 2;
 
 /// How long the parts of a proposal get to arrive unasked.
-pub const PROPOSAL_GRACE: Duration = Duration::from_millis(600);
+pub const PROPOSAL_GRACE: Duration = Duration::from_millis(40);
+pub const CODED_GRACE: Duration = Duration::from_millis(600);
 
 /// How long one peer has to supply something before a second is asked too.
 pub const PROPOSAL_PATIENCE: Duration = Duration::from_millis(80);

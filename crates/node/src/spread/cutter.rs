@@ -3,12 +3,15 @@
 //! Large batches are cheap and small ones are quick. Blocks come on a schedule, so only the last
 //! batches before a block need to be quick.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use tollway_protocol::{Batch, limits::BATCH_TRANSFERS_MAX};
 
 use super::{Pooled, Spread};
-use crate::{Priority, limits};
+use crate::{
+    Priority, limits,
+    peers::{Channel, To},
+};
 
 impl Spread {
     pub(super) async fn cut_batches(self) {
@@ -16,7 +19,8 @@ impl Spread {
             self.uncut.until(|uncut| !uncut.is_empty()).await;
             let started = self.host.clock();
             let full = self.uncut.until(|uncut| uncut.len() >= BATCH_TRANSFERS_MAX);
-            self.host.timeout(patience(self.next_block_in()), full).await;
+            let spare = self.next_block_in().saturating_sub(limits::CUT_HASTE);
+            self.host.timeout(spare * 2 / 3 + self.tick(), full).await;
 
             let transfers = self.uncut.update(std::mem::take);
             let cut = move || -> Vec<_> {
@@ -25,7 +29,11 @@ impl Spread {
             };
             for batch in self.host.compute(Priority::Vote, cut).await {
                 let batch = Arc::new(batch);
-                self.send_batch(&batch);
+                if *super::CODED {
+                    self.send_batch(&batch);
+                } else {
+                    self.peers.send(To::All, Channel::Batches, batch.bytes().clone());
+                }
                 self.store.stage(&batch);
                 let pooled = Pooled { batch, is_checked: true };
                 self.pool.update(|pool| pool.insert(self.peers.me(), pooled));
@@ -33,9 +41,4 @@ impl Spread {
             self.metrics.stages.observe("cut", self.host.since(started));
         }
     }
-}
-
-/// How long a batch may gather transfers: half the time that is to spare, and a little more.
-fn patience(next_block_in: Duration) -> Duration {
-    next_block_in.saturating_sub(limits::CUT_HASTE) / 2 + limits::CUT_INTERVAL_MIN
 }

@@ -1,11 +1,18 @@
-//! What validators tell a leader before it proposes: how much they can execute.
+//! What validators tell a leader before it proposes: which batches they hold, and how much they
+//! can execute.
+//!
+//! A leader names only batches that a quorum says it holds. So a gateway gains nothing by showing a
+//! batch to the leader alone, and even if f of those reports are lies, f + 1 honest validators can
+//! supply the rest.
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_macros::select;
+use foldhash::HashSet;
 use futures::StreamExt;
 use tollway_ledger::throttle;
-use tollway_protocol::{Height, decode, encode};
+use tollway_protocol::{Hash, Height, decode, encode};
 
 use super::Spread;
 use crate::{
@@ -13,52 +20,113 @@ use crate::{
     peers::{Channel, PeerId, To},
 };
 
+/// Enough of a batch's name that no one can find two batches that share it.
+pub type HalfName = [u8; 16];
+
+pub fn half_name(name: Hash) -> HalfName {
+    *name.0.first_chunk().expect("a hash is longer")
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Holdings {
     pub view: u64,
     pub executed: Height,
     pub budget: u32,
+    /// Besides those already reported in this view.
+    pub batches: Vec<HalfName>,
 }
 
-/// The latest from each validator.
-pub type Reports = BTreeMap<PeerId, Holdings>;
+/// All that one validator has said in the latest view in which it said anything.
+#[derive(Default)]
+struct Report {
+    view: u64,
+    executed: Height,
+    budget: u32,
+    batches: HashSet<HalfName>,
+}
+
+#[derive(Default)]
+pub struct Reports(BTreeMap<PeerId, Report>);
+
+impl Reports {
+    fn add(&mut self, validator: PeerId, holdings: Holdings) {
+        let report = self.0.entry(validator).or_default();
+        if report.view != holdings.view {
+            report.batches.clear();
+        }
+        let room = limits::REPORTED_BATCHES_MAX.saturating_sub(report.batches.len());
+        report.batches.extend(holdings.batches.into_iter().take(room));
+        (report.view, report.executed, report.budget) =
+            (holdings.view, holdings.executed, holdings.budget);
+    }
+
+    fn of_view(&self, view: u64) -> impl Iterator<Item = &Report> {
+        self.0.values().filter(move |report| report.view == view)
+    }
+
+    pub fn reporters(&self, view: u64) -> usize {
+        self.of_view(view).count()
+    }
+
+    /// Whether `others` validators say that they hold the batch.
+    pub fn is_held(&self, view: u64, name: Hash, others: usize) -> bool {
+        let holders = self.of_view(view).filter(|report| report.batches.contains(&half_name(name)));
+        holders.take(others).count() == others
+    }
+
+    /// The size of block that a quorum can execute, this node's `own` budget among them.
+    pub fn budget(&self, view: u64, own: u32, quorum: usize) -> u32 {
+        let budgets: Vec<u32> =
+            self.of_view(view).map(|report| report.budget).chain([own]).collect();
+        throttle::agreed(&budgets, quorum.min(budgets.len()))
+    }
+
+    pub fn executed_by(&self, validator: PeerId) -> Option<Height> {
+        Some(self.0.get(&validator)?.executed)
+    }
+}
 
 impl Spread {
     pub(super) async fn report_holdings(self) {
-        let mut view = 0;
         loop {
-            view = self.view.find(|&current| (current > view).then_some(current)).await;
-            let early = self.next_block_in().saturating_sub(limits::HOLDINGS_LEAD);
-            self.host.timeout(early, self.view.until(|&current| current > view)).await;
-            let executed = self.execution.read(|chain| Some(chain.executed()?.height()));
-            let executed = executed.unwrap_or_default();
-            let holdings = Holdings { view, executed, budget: self.execution.budget() };
-            self.peers.send(To::One(self.leaders.of(view)), Channel::Holdings, encode(&holdings));
+            let view = self.view.get();
+            select! {
+                _ = self.view.until(|&current| current > view) => {},
+                _ = self.report_in(view) => {},
+            }
         }
+    }
+
+    /// Reports the whole pool shortly before the block is due, and then each arrival. Never ends.
+    async fn report_in(&self, view: u64) {
+        self.host.sleep(self.next_block_in().saturating_sub(limits::HOLDINGS_LEAD)).await;
+        let leader = self.leaders.of(view);
+        let is_proposed = || self.proposals.read(|proposals| proposals.has(leader, view));
+        let mut reported = 0;
+        while leader != self.peers.me() && !is_proposed() {
+            let (batches, arrivals) = self.pool.read(|pool| {
+                let new = pool.since(reported).map(|(_, pooled)| half_name(pooled.batch.name()));
+                (new.take(limits::REPORTED_BATCHES_MAX).collect(), pool.arrivals())
+            });
+            let executed = self.execution.read(|chain| Some(chain.executed()?.height()));
+            let (executed, budget) = (executed.unwrap_or_default(), self.execution.budget());
+            let holdings = Holdings { view, executed, budget, batches };
+            self.peers.send(To::One(leader), Channel::Holdings, encode(&holdings));
+            reported = arrivals;
+            self.host.sleep(self.tick() / limits::REPORTS_A_TICK).await;
+            self.pool.until(|pool| pool.arrivals() > reported).await;
+        }
+        std::future::pending().await
     }
 
     pub(super) async fn take_holdings(self) {
         let mut inbox = self.peers.take_inbox(Channel::Holdings);
         while let Some((peer, bytes)) = inbox.next().await {
-            if let Ok(holdings) = decode::<Holdings>(&bytes)
+            if let Ok(holdings) = decode(&bytes)
                 && self.peers.is_validator(peer)
             {
-                self.reports.update(|reports| reports.insert(peer, holdings));
+                self.reports.update(|reports| reports.add(peer, holdings));
             }
         }
-    }
-
-    /// The size of block that a quorum can execute, as far as it says so in time.
-    pub(super) async fn agreed_budget(&self, view: u64) -> u32 {
-        let (own, quorum) = (self.execution.budget(), self.network.quorum());
-        let budgets = |reports: &Reports| -> Vec<u32> {
-            let current = reports.values().filter(|holdings| holdings.view == view);
-            current.map(|holdings| holdings.budget).chain([own]).collect()
-        };
-        let enough = self
-            .reports
-            .find(|reports| Some(budgets(reports)).filter(|budgets| budgets.len() >= quorum));
-        let budgets = self.host.timeout(limits::HOLDINGS_WAIT, enough).await;
-        budgets.map_or(own, |budgets| throttle::agreed(&budgets, quorum))
     }
 }

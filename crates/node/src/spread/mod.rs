@@ -13,12 +13,13 @@ use std::{ops::Deref, sync::Arc, time::Duration};
 use bytes::Bytes;
 pub use fetch::Need;
 use foldhash::{HashMap, HashSet};
-pub use holdings::Holdings;
 use holdings::Reports;
+pub use holdings::{Holdings, half_name};
 pub use intake::are_signed;
 use parking_lot::Mutex;
 pub use pool::Pooled;
 use pool::{Load, Pool};
+pub use proposals::Proposal;
 use proposals::Proposals;
 use tollway_protocol::{
     Block, Hash, Height, Network, SignedTransfer, Timestamp, encode, limits::BATCH_TRANSFERS_MAX,
@@ -28,10 +29,20 @@ use crate::{
     Host, Watch,
     execution::Execution,
     leaders::Leaders,
+    limits,
     metrics::Metrics,
     peers::{Channel, PeerId, Peers, To},
     store::Store,
 };
+
+/// For the contest between the two data paths: `TOLLWAY_SPREAD=coded` on every node.
+static CODED: std::sync::LazyLock<bool> =
+    std::sync::LazyLock::new(|| std::env::var("TOLLWAY_SPREAD").is_ok_and(|path| path == "coded"));
+
+/// How long the parts of a proposal get to arrive unasked.
+fn proposal_grace() -> Duration {
+    if *CODED { limits::CODED_GRACE } else { limits::PROPOSAL_GRACE }
+}
 
 /// Unordered transfers, beside what a block can take.
 #[derive(Clone, Copy, Debug)]
@@ -97,8 +108,13 @@ impl Spread {
             forgers: Mutex::default(),
         }));
         host.spawn("cut_batches", spread.clone().cut_batches());
-        host.spawn("follow_leaders", spread.clone().follow_leaders());
-        host.spawn("take_bulk", spread.clone().take_bulk());
+        if *CODED {
+            host.spawn("follow_leaders", spread.clone().follow_leaders());
+            host.spawn("take_bulk", spread.clone().take_bulk());
+        } else {
+            let inbox = spread.peers.take_inbox(Channel::Batches);
+            host.spawn("take_batches", spread.clone().take_batches(inbox));
+        }
         host.spawn("take_proposals", spread.clone().take_proposals());
         host.spawn("take_holdings", spread.clone().take_holdings());
         if spread.peers.is_validator(spread.peers.me()) {
@@ -133,24 +149,35 @@ impl Spread {
     /// most the size that a quorum can execute, halved `halvings` times.
     pub async fn candidates(&self, view: u64, parent: Hash, halvings: u32) -> Vec<Pooled> {
         let rules = self.network.rules();
-        let budget = self.agreed_budget(view).await.min(rules.block_transfers_max);
-        let room = Load {
-            transfers: u64::from(budget.unbounded_shr(halvings)).max(BATCH_TRANSFERS_MAX as u64),
-            batches: rules.block_batches_max.into(),
-        };
         let named: HashSet<Hash> = self.execution.read(|chain| {
             let ordered = chain.ordered().map(|header| header.height);
             let unordered =
                 chain.lineage(parent).filter(|held| Some(held.block.height()) > ordered);
             unordered.flat_map(|held| held.block.batches()).map(|batch| batch.name()).collect()
         });
-        self.pool.read(|pool| pool.select(room, |name| !named.contains(&name)))
+        let (own, quorum) = (self.execution.budget(), self.network.quorum());
+        let heard = self.reports.until(|reports| reports.reporters(view) + 1 >= quorum);
+        self.host.timeout(limits::HOLDINGS_WAIT, heard).await;
+
+        self.reports.read(|reports| {
+            let budget = reports.budget(view, own, quorum).min(rules.block_transfers_max);
+            let room = Load {
+                transfers: budget.unbounded_shr(halvings).max(BATCH_TRANSFERS_MAX as u32).into(),
+                batches: rules.block_batches_max.into(),
+            };
+            let is_eligible = |name| {
+                !named.contains(&name) && (*CODED || reports.is_held(view, name, quorum - 1))
+            };
+            self.pool.read(|pool| pool.select(room, is_eligible))
+        })
     }
 
     /// Sends out a block that this node proposes.
     pub fn announce(&self, block: &Arc<Block>) {
-        self.peers.send(To::All, Channel::Proposals, encode(block.outline()));
-        self.host.spawn("send_shards", self.clone().send_shards(block.clone()));
+        self.peers.send(To::All, Channel::Proposals, encode(&Proposal::from(block.outline())));
+        if *CODED {
+            self.host.spawn("send_shards", self.clone().send_shards(block.clone()));
+        }
     }
 
     /// For each of a block's batches, whether all its signatures were checked on arrival.
@@ -179,7 +206,13 @@ impl Spread {
 
     /// How far a validator said it had executed, when this node last led.
     pub fn executed_by(&self, peer: PeerId) -> Option<Height> {
-        self.reports.read(|reports| Some(reports.get(&peer)?.executed))
+        self.reports.read(|reports| reports.executed_by(peer))
+    }
+
+    /// The shortest that a batch gathers transfers. Each costs a message to every validator.
+    fn tick(&self) -> Duration {
+        let validators = self.network.validators().len() as u32;
+        (limits::TICK_A_VALIDATOR * validators).clamp(limits::TICK_MIN, limits::TICK_MAX)
     }
 
     /// The time until the next block is due, by this node's clock.

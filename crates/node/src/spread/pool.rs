@@ -34,7 +34,7 @@ pub struct Load {
 pub struct Pool {
     /// By order of arrival.
     slots: BTreeMap<u64, Slot>,
-    numbers: HashMap<Hash, u64>,
+    numbers: BTreeMap<Hash, u64>,
     arrivals: u64,
     lanes: HashMap<PeerId, Load>,
     total: Load,
@@ -73,6 +73,19 @@ impl Pool {
 
     pub fn get(&self, name: Hash) -> Option<&Pooled> {
         Some(&self.slots[self.numbers.get(&name)?].pooled)
+    }
+
+    /// Some batch whose name starts with these bytes.
+    pub fn starting_with(&self, prefix: &[u8]) -> Option<&Batch> {
+        let mut lowest = Hash::ZERO;
+        lowest.0[..prefix.len()].copy_from_slice(prefix);
+        let (name, number) = self.numbers.range(lowest..).next()?;
+        name.0.starts_with(prefix).then(|| &*self.slots[number].pooled.batch)
+    }
+
+    /// How many batches have ever arrived.
+    pub fn arrivals(&self) -> u64 {
+        self.arrivals
     }
 
     pub fn lane(&self, lane: PeerId) -> Load {

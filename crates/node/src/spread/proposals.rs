@@ -1,15 +1,57 @@
-//! The outlines that leaders have sent lately, judged or not.
+//! Proposals on the wire, and the outlines that leaders have sent lately, judged or not.
+//!
+//! A leader sends its outline to everyone at the worst moment, so it abbreviates the names of the
+//! batches. A node that cannot expand them, or expands them wrongly, asks for the outline in full.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
-use tollway_protocol::{Hash, Outline, decode};
+use tollway_protocol::{Entry, Hash, Header, Outline, decode};
 
-use super::Spread;
+use super::{Pool, Spread};
 use crate::{
     limits,
     peers::{Channel, PeerId},
 };
+
+pub type ShortName = [u8; 5];
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    pub header: Header,
+    pub batches: Vec<ShortName>,
+    /// The entries that leave anything out, by number, and the places that each leaves out.
+    pub omitted: BTreeMap<u32, Vec<u16>>,
+}
+
+impl From<&Outline> for Proposal {
+    fn from(Outline { header, entries }: &Outline) -> Self {
+        let short = |entry: &Entry| *entry.batch.0.first_chunk().expect("a hash is longer");
+        let omitting = (0..).zip(entries).filter(|(_, entry)| !entry.omitted.is_empty());
+        Self {
+            header: header.clone(),
+            batches: entries.iter().map(short).collect(),
+            omitted: omitting.map(|(number, entry)| (number, entry.omitted.clone())).collect(),
+        }
+    }
+}
+
+impl Proposal {
+    /// A guess at the outline, if the pool has a batch for every short name.
+    fn expand(&self, pool: &Pool) -> Option<Outline> {
+        // The last to be named are the likeliest not to have arrived.
+        let batches: Vec<_> = self
+            .batches
+            .iter()
+            .rev()
+            .map(|short| pool.starting_with(short))
+            .collect::<Option<_>>()?;
+        let omitted = (0..).map(|number| self.omitted.get(&number).cloned().unwrap_or_default());
+        let entries = Entry::list(batches.into_iter().rev().zip(omitted));
+        Some(Outline { header: self.header.clone(), entries })
+    }
+}
 
 /// Each leader displaces only its own.
 #[derive(Default)]
@@ -18,6 +60,10 @@ pub struct Proposals(BTreeMap<PeerId, VecDeque<(Hash, Outline)>>);
 impl Proposals {
     pub fn get(&self, hash: Hash) -> Option<&Outline> {
         self.0.values().flatten().find(|(known, _)| *known == hash).map(|(_, outline)| outline)
+    }
+
+    pub fn has(&self, leader: PeerId, view: u64) -> bool {
+        self.0.get(&leader).into_iter().flatten().any(|(_, outline)| outline.header.view == view)
     }
 
     fn insert(&mut self, leader: PeerId, outline: Outline) {
@@ -29,15 +75,23 @@ impl Proposals {
 
 impl Spread {
     pub(super) async fn take_proposals(self) {
-        let mut inbox = self.peers.take_inbox(Channel::Proposals);
-        while let Some((peer, bytes)) = inbox.next().await {
-            if let Ok(outline) = decode::<Outline>(&bytes)
-                && self.leaders.of(outline.header.view) == peer
-                && outline.is_well_formed(self.network.rules())
+        let proposals =
+            self.peers.take_inbox(Channel::Proposals).filter_map(async |(peer, bytes)| {
+                let proposal: Proposal = decode(&bytes).ok()?;
+                let view = proposal.header.view;
+                let is_timely = view.abs_diff(self.view.get()) <= limits::PROPOSAL_VIEWS_AWAY_MAX;
+                let fits =
+                    proposal.batches.len() <= self.network.rules().block_batches_max as usize;
+                (is_timely && fits && self.leaders.of(view) == peer).then_some((peer, proposal))
+            });
+        let take = async |(leader, proposal): (PeerId, Proposal)| {
+            let expanded = self.pool.find(|pool| proposal.expand(pool));
+            if let Some(outline) = self.host.timeout(super::proposal_grace(), expanded).await
                 && outline.is_whole()
             {
-                self.proposals.update(|proposals| proposals.insert(peer, outline));
+                self.proposals.update(|proposals| proposals.insert(leader, outline));
             }
-        }
+        };
+        proposals.for_each_concurrent(limits::PROPOSALS_EXPANDING, take).await;
     }
 }
