@@ -6,6 +6,7 @@ mod exit;
 mod export;
 mod http;
 mod output;
+mod payments;
 mod setup;
 
 use std::{path::PathBuf, process::ExitCode};
@@ -36,6 +37,8 @@ struct Arguments {
 enum Command {
     /// Run a test network on this machine until interrupted, making it first if need be.
     Devnet(devnet::Options),
+    #[command(flatten)]
+    Payments(payments::Command),
     /// Write a test network: genesis, and a folder for each node.
     Init {
         /// The folder to write.
@@ -64,6 +67,7 @@ impl Command {
     fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
             Self::Devnet(options) => devnet::run(options, output),
+            Self::Payments(command) => payments::run(command, output),
             Self::Init { dir, options } => output.print(&init::run(&dir, &options)?),
             Self::Keygen(options) => output.print(&ceremony::keygen(options)?),
             Self::Genesis(options) => output.print(&ceremony::genesis(&options)?),

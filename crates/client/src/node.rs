@@ -70,10 +70,14 @@ impl Node {
         self.post("certificates", transfers, wait).await
     }
 
+    /// The node's view of itself, which may be stale.
     pub async fn status(&self) -> Result<api::Status, Error> {
-        let status: api::Status = json(self.get("status")).await?;
-        let is_ours = status.network == self.verifier.network.id();
-        require(is_ours, "it is of another network").map(|()| status)
+        self.status_at("status").await
+    }
+
+    /// The same, but refused unless the node can give fresh answers.
+    pub async fn ready(&self) -> Result<api::Status, Error> {
+        self.status_at("ready").await
     }
 
     /// With a proof, `balance` and `height` are verified. `key` and `spendable` never are.
@@ -192,6 +196,12 @@ impl Node {
             .timeout(wait.saturating_add(limits::ANSWER_GRACE))
             .body(encode(&submission));
         Ok(Attempt::new(self.verifier.clone(), submission.transfers, send(request).await?))
+    }
+
+    async fn status_at(&self, path: &str) -> Result<api::Status, Error> {
+        let status: api::Status = json(self.get(path)).await?;
+        let is_ours = status.network == self.verifier.network.id();
+        require(is_ours, "it is of another network").map(|()| status)
     }
 
     fn get(&self, path: &str) -> RequestBuilder {

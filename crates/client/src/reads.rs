@@ -7,7 +7,7 @@ use std::{
 
 use tokio::task::JoinSet;
 use tollway_protocol::{
-    AccountId, Code, Height, Receipt, SignedTransfer, Transfer,
+    AccountId, Code, Height, Receipt, SignedTransfer, Timestamp, Transfer, TransferId,
     api::{self, Stage},
 };
 
@@ -34,6 +34,19 @@ impl Client {
         self.read(timeout, Some(Code::UnknownAccount), read).await
     }
 
+    /// How far a transfer has come, verified as [`Node::transfer`] says. Only [`Self::resolve`] can
+    /// say for certain that it is not in the ledger.
+    pub async fn transfer(
+        &self,
+        from: AccountId,
+        id: TransferId,
+        expires_at: Option<Timestamp>,
+        timeout: Duration,
+    ) -> Result<api::TransferReport, Error> {
+        let read = |node: Node| async move { node.transfer(from, id, expires_at).await };
+        self.read(timeout, Some(Code::Pruned), read).await
+    }
+
     /// Waits until an ordered transfer is settled, and returns its verified receipt.
     pub async fn receipt(
         &self,
@@ -54,6 +67,12 @@ impl Client {
     /// A committed block, verified as [`Node::block`] says. Waits for one that is yet to come.
     pub async fn block(&self, height: Height, timeout: Duration) -> Result<api::Block, Error> {
         self.read(timeout, Some(Code::Pruned), |node| async move { node.block(height).await }).await
+    }
+
+    /// The highest block that some ready node can prove committed.
+    pub async fn latest_block(&self, timeout: Duration) -> Result<api::Block, Error> {
+        let read = |node: Node| async move { node.block(node.ready().await?.ordered_height).await };
+        self.read(timeout, None, read).await
     }
 
     /// Asks one node, then the next whenever one fails or is slow, in rounds until time runs out.

@@ -1,0 +1,103 @@
+//! Looking up a balance or a transfer.
+
+use std::fmt;
+
+use anyhow::Result;
+use clap::Args;
+use serde::Serialize;
+use tollway_client::Error;
+use tollway_protocol::{
+    AccountId, Code, Height, Position, Timestamp, TransferId,
+    api::{self, Stage},
+};
+
+use super::Connection;
+use crate::exit::Exit;
+
+#[derive(Args)]
+pub struct BalanceOptions {
+    /// The account's number.
+    account: AccountId,
+    /// Take in every block up to this one, waiting for it to settle [default: the latest]
+    #[arg(long, value_name = "HEIGHT")]
+    min_height: Option<Height>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Args)]
+pub struct TransferOptions {
+    /// The account that sent it.
+    from: AccountId,
+    /// Its id, as `pay` shows it.
+    id: TransferId,
+    /// Its expiry in milliseconds since 1970, without which only a recent transfer is found.
+    #[arg(long, value_name = "MS")]
+    expires_at: Option<Timestamp>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Serialize)]
+pub struct Balance(api::Account);
+
+#[derive(Serialize)]
+pub struct Report(api::TransferReport);
+
+pub async fn balance(options: BalanceOptions) -> Result<Balance> {
+    let (client, timeout) = (options.connection.client()?, *options.connection.timeout);
+    let min_height = match options.min_height {
+        Some(height) => height,
+        None => client.latest_block(timeout).await.map_err(explain)?.height,
+    };
+    Ok(Balance(client.balance(options.account, Some(min_height), timeout).await.map_err(explain)?))
+}
+
+pub async fn transfer(options: TransferOptions) -> Result<Report> {
+    let TransferOptions { from, id, expires_at, connection } = options;
+    let report = connection.client()?.transfer(from, id, expires_at, *connection.timeout).await;
+    Ok(Report(report.map_err(explain)?))
+}
+
+fn explain(error: Error) -> anyhow::Error {
+    let exit = match error.code() {
+        Some(Code::UnknownAccount) => Exit::Refused,
+        _ if error.is_lie() => Exit::Unproven,
+        _ => return error.into(),
+    };
+    anyhow::Error::new(error).context(exit)
+}
+
+impl fmt::Display for Balance {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let api::Account { account, balance, height, spendable, .. } = self.0;
+        write!(
+            formatter,
+            "Account {account} holds {balance} after block {height} (verified against genesis).\n\
+             The node says that it can spend {spendable} now."
+        )
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self.0.status {
+            Stage::Unknown => "Unknown to the node asked, which proves nothing. `resolve` does.",
+            Stage::Pending => "Accepted by the node asked, and not yet ordered.",
+            Stage::Expired => "Expired, says the node asked. `resolve` makes sure.",
+            Stage::Ordered => "Ordered (verified against genesis), and not yet executed.",
+            Stage::Executed => "Ordered (verified against genesis) and executed.",
+            Stage::Settled => "Settled (position and receipt verified against genesis).",
+        })?;
+        if let Some(Position { height, index }) = self.0.position {
+            write!(formatter, "\n  position  block {height}, index {index}")?;
+        }
+        if let Some(receipt) = self.0.receipt {
+            write!(formatter, "\n  fee       {}", receipt.fee)?;
+            if let Some(account) = receipt.opened {
+                write!(formatter, "\n  opened    account {account}")?;
+            }
+        }
+        Ok(())
+    }
+}

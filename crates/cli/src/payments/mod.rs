@@ -1,0 +1,162 @@
+//! The commands of someone who has an account.
+
+mod look;
+mod pay;
+mod record;
+
+use std::{
+    fmt, fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail};
+use clap::{Args, Subcommand};
+use serde::Serialize;
+use tollway_client::Client;
+use tollway_node::process::{Folder, secret_file};
+use tollway_protocol::{AccountId, Amount, Network, Payee, PublicKey, SecretKey};
+
+use crate::output::Output;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Pay an account, wait for the certificate, and save it.
+    #[command(after_help = pay::HELP)]
+    Pay {
+        /// The account to pay.
+        #[arg(long, value_name = "ACCOUNT")]
+        to: AccountId,
+        /// How much, in minor units. The fee comes on top.
+        #[arg(long)]
+        amount: Amount,
+        #[command(flatten)]
+        options: pay::Options,
+    },
+    /// Show an account's balance, proved against genesis.
+    Balance(look::BalanceOptions),
+    /// Make a secret key for a new account, and show its public key.
+    NewKey {
+        /// The file to write, which only you can read. It is never overwritten.
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Open an account for a public key, at a sponsor's expense, and show its number.
+    #[command(after_help = pay::HELP)]
+    Open {
+        /// The public key that will spend from the account, as `new-key` shows it.
+        #[arg(long, value_name = "PUBLIC_KEY")]
+        owner: PublicKey,
+        /// What the sponsor puts in it. The opening fee comes on top.
+        #[arg(long, default_value_t = Amount::ZERO)]
+        amount: Amount,
+        #[command(flatten)]
+        options: pay::Options,
+    },
+    /// Show how far a transfer has come, and its receipt.
+    Transfer(look::TransferOptions),
+    /// Find out for certain whether a saved payment happened, without sending it.
+    Resolve(pay::ResolveOptions),
+    /// Check a saved payment's certificate against genesis, with no network.
+    Verify {
+        /// A file that `pay` or `open` saved.
+        file: PathBuf,
+        #[command(flatten)]
+        trust: Trust,
+    },
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(command: Command, output: Output) -> Result<()> {
+    match command {
+        Command::Pay { to, amount, options } => {
+            output.print(&pay::pay(Payee::Account(to), amount, options).await?)
+        }
+        Command::Open { owner, amount, options } => {
+            output.print(&pay::pay(Payee::New(owner), amount, options).await?)
+        }
+        Command::Resolve(options) => output.print(&pay::resolve(options).await?),
+        Command::Verify { file, trust } => output.print(&pay::verify(file, &trust.network()?)?),
+        Command::Balance(options) => output.print(&look::balance(options).await?),
+        Command::Transfer(options) => output.print(&look::transfer(options).await?),
+        Command::NewKey { out } => output.print(&new_key(out)?),
+    }
+}
+
+/// Where genesis is, which is all that these commands trust.
+#[derive(Args)]
+#[command(next_help_heading = "Network")]
+pub struct Trust {
+    /// A network's folder, with genesis.json and cluster.json.
+    #[arg(long, env = "TOLLWAY_DIR", required_unless_present = "genesis")]
+    dir: Option<PathBuf>,
+    /// The network's genesis.json, in place of a folder.
+    #[arg(long, env = "TOLLWAY_GENESIS", value_name = "FILE")]
+    genesis: Option<PathBuf>,
+}
+
+impl Trust {
+    fn folder(&self) -> Option<Folder> {
+        self.dir.as_ref().map(Folder::new)
+    }
+
+    fn network(&self) -> Result<Network> {
+        match &self.genesis {
+            Some(path) => Ok(Network::new(read_json(path)?)?),
+            None => self.folder().context("give --dir or --genesis")?.network(),
+        }
+    }
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Network")]
+struct Connection {
+    #[command(flatten)]
+    trust: Trust,
+    /// Nodes to go through, in place of those in the folder. Give several, to outlast failures.
+    #[arg(long = "node", env = "TOLLWAY_NODES", value_name = "URL", value_delimiter = ',')]
+    nodes: Vec<String>,
+    /// How long to keep trying.
+    #[arg(long, default_value = "1m")]
+    timeout: humantime::Duration,
+}
+
+impl Connection {
+    fn client(&self) -> Result<Client> {
+        let network = self.trust.network()?.into();
+        let nodes = match (self.nodes.is_empty(), self.trust.folder()) {
+            (false, _) => self.nodes.clone(),
+            (true, Some(folder)) => {
+                folder.cluster()?.nodes.into_iter().map(|node| node.api).collect()
+            }
+            (true, None) => bail!("give --node, or a --dir that lists the nodes"),
+        };
+        Ok(Client::new(network, nodes)?)
+    }
+}
+
+#[derive(Serialize)]
+struct NewKey {
+    file: PathBuf,
+    public_key: PublicKey,
+}
+
+fn new_key(file: PathBuf) -> Result<NewKey> {
+    let key = SecretKey::generate();
+    secret_file::create(&file, &key.seed())?;
+    Ok(NewKey { file, public_key: key.public() })
+}
+
+impl fmt::Display for NewKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (file, key) = (self.file.display(), self.public_key);
+        write!(
+            formatter,
+            "The secret key is in {file}. A sponsor opens its account with:\n  open --owner {key}"
+        )
+    }
+}
+
+fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> Result<T> {
+    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
+    read().with_context(|| format!("cannot read {}", path.display()))
+}

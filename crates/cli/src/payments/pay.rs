@@ -1,0 +1,193 @@
+//! Paying exactly once: sign, save, send, and save the certificate.
+
+use std::{
+    fmt,
+    io::IsTerminal,
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use clap::Args;
+use serde::Serialize;
+use tollway_client::{Client, Outcome};
+use tollway_node::process::secret_file;
+use tollway_protocol::{
+    AccountId, Amount, Code, Network, Payee, Position, SecretKey, SignedTransfer, Timestamp,
+    Transfer, api,
+};
+
+use super::{Connection, record::Record};
+use crate::exit::Exit;
+
+pub const HELP: &str = "\
+The signed transfer is saved before it is sent. If the command is interrupted, or ends with
+exit code 4, run it again with --save naming that file: it can never pay twice.";
+
+/// Short, because a payment that is refused for want of funds has no certain outcome before then.
+const LIFETIME: Duration = Duration::from_secs(15);
+
+/// How long a payment takes before the user is told what is going on.
+const QUIET_TIME: Duration = Duration::from_secs(3);
+
+#[derive(Args)]
+#[group(skip)]
+pub struct Options {
+    /// The account that pays.
+    #[arg(long, value_name = "ACCOUNT")]
+    from: AccountId,
+    /// The file with that account's secret key. A test network's folder has every first account's.
+    #[arg(long, env = "TOLLWAY_KEY", value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// Where to keep the payment and its certificate. If the file exists, the payment in it is
+    /// finished and no other is made [default: payments/ID.json, in the network's folder if any]
+    #[arg(long, value_name = "FILE")]
+    save: Option<PathBuf>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Args)]
+pub struct ResolveOptions {
+    /// A file that `pay` or `open` saved.
+    file: PathBuf,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Serialize)]
+pub struct Paid {
+    #[serde(flatten)]
+    transfer: api::Transfer,
+    position: Position,
+    /// Known only with a network, since the certificate comes before execution.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    opened: Option<AccountId>,
+    file: PathBuf,
+}
+
+pub async fn pay(to: Payee, amount: Amount, options: Options) -> Result<Paid> {
+    let (client, timeout) = (options.connection.client()?, *options.connection.timeout);
+    let (file, record) = match &options.save {
+        Some(file) if file.try_exists()? => {
+            let record = Record::read(file, client.network())?;
+            let saved = record.signed().transfer;
+            let is_same = (saved.from, saved.to, saved.amount) == (options.from, to, amount);
+            ensure!(is_same, "{} holds another payment", file.display());
+            (file.clone(), record)
+        }
+        _ => {
+            let signed = sign(&client, to, amount, &options)?;
+            let folder = options.connection.trust.dir.clone().unwrap_or_default().join("payments");
+            let file = options.save.unwrap_or(folder.join(format!("{}.json", signed.transfer.id)));
+            let record = Record::create(&file, client.network(), signed)?;
+            (file, record)
+        }
+    };
+    let signed = [record.signed()];
+    finish(&client, file, record, timeout, client.deliver(&signed, timeout)).await
+}
+
+pub async fn resolve(ResolveOptions { file, connection }: ResolveOptions) -> Result<Paid> {
+    let (client, timeout) = (connection.client()?, *connection.timeout);
+    let record = Record::read(&file, client.network())?;
+    let signed = [record.signed()];
+    finish(&client, file, record, timeout, client.resolve(&signed, timeout)).await
+}
+
+pub fn verify(file: PathBuf, network: &Network) -> Result<Paid> {
+    let record = Record::read(&file, network).context(Exit::Unproven)?;
+    let position = record.position(network)?;
+    let position =
+        position.context("the file has no certificate yet: `resolve` it").context(Exit::Unknown)?;
+    Ok(Paid { transfer: record.signed().into(), position, opened: None, file })
+}
+
+fn sign(client: &Client, to: Payee, amount: Amount, options: &Options) -> Result<SignedTransfer> {
+    let key = match (&options.key, options.connection.trust.folder()) {
+        (Some(file), _) => SecretKey::from_seed(secret_file::read(file)?),
+        (None, folder) => {
+            let is_first = options.from.0 < client.network().genesis().state.accounts;
+            let seed = folder.filter(|_| is_first).and_then(|folder| folder.test_seed().ok());
+            let seed = seed.with_context(|| format!("give --key for account {}", options.from))?;
+            seed.account_key(options.from)
+        }
+    };
+    let terms = client.terms(options.from, to, amount);
+    let expires_at = terms.expires_at.min(Timestamp::from(SystemTime::now()).plus(LIFETIME));
+    terms.worst_case_debit(client.network().rules()).context(Exit::Refused)?;
+    Ok(Transfer { expires_at, ..terms }.sign(client.network(), &key))
+}
+
+/// Runs `errand` unless the record has its certificate already.
+async fn finish(
+    client: &Client,
+    file: PathBuf,
+    mut record: Record,
+    timeout: Duration,
+    errand: impl Future<Output = Vec<Outcome>>,
+) -> Result<Paid> {
+    let signed = record.signed();
+    let position = match record.position(client.network())? {
+        Some(position) => position,
+        None => match explaining_delay(errand, &file).await.remove(0) {
+            Outcome::Certified { position, certificate } => {
+                // Plain failure would invite paying again.
+                record.certify(&file, (*certificate).clone()).context(Exit::Unknown)?;
+                position
+            }
+            Outcome::Refused(code) => return Err(anyhow!(code).context(Exit::Refused)),
+            Outcome::Expired { last_refusal } => {
+                let why = because(last_refusal);
+                return Err(anyhow!("it expired unpaid{why}").context(Exit::Refused));
+            }
+            Outcome::Unknown { last_refusal, .. } => {
+                let (why, file) = (because(last_refusal), file.display());
+                let advice = anyhow!("no certificate came{why}. Ask later with `resolve {file}`");
+                return Err(advice.context(Exit::Unknown));
+            }
+        },
+    };
+    let mut opened = None;
+    if let Payee::New(_) = signed.transfer.to {
+        let advice = || format!("it is open, but for its number `resolve {}`", file.display());
+        let receipt = client.receipt(&signed, timeout).await;
+        opened = receipt.with_context(advice).context(Exit::Unknown)?.opened;
+    }
+    Ok(Paid { transfer: signed.into(), position, opened, file })
+}
+
+async fn explaining_delay<T>(errand: impl Future<Output = T>, file: &Path) -> T {
+    let mut errand = std::pin::pin!(errand);
+    if let Ok(outcome) = tokio::time::timeout(QUIET_TIME, &mut errand).await {
+        return outcome;
+    }
+    if std::io::stderr().is_terminal() {
+        eprintln!("Waiting for {} to be ordered or to expire.", file.display());
+    }
+    errand.await
+}
+
+fn because(refusal: Option<Code>) -> String {
+    refusal.map(|code| format!(" ({}: {code})", code.name())).unwrap_or_default()
+}
+
+impl fmt::Display for Paid {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let api::Transfer { from, to, amount, id, .. } = self.transfer;
+        let payee = match (to, self.opened) {
+            (api::Payee::Account(account), _) => format!("account {account}"),
+            (_, Some(account)) => format!("the new account {account}"),
+            (api::Payee::New { new }, None) => format!("a new account for {new}"),
+        };
+        let Position { height, index } = self.position;
+        write!(
+            formatter,
+            "Account {from} paid {amount} to {payee}.\n\
+             \x20 id           {id}\n\
+             \x20 position     block {height}, index {index}\n\
+             \x20 certificate  {} (verified against genesis)",
+            self.file.display()
+        )
+    }
+}
