@@ -14,10 +14,10 @@ pub const TASK_BURN_ROUNDS_MIN: u64 = 250_000;
 pub const SENDER_SHARDS_MAX: usize = 64;
 
 /// The parts of the index of live ids. Each is locked, grown and swept on its own.
-pub const LIVE_SHARDS: usize = 256;
+pub const LIVE_SHARDS: usize = 64;
 
 /// The parts of that index that one commit clears of expired ids.
-pub const LIVE_SHARDS_SWEPT: usize = 16;
+pub const LIVE_SHARDS_SWEPT: usize = 4;
 
 /// How long an id outlives its expiry, for whoever is still judging a slightly earlier block.
 pub const LIVE_GRACE: Duration = Duration::from_secs(2);

@@ -19,7 +19,7 @@ use hashbrown::HashTable;
 use parking_lot::RwLock;
 use rayon::prelude::*;
 use tollway_protocol::{
-    AccountId, Height, Position, Timestamp, TransferId, limits::BLOCK_TRANSFERS_MAX,
+    AccountId, Height, Position, Timestamp, Transfer, TransferId, limits::BLOCK_TRANSFERS_MAX,
 };
 
 use crate::{
@@ -89,20 +89,54 @@ impl LiveIds {
     /// The latest committed transfer with this sender and id. One that is unexpired at the last
     /// commit's time is always found, and one that has expired may be for a while.
     pub fn find(&self, from: AccountId, id: TransferId) -> Option<Ordered> {
-        self.find_below(Height(u64::MAX), from, id)
+        self.find_below(from, id, Height(u64::MAX))
     }
 
     pub(crate) fn find_below(
         &self,
-        height: Height,
         from: AccountId,
         id: TransferId,
+        height: Height,
     ) -> Option<Ordered> {
         let (shard, tag) = self.locate(from, id);
-        let shard = self.index[shard].read();
+        self.search(&self.index[shard].read(), tag, (from, id), height)
+    }
+
+    /// [`Self::find_below`] for each transfer. Taking each lock once, and not once an id, lets the
+    /// cache misses overlap.
+    pub(crate) fn find_each(
+        &self,
+        transfers: &[&Transfer],
+        height: Height,
+    ) -> Vec<Option<Ordered>> {
+        let locate = |(index, transfer): (usize, &&Transfer)| {
+            let (shard, tag) = self.locate(transfer.from, transfer.id);
+            (shard, tag, index)
+        };
+        let mut sought: Vec<_> = transfers.iter().enumerate().map(locate).collect();
+        sought.sort_unstable_by_key(|&(shard, ..)| shard);
+        let mut found = vec![None; transfers.len()];
+        for run in sought.chunk_by(|one, other| one.0 == other.0) {
+            let shard = self.index[run[0].0].read();
+            for &(_, tag, index) in run {
+                let Transfer { from, id, .. } = *transfers[index];
+                found[index] = self.search(&shard, tag, (from, id), height);
+            }
+        }
+        found
+    }
+
+    #[inline]
+    fn search(
+        &self,
+        shard: &HashTable<Slot>,
+        tag: u64,
+        (from, id): (AccountId, TransferId),
+        below: Height,
+    ) -> Option<Ordered> {
         let slots = shard.iter_hash(Slot::spread(tag)).filter(|slot| slot.tag() == tag);
         let found = slots.filter_map(|&slot| self.blocks.read().confirm(slot, from, id));
-        found.filter(|found| found.position.height < height).max_by_key(|found| found.position)
+        found.filter(|found| found.position.height < below).max_by_key(|found| found.position)
     }
 
     /// Whether every id that was live at `time` is still here.

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use tollway_protocol::{AccountId, Amount, Code, Height, Rules, Timestamp, Transfer};
 
 use crate::{
-    LiveIds, State, Summary,
+    LiveIds, Ordered, State, Summary,
     admission::{Standing, decide},
     limits::TASK_ITEMS_MIN,
     summary::{Shard, by_sender},
@@ -97,13 +97,14 @@ impl Reserve {
     pub fn admit(&self, time: Timestamp, transfers: &[&Transfer]) -> Admission {
         // The lookups are the slow part, and need no order. Apart from the rest, they are spread
         // evenly even when one sender fills the block.
-        let standings = transfers.par_iter().with_min_len(TASK_ITEMS_MIN);
-        let standings: Vec<Standing> = standings.map(|transfer| self.standing(transfer)).collect();
+        let tasks = transfers.par_chunks(TASK_ITEMS_MIN).with_min_len(2);
+        let standings: Vec<Vec<Standing>> = tasks.map(|task| self.standings(task)).collect();
 
         let (shards, refused) = by_sender(transfers, |earlier, indexes| {
             let mut refused = Vec::new();
             for index in indexes.iter().map(|&index| index as usize) {
-                let (transfer, mut standing) = (transfers[index], standings[index]);
+                let transfer = transfers[index];
+                let mut standing = standings[index / TASK_ITEMS_MIN][index % TASK_ITEMS_MIN];
                 standing.include(earlier, transfer, true);
                 match self.decide(time, transfer, &standing) {
                     Ok(_) => earlier.add(transfer),
@@ -123,18 +124,34 @@ impl Reserve {
 
     /// What the chain up to the parent says about `transfer`.
     fn standing(&self, transfer: &Transfer) -> Standing {
-        let lowest = self.ancestors.last().map_or(self.height, |ancestor| ancestor.height());
-        let committed = self.live.find_below(lowest, transfer.from, transfer.id);
-        let mut standing = Standing {
-            accounts: self.base.accounts(),
-            balance: self.base.balance(transfer.from).unwrap_or_default(),
-            reserved: Amount::ZERO,
-            id_taken_until: committed.map(|ordered| ordered.expires_at),
-        };
+        let balance = self.base.balance(transfer.from).unwrap_or_default();
+        let committed = self.live.find_below(transfer.from, transfer.id, self.lowest_ancestor());
+        let mut standing = self.at_base(balance, committed);
         for ancestor in self.ancestors.iter() {
             standing.include(ancestor.shard(transfer.from), transfer, self.is_above_base(ancestor));
         }
         standing
+    }
+
+    /// [`Self::standing`] of each transfer, in half the time: one kind of lookup after another.
+    fn standings(&self, transfers: &[&Transfer]) -> Vec<Standing> {
+        let senders: Vec<AccountId> = transfers.iter().map(|transfer| transfer.from).collect();
+        let balances = self.base.each_balance(&senders).into_iter();
+        let found = balances.zip(self.live.find_each(transfers, self.lowest_ancestor()));
+        let mut standings: Vec<Standing> =
+            found.map(|(balance, committed)| self.at_base(balance, committed)).collect();
+        for ancestor in self.ancestors.iter() {
+            let is_above_base = self.is_above_base(ancestor);
+            for (standing, transfer) in standings.iter_mut().zip(transfers) {
+                standing.include(ancestor.shard(transfer.from), transfer, is_above_base);
+            }
+        }
+        standings
+    }
+
+    fn at_base(&self, balance: Amount, committed: Option<Ordered>) -> Standing {
+        let id_taken_until = committed.map(|ordered| ordered.expires_at);
+        Standing { accounts: self.base.accounts(), balance, reserved: Amount::ZERO, id_taken_until }
     }
 
     fn decide(
@@ -148,6 +165,11 @@ impl Reserve {
             return Err(Code::NotReady);
         }
         decide(&self.rules, time, transfer, standing)
+    }
+
+    /// From here up, the ancestors speak for this chain, whichever chain is committed.
+    fn lowest_ancestor(&self) -> Height {
+        self.ancestors.last().map_or(self.height, |ancestor| ancestor.height())
     }
 
     /// The debits of any other block are already out of the base's balances.

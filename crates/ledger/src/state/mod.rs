@@ -21,7 +21,8 @@ const KEY_BYTES: usize = size_of::<PublicKey>();
 const LEAF_KEYS: usize = size_of::<Leaf>() / KEY_BYTES;
 
 /// An immutable value that is cheap to clone. A fork is another value, and to roll back is to drop
-/// one.
+/// one. Dropping the last clone frees what no other state shares, which after a full block takes
+/// milliseconds.
 #[derive(Clone)]
 pub struct State(Arc<Parts>);
 
@@ -87,6 +88,15 @@ impl State {
     pub fn balance(&self, account: AccountId) -> Option<Amount> {
         let leaf = self.0.balances.leaf(account.index() / LEAF_BALANCES)?;
         self.has(account).then(|| balance_in(leaf, account.index() % LEAF_BALANCES))
+    }
+
+    /// [`Self::balance`] of each account, or zero, much sooner than by asking one at a time.
+    pub(crate) fn each_balance(&self, accounts: &[AccountId]) -> Vec<Amount> {
+        let places: Vec<usize> = accounts.iter().map(|at| at.index() / LEAF_BALANCES).collect();
+        let balance = |(leaf, account): (Option<&Leaf>, &AccountId)| {
+            leaf.map_or(Amount::ZERO, |leaf| balance_in(leaf, account.index() % LEAF_BALANCES))
+        };
+        self.0.balances.each_leaf(&places).zip(accounts).map(balance).collect()
     }
 
     pub fn key(&self, account: AccountId) -> Option<PublicKey> {

@@ -60,8 +60,25 @@ impl Tree {
     }
 
     pub fn leaf(&self, place: usize) -> Option<&Leaf> {
-        match self.path(place).last()? {
-            (_, Node::Page(page)) if place < self.leaves => Some(&page.leaves[turn(place, 1)]),
+        self.path(place).last().and_then(|(_, node)| self.leaf_in(node, place))
+    }
+
+    /// The leaf at each place. Going down a level at a time lets their cache misses overlap.
+    pub fn each_leaf(&self, places: &[usize]) -> impl Iterator<Item = Option<&Leaf>> {
+        let mut nodes = vec![&self.top; places.len()];
+        for level in (2..=self.top_level()).rev() {
+            for (node, &place) in nodes.iter_mut().zip(places) {
+                if let Node::Branch(branch) = node {
+                    *node = &branch.children[turn(place, level)];
+                }
+            }
+        }
+        nodes.into_iter().zip(places).map(|(node, &place)| self.leaf_in(node, place))
+    }
+
+    fn leaf_in<'a>(&self, node: &'a Node, place: usize) -> Option<&'a Leaf> {
+        match node {
+            Node::Page(page) if place < self.leaves => Some(&page.leaves[turn(place, 1)]),
             _ => None,
         }
     }
@@ -93,5 +110,5 @@ fn width(level: usize) -> usize {
 
 /// Which child of a node of this level leads to the leaf at `place`.
 fn turn(place: usize, level: usize) -> usize {
-    place / width(level - 1) % BRANCH_CHILDREN
+    (place >> width(level - 1).ilog2()) % BRANCH_CHILDREN
 }

@@ -77,6 +77,11 @@ impl Forest {
             return;
         }
         assert_eq!(admission.refused, self.model(parent).refused(time, &offered));
+        for transfer in offered.iter().take(3) {
+            let expected = self.model(parent).refused(time, &[*transfer]).pop();
+            let verdict = reserve.judge(transfer, time, Amount::ZERO);
+            assert_eq!(verdict.err(), expected.map(|(_, code)| code));
+        }
         self.codes_seen.extend(admission.refused.iter().map(|&(_, code)| code));
         for account in 0..=available.len() {
             let expected = available.get(account).copied().map(Amount);

@@ -2,9 +2,12 @@
 
 mod branching;
 mod chain;
+#[path = "../../../protocol/tests/protocol/committee.rs"]
+mod committee;
 mod execution;
 mod live_ids;
 mod model;
+mod proofs;
 mod queue;
 mod reserve;
 mod rule;
