@@ -359,6 +359,9 @@ pub const RETRY_HINT_MIN: Duration = Duration::from_millis(100);
 /// How long a read waits for the node to execute as far as it must.
 pub const READ_WAIT_MAX: Duration = Duration::from_secs(2);
 
+/// How long a read of the next block waits for it. Its certificates may be out already.
+pub const NEXT_BLOCK_WAIT: Duration = Duration::from_millis(100);
+
 /// Committed blocks that the gateway keeps for late certificates, and the transfers in them.
 pub const RECENT_BLOCKS_MAX: usize = 16;
 pub const RECENT_TRANSFERS_MAX: usize = 200_000;
@@ -369,7 +372,7 @@ pub const HISTORY_READS_MAX: usize = 2;
 /// Balances in one piece of a download.
 pub const DOWNLOAD_PIECE_BALANCES: u32 = 1 << 16;
 
-// HTTP
+// HTTP. One source may hold no more of a bound than it leaves free.
 
 pub const CONNECTIONS_MAX: usize = 16_384;
 
@@ -406,11 +409,17 @@ pub const BODIES_BYTES_MAX: usize = 256 << 20;
 pub const WAITING_REQUESTS_MAX: usize = 1 << 17;
 pub const WAITING_TRANSFERS_MAX: usize = 1 << 21;
 
+/// Transfers that requests only ask after. They leave room to watch those submitted twice.
+pub const LOOKED_UP_TRANSFERS_MAX: usize = WATCHED_TRANSFERS_MAX / 2;
+
 /// Reads being answered.
 pub const READS_MAX: usize = 4096;
 
 /// Whole blocks and states being sent, each of which stays in memory until its client has it all.
-pub const DOWNLOADS_MAX: usize = 16;
+pub const DOWNLOADS_MAX: usize = 32;
+
+/// Answers that their clients have not read yet.
+pub const UNSENT_BYTES_MAX: usize = 256 << 20;
 
 /// The explanation in a problem document.
 pub const DETAIL_CHARACTERS_MAX: usize = 300;

@@ -9,7 +9,10 @@ use tollway_protocol::{
 };
 
 use super::{Gateway, Rejection};
-use crate::{Priority, Tip, limits::READ_WAIT_MAX};
+use crate::{
+    Priority, Tip,
+    limits::{NEXT_BLOCK_WAIT, READ_WAIT_MAX},
+};
 
 impl Gateway {
     pub async fn account(
@@ -57,7 +60,7 @@ impl Gateway {
     }
 
     pub async fn block(&self, height: Height) -> Result<api::Block, Rejection> {
-        let tip = self.tip_above(height)?;
+        let tip = self.tip_above(height).await?;
         let finality = match height {
             Height::GENESIS => None,
             _ => Some(self.history.finality(height).await.map_err(|code| self.come_back(code))?),
@@ -82,7 +85,7 @@ impl Gateway {
 
     /// The committed block at `height`, or `None` for genesis, which holds no transfers.
     pub async fn block_contents(&self, height: Height) -> Result<Option<Arc<Block>>, Rejection> {
-        self.tip_above(height)?;
+        self.tip_above(height).await?;
         if height == Height::GENESIS {
             return Ok(None);
         }
@@ -152,7 +155,10 @@ impl Gateway {
         tip.flatten().ok_or_else(|| self.come_back(Code::NotReady))
     }
 
-    fn tip_above(&self, height: Height) -> Result<Arc<Tip>, Rejection> {
+    async fn tip_above(&self, height: Height) -> Result<Arc<Tip>, Rejection> {
+        let is_next = |tip: &Arc<Tip>| tip.ordered.height.next() == height;
+        let committed = self.node.tip.until(|tip| !tip.as_ref().is_some_and(is_next));
+        self.node.host.timeout(NEXT_BLOCK_WAIT, committed).await;
         let tip = self.tip()?;
         if height > tip.ordered.height {
             let known = format!("the highest block that this node knows is {}", tip.ordered.height);

@@ -3,9 +3,16 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
 };
-use tollway_node::gateway::http::{self, Tls};
+use tollway_node::{
+    gateway::http::{self, Tls},
+    limits::LOOKED_UP_TRANSFERS_MAX,
+};
+use tollway_protocol::{Code, limits::SUBMISSION_TRANSFERS_MAX};
 
-use crate::served::{Served, serve};
+use crate::{
+    payments::proved,
+    served::{Served, problem, serve, terms},
+};
 
 /// All that the node says to `request` before it closes the connection.
 async fn exchange(served: &Served, request: &str) -> String {
@@ -58,5 +65,23 @@ fn http2_is_spoken_in_the_clear_and_over_tls() {
         let secure = reqwest::Client::builder().no_proxy().tls_certs_only([root]).build().unwrap();
         let response = secure.get(url).send().await.unwrap();
         assert_eq!((response.status().as_u16(), response.version()), (200, Version::HTTP_2));
+    });
+}
+
+#[test]
+fn a_client_that_waits_for_too_much_is_refused_more_and_can_still_pay() {
+    serve(async |served| {
+        let never_sent = vec![served.sign(terms(1, 2, 5)); SUBMISSION_TRANSFERS_MAX];
+        let request = || served.post_binary("/v1/certificates?wait_ms=60000", &never_sent);
+        let mut waiting = Vec::new();
+        for _ in 0..LOOKED_UP_TRANSFERS_MAX / 2 / SUBMISSION_TRANSFERS_MAX {
+            waiting.push(served.patiently(request()).await);
+        }
+        assert_eq!(problem(request()).await.code, Code::Overloaded);
+        let signed = served.sign(terms(3, 4, 5));
+        proved(&served, &served.submit(&[signed]).await, 0, &signed);
+
+        waiting.pop();
+        assert!(served.patiently(request()).await.status().is_success());
     });
 }

@@ -14,15 +14,14 @@ use axum::{
 };
 use borsh::BorshSerialize;
 use futures::stream::iter;
-use tokio::sync::OwnedSemaphorePermit;
 use tollway_protocol::{
     Height,
     api::{Block, BlockTransfers, PAGE_TRANSFERS_MAX, Page},
     encode, stream,
 };
 
-use super::{Api, Parameters, Segments, problem::Problems};
-use crate::gateway::{Gateway, Rejection};
+use super::{Api, Parameters, Segments, allowance::Share, problem::Problems};
+use crate::gateway::{Gateway, Rejection, Source};
 
 /// A committed block
 #[utoipa::path(
@@ -47,13 +46,14 @@ pub(super) async fn transfers(
     State(api): State<Api>,
     Segments(height): Segments<Height>,
     Parameters(Page { start, limit }): Parameters<Page>,
+    source: Source,
     headers: HeaderMap,
 ) -> Result<Response, Rejection> {
-    let permit = api.take(&api.downloads, 1)?;
+    let share = api.take(&api.bounds.downloads, source, 1)?;
     let block = api.gateway.block_contents(height).await?;
     let accept = headers.get(ACCEPT).and_then(|accept| accept.to_str().ok());
     if accept.is_some_and(|accept| accept.contains(stream::CONTENT_TYPE)) {
-        return Ok(([(CONTENT_TYPE, stream::CONTENT_TYPE)], binary(block, permit)).into_response());
+        return Ok(([(CONTENT_TYPE, stream::CONTENT_TYPE)], binary(block, share)).into_response());
     }
     let limit = limit.unwrap_or(PAGE_TRANSFERS_MAX).clamp(1, PAGE_TRANSFERS_MAX);
     let all = block.iter().flat_map(|block| block.transfers());
@@ -64,11 +64,11 @@ pub(super) async fn transfers(
 }
 
 /// Encodes an entry at a time, as the client takes them.
-fn binary(block: Option<Arc<tollway_protocol::Block>>, permit: OwnedSemaphorePermit) -> Body {
+fn binary(block: Option<Arc<tollway_protocol::Block>>, share: Share) -> Body {
     let Some(block) = block else { return encode(&0_u32).into() };
     let count = encode(&block.header().transfers);
     let entries = (0..block.batches().len()).map(move |number| {
-        let _held_until_the_end = &permit;
+        let _held_until_the_end = &share;
         let (entry, batch) = (&block.outline().entries[number], &block.batches()[number]);
         let mut bytes = Vec::with_capacity(batch.bytes().len());
         for place in entry.places() {

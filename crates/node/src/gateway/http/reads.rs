@@ -19,7 +19,7 @@ use tollway_protocol::{
 use super::{Api, Parameters, Segments, problem::Problems};
 use crate::{
     Priority,
-    gateway::{Gateway, Rejection},
+    gateway::{Gateway, Rejection, Source},
     limits::DOWNLOAD_PIECE_BALANCES,
 };
 
@@ -63,13 +63,16 @@ pub(super) async fn transfer(
         Problems,
     ),
 )]
-pub(super) async fn balances(State(api): State<Api>) -> Result<Response, Rejection> {
-    let permit = api.take(&api.downloads, 1)?;
+pub(super) async fn balances(
+    State(api): State<Api>,
+    source: Source,
+) -> Result<Response, Rejection> {
+    let share = api.take(&api.bounds.downloads, source, 1)?;
     let state = api.gateway.whole_state().await?;
     let summary = encode(state.summary());
     let starts = (0..state.accounts()).step_by(DOWNLOAD_PIECE_BALANCES as usize);
     let pieces = iter(starts).then(move |start| {
-        let _held_until_the_end = &permit;
+        let _held_until_the_end = &share;
         let (host, state) = (api.gateway.node.host.clone(), state.clone());
         let accounts = (start..start + DOWNLOAD_PIECE_BALANCES).map(AccountId);
         let balances = accounts.map_while(move |account| state.balance(account));

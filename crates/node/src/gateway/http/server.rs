@@ -22,7 +22,7 @@ use tokio::{
 };
 use tower_service::Service;
 
-use super::Tls;
+use super::{Tls, allowance::Allowance};
 use crate::{
     gateway::Source,
     limits::{
@@ -33,14 +33,17 @@ use crate::{
 
 /// Serves `router` until dropped, which closes every connection.
 pub async fn serve(router: Router, listener: TcpListener, tls: Option<Tls>) {
+    let places = Allowance::new(CONNECTIONS_MAX);
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
             accepted = listener.accept() => match accepted {
-                // One too many is closed at once, so that its client turns to another node.
-                Ok(_) if connections.len() >= CONNECTIONS_MAX => {}
                 Ok((socket, address)) => {
-                    connections.spawn(greet(socket, address.ip().into(), router.clone(), tls.clone()));
+                    let source = address.ip().into();
+                    // One too many is closed at once, so that its client turns to another node.
+                    let Some(place) = places.take(source, 1) else { continue };
+                    let connection = greet(socket, source, router.clone(), tls.clone());
+                    connections.spawn(async move { (connection.await, place) });
                 }
                 Err(error) => {
                     tracing::warn!(%error, "could not accept a client's connection");

@@ -10,7 +10,6 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures::{StreamExt, stream::unfold};
-use tokio::sync::OwnedSemaphorePermit;
 use tollway_protocol::{
     Certificate, Code, Position, SignedTransfer,
     api::{self, Answer, Hex, Outcome, Problem, Submission, WAIT_DEFAULT_MS, WAIT_MAX_MS, Wait},
@@ -21,6 +20,7 @@ use tollway_protocol::{
 
 use super::{
     Api, Parameters,
+    allowance::{Allowance, Share},
     problem::{Problems, malformed},
 };
 use crate::{
@@ -38,13 +38,10 @@ const BINARY_BYTES_MAX: usize = 64 + SUBMISSION_TRANSFERS_MAX * TRANSFER_BYTES_M
     post, path = "/v1/transfers", params(Wait), request_body = Submission,
     responses((status = 200, description = "A result for each transfer", body = Answer), Problems),
 )]
-pub(super) async fn submit(
-    State(gateway): State<Gateway>,
-    posted: Posted,
-) -> Result<Response, Rejection> {
-    let Posted { source, transfers, wait, reply } = posted;
-    let events = gateway.submit(source, transfers, wait).await?;
-    Ok(reply.tell(&gateway, events).await)
+pub(super) async fn submit(State(api): State<Api>, posted: Posted) -> Result<Response, Rejection> {
+    let reply = posted.reply(&api, &api.bounds.submitted_transfers)?;
+    let events = api.gateway.submit(posted.source, posted.transfers, posted.wait).await?;
+    Ok(reply.tell(&api.gateway, events).await)
 }
 
 /// Find out what became of transfers
@@ -55,24 +52,35 @@ pub(super) async fn submit(
     responses((status = 200, description = "A result for each transfer", body = Answer), Problems),
 )]
 pub(super) async fn certificates(
-    State(gateway): State<Gateway>,
+    State(api): State<Api>,
     posted: Posted,
 ) -> Result<Response, Rejection> {
-    let events = gateway.lookup(posted.transfers, posted.wait).await?;
-    Ok(posted.reply.tell(&gateway, events).await)
+    let reply = posted.reply(&api, &api.bounds.looked_up_transfers)?;
+    let events = api.gateway.lookup(posted.transfers, posted.wait).await?;
+    Ok(reply.tell(&api.gateway, events).await)
 }
 
 pub(super) struct Posted {
     source: Source,
     transfers: Vec<SignedTransfer>,
     wait: Duration,
-    reply: Reply,
+    is_binary: bool,
 }
 
 struct Reply {
     /// The transfers again, if the answer is to be JSON, whose certificates repeat them.
     json: Option<Vec<SignedTransfer>>,
-    _permits: [OwnedSemaphorePermit; 2],
+    _shares: [Share; 2],
+}
+
+impl Posted {
+    fn reply(&self, api: &Api, transfers: &Allowance) -> Result<Reply, Rejection> {
+        let _shares = [
+            api.take(&api.bounds.waiting_requests, self.source, 1)?,
+            api.take(transfers, self.source, self.transfers.len())?,
+        ];
+        Ok(Reply { json: (!self.is_binary).then(|| self.transfers.clone()), _shares })
+    }
 }
 
 impl FromRequest<Api> for Posted {
@@ -81,12 +89,13 @@ impl FromRequest<Api> for Posted {
     async fn from_request(request: Request, api: &Api) -> Result<Self, Rejection> {
         let (mut head, body) = request.into_parts();
         let Parameters(Wait { wait_ms }) = Parameters::from_request_parts(&mut head, api).await?;
+        let Ok(source) = Source::from_request_parts(&mut head, api).await;
         let content_type = head.headers.get(CONTENT_TYPE).map(|value| value.as_bytes());
         let is_binary =
             content_type.is_some_and(|t| t.starts_with(stream::CONTENT_TYPE.as_bytes()));
 
         let limit = if is_binary { BINARY_BYTES_MAX } else { JSON_BYTES_MAX };
-        let bytes = tokio::time::timeout(BODY_TIMEOUT, receive(api, body, limit)).await;
+        let bytes = tokio::time::timeout(BODY_TIMEOUT, receive(api, source, body, limit)).await;
         let bytes = bytes.map_err(|_| malformed("the body came too slowly"))??;
         let stream::Submission { network, transfers } = parse(&bytes, is_binary)?;
         let ours = api.gateway.node.network.id();
@@ -94,33 +103,31 @@ impl FromRequest<Api> for Posted {
             return Err(Rejection::because(Code::WrongNetwork, format!("this network is {ours}")));
         }
         check_length(&transfers)?;
-
-        let permits = [
-            api.take(&api.waiting_requests, 1)?,
-            api.take(&api.waiting_transfers, transfers.len())?,
-        ];
-        Ok(Self {
-            source: head.extensions.get().copied().unwrap_or_default(),
-            wait: Duration::from_millis(wait_ms.unwrap_or(WAIT_DEFAULT_MS).min(WAIT_MAX_MS)),
-            reply: Reply { json: (!is_binary).then(|| transfers.clone()), _permits: permits },
-            transfers,
-        })
+        let wait = Duration::from_millis(wait_ms.unwrap_or(WAIT_DEFAULT_MS).min(WAIT_MAX_MS));
+        Ok(Self { source, transfers, wait, is_binary })
     }
 }
 
 /// Memory is charged as bytes arrive, so that announcing a large body reserves nothing.
-async fn receive(api: &Api, body: Body, limit: usize) -> Result<Vec<u8>, Rejection> {
+async fn receive(
+    api: &Api,
+    source: Source,
+    body: Body,
+    limit: usize,
+) -> Result<Vec<u8>, Rejection> {
     let oversized = || Rejection::because(Code::Oversized, format!("the limit is {limit} bytes"));
     if body.size_hint().lower() > limit as u64 {
         return Err(oversized());
     }
-    let (mut bytes, mut permit) = (Vec::new(), api.take(&api.body_bytes, 0)?);
+    let (mut bytes, mut share) = (Vec::new(), api.take(&api.bounds.body_bytes, source, 0)?);
     let mut chunks = body.into_data_stream();
     while let Some(chunk) = chunks.next().await.transpose().map_err(malformed)? {
         if bytes.len() + chunk.len() > limit {
             return Err(oversized());
         }
-        permit.merge(api.take(&api.body_bytes, chunk.len())?);
+        if !share.grow(chunk.len()) {
+            return Err(api.gateway.come_back(Code::Overloaded));
+        }
         bytes.extend_from_slice(&chunk);
     }
     Ok(bytes)
