@@ -1,0 +1,39 @@
+# The throttle
+
+**Problem.** When more is offered than the executors can take, the carried root stops the chain until
+they catch up. That is safe, but blocks then come seconds apart. Proposers should shrink blocks first.
+
+**Method.** Five laws ran in a deterministic model of four executors, with k = 3 and budgets that reach
+the proposer 300 ms late. These are a model's figures, not a network's:
+
+    cargo run -p tollway-ledger --example control_laws journal/throttle.svg
+
+Each cell is the worst of 20 seeds: the share of capacity used / the longest gap between blocks / the
+standard deviation of block sizes over their mean.
+
+| | None | Add and halve | Last speed | Mean speed | **Median speed** |
+|---|---|---|---|---|---|
+| Burst | 99% / 1.86 s / 0% | 73% / 0.62 s / 53% | 88% / 0.50 s / 2% | 89% / 0.50 s / 1% | 88% / 0.50 s / 1% |
+| Heavy burn, from idle | 99% / 14.15 s / 0% | 78% / 1.76 s / 64% | 91% / 1.25 s / 2% | 88% / 1.08 s / 1% | 89% / 1.08 s / 1% |
+| One slow node | 99% / 1.86 s / 0% | 72% / 0.62 s / 54% | 87% / 0.50 s / 2% | 88% / 0.50 s / 1% | 87% / 0.50 s / 2% |
+| Speed varies by ±50% | 94% / 2.64 s / 0% | 59% / 0.75 s / 64% | 83% / 0.89 s / 25% | 76% / 0.50 s / 30% | 79% / 0.50 s / 24% |
+| Two thirds of cores lost | 92% / 5.56 s / 0% | 72% / 1.24 s / 52% | 89% / 1.43 s / 2% | 88% / 1.34 s / 1% | 87% / 1.36 s / 1% |
+| Pauses of 0.8 s | 96% / 2.65 s / 0% | 55% / 0.74 s / 63% | 86% / 0.50 s / 15% | 75% / 0.50 s / 39% | 83% / 0.50 s / 21% |
+
+![Block sizes under each law](throttle.svg)
+
+- **Add and halve** knows no speed, and saws by design.
+- **Last speed** did better than expected, and uses the most. But it ignores backlog, so noise makes
+  blocks late, and it believes tiny blocks: after a quiet spell, the first two blocks of a peak held 57%
+  of what was waiting. The others held all of it.
+- **Mean speed** was the first version. One pause drags its mean down for several blocks, and it repays
+  all backlog at once. It also had a trap, found by reading and not by the model: it ignored every
+  quick block, so with no burn one stall could hold it at its floor for good.
+
+**Decision.** The median of the last five telling blocks, filled to 90%, less half of any backlog
+beyond one block. A small or quick block counts only if it shows the node to be faster than thought.
+The proposer takes the largest budget that a quorum can meet.
+
+**Left as it is.** A node that has timed nothing supposes eight cores, so that a peak straight after a
+start is not held back. On fewer cores, or when cores are suddenly lost, the first blocks are too large
+and the cadence slips briefly, under every law tried.
