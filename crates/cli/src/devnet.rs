@@ -15,10 +15,10 @@ use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
 };
+use tollway_client::Client;
 use tollway_node::process::{ClusterNode, Folder, StopSignals};
 
 use crate::{
-    http::NodeApi,
     output::Output,
     setup::{self, init},
 };
@@ -68,14 +68,16 @@ pub async fn run(options: Options, output: Output) -> Result<()> {
 }
 
 async fn supervise(nodes: &mut Nodes, dir: &Path, output: Output) -> Result<()> {
-    let cluster = Folder::new(dir).cluster()?;
+    let folder = Folder::new(dir);
+    let cluster = folder.cluster()?;
+    let client = Client::new(folder.network()?.into(), cluster.nodes.iter().map(|node| &node.api))?;
     let program = std::env::args().next().unwrap_or("tollway".into());
     let mut running = Running { program, dir: dir.into(), nodes: Vec::new() };
     for node in cluster.nodes {
         running.nodes.push(RunningNode { pid: nodes.start(dir.join(&node.dir))?, node });
     }
     tokio::select! {
-        ready = all_ready(&running.nodes) => ready?,
+        () = all_ready(&client) => {}
         Some(ending) = nodes.next_ending() => bail!("{ending}"),
     }
     output.print(&running)?;
@@ -86,14 +88,12 @@ async fn supervise(nodes: &mut Nodes, dir: &Path, output: Output) -> Result<()> 
     bail!("every node has stopped")
 }
 
-async fn all_ready(nodes: &[RunningNode]) -> Result<()> {
-    for RunningNode { node, .. } in nodes {
-        let api = NodeApi::new(&node.api)?;
-        while !api.is_ready().await {
+async fn all_ready(client: &Client) {
+    for node in client.nodes() {
+        while node.ready().await.is_err() {
             sleep(POLL_INTERVAL).await;
         }
     }
-    Ok(())
 }
 
 #[derive(Default)]

@@ -8,24 +8,24 @@ use std::{
     fs::{self, File},
     io::{BufWriter, Write},
     path::{Path, PathBuf},
+    time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
-use borsh::BorshDeserialize;
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::{Args, value_parser};
 use futures::{StreamExt, stream};
 use serde::Serialize;
-use tollway_protocol::{
-    Code, Genesis, Height, Payee, Rules, SignedTransfer, StateSummary,
-    api::{Block, Status},
-    decode,
-};
+use tollway_client::{Error, Node};
+use tollway_protocol::{Code, Height, Payee, SignedTransfer, api::Block};
 
-use crate::{http::NodeApi, output::progress};
+use crate::output::progress;
 
 /// Blocks being fetched at once. Each may be tens of megabytes.
-const BLOCKS_IN_FLIGHT: usize = 8;
+const BLOCKS_IN_FLIGHT: usize = 4;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Args)]
 pub struct Options {
@@ -51,24 +51,19 @@ pub struct Exported {
 
 #[tokio::main]
 pub async fn run(options: Options) -> Result<Exported> {
-    let node = NodeApi::new(&options.node)?;
+    let node = Node::trusted(&options.node).await?;
     let result = export(&node, &options).await;
-    if result.as_ref().is_err_and(|error| error.downcast_ref() == Some(&Code::Pruned)) {
-        let Status { earliest_height, .. } = node.json("/v1/status").await?;
-        return Err(anyhow!(
-            "the node has pruned the blocks below {}: give a later --from, or ask a follower",
-            earliest_height.unwrap_or_default()
-        ));
-    }
+    let code = result.as_ref().err().and_then(|error| error.downcast_ref::<Error>()?.code());
+    ensure!(
+        code != Some(Code::Pruned),
+        "the node has pruned the blocks below {}: give a later --from, or ask a follower",
+        node.status().await?.earliest_height.unwrap_or_default()
+    );
     result
 }
 
-async fn export(node: &NodeApi, Options { out, from, .. }: &Options) -> Result<Exported> {
-    let Genesis { rules, .. } = node.json("/v1/genesis").await?;
-    let answer = node.binary("/v1/balances").await?;
-    let mut balances = &answer[..];
-    let state = StateSummary::deserialize(&mut balances).context("the balances are malformed")?;
-    ensure!(balances.len() == 8 * state.accounts as usize, "the balances are cut short");
+async fn export(node: &Node, Options { out, from, .. }: &Options) -> Result<Exported> {
+    let (state, balances) = patiently(|| node.balances()).await?;
     ensure!(*from <= state.height.0 + 1, "the node has only executed up to block {}", state.height);
 
     fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
@@ -79,7 +74,7 @@ async fn export(node: &NodeApi, Options { out, from, .. }: &Options) -> Result<E
     let mut balances_file = Table::create(out, "balances.csv", "account,balance")?;
 
     let bar = progress("exporting blocks", state.height.0 + 1 - from);
-    let fetch = |height| tokio::spawn(fetch_block(node.clone(), rules, Height(height)));
+    let fetch = |height| tokio::spawn(fetch_block(node.clone(), Height(height)));
     let mut blocks = stream::iter(*from..=state.height.0).map(fetch).buffered(BLOCKS_IN_FLIGHT);
     let (mut previous, mut total) = (None, 0);
     while let Some(fetched) = blocks.next().await {
@@ -95,8 +90,8 @@ async fn export(node: &NodeApi, Options { out, from, .. }: &Options) -> Result<E
         (previous, total) = (Some(hash), total + u64::from(transfers));
         bar.inc(1);
     }
-    for (account, balance) in balances.as_chunks().0.iter().enumerate() {
-        writeln!(balances_file.rows, "{account},{}", u64::from_le_bytes(*balance))?;
+    for (account, balance) in balances.iter().enumerate() {
+        writeln!(balances_file.rows, "{account},{balance}")?;
     }
     [blocks_file, transfers_file, balances_file].into_iter().try_for_each(Table::finish)?;
     Ok(Exported {
@@ -109,19 +104,18 @@ async fn export(node: &NodeApi, Options { out, from, .. }: &Options) -> Result<E
 }
 
 /// A block, and its lines of `transfers.csv`.
-async fn fetch_block(node: NodeApi, rules: Rules, height: Height) -> Result<(Block, Bytes)> {
-    let block: Block = node.json(&format!("/v1/blocks/{height}")).await?;
+async fn fetch_block(node: Node, height: Height) -> Result<(Block, Bytes)> {
+    let block = patiently(|| node.block(height)).await?;
     if block.transfers == 0 {
         return Ok((block, Bytes::new()));
     }
-    let answer = node.binary(&format!("/v1/blocks/{height}/transfers")).await?;
-    let transfers: Vec<SignedTransfer> = decode(&answer)?;
+    let transfers = patiently(|| node.block_transfers(height)).await?;
     ensure!(transfers.len() == block.transfers as usize, "block {height} is cut short");
     let opens = |signed: &&SignedTransfer| matches!(signed.transfer.to, Payee::New(_));
     let mut opened = match transfers.iter().filter(opens).count() as u32 {
         0 => 0..0,
         openings => {
-            let accounts = accounts_after(&node, &rules, height).await?;
+            let accounts = accounts_after(&node, height).await?;
             accounts.saturating_sub(openings)..accounts
         }
     };
@@ -132,16 +126,33 @@ async fn fetch_block(node: NodeApi, rules: Rules, height: Height) -> Result<(Blo
             Payee::New(_) => opened.next().context("more accounts were opened than exist")?,
         };
         let (id, from, amount) = (transfer.id, transfer.from, transfer.amount);
-        let (fee_limit, fee) = (transfer.fee_limit, transfer.fee(&rules));
+        let (fee_limit, fee) = (transfer.fee_limit, transfer.fee(node.network().rules()));
         writeln!(rows, "{height},{index},{id},{from},{to},{amount},{fee_limit},{fee}")?;
     }
     Ok((block, rows.into()))
 }
 
 /// How many accounts there are after a block, which the header k blocks later says.
-async fn accounts_after(node: &NodeApi, rules: &Rules, height: Height) -> Result<u32> {
-    let later: Block = node.json(&format!("/v1/blocks/{}", height.plus(rules.k))).await?;
+async fn accounts_after(node: &Node, height: Height) -> Result<u32> {
+    let later = patiently(|| node.block(height.plus(node.network().rules().k))).await?;
     Ok(later.finality.context("a committed block has no proof")?.0.header.carried.accounts)
+}
+
+/// Asks again for a while, if the node is busy or does not have it yet.
+async fn patiently<T, Reading>(read: impl Fn() -> Reading) -> Result<T, Error>
+where
+    Reading: Future<Output = Result<T, Error>>,
+{
+    let deadline = Instant::now() + PATIENCE;
+    let may_pass = |code: Code| code.is_retryable() || code == Code::NotFound;
+    loop {
+        match read().await {
+            Err(error) if error.code().is_some_and(may_pass) && Instant::now() < deadline => {
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+            result => return result,
+        }
+    }
 }
 
 /// A CSV file that gets its name only once it is whole.

@@ -4,7 +4,6 @@ mod burn;
 mod devnet;
 mod exit;
 mod export;
-mod http;
 mod output;
 mod payments;
 mod setup;

@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use reqwest::{RequestBuilder, Response, Url, header};
 use serde::de::DeserializeOwned;
 use tollway_protocol::{
-    AccountId, Amount, Height, Malformed, SignedTransfer, StateSummary, Timestamp, TransferId,
+    AccountId, Amount, Height, Malformed, Network, Position, SignedTransfer, StateSummary,
+    Timestamp, TransferId,
     api::{self, Hex},
     decode, encode,
     limits::TRANSFER_BYTES_MAX,
@@ -30,10 +31,7 @@ impl Node {
     ) -> Result<Vec<Self>, Error> {
         let mut urls: Vec<Arc<str>> = Vec::new();
         for address in addresses {
-            let url = Url::parse(address.as_ref()).ok();
-            let url = url.filter(|url| matches!(url.scheme(), "http" | "https"));
-            let url = url.ok_or_else(|| Error::Address(address.as_ref().into()))?;
-            let url = url.as_str().trim_end_matches('/').into();
+            let url = base_url(address.as_ref())?;
             // A node that is listed twice must not count as two witnesses.
             if !urls.contains(&url) {
                 urls.push(url);
@@ -46,6 +44,19 @@ impl Node {
         let verifier = Arc::new(verifier);
         let node = |url| Self { url, http: http.clone(), verifier: verifier.clone() };
         Ok(urls.into_iter().map(node).collect())
+    }
+
+    /// One node, with the genesis that it gives taken on trust. For an operator's own node.
+    pub async fn trusted(address: &str) -> Result<Self, Error> {
+        let url = base_url(address)?;
+        let http = http_client(url.starts_with("https"))?;
+        let genesis = json(http.get(format!("{url}/v1/genesis")).timeout(limits::READ_TIMEOUT));
+        let network = Network::new(genesis.await?).map_err(|_| Malformed("genesis"))?;
+        Ok(Self { url, http, verifier: Arc::new(Verifier::new(Arc::new(network))) })
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.verifier.network
     }
 
     pub fn url(&self) -> &str {
@@ -146,20 +157,7 @@ impl Node {
     /// All but `state_root` and `settled` is verified.
     pub async fn block(&self, height: Height) -> Result<api::Block, Error> {
         let mut block: api::Block = json(self.get(&format!("blocks/{height}"))).await?;
-        let header = match &mut block.finality {
-            Some(Hex(finality)) => {
-                self.verifier.prepare(finality).await?;
-                finality.verify(&self.verifier.network)?.clone()
-            }
-            None => self.verifier.network.genesis_header(),
-        };
-        let is_proven = (block.height, header.height) == (height, height)
-            && (block.hash, block.parent) == (header.hash(), header.parent)
-            && (block.view, block.time_ms) == (header.view, header.time)
-            && block.transfers == header.transfers
-            && block.carried_height == header.carried.height
-            && block.carried_root == header.carried.root();
-        require(is_proven, "its proof is of another block").map(|()| block)
+        self.verify_block(&mut block, height).await.map(|()| block)
     }
 
     /// A block's transfers by index, on the node's word.
@@ -167,6 +165,26 @@ impl Node {
         let transfers_max = self.verifier.network.rules().block_transfers_max as usize;
         let bytes_max = size_of::<u32>() + transfers_max * TRANSFER_BYTES_MAX;
         Ok(decode(&self.download(&format!("blocks/{height}/transfers"), bytes_max).await?)?)
+    }
+
+    /// The feed's page at `cursor`. Its block is verified as in [`Self::block`], and it is checked
+    /// to leave no position out. What is at each position is the node's word.
+    pub async fn feed(&self, cursor: Position, limit: Option<u32>) -> Result<api::FeedPage, Error> {
+        let query = api::FeedQuery { height: cursor.height, index: cursor.index, limit };
+        let mut page: api::FeedPage = json(self.get("feed").query(&query)).await?;
+        self.verify_block(&mut page.block, cursor.height).await?;
+        require(page.is_unbroken_from(cursor), "it skips or repeats").map(|()| page)
+    }
+
+    /// A page of an account's statement, on the word of a node that must be a follower.
+    pub async fn statement(
+        &self,
+        account: AccountId,
+        query: api::StatementQuery,
+    ) -> Result<api::Statement, Error> {
+        let request = self.get(&format!("accounts/{account}/statement")).query(&query);
+        let statement: api::Statement = json(request).await?;
+        require(statement.account == account, "it is about another account").map(|()| statement)
     }
 
     /// Every balance after one executed block, on the node's word.
@@ -180,6 +198,23 @@ impl Node {
             return Err(Malformed("state").into());
         }
         Ok((summary, balances.iter().map(|&bytes| Amount(u64::from_le_bytes(bytes))).collect()))
+    }
+
+    async fn verify_block(&self, block: &mut api::Block, height: Height) -> Result<(), Error> {
+        let header = match &mut block.finality {
+            Some(Hex(finality)) => {
+                self.verifier.prepare(finality).await?;
+                finality.verify(&self.verifier.network)?.clone()
+            }
+            None => self.verifier.network.genesis_header(),
+        };
+        let is_proven = (block.height, header.height) == (height, height)
+            && (block.hash, block.parent) == (header.hash(), header.parent)
+            && (block.view, block.time_ms) == (header.view, header.time)
+            && block.transfers == header.transfers
+            && block.carried_height == header.carried.height
+            && block.carried_root == header.carried.root();
+        require(is_proven, "its proof is of another block")
     }
 
     async fn post(
@@ -212,6 +247,11 @@ impl Node {
         let request = self.get(path).header(header::ACCEPT, stream::CONTENT_TYPE);
         body(send(request.timeout(limits::DOWNLOAD_TIMEOUT)).await?, bytes_max).await
     }
+}
+
+fn base_url(address: &str) -> Result<Arc<str>, Error> {
+    let url = Url::parse(address).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    Ok(url.ok_or_else(|| Error::Address(address.into()))?.as_str().trim_end_matches('/').into())
 }
 
 fn http_client(needs_tls: bool) -> reqwest::Result<reqwest::Client> {

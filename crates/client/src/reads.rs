@@ -7,7 +7,7 @@ use std::{
 
 use tokio::task::JoinSet;
 use tollway_protocol::{
-    AccountId, Code, Height, Receipt, SignedTransfer, Timestamp, Transfer, TransferId,
+    AccountId, Code, Height, Position, Receipt, SignedTransfer, Timestamp, Transfer, TransferId,
     api::{self, Stage},
 };
 
@@ -73,6 +73,18 @@ impl Client {
     pub async fn latest_block(&self, timeout: Duration) -> Result<api::Block, Error> {
         let read = |node: Node| async move { node.block(node.ready().await?.ordered_height).await };
         self.read(timeout, None, read).await
+    }
+
+    /// The feed's page at `cursor`, checked as [`Node::feed`] says. Waits for one that is yet to
+    /// come, and fails with [`Code::Pruned`] if no node keeps it.
+    pub async fn feed(
+        &self,
+        cursor: Position,
+        limit: Option<u32>,
+        timeout: Duration,
+    ) -> Result<api::FeedPage, Error> {
+        let read = |node: Node| async move { node.feed(cursor, limit).await };
+        self.read(timeout, Some(Code::Pruned), read).await
     }
 
     /// Asks one node, then the next whenever one fails or is slow, in rounds until time runs out.

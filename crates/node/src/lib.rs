@@ -13,6 +13,7 @@ pub mod peers;
 pub mod process;
 pub mod recovery;
 pub mod spread;
+mod statements;
 pub mod store;
 mod watch;
 

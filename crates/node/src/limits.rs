@@ -423,3 +423,16 @@ pub const UNSENT_BYTES_MAX: usize = 256 << 20;
 
 /// The explanation in a problem document.
 pub const DETAIL_CHARACTERS_MAX: usize = 300;
+
+// Statements
+
+/// Lines gathered in memory before they are written out. More means less rewriting on disk.
+pub const STATEMENT_BUFFER_BYTES: u64 = 128 << 20;
+
+pub const STATEMENT_CACHE_BYTES: u64 = 64 << 20;
+
+/// How often to look for a new block once the statements have caught up.
+pub const STATEMENT_PAUSE: Duration = Duration::from_millis(50);
+
+/// The pause before damaged statements are written afresh.
+pub const STATEMENT_REBUILD_PAUSE: Duration = Duration::from_secs(2);

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tollway_node::process::{Address, Config, Folder, History, Peer, Retention, secret_file};
+use tollway_node::process::{Address, Config, Folder, Peer, secret_file};
 use tollway_protocol::{Amount, Hash, PublicKey, Validator, ValidatorSecret};
 
 use super::{Accounts, found, is_vacant, node_folder, rules::RuleOptions};
@@ -128,13 +128,13 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
     let mut config =
         node_folder::config(folder.path().into(), listen, options.api, validators.collect());
     if listed.is_none() {
-        config.history = History { retention: Retention::Forever, ..History::default() };
+        config.history = config.history.for_follower();
         eprintln!(
             "This node is a follower. Validators must list it: identity = \"{}\"",
             keys.identity
         );
     }
-    config.check(&network)?;
+    config.check(&network, keys.identity)?;
     ensure!(!Config::path(&options.dir).exists(), "this node has a configuration already");
     config.write(&options.dir)?;
     Ok(Agreement::of(&network))

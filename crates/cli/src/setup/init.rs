@@ -149,8 +149,9 @@ impl Options {
     }
 
     fn history(&self, node: u16) -> History {
-        let retention = if node < self.validators { self.retention } else { Retention::Forever };
-        History { retention, snapshot_interval: self.snapshot_interval }
+        let Self { retention, snapshot_interval, .. } = *self;
+        let history = History { retention, snapshot_interval, ..History::default() };
+        if node < self.validators { history } else { history.for_follower() }
     }
 }
 

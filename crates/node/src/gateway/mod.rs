@@ -7,6 +7,7 @@
 
 mod delivery;
 mod events;
+mod feed;
 mod history;
 pub mod http;
 mod inquiry;
@@ -32,7 +33,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tollway_protocol::{Code, Rules};
 
-pub use self::{events::Events, signatures::Source};
+pub use self::{events::Events, feed::ExecutedBlock, signatures::Source};
 use self::{history::History, metrics::Metrics, pending::Pending, signatures::Signatures};
 use crate::{
     Node,

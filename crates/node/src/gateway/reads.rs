@@ -155,7 +155,7 @@ impl Gateway {
         tip.flatten().ok_or_else(|| self.come_back(Code::NotReady))
     }
 
-    async fn tip_above(&self, height: Height) -> Result<Arc<Tip>, Rejection> {
+    pub(super) async fn tip_above(&self, height: Height) -> Result<Arc<Tip>, Rejection> {
         let is_next = |tip: &Arc<Tip>| tip.ordered.height.next() == height;
         let committed = self.node.tip.until(|tip| !tip.as_ref().is_some_and(is_next));
         self.node.host.timeout(NEXT_BLOCK_WAIT, committed).await;

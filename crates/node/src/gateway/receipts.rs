@@ -96,7 +96,7 @@ impl Gateway {
     }
 
     /// The indexes of the transfers that opened accounts in the block that led to `state`.
-    async fn openings(&self, state: &StateSummary) -> Result<Vec<u32>, Code> {
+    pub(super) async fn openings(&self, state: &StateSummary) -> Result<Vec<u32>, Code> {
         if state.openings == StateSummary::hash_openings(&[]) {
             return Ok(Vec::new());
         }

@@ -54,6 +54,14 @@ pub struct History {
     pub retention: Retention,
     #[serde(deserialize_with = "parsed")]
     pub snapshot_interval: humantime::Duration,
+    pub statements: bool,
+}
+
+impl History {
+    /// What a follower is for: keeping everything, and serving it by account.
+    pub fn for_follower(self) -> Self {
+        Self { retention: Retention::Forever, statements: true, ..self }
+    }
 }
 
 impl Default for History {
@@ -61,6 +69,7 @@ impl Default for History {
         Self {
             retention: Retention::For(Duration::from_mins(12)),
             snapshot_interval: Duration::from_secs(16).into(),
+            statements: false,
         }
     }
 }
@@ -105,7 +114,7 @@ impl Config {
     }
 
     /// Finds the mistakes that only show beside genesis, or between two settings.
-    pub fn check(&self, network: &Network) -> Result<()> {
+    pub fn check(&self, network: &Network, me: PublicKey) -> Result<()> {
         let mut listed = BTreeSet::new();
         let in_genesis = |identity| network.validators().iter().any(|v| v.identity == identity);
         for &Peer { identity, .. } in &self.validators {
@@ -124,6 +133,10 @@ impl Config {
             self.followers.len() <= limits::FOLLOWERS_MAX,
             "`followers` may list {} at most",
             limits::FOLLOWERS_MAX
+        );
+        ensure!(
+            !(self.history.statements && in_genesis(me)),
+            "`history.statements` is for followers"
         );
         ensure!(self.listen != self.api.listen, "`listen` and `api.listen` are the same");
         ensure!(!self.history.snapshot_interval.is_zero(), "`history.snapshot_interval` is zero");
@@ -163,6 +176,7 @@ impl fmt::Display for Config {
             tls = tls,
             retention = self.history.retention,
             snapshot_interval = self.history.snapshot_interval,
+            statements = self.history.statements,
             validators = validators.collect::<String>(),
             followers = followers.collect::<String>(),
         )

@@ -20,7 +20,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow};
-use axum::Router;
+use axum::{Extension, Router};
 use commonware_runtime::{Runner, Spawner, Supervisor, tokio as runtime};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tollway_protocol::ValidatorSecret;
@@ -35,6 +35,7 @@ use crate::{
     gateway::{Gateway, http},
     limits,
     peers::Link,
+    statements::Statements,
 };
 
 #[derive(Clone, Debug, clap::Args)]
@@ -88,13 +89,15 @@ pub fn run(
     runtime::Runner::new(runtime).start(async |context| {
         let mut signals = StopSignals::listen()?;
         let host = Host::new(context.child("host"), workers::start(threads)?);
-        host.collect(vitals::Vitals { data });
+        host.collect(vitals::Vitals { data: data.clone() });
         let serve = async {
             let link = transport::connect(context.child("transport"), &config, &setup.network, &setup.secret.identity)?;
             let link = wrap_link(link, &host, &setup);
             let network = setup.network.id();
             let node = crate::start(context.child("node"), host.clone(), link, setup).await;
-            let router = wrap_router(http::router(Gateway::start(node.clone())), &node);
+            host.collect(vitals::Membership(node.clone()));
+            let statements = config.history.statements.then(|| data.join("statements"));
+            let router = wrap_router(router(node.clone(), statements), &node);
             tracing::info!(%network, %identity, validator = node.validator, api = %config.api.listen, threads, "started");
             http::serve(router, tokio::net::TcpListener::from_std(api)?, tls).await;
             Err(anyhow!("the API's listener closed"))
@@ -113,16 +116,26 @@ pub fn run(
     })
 }
 
+/// The API, with statements if there is a folder to keep them in.
+fn router(node: Node, statements: Option<PathBuf>) -> Router {
+    let gateway = Gateway::start(node);
+    let router = http::router(gateway.clone());
+    match statements {
+        Some(folder) => router.layer(Extension(Statements::start(gateway, folder))),
+        None => router,
+    }
+}
+
 /// Reads what the configuration names, and checks it all against genesis.
 fn load(dir: &Path, config: &Config) -> Result<Setup> {
     let folder = Folder::new(dir.join(&config.network));
     let network = Arc::new(folder.network()?);
-    config
-        .check(&network)
-        .with_context(|| format!("a mistake in {}", Config::path(dir).display()))?;
-    let History { retention, snapshot_interval } = config.history;
+    let secret = ValidatorSecret::from_seed(secret_file::read(&dir.join(&config.key))?);
+    let mistake = || format!("a mistake in {}", Config::path(dir).display());
+    config.check(&network, secret.identity.public()).with_context(mistake)?;
+    let History { retention, snapshot_interval, .. } = config.history;
     Ok(Setup {
-        secret: ValidatorSecret::from_seed(secret_file::read(&dir.join(&config.key))?),
+        secret,
         genesis_keys: folder.account_keys(network.genesis())?,
         genesis_balances: folder.account_balances(network.genesis())?,
         retention: match retention {

@@ -1,6 +1,6 @@
-//! What the process uses, under the names that Prometheus tools expect.
+//! Metrics that are read when they are scraped.
 
-use std::{fmt, path::PathBuf};
+use std::{fmt, path::PathBuf, time::Duration};
 
 use prometheus_client::{
     collector::Collector,
@@ -9,7 +9,9 @@ use prometheus_client::{
 };
 use rustix::time::{ClockId, clock_gettime};
 
-/// Reads the figures when they are scraped.
+use crate::{Node, limits};
+
+/// What the process uses, under the names that Prometheus tools expect.
 #[derive(Debug)]
 pub struct Vitals {
     pub data: PathBuf,
@@ -38,16 +40,52 @@ impl Collector for Vitals {
             ("process_private_memory_bytes", "Memory that no file backs", memory("RssAnon:")),
             ("tollway_disk_free_bytes", "Room left for the data folder", free),
         ];
-        for (name, help, value) in gauges {
-            if let Some(gauge) = value.map(|value| ConstGauge::new(value as i64)) {
-                gauge.encode(encoder.encode_descriptor(
-                    name,
-                    help,
-                    None,
-                    gauge.metric_type(),
-                )?)?;
-            }
-        }
-        Ok(())
+        encode_gauges(&mut encoder, gauges)
     }
+}
+
+/// What alert rules need to know of the network, so that they hold for any network.
+pub struct Membership(pub Node);
+
+impl Collector for Membership {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let Self(node) = self;
+        let silences = node.status().peers.into_iter().filter_map(|peer| peer.silent_ms);
+        let patience = limits::PEER_SILENCE + 2 * node.network.rules().block_interval();
+        let heard = silences.filter(|&ms| Duration::from_millis(ms) < patience).count();
+        let gauges = [
+            (
+                "tollway_is_validator",
+                "1 unless this is a follower",
+                node.validator.is_some().into(),
+            ),
+            ("tollway_validators", "Validators in genesis", node.network.validators().len()),
+            ("tollway_validators_heard", "Validators heard from lately, this one included", heard),
+            ("tollway_quorum", "Validators that it takes to commit", node.network.quorum()),
+            ("tollway_k", "How far execution may trail ordering", node.network.rules().k as usize),
+        ];
+        encode_gauges(
+            &mut encoder,
+            gauges.map(|(name, help, value)| (name, help, Some(value as u64))),
+        )
+    }
+}
+
+impl fmt::Debug for Membership {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Membership")
+    }
+}
+
+/// A figure that could not be read is left out.
+fn encode_gauges(
+    encoder: &mut DescriptorEncoder,
+    gauges: impl IntoIterator<Item = (&'static str, &'static str, Option<u64>)>,
+) -> fmt::Result {
+    for (name, help, value) in gauges {
+        if let Some(gauge) = value.map(|value| ConstGauge::new(value as i64)) {
+            gauge.encode(encoder.encode_descriptor(name, help, None, gauge.metric_type())?)?;
+        }
+    }
+    Ok(())
 }

@@ -5,6 +5,7 @@
 mod allowance;
 mod blocks;
 mod bounds;
+mod history;
 mod problem;
 mod reads;
 mod server;
@@ -50,7 +51,9 @@ pub fn router(gateway: Gateway) -> Router {
         .routes(routes!(reads::balances))
         .routes(routes!(blocks::block))
         .routes(routes!(blocks::transfers))
+        .routes(routes!(history::statement))
         .route_layer(from_fn_with_state(api.clone(), limit_reads))
+        .routes(routes!(history::feed))
         .routes(routes!(transfers::submit))
         .routes(routes!(transfers::certificates))
         .routes(routes!(reads::status))

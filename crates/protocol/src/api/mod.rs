@@ -8,6 +8,8 @@
 //! | `GET /v1/accounts/{number}?`[`AccountQuery`] | [`Account`] |
 //! | `GET /v1/blocks/{height}` | [`Block`] |
 //! | `GET /v1/blocks/{height}/transfers?`[`Page`] | [`BlockTransfers`], or binary |
+//! | `GET /v1/feed?`[`FeedQuery`] | [`FeedPage`] |
+//! | `GET /v1/accounts/{number}/statement?`[`StatementQuery`] | [`Statement`], from a follower |
 //! | `GET /v1/balances` | Binary: every balance after one executed block |
 //! | `GET /v1/status` | [`Status`], always |
 //! | `GET /v1/ready` | [`Status`] while the node can give fresh answers, else `not_ready` |
@@ -28,10 +30,13 @@
 //! - `/v1/balances` is an encoded [`StateSummary`](crate::StateSummary), then one little-endian
 //!   `u64` for each of its accounts.
 
+mod history;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use utoipa::{IntoParams, ToSchema};
 
+pub use self::history::*;
 use crate::{
     AccountId, Amount, BalanceProof, Certificate, Code, Finality, Hash, Height, Position,
     PublicKey, Receipt, ReceiptProof, Signature, SignedTransfer, Timestamp, TransferId,

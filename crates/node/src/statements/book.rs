@@ -1,0 +1,169 @@
+//! Statement lines in an LSM tree, sorted by account and then by position.
+
+use std::{ops::RangeInclusive, path::Path};
+
+use anyhow::{Context, Result};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, config::FilterPolicy};
+use tollway_protocol::{
+    AccountId, Height, Position, Timestamp,
+    api::{Movement, STATEMENT_LINES_MAX, Statement, StatementLine, StatementQuery},
+    decode, encode,
+};
+
+use crate::limits::{STATEMENT_BUFFER_BYTES, STATEMENT_CACHE_BYTES};
+
+/// The name carries the version of the layout. A book of another version is written afresh.
+const KEYSPACE: &str = "lines-1";
+
+/// It sorts after every line, since no account has a number this high. Being in the same tree and
+/// the same atomic write as the lines, it is never ahead of them.
+const COVERED_KEY: [u8; 4] = [0xff; 4];
+
+/// The unbroken run of blocks whose lines are all in the book.
+pub type Covered = RangeInclusive<Height>;
+
+pub struct Book {
+    database: Database,
+    lines: Keyspace,
+}
+
+impl Book {
+    pub fn open(folder: &Path) -> Result<Self> {
+        let database =
+            Database::builder(folder).cache_size(STATEMENT_CACHE_BYTES).worker_threads(3).open()?;
+        let options = || {
+            // Every read is of a range, which filters cannot help.
+            KeyspaceCreateOptions::default()
+                .filter_policy(FilterPolicy::disabled())
+                .max_memtable_size(STATEMENT_BUFFER_BYTES)
+        };
+        Ok(Self { lines: database.keyspace(KEYSPACE, options)?, database })
+    }
+
+    pub fn covered(&self) -> Result<Option<Covered>> {
+        let ends = self.lines.get(COVERED_KEY)?.map(|bytes| decode::<(Height, Height)>(&bytes));
+        Ok(ends.transpose()?.map(|(first, last)| first..=last))
+    }
+
+    /// Nothing is synced. What a power cut takes is written again from the blocks.
+    pub fn write(&self, lines: Vec<(AccountId, StatementLine)>, covered: &Covered) -> Result<()> {
+        let keyed = lines.into_iter().map(|(account, line)| (key(account, line.position), line));
+        let mut keyed: Vec<_> = keyed.collect();
+        // The tree's buffer is a skip list, in which neighbours find their path still in cache.
+        keyed.sort_unstable_by_key(|(key, _)| *key);
+        let mut batch = self.database.batch();
+        for (key, line) in keyed {
+            batch.insert(&self.lines, key, encode(&(line.time_ms, line.movement)));
+        }
+        batch.insert(&self.lines, COVERED_KEY, encode(&(covered.start(), covered.end())));
+        Ok(batch.commit()?)
+    }
+
+    /// `None` until the book covers a block.
+    pub fn read(&self, account: AccountId, query: StatementQuery) -> Result<Option<Statement>> {
+        let Some(covered) = self.covered()? else { return Ok(None) };
+        let (first_height, last_height) = covered.into_inner();
+        let mut oldest = Position { height: first_height, index: 0 };
+        let mut newest = Position { height: last_height, index: u32::MAX };
+        match (query.height, query.newest_first) {
+            (Some(height), true) => {
+                newest = newest.min(Position { height, index: query.index.unwrap_or(u32::MAX) });
+            }
+            (Some(height), false) => {
+                oldest = oldest.max(Position { height, index: query.index.unwrap_or(0) });
+            }
+            (None, _) => {}
+        }
+        let limit = query.limit.unwrap_or(STATEMENT_LINES_MAX).clamp(1, STATEMENT_LINES_MAX);
+        let mut lines = Vec::new();
+        if oldest <= newest {
+            let mut rows = self.lines.range(key(account, oldest)..=key(account, newest));
+            let next_row = || if query.newest_first { rows.next_back() } else { rows.next() };
+            for row in std::iter::from_fn(next_row).take(limit as usize + 1) {
+                let (key, value) = row.into_inner()?;
+                let (time_ms, movement): (Timestamp, Movement) = decode(&value)?;
+                let position = position(&key).context("a key is of the wrong length")?;
+                lines.push(StatementLine { position, time_ms, movement });
+            }
+        }
+        let next = lines.get(limit as usize).map(|line| line.position);
+        lines.truncate(limit as usize);
+        Ok(Some(Statement { account, first_height, last_height, lines, next }))
+    }
+}
+
+fn key(account: AccountId, Position { height, index }: Position) -> [u8; 16] {
+    (u128::from(account.0) << 96 | u128::from(height.0) << 32 | u128::from(index)).to_be_bytes()
+}
+
+fn position(key: &[u8]) -> Option<Position> {
+    let key = u128::from_be_bytes(key.try_into().ok()?);
+    Some(Position { height: Height((key >> 32) as u64), index: key as u32 })
+}
+
+#[cfg(test)]
+mod tests {
+    use tollway_protocol::Amount;
+
+    use super::*;
+
+    /// Accounts 1 to 3 each have lines at indexes 0 and 1 of blocks 1 to 3.
+    fn filled(folder: &Path) -> Book {
+        let book = Book::open(folder).unwrap();
+        for height in (1..=3).map(Height) {
+            let line = |(account, index)| {
+                let movement = Movement::Fees { amount: Amount(u64::from(account)) };
+                let position = Position { height, index };
+                (AccountId(account), StatementLine { position, time_ms: Timestamp(7), movement })
+            };
+            let lines = (1..=3).flat_map(|account| [(account, 0), (account, 1)]).map(line);
+            book.write(lines.collect(), &(Height(1)..=height)).unwrap();
+        }
+        book
+    }
+
+    fn all_pages(book: &Book, mut query: StatementQuery) -> Vec<(u64, u32)> {
+        let mut positions = Vec::new();
+        loop {
+            let page = book.read(AccountId(2), query).unwrap().unwrap();
+            for line in page.lines {
+                assert_eq!(line.movement, Movement::Fees { amount: Amount(2) });
+                positions.push((line.position.height.0, line.position.index));
+            }
+            let Some(next) = page.next else { return positions };
+            (query.height, query.index) = (Some(next.height), Some(next.index));
+        }
+    }
+
+    #[test]
+    fn pages_of_any_size_give_each_line_once_in_either_order() {
+        let folder = tempfile::tempdir().unwrap();
+        let book = filled(folder.path());
+        let mut expected = vec![(1, 0), (1, 1), (2, 0), (2, 1), (3, 0), (3, 1)];
+        for newest_first in [false, true] {
+            for limit in (0..8).map(Some) {
+                let query = StatementQuery { newest_first, limit, ..Default::default() };
+                assert_eq!(all_pages(&book, query), expected);
+            }
+            expected.reverse();
+        }
+    }
+
+    #[test]
+    fn a_statement_holds_only_the_blocks_that_it_says_it_covers() {
+        let folder = tempfile::tempdir().unwrap();
+        let book = filled(folder.path());
+        book.write(Vec::new(), &(Height(2)..=Height(2))).unwrap();
+        assert_eq!(all_pages(&book, StatementQuery::default()), [(2, 0), (2, 1)]);
+        let beyond = StatementQuery { height: Some(Height(9)), ..Default::default() };
+        assert_eq!(all_pages(&book, beyond), []);
+    }
+
+    #[test]
+    fn a_book_goes_on_from_where_it_was_closed() {
+        let folder = tempfile::tempdir().unwrap();
+        drop(filled(folder.path()));
+        let book = Book::open(folder.path()).unwrap();
+        assert_eq!(book.covered().unwrap(), Some(Height(1)..=Height(3)));
+    }
+}

@@ -1,0 +1,193 @@
+//! Reading the ledger in order: the feed of everything, and one account's statement.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{Block, Transfer};
+use crate::{AccountId, Amount, Height, Position, Receipt, Timestamp, TransferId};
+
+/// The most entries in one [`FeedPage`].
+pub const FEED_ENTRIES_MAX: u32 = 10_000;
+
+/// The most lines in one [`Statement`].
+pub const STATEMENT_LINES_MAX: u32 = 1000;
+
+/// The cursor is a position in the ledger, so it means the same on every node, for ever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct FeedQuery {
+    /// The `next.height` of the last page, or 0 to start at genesis.
+    pub height: Height,
+    /// The `next.index` of the last page.
+    #[serde(default)]
+    pub index: u32,
+    /// How many entries are wanted: 10,000 by default, and at most.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<u32>,
+}
+
+/// Part or all of one executed block. An empty block has a page too.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FeedPage {
+    pub block: Block,
+    pub entries: Vec<FeedEntry>,
+    /// Save it together with the effects of the entries, and no crash can skip or repeat one.
+    pub next: Position,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FeedEntry {
+    pub transfer: Transfer,
+    pub receipt: Receipt,
+}
+
+impl FeedPage {
+    /// Where the feed goes on once it has given the first `given` transfers of `block`.
+    pub fn cursor_after(block: &Block, given: u32) -> Position {
+        if given < block.transfers {
+            Position { height: block.height, index: given }
+        } else {
+            Position { height: block.height.next(), index: 0 }
+        }
+    }
+
+    /// Whether the page starts at `cursor`, gets somewhere, and leaves nothing out before `next`.
+    pub fn is_unbroken_from(&self, cursor: Position) -> bool {
+        let positions = self.entries.iter().map(|entry| entry.receipt.position);
+        let expected =
+            (cursor.index..self.block.transfers).map(|index| Position { index, ..cursor });
+        self.block.height == cursor.height
+            && positions.eq(expected.take(self.entries.len()))
+            && self.next
+                == Self::cursor_after(&self.block, cursor.index + self.entries.len() as u32)
+            && self.next > cursor
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct StatementQuery {
+    /// The height to start at, such as `next.height` of the last page. By default, the very end
+    /// that the order starts from.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub height: Option<Height>,
+    /// The index to start at in that block, such as `next.index` of the last page.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub index: Option<u32>,
+    /// Go back in time.
+    #[serde(default)]
+    pub newest_first: bool,
+    /// How many lines are wanted: 1,000 by default, and at most.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<u32>,
+}
+
+/// One page of all that changed an account's balance.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Statement {
+    pub account: AccountId,
+    /// The statement covers the blocks from here. It is above 1 if the follower lacks older ones.
+    pub first_height: Height,
+    /// It covers the blocks up to here, which may be behind the chain.
+    pub last_height: Height,
+    pub lines: Vec<StatementLine>,
+    /// Where the next page starts, if there is one yet.
+    pub next: Option<Position>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StatementLine {
+    pub position: Position,
+    pub time_ms: Timestamp,
+    pub movement: Movement,
+}
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Movement {
+    /// The balance fell by the amount and the fee.
+    Debit {
+        id: TransferId,
+        to: AccountId,
+        amount: Amount,
+        fee: Amount,
+    },
+    Credit {
+        id: TransferId,
+        from: AccountId,
+        amount: Amount,
+    },
+    /// Account 0 collected a block's fees. The line's index is just past the block's last.
+    Fees {
+        amount: Amount,
+    },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Hash, Signature, api::Payee};
+
+    /// A page of block 5, which holds four transfers.
+    fn page(indexes: &[u32], (height, index): (u64, u32)) -> FeedPage {
+        let transfer = Transfer {
+            from: AccountId(1),
+            to: Payee::Account(AccountId(2)),
+            amount: Amount(1),
+            fee_limit: Amount(1),
+            id: TransferId([0; 16]),
+            expires_at: Timestamp(0),
+            signature: Signature([0; 64]),
+        };
+        let entry = |&index| {
+            let receipt = Receipt::new(Position { height: Height(5), index }, Amount(1), 3, &[]);
+            FeedEntry { transfer, receipt }
+        };
+        let block = Block {
+            height: Height(5),
+            hash: Hash::ZERO,
+            parent: Hash::ZERO,
+            view: 5,
+            time_ms: Timestamp(0),
+            transfers: 4,
+            carried_height: Height(2),
+            carried_root: Hash::ZERO,
+            state_root: None,
+            settled: false,
+            finality: None,
+        };
+        let next = Position { height: Height(height), index };
+        FeedPage { block, entries: indexes.iter().map(entry).collect(), next }
+    }
+
+    #[test]
+    fn a_page_that_skips_repeats_or_stands_still_is_broken() {
+        let cases: [(&[u32], _, _); 9] = [
+            (&[1, 2], (5, 3), true),
+            (&[1, 2, 3], (6, 0), true),
+            (&[2, 3], (6, 0), false),
+            (&[1, 3], (5, 3), false),
+            (&[1, 1], (5, 3), false),
+            (&[1, 2], (6, 0), false),
+            (&[1, 2, 3], (7, 0), false),
+            (&[1, 2, 3, 4], (6, 0), false),
+            (&[], (5, 1), false),
+        ];
+        let cursor = Position { height: Height(5), index: 1 };
+        for (indexes, next, expected) in cases {
+            assert_eq!(page(indexes, next).is_unbroken_from(cursor), expected, "{indexes:?}");
+        }
+    }
+}
