@@ -1,0 +1,126 @@
+# For `promtool test rules`. In each case the alert must fire for one node and not for the other.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="tollway", instance="well"}', values: 1+0x20 }
+      - { series: 'up{job="tollway", instance="ill"}', values: 1+0x5 0+0x14 }
+    alert_rule_test:
+      - alertname: NodeDown
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: page, job: tollway }
+            exp_annotations: { summary: "The node does not answer." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_ordered_height{instance="well"}', values: 0+120x20 }
+      - { series: 'tollway_ordered_height{instance="ill"}', values: 0+120x5 600+0x14 }
+    alert_rule_test:
+      - alertname: ChainStalled
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: page }
+            exp_annotations: { summary: "The node has seen no new block." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_is_validator{instance="well"}', values: 0+0x20 }
+      - { series: 'tollway_is_validator{instance="ill"}', values: 1+0x20 }
+      - { series: 'tollway_voting{instance="well"}', values: 0+0x20 }
+      - { series: 'tollway_voting{instance="ill"}', values: 1+0x5 0+0x14 }
+    alert_rule_test:
+      - alertname: NotVoting
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: page }
+            exp_annotations: { summary: "The validator is not voting." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_validators_heard{instance="well"}', values: 6+0x20 }
+      - { series: 'tollway_validators_heard{instance="ill"}', values: 7+0x5 5+0x14 }
+      - { series: 'tollway_quorum{instance="well"}', values: 5+0x20 }
+      - { series: 'tollway_quorum{instance="ill"}', values: 5+0x20 }
+      - { series: 'tollway_validators{instance="well"}', values: 7+0x20 }
+      - { series: 'tollway_validators{instance="ill"}', values: 7+0x20 }
+    alert_rule_test:
+      - alertname: QuorumAtRisk
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: page }
+            exp_annotations: { summary: "One more failure would stop the chain." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_events_total{kind="divergence", instance="well"}', values: 1+0x20 }
+      - { series: 'tollway_events_total{kind="divergence", instance="ill"}', values: _x15 1+0x5 }
+    alert_rule_test:
+      - alertname: Diverged
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: page, kind: divergence }
+            exp_annotations: { summary: "The node's state differed from the committed one." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_events_total{kind="conflicting_votes_seen", instance="well"}', values: 1+0x20 }
+      - { series: 'tollway_events_total{kind="conflicting_votes_seen", instance="ill"}', values: 1+0x15 2+0x4 }
+    alert_rule_test:
+      - alertname: ConflictingVotes
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: page, kind: conflicting_votes_seen }
+            exp_annotations: { summary: "A validator signed votes that conflict." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_disk_free_bytes{instance="well"}', values: 90000000000+0x20 }
+      - { series: 'tollway_disk_free_bytes{instance="ill"}', values: 40000000000-1200000000x20 }
+    alert_rule_test:
+      - alertname: DiskFilling
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: page }
+            exp_annotations: { summary: "The disk is nearly full, or will be within half an hour." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_ordered_height{instance="well"}', values: 9+120x20 }
+      - { series: 'tollway_ordered_height{instance="ill"}', values: 9+120x20 }
+      - { series: 'tollway_executed_height{instance="well"}', values: 8+120x20 }
+      - { series: 'tollway_executed_height{instance="ill"}', values: 6+120x20 }
+      - { series: 'tollway_k{instance="well"}', values: 3+0x20 }
+      - { series: 'tollway_k{instance="ill"}', values: 3+0x20 }
+    alert_rule_test:
+      - alertname: ExecutionLagging
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: ticket }
+            exp_annotations: { summary: "Execution is using nearly all of its k blocks." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_gateway_refused_total{code="overloaded", instance="well"}', values: 0+10x20 }
+      - { series: 'tollway_gateway_refused_total{code="overloaded", instance="ill"}', values: 0+500x20 }
+      - { series: 'tollway_gateway_accepted_total{instance="well"}', values: 0+1000x20 }
+      - { series: 'tollway_gateway_accepted_total{instance="ill"}', values: 0+1000x20 }
+    alert_rule_test:
+      - alertname: Overloaded
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: ticket }
+            exp_annotations: { summary: "The node is turning away more than one submission in twenty." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_executed_height{instance="well"}', values: 9+120x20 }
+      - { series: 'tollway_executed_height{instance="ill"}', values: 900+120x20 }
+      - { series: 'tollway_statements_height{instance="well"}', values: 8+120x20 }
+      - { series: 'tollway_statements_height{instance="ill"}', values: 0+60x20 }
+    alert_rule_test:
+      - alertname: StatementsBehind
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: ticket }
+            exp_annotations: { summary: "The follower's statements are far behind." }

@@ -1,0 +1,74 @@
+# docs/operating.md says what each alert means and what to do.
+# A rare event's counter appears only with its first event, which increase() alone would miss.
+groups:
+  - name: tollway
+    rules:
+      - alert: NodeDown
+        expr: up{job="tollway"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "The node does not answer." }
+
+      - alert: ChainStalled
+        expr: changes(tollway_ordered_height[1m]) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "The node has seen no new block." }
+
+      - alert: NotVoting
+        expr: tollway_is_validator == 1 and tollway_voting == 0
+        for: 3m
+        labels: { severity: page }
+        annotations: { summary: "The validator is not voting." }
+
+      - alert: QuorumAtRisk
+        expr: >-
+          tollway_validators_heard <= tollway_quorum
+          and tollway_validators_heard < tollway_validators
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "One more failure would stop the chain." }
+
+      - alert: Diverged
+        expr: >-
+          increase(tollway_events_total{kind="divergence"}[10m]) > 0
+          or (tollway_events_total{kind="divergence"}
+            unless tollway_events_total{kind="divergence"} offset 10m)
+        labels: { severity: page }
+        annotations: { summary: "The node's state differed from the committed one." }
+
+      - alert: ConflictingVotes
+        expr: >-
+          increase(tollway_events_total{kind="conflicting_votes_seen"}[10m]) > 0
+          or (tollway_events_total{kind="conflicting_votes_seen"}
+            unless tollway_events_total{kind="conflicting_votes_seen"} offset 10m)
+        labels: { severity: page }
+        annotations: { summary: "A validator signed votes that conflict." }
+
+      - alert: DiskFilling
+        expr: predict_linear(tollway_disk_free_bytes[10m], 1800) < 0 or tollway_disk_free_bytes < 2e9
+        for: 3m
+        labels: { severity: page }
+        annotations: { summary: "The disk is nearly full, or will be within half an hour." }
+
+      - alert: ExecutionLagging
+        expr: >-
+          avg_over_time((tollway_ordered_height - tollway_executed_height)[2m:10s]) > tollway_k - 1
+          and avg_over_time((tollway_ordered_height - tollway_executed_height)[2m:10s]) > 1
+        for: 3m
+        labels: { severity: ticket }
+        annotations: { summary: "Execution is using nearly all of its k blocks." }
+
+      - alert: Overloaded
+        expr: >-
+          rate(tollway_gateway_refused_total{code="overloaded"}[2m])
+          > ignoring (code) 0.05 * rate(tollway_gateway_accepted_total[2m])
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The node is turning away more than one submission in twenty." }
+
+      - alert: StatementsBehind
+        expr: tollway_executed_height - tollway_statements_height > 600
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "The follower's statements are far behind." }
