@@ -14,8 +14,8 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use tollway_protocol::Height;
 
-use self::ports::Ports;
 pub use self::{
+    ports::Ports,
     process::{Process, Usage},
     program::tollway,
 };

@@ -1,0 +1,45 @@
+//! What is in `deploy/` and `docs/operating.md` must match what a node really serves.
+
+use std::collections::BTreeSet;
+
+use tempfile::tempdir;
+
+use crate::{program::running_network, traffic};
+
+const ALERTS: &str = include_str!("../../../../deploy/prometheus/alerts.yml");
+const DASHBOARD: &str = include_str!("../../../../deploy/grafana/tollway.json");
+const GUIDE: &str = include_str!("../../../../docs/operating.md");
+
+fn metric_names(text: &str) -> BTreeSet<&str> {
+    let words = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
+    words.filter(|word| word.starts_with("tollway_") || word.starts_with("process_")).collect()
+}
+
+#[tokio::test]
+async fn every_metric_that_is_watched_or_documented_is_served() {
+    let root = tempdir().unwrap();
+    let network = running_network(root.path(), "--followers 1").await;
+    traffic::send(network.folder(), &traffic::client(network.folder(), 0..5), 20).await;
+    let mut served = String::new();
+    for node in network.started() {
+        let text = network.probe(node).get("/metrics").await.unwrap().text().await.unwrap();
+        served.extend(text.split_inclusive('\n').filter(|line| !line.starts_with('#')));
+    }
+    let served = metric_names(&served);
+    for text in [ALERTS, DASHBOARD, GUIDE] {
+        let named = metric_names(text);
+        assert!(!named.is_empty());
+        assert_eq!(named.difference(&served).collect::<Vec<_>>(), Vec::<&&str>::new());
+    }
+    serde_json::from_str::<serde_json::Value>(DASHBOARD).unwrap();
+}
+
+#[test]
+fn every_alert_is_explained() {
+    let alerts: Vec<_> =
+        ALERTS.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")).collect();
+    assert!(!alerts.is_empty());
+    for alert in alerts {
+        assert!(GUIDE.contains(&format!("`{alert}`")), "{alert} is not in docs/operating.md");
+    }
+}

@@ -1,0 +1,148 @@
+use std::{fs, net::TcpListener};
+
+use tempfile::tempdir;
+use tollway_node::process::{Config, Folder, TlsFiles};
+use tollway_protocol::{Height, SecretKey};
+
+use crate::program::{eventually, exit_of, fail, network, running_network};
+
+const NODE: &str = "node --dir network/node-0";
+
+#[test]
+fn a_mistake_in_the_configuration_is_reported_by_name() {
+    let root = tempdir().unwrap();
+    let dir = network(root.path(), "").folder().node_path(0);
+    let (config, sound) =
+        (Config::read(&dir).unwrap(), fs::read_to_string(Config::path(&dir)).unwrap());
+    let [first, second] = [0, 1].map(|number| config.validators[number].identity.to_string());
+    let stranger = SecretKey::generate().public().to_string();
+    let address = config.validators[1].address.to_string();
+    let cases = [
+        ("retention =", "retension =", "unknown field `retension`"),
+        ("\"12m\"", "\"soon\"", "retention = \"soon\""),
+        ("key = \"node.key\"", "", "missing field `key`"),
+        ("# threads = 8", "threads = 0", "threads = 0"),
+        ("# tls", "tls", "`api.tls`"),
+        ("statements = false", "statements = true", "`history.statements`"),
+        (&address, "nowhere", "`nowhere` is not"),
+        (&second, &first, "twice"),
+        (&second, &stranger, "which is not in genesis"),
+    ];
+    for (right, wrong, expected) in cases {
+        fs::write(Config::path(&dir), sound.replace(right, wrong)).unwrap();
+        fail(root.path(), NODE, expected);
+    }
+}
+
+#[test]
+fn files_that_do_not_belong_to_genesis_are_refused() {
+    let root = tempdir().unwrap();
+    let network = network(root.path(), "");
+    type Damage = fn(&mut Vec<u8>);
+    let cases: [(&str, Damage, &str); 5] = [
+        ("accounts.keys", |bytes| bytes[99] ^= 1, "accounts.keys is not the file"),
+        ("accounts.balances", |bytes| bytes.truncate(8), "accounts.balances is not the file"),
+        (
+            "accounts.balances",
+            |bytes| (bytes[0], bytes[8]) = (bytes[0] + 1, bytes[8] - 1),
+            "genesis",
+        ),
+        ("genesis.json", |bytes| *bytes = br#"{"version": 2}"#.into(), "protocol version 2"),
+        ("node-0/node.key", |bytes| bytes.truncate(9), "64 hexadecimal digits"),
+    ];
+    for (name, damage, expected) in cases {
+        let path = network.folder().path().join(name);
+        let sound = fs::read(&path).unwrap();
+        let mut damaged = sound.clone();
+        damage(&mut damaged);
+        fs::write(&path, damaged).unwrap();
+        fail(root.path(), NODE, expected);
+        fs::write(&path, sound).unwrap();
+    }
+}
+
+#[test]
+fn a_port_that_is_taken_is_reported_with_its_setting() {
+    let root = tempdir().unwrap();
+    let network = network(root.path(), "");
+    let config = Config::read(&network.folder().node_path(0)).unwrap();
+    let _taken = TcpListener::bind(config.api.listen).unwrap();
+    fail(root.path(), NODE, "`api.listen`");
+}
+
+#[tokio::test]
+async fn a_second_process_on_one_data_folder_is_turned_away() {
+    let root = tempdir().unwrap();
+    let network = running_network(root.path(), "").await;
+    fail(root.path(), NODE, "another node is running");
+    network.ensure_alive().unwrap();
+}
+
+#[tokio::test]
+async fn a_healthy_node_logs_little_and_no_secret_and_stops_cleanly_on_sigterm() {
+    let root = tempdir().unwrap();
+    let network = running_network(root.path(), "").await;
+    network.wait_for(0, |status| status.executed_height > Height(40)).await.unwrap();
+    let process = network.process(0).unwrap();
+    process.terminate().unwrap();
+    assert!(exit_of(process).await.success());
+
+    let log = fs::read_to_string(network.log_path(0)).unwrap();
+    assert!((1..10).contains(&log.lines().count()), "{log}");
+    for line in log.lines() {
+        assert_eq!(
+            serde_json::from_str::<serde_json::Value>(line).unwrap()["level"],
+            "INFO",
+            "{line}"
+        );
+    }
+    let key = fs::read_to_string(network.folder().node_path(0).join("node.key")).unwrap();
+    assert!(!log.contains(key.trim()));
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_write_exits_with_a_failure_and_says_why() {
+    let root = tempdir().unwrap();
+    let mut network = network(root.path(), "");
+    fs::create_dir(network.data_path(0)).unwrap();
+    fs::write(network.data_path(0).join("blocks"), "a file where a folder belongs").unwrap();
+    network.start_all().unwrap();
+    assert_eq!(exit_of(network.process(0).unwrap()).await.code(), Some(1));
+    let log = fs::read_to_string(network.log_path(0)).unwrap();
+    assert!(log.lines().any(|line| line.starts_with("error:") && line.contains("block")), "{log}");
+}
+
+#[tokio::test]
+async fn a_moved_network_whose_hosts_are_names_commits() {
+    let root = tempdir().unwrap();
+    let mut network = network(root.path(), "--hosts localhost");
+    let moved = root.path().join("moved");
+    fs::rename(network.folder().path(), &moved).unwrap();
+    for (number, node) in Folder::new(&moved).cluster().unwrap().nodes.iter().enumerate() {
+        let mut command = crate::program::tollway(root.path(), "node --threads 1 --dir");
+        command.arg(moved.join(&node.dir));
+        network.start_as(number, command).unwrap();
+    }
+    network.wait_until_committing().await.unwrap();
+}
+
+#[tokio::test]
+async fn the_api_speaks_tls_when_given_a_certificate() {
+    let root = tempdir().unwrap();
+    let mut network = network(root.path(), "");
+    let dir = network.folder().node_path(0);
+    let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    fs::write(dir.join("chain.pem"), made.cert.pem()).unwrap();
+    fs::write(dir.join("key.pem"), made.signing_key.serialize_pem()).unwrap();
+    let mut config = Config::read(&dir).unwrap();
+    config.api.tls = Some(TlsFiles { certificate: "chain.pem".into(), key: "key.pem".into() });
+    config.write(&dir).unwrap();
+    network.start(0).unwrap();
+
+    let root = reqwest::Certificate::from_der(made.cert.der()).unwrap();
+    let https = reqwest::Client::builder().no_proxy().tls_certs_only([root]).build().unwrap();
+    let url = format!("https://localhost:{}/v1/status", config.api.listen.port());
+    let response = eventually("it answers", async || https.get(&url).send().await.ok()).await;
+    assert!(response.status().is_success());
+    assert!(network.probe(0).status().await.is_err());
+}

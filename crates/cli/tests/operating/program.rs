@@ -1,0 +1,73 @@
+//! Running the program, and waiting on what it does.
+
+use std::{
+    ffi::OsStr,
+    path::Path,
+    process::{Command, ExitStatus},
+    time::{Duration, Instant},
+};
+
+use serde_json::Value;
+use tollway_rig::{
+    funding::Funding,
+    local::{self, LocalNetwork, PATIENCE, Process, Setup},
+};
+
+pub const ACCOUNTS: u32 = 50;
+pub const BALANCE: u64 = 1_000_000;
+
+/// `arguments` are split at spaces, and relative paths in them start at `folder`.
+pub fn tollway(folder: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(local::tollway().unwrap());
+    command.current_dir(folder).args(arguments.split_whitespace().map(OsStr::new));
+    command
+}
+
+/// What the command prints with `--json`.
+#[track_caller]
+pub fn succeed(folder: &Path, arguments: &str) -> Value {
+    let output = tollway(folder, arguments).arg("--json").output().unwrap();
+    assert!(output.status.success(), "{arguments}: {}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+/// Asserts that the command exits with 1, and that its message holds `expected`.
+#[track_caller]
+pub fn fail(folder: &Path, arguments: &str, expected: &str) {
+    let output = tollway(folder, arguments).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(1), "{arguments}: {said}");
+    assert!(said.contains(expected), "{arguments} should say {expected:?}, and says: {said}");
+}
+
+/// Four validators with quick blocks in `root/network`, not yet started.
+pub fn network(root: &Path, init_arguments: &str) -> LocalNetwork {
+    let init_arguments = init_arguments.split_whitespace().map(String::from).collect();
+    let setup = Setup { block_interval_ms: 100, init_arguments, ..Setup::default() };
+    LocalNetwork::init(root, &setup, &Funding::uniform(ACCOUNTS, BALANCE)).unwrap()
+}
+
+pub async fn running_network(root: &Path, init_arguments: &str) -> LocalNetwork {
+    let mut network = network(root, init_arguments);
+    network.start_all().unwrap();
+    for node in network.started() {
+        eventually("a node is ready", async || network.probe(node).get("/v1/ready").await.ok())
+            .await;
+    }
+    network
+}
+
+pub async fn eventually<T>(what: &str, mut find: impl AsyncFnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(found) = find().await {
+            return found;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+pub async fn exit_of(process: &Process) -> ExitStatus {
+    eventually("the process ends", async || process.exit().unwrap()).await
+}
