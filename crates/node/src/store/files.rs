@@ -75,3 +75,10 @@ impl Files {
         Ok((file, length))
     }
 }
+
+#[cfg(test)]
+impl Files {
+    pub fn open_count(&self) -> usize {
+        self.open.lock().len()
+    }
+}

@@ -53,7 +53,7 @@ use crate::{
     Host, Runtime,
     limits::{
         STORE_DESCENDANTS_MAX, STORE_JOBS_MAX, STORE_READS_MAX, STORE_SEARCHES_MAX,
-        STORE_UNFINGERPRINTED_MAX,
+        STORE_SEGMENT_BYTES, STORE_STAGED_WRITE_BYTES, STORE_UNFINGERPRINTED_MAX,
     },
 };
 
@@ -68,6 +68,7 @@ pub struct Store {
 struct Log {
     host: Host,
     network: Arc<Network>,
+    sizes: Sizes,
     files: Files,
     state: Mutex<State>,
     /// Turns at reading batches, which bound the memory that reads take.
@@ -75,14 +76,26 @@ struct Log {
     searches: Semaphore,
 }
 
+/// The limits that tests shrink, to reach every path with few bytes.
+#[derive(Clone, Copy)]
+struct Sizes {
+    segment_bytes: u32,
+    staged_write_bytes: usize,
+}
+
+impl Sizes {
+    const REAL: Self =
+        Self { segment_bytes: STORE_SEGMENT_BYTES, staged_write_bytes: STORE_STAGED_WRITE_BYTES };
+}
+
 impl Store {
     /// Never returns if the log is another version's or network's, or the disk refuses.
     pub async fn open(context: impl Runtime, host: Host, network: Arc<Network>) -> Self {
-        Self::on(Box::new(context), host, network).await
+        Self::on(Box::new(context), Sizes::REAL, host, network).await
     }
 
-    async fn on(disk: Box<dyn Disk>, host: Host, network: Arc<Network>) -> Self {
-        match Self::try_open(disk, host.clone(), network).await {
+    async fn on(disk: Box<dyn Disk>, sizes: Sizes, host: Host, network: Arc<Network>) -> Self {
+        match Self::try_open(disk, sizes, host.clone(), network).await {
             Ok(store) => store,
             Err(error) => {
                 host.fail(format_args!("cannot open the block log in the data folder: {error}"));
@@ -93,6 +106,7 @@ impl Store {
 
     async fn try_open(
         disk: Box<dyn Disk>,
+        sizes: Sizes,
         host: Host,
         network: Arc<Network>,
     ) -> Result<Self, OpenError> {
@@ -101,8 +115,9 @@ impl Store {
         let log = Arc::new(Log {
             host: host.clone(),
             network,
+            sizes,
             files: Files::new(disk),
-            state: Mutex::default(),
+            state: Mutex::new(State::new(sizes.staged_write_bytes)),
             reads: Semaphore::new(STORE_READS_MAX),
             searches: Semaphore::new(STORE_SEARCHES_MAX),
         });

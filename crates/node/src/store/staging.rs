@@ -11,11 +11,12 @@ use tollway_protocol::{Batch, Hash};
 
 use super::record::Address;
 use crate::limits::{
-    STORE_REMEMBERED_BATCHES_MAX, STORE_STAGED_BYTES_MAX, STORE_STAGED_WRITE_BYTES,
-    STORE_STAGING_CREDIT_BYTES, STORE_WASTE_ONE_IN,
+    STORE_REMEMBERED_BATCHES_MAX, STORE_STAGED_BYTES_MAX, STORE_STAGING_CREDIT_BYTES,
+    STORE_WASTE_ONE_IN,
 };
 
 pub struct Staging {
+    write_bytes: usize,
     credit_bytes: usize,
     waiting: BTreeMap<Hash, Bytes>,
     waiting_bytes: usize,
@@ -30,9 +31,10 @@ struct Written {
     deposit_bytes: usize,
 }
 
-impl Default for Staging {
-    fn default() -> Self {
+impl Staging {
+    pub fn new(write_bytes: usize) -> Self {
         Self {
+            write_bytes,
             credit_bytes: STORE_STAGING_CREDIT_BYTES,
             waiting: BTreeMap::new(),
             waiting_bytes: 0,
@@ -40,9 +42,7 @@ impl Default for Staging {
             oldest_first: VecDeque::new(),
         }
     }
-}
 
-impl Staging {
     /// Queues the batch for writing, unless it is known, the disk is behind or the credit is spent.
     pub fn offer(&mut self, batch: &Batch) {
         let (name, length) = (batch.name(), batch.bytes().len());
@@ -58,12 +58,12 @@ impl Staging {
 
     /// Whether enough is waiting to be worth a sync of its own.
     pub fn is_due(&self) -> bool {
-        self.waiting_bytes >= STORE_STAGED_WRITE_BYTES
+        self.waiting_bytes >= self.write_bytes
     }
 
     /// The batches for one write: few enough that a block arriving meanwhile hardly waits.
     pub fn take(&mut self) -> Vec<(Hash, Bytes)> {
-        let rest_bytes = self.waiting_bytes.saturating_sub(2 * STORE_STAGED_WRITE_BYTES);
+        let rest_bytes = self.waiting_bytes.saturating_sub(2 * self.write_bytes);
         let mut taken = Vec::new();
         while self.waiting_bytes > rest_bytes
             && let Some((name, bytes)) = self.waiting.pop_first()

@@ -12,7 +12,6 @@ use super::{
     staging::Staging,
 };
 
-#[derive(Default)]
 pub struct State {
     pub index: Index,
     pub staging: Staging,
@@ -22,6 +21,15 @@ pub struct State {
 }
 
 impl State {
+    pub fn new(staged_write_bytes: usize) -> Self {
+        Self {
+            index: Index::default(),
+            staging: Staging::new(staged_write_bytes),
+            recent: Recent::default(),
+            unwritten: BTreeMap::new(),
+        }
+    }
+
     /// Where the batch is, if it was written already and will be kept as long as `height`.
     pub fn claim(&mut self, batch: &Batch, height: Height) -> Option<Address> {
         self.staging.claim(batch).filter(|address| self.index.pin(address.segment, height))

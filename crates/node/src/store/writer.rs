@@ -18,8 +18,7 @@ use super::{
     segment::{Segment, SegmentName},
 };
 use crate::limits::{
-    STORE_SEGMENT_BYTES, STORE_SEGMENT_NOTES, STORE_SYNC_DELAY, STORE_UNCACHED_BYTES,
-    STORE_WRITE_BYTES,
+    STORE_SEGMENT_NOTES, STORE_SYNC_DELAY, STORE_UNCACHED_BYTES, STORE_WRITE_BYTES,
 };
 
 const PAGE_CACHE_PAGE_BYTES: u32 = 4096;
@@ -207,8 +206,9 @@ impl Writer {
     /// A full segment grows on while the next is not ready, up to a point.
     async fn move_on_if_full(&mut self) -> Result<(), Error> {
         let Segment { length, ref notes, .. } = self.segment;
-        let is_full = length >= STORE_SEGMENT_BYTES || notes.len() >= STORE_SEGMENT_NOTES;
-        let must_move = length >= 4 * STORE_SEGMENT_BYTES;
+        let full_bytes = self.log.sizes.segment_bytes;
+        let is_full = length >= full_bytes || notes.len() >= STORE_SEGMENT_NOTES;
+        let must_move = length >= 4 * full_bytes;
         if must_move || is_full && !self.fresh.is_empty() {
             self.sync().await?;
             let fresh = self.fresh.recv().await.ok_or(Error::Closed)?;

@@ -1,17 +1,27 @@
 mod basics;
 mod chain;
+mod crashes;
+mod damage;
+mod records;
+mod searches;
 
 use std::{sync::Arc, time::Duration};
 
-use commonware_runtime::{Supervisor, deterministic};
+use commonware_runtime::deterministic;
 use tollway_protocol::{Block, Height};
 
 use self::chain::{finalization, network};
-use super::Store;
+use super::{Sizes, Store};
 use crate::{Host, Runtime, Workers};
+
+const TINY: Sizes = Sizes { segment_bytes: 4000, staged_write_bytes: 600 };
 
 fn host(context: &impl Runtime) -> Host {
     Host::new(context.child("host"), Workers::Simulated(Arc::new(|_| Duration::ZERO)))
+}
+
+async fn open(context: &impl Runtime, sizes: Sizes) -> Store {
+    Store::on(Box::new(context.child("store")), sizes, host(context), network()).await
 }
 
 /// A simulated machine, which loses power after each run.
@@ -35,9 +45,11 @@ impl Machine {
     }
 
     fn run<T>(&mut self, work: impl AsyncFnOnce(Store) -> T) -> T {
-        self.boot(async |context| {
-            work(Store::open(context.child("store"), host(&context), network()).await).await
-        })
+        self.run_with(Sizes::REAL, work)
+    }
+
+    fn run_with<T>(&mut self, sizes: Sizes, work: impl AsyncFnOnce(Store) -> T) -> T {
+        self.boot(async |context| work(open(&context, sizes).await).await)
     }
 }
 

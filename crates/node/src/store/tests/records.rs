@@ -1,0 +1,91 @@
+//! The decoders, fed whatever a disk might return.
+
+use proptest::{collection::vec, prelude::*, sample::Index};
+use tollway_protocol::{Hash, Height, Timestamp, encode};
+
+use crate::store::{
+    note::{News, Note},
+    record::{Address, Append, Kind, Raw, scan},
+    segment::{SegmentName, salvage},
+};
+
+const KINDS: [Kind; 5] = [Kind::Batch, Kind::Contents, Kind::Commit, Kind::Page, Kind::Note];
+
+fn records() -> impl Strategy<Value = Vec<(Kind, Vec<u8>)>> {
+    vec((proptest::sample::select(&KINDS[..]), vec(any::<u8>(), 0..120)), 1..12)
+}
+
+fn write(name: SegmentName, records: &[(Kind, Vec<u8>)]) -> (Vec<u8>, Vec<Address>) {
+    let mut append = Append::new(name, 0);
+    let addresses = records.iter().map(|(kind, body)| append.push(*kind, body.clone())).collect();
+    (append.into_parts().concat(), addresses)
+}
+
+proptest! {
+    #[test]
+    fn a_scan_finds_exactly_the_records_that_damage_spared(
+        salt: u64,
+        records in records(),
+        smears in vec((any::<Index>(), vec(any::<u8>(), 1..30)), 0..4),
+        kept in prop::option::of(any::<Index>()),
+    ) {
+        let name = SegmentName { number: 3, salt };
+        let (written, addresses) = write(name, &records);
+        let mut bytes = written.clone();
+        for (place, smear) in smears {
+            let place = place.index(bytes.len());
+            bytes[place..].iter_mut().zip(smear).for_each(|(byte, smear)| *byte = smear);
+        }
+        bytes.truncate(kept.map_or(written.len(), |kept| kept.index(written.len())));
+        let is_spared = |at: &Address| bytes.get(at.range()) == written.get(at.range());
+        let spared: Vec<_> = addresses.into_iter().filter(is_spared).collect();
+        prop_assert_eq!(scan(name, &bytes).map(|found| found.address).collect::<Vec<_>>(), spared);
+    }
+
+    #[test]
+    fn a_record_reads_only_as_its_own_kind_in_its_own_place_with_every_bit_right(
+        salt: u64,
+        body in vec(any::<u8>(), 0..40),
+    ) {
+        let (bytes, _) = write(SegmentName { number: 0, salt }, &[(Kind::Batch, body.clone())]);
+        let raw = |salt, offset, bytes: &[u8]| Raw { salt, offset, bytes: bytes.to_vec().into() };
+        prop_assert_eq!(raw(salt, 0, &bytes).body(Kind::Batch), Some(body.into()));
+        prop_assert_eq!(raw(salt, 0, &bytes).body(Kind::Note), None);
+        prop_assert_eq!(raw(salt, 1, &bytes).body(Kind::Batch), None);
+        prop_assert_eq!(raw(!salt, 0, &bytes).body(Kind::Batch), None);
+        for bit in 0..bytes.len() * 8 {
+            let mut flipped = bytes.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            prop_assert_eq!(raw(salt, 0, &flipped).body(Kind::Batch), None);
+            prop_assert_eq!(raw(salt, 0, &bytes[..bit / 8]).body(Kind::Batch), None);
+        }
+    }
+
+    #[test]
+    fn well_framed_nonsense_yields_no_block(salt: u64, mut records in records(), target: Index) {
+        let name = SegmentName { number: 3, salt };
+        let contents = *target.get(&write(name, &records).1);
+        let news = News::Stored { contents, segments: vec![3] };
+        records.push((Kind::Note, encode(&Note { height: Height(1), block: Hash::ZERO, news })));
+        let notes = salvage(name, &write(name, &records).0);
+        let is_block = |note: &Note| matches!(note.news, News::Stored { .. });
+        prop_assert!(!notes.iter().any(is_block));
+    }
+}
+
+#[test]
+fn a_record_planted_in_a_batch_is_not_found_when_the_frame_around_it_is_lost() {
+    let name = SegmentName { number: 0, salt: 0x5eed_5eed_5eed };
+    let plant = |salt| {
+        let (_, outer) = write(name, &[(Kind::Batch, Vec::new())]);
+        let mut inner = Append::new(SegmentName { salt, ..name }, outer[0].length);
+        let commit = inner.push(Kind::Commit, Vec::new());
+        let news = News::Committed { commit, time: Timestamp(0), transfers: 0 };
+        inner.push(Kind::Note, encode(&Note { height: Height(9), block: Hash::ZERO, news }));
+        let (mut bytes, _) = write(name, &[(Kind::Batch, inner.into_parts().concat())]);
+        bytes[0] ^= 1;
+        salvage(name, &bytes).len()
+    };
+    assert_eq!(plant(name.salt), 1, "only the salt stands in the way");
+    assert_eq!(plant(0), 0);
+}
