@@ -152,6 +152,12 @@ pub const STORE_READ_GAP_BYTES: usize = 64 << 10;
 /// Segments kept open while nothing reads or writes them.
 pub const STORE_IDLE_FILES_MAX: usize = 32;
 
+/// How often a read tries to open a segment before it counts as damaged.
+pub const STORE_OPEN_ATTEMPTS: usize = 10;
+
+/// The pause between those attempts.
+pub const STORE_OPEN_PAUSE: Duration = Duration::from_millis(500);
+
 /// Searches for transfers at once.
 pub const STORE_SEARCHES_MAX: usize = 4;
 

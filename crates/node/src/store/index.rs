@@ -73,10 +73,9 @@ impl Index {
         self.segments.get(&number).map(|kept| SegmentName { number, salt: kept.salt })
     }
 
-    /// Keeps the segment until `height` is pruned. False if it is gone already.
-    pub fn pin(&mut self, segment: u32, height: Height) -> bool {
-        let kept = self.segments.get_mut(&segment);
-        kept.map(|kept| kept.needed_by = kept.needed_by.max(height)).is_some()
+    /// Keeps the segment, unless it is gone already, until `height` is pruned.
+    pub fn pin(&mut self, segment: u32, height: Height) {
+        self.segments.entry(segment).and_modify(|kept| kept.needed_by = kept.needed_by.max(height));
     }
 
     pub fn bytes(&self) -> u64 {
@@ -86,7 +85,8 @@ impl Index {
     pub fn apply(&mut self, &Note { height, block, ref news }: &Note) {
         match *news {
             News::Stored { contents, ref segments } => {
-                if segments.iter().all(|&segment| self.pin(segment, height)) {
+                if segments.iter().all(|&name| self.segment(name.number) == Some(name)) {
+                    segments.iter().for_each(|name| self.pin(name.number, height));
                     self.blocks.insert(block, Stored { height, contents, table: None });
                     self.reconcile(height, block);
                 }

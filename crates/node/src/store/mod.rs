@@ -18,6 +18,7 @@ mod find;
 mod fingerprints;
 mod format;
 mod index;
+mod metrics;
 mod note;
 mod open;
 mod read;
@@ -44,6 +45,7 @@ pub use self::find::Search;
 use self::{
     disk::Disk,
     files::Files,
+    metrics::Metrics,
     note::Commit,
     open::OpenError,
     state::State,
@@ -70,6 +72,7 @@ struct Log {
     network: Arc<Network>,
     sizes: Sizes,
     files: Files,
+    metrics: Metrics,
     state: Mutex<State>,
     /// Turns at reading batches, which bound the memory that reads take.
     reads: Semaphore,
@@ -117,6 +120,7 @@ impl Store {
             network,
             sizes,
             files: Files::new(disk),
+            metrics: Metrics::new(&host),
             state: Mutex::new(State::new(sizes.staged_write_bytes)),
             reads: Semaphore::new(STORE_READS_MAX),
             searches: Semaphore::new(STORE_SEARCHES_MAX),

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollway_protocol::{Finalization, Hash, Header, Height, Outline, Timestamp};
 
-use super::{fingerprints::Table, record::Address};
+use super::{fingerprints::Table, record::Address, segment::SegmentName};
 
 /// A block's outline, and where the batch of each entry is.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -31,8 +31,9 @@ pub struct Note {
 pub enum News {
     Stored {
         contents: Address,
-        /// Every segment that holds some of the block.
-        segments: Vec<u32>,
+        /// Every segment that holds some of the block. An address has only a segment's number,
+        /// which a file from another copy of the log may bear too.
+        segments: Vec<SegmentName>,
     },
     Committed {
         commit: Address,

@@ -30,6 +30,8 @@ pub async fn list(disk: &dyn Disk, network: Hash) -> Result<Vec<SegmentName>, Op
     let names = disk.names().await?;
     let mut names: Vec<_> = names.iter().filter_map(|name| SegmentName::from_bytes(name)).collect();
     names.sort();
+    // Only files from two copies of the log share a number, and an address must name one file.
+    names.dedup_by_key(|name| name.number);
     Ok(names)
 }
 

@@ -8,13 +8,14 @@ use tracing::warn;
 
 use super::{
     Log,
-    disk::Cache,
+    disk::{self, Cache, File},
     note::{Commit, Contents},
     record::{Address, Kind, Raw},
+    segment::SegmentName,
 };
 use crate::{
     Priority,
-    limits::{STORE_READ_GAP_BYTES, STORE_UNCACHED_BYTES},
+    limits::{STORE_OPEN_ATTEMPTS, STORE_OPEN_PAUSE, STORE_READ_GAP_BYTES, STORE_UNCACHED_BYTES},
 };
 
 impl Log {
@@ -31,9 +32,8 @@ impl Log {
             let (segment, start) = (run[0].0.segment, run[0].0.range().start);
             let length = run.iter().map(|(address, _)| address.range().end).max()? - start;
             let cache = if length < STORE_UNCACHED_BYTES { Cache::Keep } else { bulk };
-            let kept = || self.state.lock().index.segment(segment);
-            let name = kept()?;
-            let file = self.files.get(name, || kept().is_some()).await.ok()??;
+            let name = self.state.lock().index.segment(segment)?;
+            let file = self.file(name).await?;
             let bytes = file.read(start as u64, length, cache).await.ok()?;
             records.extend(run.iter().map(|&(address, place)| {
                 let range = address.range();
@@ -43,6 +43,20 @@ impl Log {
         }
         records.sort_unstable_by_key(|&(place, _)| place);
         Some(records.into_iter().map(|(_, raw)| raw).collect())
+    }
+
+    /// Running out of descriptors for a moment is no reason to give blocks up as damaged.
+    async fn file(&self, name: SegmentName) -> Option<Arc<dyn File>> {
+        let is_kept = || self.state.lock().index.segment(name.number).is_some();
+        for _ in 0..STORE_OPEN_ATTEMPTS {
+            match self.files.get(name, is_kept).await {
+                Ok(file) => return file,
+                Err(error) if disk::is_damage(&error) => return None,
+                Err(error) => warn!(%error, "cannot open a file of the block log"),
+            }
+            self.host.sleep(STORE_OPEN_PAUSE).await;
+        }
+        None
     }
 
     pub(super) async fn commit(&self, height: Height) -> Option<Commit> {
@@ -59,6 +73,7 @@ impl Log {
         let commit = raw.and_then(|raw| raw[0].decode::<Commit>(Kind::Commit));
         let commit = commit.filter(|commit| commit.header.hash() == committed.block);
         if commit.is_none() && self.state.lock().index.lose_commit(height, record) {
+            self.metrics.damaged.inc();
             warn!(%height, "the record of a commit is damaged on disk");
         }
         commit
@@ -109,6 +124,7 @@ impl Log {
             let mut state = self.state.lock();
             if state.index.lose_block(block, contents) {
                 state.staging.forget_written();
+                self.metrics.damaged.inc();
                 warn!(%block, "a block is damaged on disk");
             }
         }

@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_runtime::Error;
 use tollway_protocol::{decode, encode};
 
@@ -17,7 +18,7 @@ use super::{
 const SEAL_BYTES: u32 = (FRAME_BYTES + size_of::<Address>()) as u32;
 
 /// The salt is in the file's name, where no damage to its contents can reach it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct SegmentName {
     pub number: u32,
     pub salt: u64,

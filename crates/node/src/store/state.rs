@@ -9,6 +9,7 @@ use super::{
     note::{Commit, Note},
     recent::Recent,
     record::Address,
+    segment::SegmentName,
     staging::Staging,
 };
 
@@ -31,8 +32,10 @@ impl State {
     }
 
     /// Where the batch is, if it was written already and will be kept as long as `height`.
-    pub fn claim(&mut self, batch: &Batch, height: Height) -> Option<Address> {
-        self.staging.claim(batch).filter(|address| self.index.pin(address.segment, height))
+    pub fn claim(&mut self, batch: &Batch, height: Height) -> Option<(SegmentName, Address)> {
+        let address = self.staging.claim(batch)?;
+        self.index.pin(address.segment, height);
+        Some((self.index.segment(address.segment)?, address))
     }
 
     pub fn commit(&mut self, block: Hash, commit: Arc<Commit>) {

@@ -105,6 +105,7 @@ impl Writer {
             let deposit_bytes = bytes.len();
             let address = append.push(Kind::Batch, bytes);
             self.log.state.lock().staging.remember(name, address, deposit_bytes);
+            self.log.metrics.batch_bytes_ahead.inc_by(address.length.into());
         }
         self.write(append).await?;
         self.sync().await
@@ -164,19 +165,22 @@ impl Writer {
         if self.log.state.lock().index.block(block.hash()).is_some() {
             return;
         }
+        let mut segments = BTreeSet::from([self.segment.name]);
         let mut batches = Vec::with_capacity(block.batches().len());
         for batch in block.batches() {
             let written = self.log.state.lock().claim(batch, block.height());
-            batches.push(written.unwrap_or_else(|| {
+            let (segment, address) = written.unwrap_or_else(|| {
                 let address = round.append.push(Kind::Batch, batch.bytes().clone());
                 self.log.state.lock().staging.remember(batch.name(), address, 0);
-                address
-            }));
+                self.log.metrics.batch_bytes_with_block.inc_by(address.length.into());
+                (self.segment.name, address)
+            });
+            segments.insert(segment);
+            batches.push(address);
         }
         // The encoding of `Contents`, without cloning the outline into one.
         let contents = round.append.push(Kind::Contents, encode(&(block.outline(), &batches)));
-        let segments = batches.iter().chain([&contents]).map(|address| address.segment);
-        let segments = segments.collect::<BTreeSet<_>>().into_iter().collect();
+        let segments = segments.into_iter().collect();
         round.note(block.height(), block.hash(), News::Stored { contents, segments });
     }
 
@@ -191,7 +195,9 @@ impl Writer {
             }
         };
         self.segment.write(append, cache).await?;
-        self.log.state.lock().index.set_segment(self.segment.name, self.segment.length, false);
+        let index = &mut self.log.state.lock().index;
+        index.set_segment(self.segment.name, self.segment.length, false);
+        self.log.metrics.bytes.set(index.bytes().cast_signed());
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 use tollway_protocol::{Hash, Height, Timestamp};
 
 use super::{
-    Machine,
+    Machine, TINY,
     chain::{batches, chain, child, finalization, time, transfer},
 };
 use crate::limits::{STORE_SEGMENT_BYTES, STORE_STAGING_CREDIT_BYTES, STORE_WASTE_ONE_IN};
@@ -166,4 +166,20 @@ fn pruning_frees_the_disk_and_spares_the_batches_that_a_later_block_shares() {
         store.prune(Height(5)).await;
         assert_eq!((store.heights(), store.bytes()), (None, 0));
     });
+}
+
+#[test]
+fn a_staged_batch_that_was_pruned_is_written_again_with_its_block() {
+    let (mut machine, block) = (Machine::new(), chain(1, 20, 5).remove(0));
+    machine.run_with(TINY, async |store| {
+        // The writer leaves a full segment only for one that is ready.
+        store.settle().await;
+        block.batches().iter().for_each(|batch| store.stage(batch));
+        store.settle().await;
+        let before = store.bytes();
+        store.prune(Height(1)).await;
+        assert!(store.bytes() < before);
+        store.put(block.clone()).await;
+    });
+    assert!(machine.run(async |store| store.holds(&block).await));
 }

@@ -16,7 +16,7 @@ use commonware_runtime::{
     deterministic::{Config, FaultConfig, PartialWriteMode, WriteConfig},
 };
 use commonware_utils::Probability;
-use futures::future::BoxFuture;
+use futures::{FutureExt, future::BoxFuture};
 use tokio::sync::Notify;
 use tollway_protocol::{Block, Height};
 
@@ -25,14 +25,15 @@ use super::{
     chain::{batches, chain, finalization, network, transfer},
     host, open,
 };
+use crate::Host;
 use crate::store::{
     Search, Store,
     disk::{Cache, Disk, File},
 };
 
-/// Lets so many changes to the disk through, and then blows.
-#[derive(Default)]
+/// Lets so many changes to the disk through, each after a random wait, and then blows.
 struct Fuse {
+    host: Host,
     changes_left: AtomicUsize,
     blown: Notify,
 }
@@ -40,10 +41,11 @@ struct Fuse {
 struct Fused<T>(T, Arc<Fuse>);
 
 impl<T> Fused<T> {
-    fn change<'a, R: 'a>(&self, change: BoxFuture<'a, R>) -> BoxFuture<'a, R> {
+    fn change<'a, R: Send + 'a>(&self, change: BoxFuture<'a, R>) -> BoxFuture<'a, R> {
         let spend = |left: usize| left.checked_sub(1);
         if self.1.changes_left.try_update(Ordering::Relaxed, Ordering::Relaxed, spend).is_ok() {
-            return change;
+            let wait = self.1.host.sleep(Duration::from_millis(1 << (self.1.host.random() % 7)));
+            return Box::pin(wait.then(|()| change));
         }
         self.1.blown.notify_one();
         Box::pin(async { pending().await })
@@ -115,10 +117,11 @@ async fn follow(store: &Store, blocks: &[Arc<Block>], promised: &mut Promised) {
 /// False if the work ended before the fuse blew.
 fn crash(machine: &mut Machine, changes: usize, blocks: &[Arc<Block>], to: &mut Promised) -> bool {
     machine.boot(async |context| {
-        let fuse = Arc::new(Fuse { changes_left: changes.into(), ..Fuse::default() });
+        let (host, blown) = (host(&context), Notify::new());
+        let fuse = Arc::new(Fuse { host: host.clone(), changes_left: changes.into(), blown });
         let disk = Fused(Box::new(context.child("store")) as Box<dyn Disk>, fuse.clone());
         let work = async {
-            let store = Store::on(Box::new(disk), TINY, host(&context), network()).await;
+            let store = Store::on(Box::new(disk), TINY, host, network()).await;
             follow(&store, blocks, to).await;
         };
         select! {

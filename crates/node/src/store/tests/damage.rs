@@ -1,13 +1,20 @@
 //! Flipped bits, cut and deleted files, and logs that are not ours.
 
-use std::{fs, path::Path, sync::Arc, time::Duration};
+use std::{
+    fs,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
-use commonware_runtime::{Runner, Supervisor, tokio as real};
-use tollway_protocol::{Block, Height, Position};
+use commonware_runtime::{Runner, Supervisor, deterministic::Config, tokio as real};
+use commonware_utils::Probability;
+use tollway_protocol::{Block, Header, Height, Position};
 
 use super::{
     Machine, TINY,
-    chain::{chain, finalization, network, network_with, transfer},
+    chain::{batches, chain, child, finalization, network, network_with, transfer},
     host, open,
 };
 use crate::{
@@ -22,8 +29,8 @@ use crate::{
 type Image = Vec<(Vec<u8>, Vec<u8>)>;
 
 /// The name and bytes of every file, after `blocks` were staged, stored and committed.
-fn image(blocks: &[Arc<Block>]) -> Image {
-    let mut machine = Machine::new();
+fn image(blocks: &[Arc<Block>], seed: u64) -> Image {
+    let mut machine = Machine::with(Config::new().with_seed(seed));
     machine.run_with(TINY, async |store| {
         for block in blocks {
             block.batches()[1..].iter().for_each(|batch| store.stage(batch));
@@ -90,7 +97,7 @@ fn survive(image: &Image, blocks: &[Arc<Block>]) -> usize {
 #[test]
 fn a_flipped_bit_anywhere_costs_at_most_one_height_and_can_be_repaired() {
     let blocks = chain(4, 3, 3);
-    let image = image(&blocks);
+    let image = image(&blocks, 0);
     assert!(image.iter().filter(|(_, bytes)| !bytes.is_empty()).count() >= 3);
     let mut harmful = 0;
     for (file, (_, bytes)) in image.iter().enumerate() {
@@ -109,7 +116,7 @@ fn a_flipped_bit_anywhere_costs_at_most_one_height_and_can_be_repaired() {
 #[test]
 fn a_cut_or_deleted_file_reads_as_missing_and_can_be_repaired() {
     let blocks = chain(6, 3, 3);
-    let image = image(&blocks);
+    let image = image(&blocks, 0);
     let mut harmful = 0;
     for (file, (_, bytes)) in image.iter().enumerate() {
         for length in (0..bytes.len()).step_by(97) {
@@ -147,6 +154,14 @@ fn on_real_files<T>(folder: &Path, sizes: Sizes, work: impl AsyncFnOnce(Store) -
     runner.start(|context| async move { work(open(&context, sizes).await).await })
 }
 
+/// The segments in order, and then the label.
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let files = fs::read_dir(folder.join(PARTITION)).unwrap();
+    let mut files: Vec<_> = files.map(|file| file.unwrap().path()).collect();
+    files.sort();
+    files
+}
+
 /// Ends with a block of its own, whose sync covers the commits.
 async fn keep_now(store: &Store, blocks: &[Arc<Block>], view: u64) {
     for block in blocks {
@@ -154,7 +169,7 @@ async fn keep_now(store: &Store, blocks: &[Arc<Block>], view: u64) {
         store.put(block.clone()).await;
         store.commit(block.header(), Some(finalization(block))).await;
     }
-    store.put(super::chain::child(blocks[blocks.len() - 1].header(), view, vec![], &[])).await;
+    store.put(child(blocks[blocks.len() - 1].header(), view, vec![], &[])).await;
 }
 
 #[test]
@@ -172,9 +187,7 @@ fn real_files_survive_damage_even_to_the_runtimes_own_header() {
     for harm in harms {
         let folder = tempfile::tempdir().unwrap();
         on_real_files(folder.path(), sizes, async |store| keep_now(&store, &blocks, 1).await);
-        let files = fs::read_dir(folder.path().join(PARTITION)).unwrap();
-        let mut files: Vec<_> = files.map(|file| file.unwrap().path()).collect();
-        files.sort();
+        let files = files(folder.path());
         let (first_segment, label) = (&files[0], files.last().unwrap());
         for file in [first_segment, label] {
             let mut bytes = fs::read(file).unwrap();
@@ -194,7 +207,7 @@ fn real_files_survive_damage_even_to_the_runtimes_own_header() {
 fn reads_that_race_with_pruning_lose_nothing_else_and_keep_few_files_open() {
     let (folder, blocks) = (tempfile::tempdir().unwrap(), chain(150, 2, 40));
     on_real_files(folder.path(), TINY, async |store| keep_now(&store, &blocks, 1).await);
-    let files = || fs::read_dir(folder.path().join(PARTITION)).unwrap().count();
+    let files = || files(folder.path()).len();
     let files_before = files();
     assert!(files_before > 2 * STORE_IDLE_FILES_MAX);
     on_real_files(folder.path(), TINY, async |store| {
@@ -219,4 +232,62 @@ fn reads_that_race_with_pruning_lose_nothing_else_and_keep_few_files_open() {
         assert!(store.log.files.open_count() <= STORE_IDLE_FILES_MAX + 1);
     });
     assert!(files() < files_before * 2 / 3);
+}
+
+#[test]
+fn damage_to_a_batch_written_in_this_run_is_repaired_in_this_run() {
+    let (folder, blocks) = (tempfile::tempdir().unwrap(), chain(100, 1, 5));
+    on_real_files(folder.path(), Sizes::REAL, async |store| {
+        keep_now(&store, &blocks, 1).await;
+        let file = &files(folder.path())[0];
+        let signature = fs::read(file).unwrap().windows(64).position(|bytes| bytes == [7; 64]);
+        let file = fs::OpenOptions::new().write(true).open(file).unwrap();
+        file.write_all_at(&[0], signature.unwrap() as u64).unwrap();
+        assert!(!store.holds(&blocks[0]).await);
+        assert_eq!(store.heights(), Some((2, 100)));
+        store.put(blocks[0].clone()).await;
+        assert_eq!(store.heights(), Some((1, 100)));
+    });
+    assert!(on_real_files(folder.path(), Sizes::REAL, async |store| store.holds(&blocks[0]).await));
+}
+
+#[test]
+fn files_from_another_copy_of_the_log_never_pass_for_ours() {
+    let ours = chain(6, 9, 3);
+    let rival = |block: &Arc<Block>| {
+        let parent = Header { height: block.height().minus(1), ..block.header().clone() };
+        child(&parent, 1, batches(block.height().0 + 50, 9, 3), &[])
+    };
+    let theirs: Vec<_> = ours.iter().map(rival).collect();
+    let (our_image, their_image) = (image(&ours, 1), image(&theirs, 2));
+    for (file, foreign) in their_image.into_iter().enumerate().take(our_image.len() - 1) {
+        let mut mixed = our_image.clone();
+        mixed[file] = foreign;
+        let mut machine = Machine::new();
+        machine.boot(async |context| restore(&context, &mixed).await);
+        machine.run(async |store| {
+            for block in &ours {
+                let read = store.batches(block.hash(), &[0, 1, 2, 3, 4, 5, 6, 7, 8]).await;
+                let written = block.batches().iter().map(|batch| batch.bytes());
+                assert!(read.is_none_or(|read| read.iter().eq(written)));
+            }
+        });
+    }
+}
+
+#[test]
+fn a_file_that_cannot_be_opened_for_a_moment_is_not_given_up() {
+    let (mut machine, blocks) = (Machine::new(), chain(100, 2, 40));
+    machine.run_with(TINY, async |store| store.keep(&blocks).await);
+    machine.boot(async |context| {
+        let store = open(&context, TINY).await;
+        store.settle().await;
+        let faults = context.storage_fault_config();
+        faults.write().open_rate = Probability::new(1, 1);
+        let relent = async {
+            store.log.host.sleep(Duration::from_secs(1)).await;
+            faults.write().open_rate = None;
+        };
+        assert!(futures::join!(store.holds(&blocks[0]), relent).0);
+    });
 }

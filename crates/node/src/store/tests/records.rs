@@ -65,7 +65,7 @@ proptest! {
     fn well_framed_nonsense_yields_no_block(salt: u64, mut records in records(), target: Index) {
         let name = SegmentName { number: 3, salt };
         let contents = *target.get(&write(name, &records).1);
-        let news = News::Stored { contents, segments: vec![3] };
+        let news = News::Stored { contents, segments: vec![name] };
         records.push((Kind::Note, encode(&Note { height: Height(1), block: Hash::ZERO, news })));
         let notes = salvage(name, &write(name, &records).0);
         let is_block = |note: &Note| matches!(note.news, News::Stored { .. });

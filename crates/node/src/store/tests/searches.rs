@@ -121,3 +121,13 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn nothing_is_absent_once_the_highest_blocks_are_gone() {
+    Machine::new().run(async |store| {
+        store.keep(&chain(9, 1, 1)).await;
+        assert_eq!(store.find(&transfer(9, 1)).await, Search::Absent);
+        store.prune(Height(10)).await;
+        assert_eq!(store.find(&transfer(9, 1)).await, Search::Pruned);
+    });
+}
