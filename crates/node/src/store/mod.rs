@@ -133,7 +133,7 @@ impl Store {
         Ok(Self { log, jobs, unfingerprinted })
     }
 
-    /// A hint that the batch will be in a block, so that writing it now shortens that [`Self::put`].
+    /// A hint that the batch will be in a block. Writing it now shortens that [`Self::put`].
     pub fn stage(&self, batch: &Arc<Batch>) {
         let staging = &mut self.log.state.lock().staging;
         let was_due = staging.is_due();
@@ -175,7 +175,7 @@ impl Store {
         drop(released);
     }
 
-    /// Records that a block that was [`put`](Self::put) is committed. Heights may come in any order.
+    /// Records that a block that was [`put`](Self::put) is committed, in any order of heights.
     ///
     /// Reads see it on return. It is durable once a later `put` returns, or within a second or so.
     pub async fn commit(&self, header: &Header, finalization: Option<Finalization>) {

@@ -27,7 +27,7 @@ use super::{
 };
 use crate::Host;
 use crate::store::{
-    Search, Store,
+    Search, Sizes, Store,
     disk::{Cache, Disk, File},
 };
 
@@ -115,13 +115,19 @@ async fn follow(store: &Store, blocks: &[Arc<Block>], promised: &mut Promised) {
 }
 
 /// False if the work ended before the fuse blew.
-fn crash(machine: &mut Machine, changes: usize, blocks: &[Arc<Block>], to: &mut Promised) -> bool {
+fn crash(
+    machine: &mut Machine,
+    sizes: Sizes,
+    changes: usize,
+    blocks: &[Arc<Block>],
+    to: &mut Promised,
+) -> bool {
     machine.boot(async |context| {
         let (host, blown) = (host(&context), Notify::new());
         let fuse = Arc::new(Fuse { host: host.clone(), changes_left: changes.into(), blown });
         let disk = Fused(Box::new(context.child("store")) as Box<dyn Disk>, fuse.clone());
         let work = async {
-            let store = Store::on(Box::new(disk), TINY, host, network()).await;
+            let store = Store::on(Box::new(disk), sizes, host, network()).await;
             follow(&store, blocks, to).await;
         };
         select! {
@@ -150,6 +156,15 @@ async fn check(store: &Store, blocks: &[Arc<Block>], promised: &Promised) {
 
 #[test]
 fn power_loss_at_any_point_keeps_all_that_was_promised() {
+    lose_power_at_every_point(TINY);
+}
+
+#[test]
+fn power_loss_keeps_all_that_was_promised_when_any_write_may_end_a_segment() {
+    lose_power_at_every_point(Sizes { segment_bytes: 1, ..TINY });
+}
+
+fn lose_power_at_every_point(sizes: Sizes) {
     let blocks = chain(10, 4, 3);
     let survivals = [
         (PartialWriteMode::Prefix, 0),
@@ -166,12 +181,12 @@ fn power_loss_at_any_point_keeps_all_that_was_promised() {
                 FaultConfig::default().write(WriteConfig { failure_rate, retention_rate, mode });
             let config = Config::new().with_seed(changes as u64).with_storage_fault_config(faults);
             let (mut machine, mut promised) = (Machine::with(config), Promised::default());
-            if !crash(&mut machine, changes, &blocks, &mut promised) {
+            if !crash(&mut machine, sizes, changes, &blocks, &mut promised) {
                 assert!(changes > 60, "the work covers only {changes} points");
                 break;
             }
             // Again, in or soon after the recovery.
-            crash(&mut machine, changes % 23, &blocks, &mut promised);
+            crash(&mut machine, sizes, changes % 23, &blocks, &mut promised);
             machine.run_with(TINY, async |store| {
                 check(&store, &blocks, &promised).await;
                 store.keep(&blocks).await;

@@ -253,10 +253,10 @@ fn damage_to_a_batch_written_in_this_run_is_repaired_in_this_run() {
 
 #[test]
 fn files_from_another_copy_of_the_log_never_pass_for_ours() {
-    let ours = chain(6, 9, 3);
+    let ours = chain(4, 20, 3);
     let rival = |block: &Arc<Block>| {
         let parent = Header { height: block.height().minus(1), ..block.header().clone() };
-        child(&parent, 1, batches(block.height().0 + 50, 9, 3), &[])
+        child(&parent, 1, batches(block.height().0 + 50, 20, 3), &[])
     };
     let theirs: Vec<_> = ours.iter().map(rival).collect();
     let (our_image, their_image) = (image(&ours, 1), image(&theirs, 2));
@@ -267,7 +267,7 @@ fn files_from_another_copy_of_the_log_never_pass_for_ours() {
         machine.boot(async |context| restore(&context, &mixed).await);
         machine.run(async |store| {
             for block in &ours {
-                let read = store.batches(block.hash(), &[0, 1, 2, 3, 4, 5, 6, 7, 8]).await;
+                let read = store.batches(block.hash(), &Vec::from_iter(0..20)).await;
                 let written = block.batches().iter().map(|batch| batch.bytes());
                 assert!(read.is_none_or(|read| read.iter().eq(written)));
             }

@@ -93,31 +93,37 @@ proptest! {
         is_committed in vec(prop::bool::weighted(0.8), 14),
         pruned_below in 0..8_u64,
     ) {
-        let blocks = chain(14, 1, 2);
-        let committed = blocks.iter().zip(&is_committed).filter(|(_, is)| **is);
-        let committed: Vec<_> = committed.map(|(block, _)| block.clone()).collect();
-        let top = committed.last().map_or(0, |block| block.height().0);
-        let is_missing = |height: u64| {
-            (1..=top).contains(&height) && (height < pruned_below || !is_committed[height as usize - 1])
-        };
-        let expiring = |step: u64| Transfer { expires_at: Timestamp(time(0).0 + step * 500), ..transfer(0, 0) };
-        let wanted: Vec<_> = (0..40).map(expiring).collect();
-        let answers = Machine::new().run(async |store| {
-            store.keep(&committed).await;
-            store.prune(Height(pruned_below)).await;
-            store.find_all(&wanted).await
-        });
-        for (transfer, answer) in wanted.iter().zip(answers) {
-            let times = transfer.expires_at.minus(network().rules().lifetime_max())..=transfer.expires_at;
-            let could_hold = |height: u64| times.contains(&time(height));
-            // A missing block's time is known only to lie between those of its kept neighbours.
-            let is_near = |height: u64| (height.saturating_sub(1)..=height + 1).any(could_hold);
-            let is_open_ended = is_missing(top);
-            if (1..=top).any(|height| is_missing(height) && could_hold(height)) {
-                prop_assert_eq!(answer, Search::Pruned);
-            } else if !is_open_ended && !(1..=top).any(|height| is_missing(height) && is_near(height)) {
-                prop_assert_eq!(answer, Search::Absent);
-            }
+        check_absences(&is_committed, pruned_below);
+    }
+}
+
+fn check_absences(is_committed: &[bool], pruned_below: u64) {
+    let blocks = chain(14, 1, 2);
+    let committed = blocks.iter().zip(&is_committed).filter(|(_, is)| **is);
+    let committed: Vec<_> = committed.map(|(block, _)| block.clone()).collect();
+    let top = committed.last().map_or(0, |block| block.height().0);
+    let is_missing = |height: u64| {
+        (1..=top).contains(&height) && (height < pruned_below || !is_committed[height as usize - 1])
+    };
+    let expiring =
+        |step: u64| Transfer { expires_at: Timestamp(time(0).0 + step * 500), ..transfer(0, 0) };
+    let wanted: Vec<_> = (0..40).map(expiring).collect();
+    let answers = Machine::new().run(async |store| {
+        store.keep(&committed).await;
+        store.prune(Height(pruned_below)).await;
+        store.find_all(&wanted).await
+    });
+    for (transfer, answer) in wanted.iter().zip(answers) {
+        let times =
+            transfer.expires_at.minus(network().rules().lifetime_max())..=transfer.expires_at;
+        let could_hold = |height: u64| times.contains(&time(height));
+        // A missing block's time is known only to lie between those of its kept neighbours.
+        let is_near = |height: u64| (height.saturating_sub(1)..=height + 1).any(could_hold);
+        let is_open_ended = is_missing(top);
+        if (1..=top).any(|height| is_missing(height) && could_hold(height)) {
+            assert_eq!(answer, Search::Pruned);
+        } else if !is_open_ended && !(1..=top).any(|height| is_missing(height) && is_near(height)) {
+            assert_eq!(answer, Search::Absent);
         }
     }
 }
