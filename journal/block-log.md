@@ -60,7 +60,7 @@ losing one is no hole in history.
 The tests cut the power before each operation on the disk, flip bits, and cut and delete files. All passed
 at the first attempt, so we planted eight bugs, and four went unnoticed. One was a missing sync on leaving
 a segment, hidden because simulated disks answer at once and few writes ended a segment. The tests now
-delay operations at random, run again with segments of one write, and catch all four.
+delay operations at random and run again with segments of one write. The other three got a test each.
 
 Rereading the code found two real faults. A block named the files of its batches by number alone, so a file
 from another copy of the data folder could have supplied the wrong batch under a good checksum. And a file

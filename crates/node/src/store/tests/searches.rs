@@ -99,7 +99,7 @@ proptest! {
 
 fn check_absences(is_committed: &[bool], pruned_below: u64) {
     let blocks = chain(14, 1, 2);
-    let committed = blocks.iter().zip(&is_committed).filter(|(_, is)| **is);
+    let committed = blocks.iter().zip(is_committed).filter(|(_, is)| **is);
     let committed: Vec<_> = committed.map(|(block, _)| block.clone()).collect();
     let top = committed.last().map_or(0, |block| block.height().0);
     let is_missing = |height: u64| {
