@@ -3,6 +3,7 @@
 pub mod audit;
 pub mod bench;
 pub mod check;
+pub mod faults;
 pub mod folder;
 pub mod funding;
 mod limits;
@@ -11,6 +12,8 @@ pub mod local;
 pub mod outcomes;
 pub mod plot;
 pub mod probe;
+pub mod record;
 pub mod report;
 mod table;
+pub mod tap;
 pub mod trace;

@@ -62,3 +62,49 @@ pub const STATUS_GAP_MAX: Duration = Duration::from_secs(1);
 
 /// How long after a node says that it has stopped voting a vote decided earlier may still leave.
 pub const VOTE_IN_FLIGHT_MAX: Duration = Duration::from_secs(2);
+
+/// How often a tapped node reads its controls and its own status, and a fault run takes a step.
+pub const CONTROL_POLL: Duration = Duration::from_millis(20);
+
+/// Messages of one channel that a tapped node holds back at once.
+pub const DELAYED_MESSAGES_MAX: usize = 4096;
+
+/// Times that a tapped node looks for the header of a block that it voted for.
+pub const HEADER_LOOKS_MAX: usize = 100;
+
+/// How long a fault run waits for a recovering node's status before it takes its next step.
+pub const HEALTH_PATIENCE: Duration = Duration::from_millis(50);
+
+/// How often a recording's riders send, its awkward clients try, and an account opens.
+pub const RECORDING_TICK: Duration = Duration::from_millis(10);
+pub const STUNT_INTERVAL: Duration = Duration::from_millis(50);
+pub const OPENING_INTERVAL: Duration = Duration::from_millis(200);
+
+/// How often each node is asked something, and how often that is its status.
+pub const READ_INTERVAL: Duration = Duration::from_millis(40);
+pub const READS_PER_STATUS: u64 = 4;
+
+/// Requests that the awkward clients, or one node's reader, have under way at once.
+pub const ATTEMPTS_MAX: usize = 512;
+
+/// How long an awkward client listens.
+pub const ATTEMPT_WAIT: Duration = Duration::from_secs(5);
+
+/// Transfers asked about in one look-up.
+pub const LOOKED_UP_ROWS: usize = 8;
+
+/// With more accounts than this, every balance is asked for only once, at the end.
+pub const DUMPED_ACCOUNTS_MAX: usize = 1 << 18;
+
+/// How long a recorded transfer lives, and how much longer its client waits for an outcome.
+pub const RECORDED_LIFETIME: Duration = Duration::from_secs(20);
+pub const OUTCOME_GRACE: Duration = Duration::from_secs(10);
+
+/// How long one node has to give the next header before the ledger is copied from another.
+pub const LEDGER_SOURCE_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Nodes whose copy of a block's transfers is compared with the ledger's.
+pub const COPIES_COMPARED: usize = 10;
+
+/// How long after the last outcome the nodes have to catch up.
+pub const CONVERGENCE: Duration = Duration::from_secs(120);

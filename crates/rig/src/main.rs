@@ -7,11 +7,14 @@ use clap::Parser;
 use tollway_rig::{
     audit::{self, Ledger},
     bench::Bench,
+    faults::Faults,
     folder::{Folder, write_json},
     load,
     plot::Plot,
     probe::Probe,
+    record::{Check, Record},
     report::{self, REPORT_FILE, Report, Window},
+    tap::TappedNode,
     trace::{Trace, Traffic},
 };
 
@@ -52,6 +55,14 @@ enum Command {
     /// Draw reports as SVG.
     #[command(subcommand)]
     Plot(Plot),
+    /// Run a fresh local network under load and a seed's faults, and check every promise.
+    Faults(Faults),
+    /// Drive clients against a running network, and write down all that they send and hear.
+    Record(Record),
+    /// Give a verdict on each promise, from recorded histories.
+    Check(Check),
+    /// Run a node that logs its votes, and suffers what its disturbance.json says.
+    Node(TappedNode),
     /// Show how far each node of a network has got.
     Status {
         /// The network's folder.
@@ -94,8 +105,10 @@ struct Audit {
 
 fn main() -> Result<()> {
     let command = Command::parse();
-    if let Command::Bench(bench) = &command {
-        bench.confine()?;
+    match &command {
+        Command::Bench(bench) => bench.confine()?,
+        Command::Node(node) => return node.run(),
+        _ => {}
     }
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(command.run());
@@ -127,6 +140,10 @@ impl Command {
                 out.map_or(Ok(()), |out| write_json(&out, &report))
             }
             Self::Plot(plot) => plot.draw(),
+            Self::Faults(faults) => faults.run().await,
+            Self::Record(record) => record.run().await,
+            Self::Check(check) => check.run(),
+            Self::Node(_) => unreachable!("a node makes its own runtime"),
             Self::Status { dir } => status(&Folder::open(dir)?).await,
         }
     }

@@ -100,7 +100,7 @@ fn shown(wait: Wait, ceiling_ms: f64) -> f64 {
     }
 }
 
-fn chart(
+pub(crate) fn chart(
     area: &DrawingArea<SVGBackend<'_>, Shift>,
     across: &str,
     up: &str,

@@ -240,7 +240,7 @@ impl LocalNetwork {
         program::run(export.args(["export", "--node", self.folder.api(node), "--out"]).arg(out))
     }
 
-    fn log_tail(&self, node: usize) -> String {
+    pub fn log_tail(&self, node: usize) -> String {
         let log = fs::read_to_string(self.log_path(node)).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
         lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n")

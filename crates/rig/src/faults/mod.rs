@@ -1,0 +1,135 @@
+//! `tollway-rig faults`: a fresh local network under load and a seed's faults, recorded and checked.
+
+mod disk;
+mod saboteur;
+mod schedule;
+mod timeline;
+
+use std::{
+    collections::BTreeSet,
+    env, fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+
+use self::{saboteur::Saboteur, schedule::Kind, timeline::Timeline};
+use crate::{
+    check::{Findings, History, NodeNumber, check},
+    folder::write_json,
+    funding::Funding,
+    local::{LocalNetwork, Setup},
+    record::{Recording, Workload, write_history},
+};
+
+const OPENING_BALANCE: u64 = 1_000_000_000;
+
+#[derive(Debug, clap::Args)]
+pub struct Faults {
+    #[command(flatten)]
+    workload: Workload,
+    #[command(flatten)]
+    setup: Setup,
+    #[arg(long, default_value_t = 100_000)]
+    accounts: u32,
+    /// How often the nodes save their state.
+    #[arg(long, default_value_t = 5)]
+    snapshot_interval_s: u64,
+    /// The kinds of fault to draw from. The default is all.
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<Kind>,
+    /// Make no fault but the lies.
+    #[arg(long, conflicts_with = "only")]
+    none: bool,
+    /// How many validators lie. They are the last ones, and count among the f.
+    #[arg(long, default_value_t = 0, requires = "lie")]
+    liars: usize,
+    /// How they lie: the value of `tollway-rig node --lie`.
+    #[arg(long)]
+    lie: Option<String>,
+    /// Keep the network, its logs, the history and the report in this new folder. Without it, they
+    /// are kept only if the run fails.
+    #[arg(long)]
+    out: Option<PathBuf>,
+}
+
+impl Faults {
+    pub async fn run(self) -> Result<()> {
+        let root = match &self.out {
+            Some(out) => out.clone(),
+            None => tempfile::Builder::new().prefix("tollway-faults-").tempdir()?.keep(),
+        };
+        let (history, timeline) = self.record(&root).await?;
+        let findings = check(&history)?;
+        println!("{timeline}\n\n{findings}");
+        if findings.is_clean() && self.out.is_none() {
+            return Ok(fs::remove_dir_all(root)?);
+        }
+        write_report(&root, &history, &timeline, &findings)?;
+        ensure!(findings.is_clean(), "a promise was broken: see {}", root.display());
+        Ok(())
+    }
+
+    async fn record(&self, root: &Path) -> Result<(History, Timeline)> {
+        let validators = self.setup.validators;
+        let liars: BTreeSet<_> = (validators.saturating_sub(self.liars)..validators).collect();
+        let mut network = self.launch(root, &liars).await?;
+        let numbers = liars.iter().map(|&liar| liar as NodeNumber).collect();
+        let recording = Recording::start(network.folder(), &self.workload, numbers)?;
+
+        let length = Duration::from_secs(self.workload.seconds);
+        let schedule = schedule::draw(self.workload.seed, validators, length, self.kinds());
+        let recorder = recording.recorder.clone();
+        let mut saboteur = Saboteur::new(&mut network, &recorder, liars)?;
+        saboteur.run(schedule, length).await?;
+        let mut history = tokio::select! {
+            history = recording.finish() => history?,
+            Err(error) = saboteur.stand_by() => return Err(error),
+        };
+        history.diaries[0].calm = saboteur.calm;
+        let timeline = Timeline::of(&history.diaries[0], saboteur.past);
+        Ok((history, timeline))
+    }
+
+    async fn launch(&self, root: &Path, liars: &BTreeSet<usize>) -> Result<LocalNetwork> {
+        let mut setup = self.setup.clone();
+        setup.threads.get_or_insert(2);
+        setup.init_arguments.extend([
+            format!("--retention={}s", self.workload.retention_s),
+            format!("--snapshot-interval={}s", self.snapshot_interval_s),
+        ]);
+        let funding = Funding::uniform(self.accounts, OPENING_BALANCE);
+        let mut network = LocalNetwork::init(root, &setup, &funding)?;
+        for node in 0..setup.validators {
+            let mut arguments = vec!["node"];
+            if let Some(lie) = self.lie.as_deref().filter(|_| liars.contains(&node)) {
+                arguments.extend(["--lie", lie]);
+            }
+            network.set_command(node, env::current_exe()?, &arguments);
+        }
+        network.start_all()?;
+        for node in (0..setup.validators).filter(|node| !liars.contains(node)) {
+            network.wait_for(node, |status| status.voting).await?;
+        }
+        Ok(network)
+    }
+
+    fn kinds(&self) -> &[Kind] {
+        if self.only.is_empty() && !self.none { Kind::value_variants() } else { &self.only }
+    }
+}
+
+fn write_report(
+    root: &Path,
+    history: &History,
+    timeline: &Timeline,
+    findings: &Findings,
+) -> Result<()> {
+    write_history(&root.join("history.bin"), history)?;
+    write_json(&root.join("findings.json"), findings)?;
+    write_json(&root.join("faults.json"), &timeline.strikes)?;
+    fs::write(root.join("report.txt"), format!("{timeline}\n\n{findings}\n"))?;
+    timeline.draw(&root.join("timeline.svg"))
+}

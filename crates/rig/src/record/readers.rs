@@ -1,0 +1,137 @@
+//! Reads from one node, sent whether or not it answers, so that some wait out its pauses.
+
+use std::{sync::Arc, time::Duration};
+
+use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
+use tokio::{task::JoinSet, time::interval};
+use tollway_client::Error;
+use tollway_protocol::{AccountId, Code, Height, SignedTransfer, api};
+
+use super::{FIRST_RIDER, Recorder, stunts::hear_next};
+use crate::{
+    check::{Heard, Moment, NodeNumber, Progress, Ticket, balances_root, contents_hash},
+    limits::{ATTEMPTS_MAX, DUMPED_ACCOUNTS_MAX, LOOKED_UP_ROWS, READ_INTERVAL, READS_PER_STATUS},
+};
+
+pub async fn read(recorder: Arc<Recorder>, node: NodeNumber, mut dice: ChaCha8Rng) {
+    let (mut ticks, mut reads) = (interval(READ_INTERVAL), JoinSet::new());
+    for turn in 0_u64.. {
+        ticks.tick().await;
+        while reads.try_join_next().is_some() {}
+        if reads.len() < ATTEMPTS_MAX {
+            let (recorder, dice) = (recorder.clone(), ChaCha8Rng::from_rng(&mut dice));
+            reads.spawn(async move {
+                match turn % READS_PER_STATUS {
+                    0 => _ = status(&recorder, node).await,
+                    _ => read_something(&recorder, node, dice).await,
+                }
+            });
+        }
+    }
+}
+
+async fn read_something(recorder: &Recorder, node: NodeNumber, mut dice: ChaCha8Rng) {
+    match dice.random_range(0..100) {
+        0 if recorder.first_balances.len() <= DUMPED_ACCOUNTS_MAX => {
+            _ = state(recorder, node).await
+        }
+        0..45 => balance(recorder, node, &mut dice).await,
+        45..75 => {
+            if let Some((ticket, signed)) = recorder.notebook.recall(&mut dice) {
+                report(recorder, node, ticket, signed).await;
+            }
+        }
+        75..85 => look_up(recorder, node, &mut dice).await,
+        _ => {
+            let height = recorder.notebook.highest_certified().minus(dice.random_range(0..8));
+            block(recorder, node, height, false).await;
+        }
+    }
+}
+
+pub async fn status(recorder: &Recorder, node: NodeNumber) -> Option<api::Status> {
+    let (began, status) = ask(recorder, node, recorder.node(node).status()).await?;
+    recorder.notebook.hear(node, began, (&status).into());
+    Some(status)
+}
+
+async fn balance(recorder: &Recorder, node: NodeNumber, dice: &mut ChaCha8Rng) {
+    let busy = AccountId(dice.random_range(0..FIRST_RIDER));
+    let account = if dice.random_ratio(2, 3) { busy } else { recorder.rider(dice) };
+    let min_height = dice.random_ratio(1, 8).then(|| recorder.notebook.highest_certified());
+    let query = api::AccountQuery { min_height, proof: dice.random() };
+    let request = async {
+        match recorder.node(node).account(account, query).await {
+            Err(error) if matches!(error.code(), Some(Code::UnknownAccount | Code::NotFound)) => {
+                Err(Error::Contradiction("it denies an account that genesis has"))
+            }
+            answer => answer,
+        }
+    };
+    if let Some((began, account)) = ask(recorder, node, request).await {
+        recorder.notebook.hear(node, began, (&account).into());
+    }
+}
+
+pub async fn report(
+    recorder: &Recorder,
+    node: NodeNumber,
+    ticket: Ticket,
+    signed: SignedTransfer,
+) -> Option<Progress> {
+    let terms = signed.transfer;
+    let request = recorder.node(node).transfer(terms.from, terms.id, Some(terms.expires_at));
+    let (began, report) = ask(recorder, node, request).await?;
+    // A report goes by sender and id, so it may be about a rival.
+    if report.transfer.is_some_and(|it| SignedTransfer::from(it) != signed) {
+        return None;
+    }
+    let progress = Progress::from(&report);
+    recorder.notebook.hear(node, began, Heard::Report { ticket, height: report.height, progress });
+    Some(progress)
+}
+
+async fn look_up(recorder: &Recorder, node: NodeNumber, dice: &mut ChaCha8Rng) {
+    let rows = (0..LOOKED_UP_ROWS).filter_map(|_| recorder.notebook.recall(dice));
+    let (tickets, transfers): (Vec<_>, _) = rows.unzip();
+    let request = recorder.node(node).look_up(transfers, Duration::from_secs(1));
+    if let Some((began, mut attempt)) = ask(recorder, node, request).await {
+        while hear_next(recorder, node, began, &tickets, &mut attempt).await.is_some() {}
+    }
+}
+
+pub async fn block(
+    recorder: &Recorder,
+    node: NodeNumber,
+    height: Height,
+    with_contents: bool,
+) -> Option<()> {
+    let (began, block) = ask(recorder, node, recorder.node(node).block(height)).await?;
+    let mut contents = None;
+    if with_contents {
+        let (_, transfers) =
+            ask(recorder, node, recorder.node(node).block_transfers(height)).await?;
+        contents = Some(contents_hash(&transfers));
+    }
+    let (hash, state_root) = (block.hash, block.state_root);
+    recorder.notebook.hear(node, began, Heard::Block { height, hash, state_root, contents });
+    Some(())
+}
+
+pub async fn state(recorder: &Recorder, node: NodeNumber) -> Option<()> {
+    let (began, (summary, balances)) = ask(recorder, node, recorder.node(node).balances()).await?;
+    let balances_root = balances_root(&balances);
+    recorder.notebook.hear(node, began, Heard::State { summary, balances_root });
+    Some(())
+}
+
+async fn ask<T>(
+    recorder: &Recorder,
+    node: NodeNumber,
+    request: impl Future<Output = Result<T, Error>>,
+) -> Option<(Moment, T)> {
+    let began = recorder.notebook.now();
+    let answer =
+        request.await.inspect_err(|error| recorder.notebook.hear_error(node, began, error));
+    Some((began, answer.ok()?))
+}

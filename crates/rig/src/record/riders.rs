@@ -1,0 +1,134 @@
+//! Honest clients, who go on offering each transfer until it has an outcome.
+
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use rand::{Rng, RngExt, rngs::ChaCha8Rng};
+use tokio::{task::JoinSet, time::interval};
+use tollway_client::{Delivered, Intake, Outcome, Outcomes, Policy, Tag};
+use tollway_protocol::{AccountId, Amount, Payee, SecretKey, SignedTransfer, Timestamp, Transfer};
+
+use super::{COLLECTOR, FIRST_RIDER, Recorder, readers};
+use crate::{
+    check::{Exchange, Heard, Progress, Sent, Ticket, moment},
+    limits::{OPENING_INTERVAL, OUTCOME_GRACE, RECORDED_LIFETIME, RECORDING_TICK},
+};
+
+const FARE_MAX: u64 = 100;
+
+/// Hands transfers to the Rust client, which fails over and retries.
+#[derive(Clone)]
+pub struct Courier {
+    pub recorder: Arc<Recorder>,
+    intake: Intake,
+}
+
+impl Courier {
+    /// The future notes the outcomes, and ends after the last one of the last courier.
+    pub fn new(recorder: &Arc<Recorder>) -> (Self, impl Future<Output = ()> + use<>) {
+        let policy = Policy { timeout: recorder.lifetime() + OUTCOME_GRACE, ..Policy::default() };
+        let (intake, outcomes) = recorder.client.pipeline(policy);
+        (Self { recorder: recorder.clone(), intake }, note_outcomes(recorder.clone(), outcomes))
+    }
+
+    pub async fn pursue(&self, transfers: Vec<SignedTransfer>) -> Vec<Ticket> {
+        let (at, time) = (self.recorder.notebook.now(), Timestamp::from(SystemTime::now()));
+        let send = |&signed: &SignedTransfer| {
+            let pursued_until = Some(at + moment(signed.transfer.expires_at.since(time)));
+            self.recorder.notebook.send(Sent { signed, at, pursued_until })
+        };
+        let tickets: Vec<_> = transfers.iter().map(send).collect();
+        self.intake.send(tickets.clone().into_iter().map(Tag::from).zip(transfers)).await;
+        tickets
+    }
+}
+
+impl Recorder {
+    fn lifetime(&self) -> Duration {
+        RECORDED_LIFETIME.min(self.client.network().rules().lifetime_max() / 2)
+    }
+
+    pub(super) fn terms(&self, from: AccountId, to: Payee, amount: Amount) -> Transfer {
+        let expires_at = (SystemTime::now() + self.lifetime()).into();
+        Transfer { expires_at, ..self.client.terms(from, to, amount) }
+    }
+
+    pub(super) fn rider(&self, dice: &mut impl Rng) -> AccountId {
+        AccountId(dice.random_range(FIRST_RIDER..self.first_balances.len() as u32))
+    }
+
+    pub(super) fn fare(&self, dice: &mut impl Rng) -> Transfer {
+        let (from, friend) = (self.rider(dice), self.rider(dice));
+        let to = if friend == from || dice.random_ratio(1, 3) { COLLECTOR } else { friend };
+        let terms = self.terms(from, Payee::Account(to), Amount(dice.random_range(1..=FARE_MAX)));
+        Transfer { fee_limit: Amount(terms.fee_limit.0 + dice.random_range(0..5)), ..terms }
+    }
+}
+
+pub async fn ride(courier: Courier, mut dice: ChaCha8Rng) {
+    let recorder = &courier.recorder;
+    let per_tick = f64::from(recorder.workload.rate) * RECORDING_TICK.as_secs_f64();
+    let (mut ticks, mut due) = (interval(RECORDING_TICK), 0.0);
+    loop {
+        ticks.tick().await;
+        due += per_tick;
+        let fares = (0..due as usize).map(|_| recorder.sign(recorder.fare(&mut dice))).collect();
+        due = due.fract();
+        courier.pursue(fares).await;
+    }
+}
+
+pub async fn open_accounts(courier: Courier, mut dice: ChaCha8Rng) {
+    let (mut ticks, mut openings) = (interval(OPENING_INTERVAL), JoinSet::new());
+    loop {
+        ticks.tick().await;
+        while openings.try_join_next().is_some() {}
+        openings.spawn(open_and_spend(courier.clone(), rand::SeedableRng::from_rng(&mut dice)));
+    }
+}
+
+/// The new account spends all that it has as soon as any node tells its number.
+async fn open_and_spend(courier: Courier, mut dice: ChaCha8Rng) {
+    let recorder = &courier.recorder;
+    let (key, fee) = (SecretKey::from_seed(dice.random()), recorder.client.network().rules().fee);
+    let gift = fee.saturating_add(Amount(FARE_MAX));
+    let terms = recorder.terms(recorder.rider(&mut dice), Payee::New(key.public()), gift);
+    let signed = recorder.sign(terms);
+    let ticket = courier.pursue(vec![signed]).await[0];
+    while Timestamp::from(SystemTime::now()) < terms.expires_at {
+        tokio::time::sleep(OPENING_INTERVAL).await;
+        let node = dice.random_range(recorder.nodes());
+        let progress = readers::report(recorder, node, ticket, signed).await;
+        if let Some(Progress::Executed { opened: Some(account), .. }) = progress
+            && !recorder.liars.contains(&node)
+        {
+            let terms = recorder.terms(account, Payee::Account(COLLECTOR), Amount(FARE_MAX));
+            courier.pursue(vec![terms.sign(recorder.client.network(), &key)]).await;
+            return;
+        }
+    }
+}
+
+async fn note_outcomes(recorder: Arc<Recorder>, mut outcomes: Outcomes) {
+    let notebook = &recorder.notebook;
+    while let Some(delivered) = outcomes.next().await {
+        for Delivered { tag, outcome, at, .. } in delivered {
+            let ticket = tag as Ticket;
+            let heard = match outcome {
+                Outcome::Certified { position, certificate } => {
+                    recorder.saw(&certificate.inclusion.finality.header);
+                    Heard::Certified(vec![(ticket, position)])
+                }
+                Outcome::Refused(code) => {
+                    Heard::Refused { ticket, code, is_certain: true, retry_after_ms: None }
+                }
+                Outcome::Expired { .. } => Heard::Absent(vec![ticket]),
+                Outcome::Unknown { .. } => continue,
+            };
+            let ended = notebook.moment_of(at);
+            notebook.note(Exchange { node: None, began: ended, ended, heard });
+        }
+    }
+}

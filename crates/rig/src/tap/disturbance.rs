@@ -1,0 +1,111 @@
+//! Faults of a node's link and clock, as a file in its folder asks for them.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    thread,
+    time::Duration,
+};
+
+use anyhow::Result;
+use futures::{StreamExt, stream};
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep_until},
+};
+use tollway_node::{
+    Host,
+    peers::{Inbox, Link, PeerId},
+};
+
+use super::clock;
+use crate::{
+    folder::{read_json, write_json},
+    limits::{CONTROL_POLL, DELAYED_MESSAGES_MAX},
+};
+
+const FILE: &str = "disturbance.json";
+
+/// All of it acts on what the node receives, so a two-way fault is set at both ends.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Disturbance {
+    pub deaf_to: BTreeSet<u16>,
+    /// Each message waits between half of this and all of it. A channel keeps its order.
+    pub delay_ms: u64,
+    pub loss_percent: u32,
+    pub clock_ahead_ms: i64,
+}
+
+impl Disturbance {
+    pub fn write(&self, node_folder: &Path) -> Result<()> {
+        let draft = node_folder.join(FILE).with_extension("draft");
+        write_json(&draft, self)?;
+        Ok(fs::rename(draft, node_folder.join(FILE))?)
+    }
+
+    /// `None` if a message from `peer` is to be lost.
+    fn delay(&self, peer: PeerId) -> Option<Duration> {
+        let is_lost =
+            self.deaf_to.contains(&peer.0) || rand::random_range(0..100) < self.loss_percent;
+        let delay_ms = rand::random_range(self.delay_ms / 2..=self.delay_ms);
+        (!is_lost).then(|| Duration::from_millis(delay_ms))
+    }
+}
+
+#[derive(Clone)]
+pub struct Controls {
+    path: PathBuf,
+    current: Arc<RwLock<Disturbance>>,
+}
+
+impl Controls {
+    /// The file is in force before this returns, so a restart escapes no fault.
+    pub fn follow(node_folder: &Path) -> Self {
+        let controls = Self { path: node_folder.join(FILE), current: Arc::default() };
+        controls.reload();
+        let follower = controls.clone();
+        thread::spawn(move || {
+            loop {
+                thread::sleep(CONTROL_POLL);
+                follower.reload();
+            }
+        });
+        controls
+    }
+
+    pub fn disturb(&self, link: Link, host: &Host) -> Link {
+        Link { inboxes: link.inboxes.map(|inbox| self.disturb_inbox(inbox, host)), ..link }
+    }
+
+    fn reload(&self) {
+        let disturbance: Disturbance = read_json(&self.path).unwrap_or_default();
+        clock::skew(disturbance.clock_ahead_ms);
+        *self.current.write() = disturbance;
+    }
+
+    fn disturb_inbox(&self, mut inbox: Inbox, host: &Host) -> Inbox {
+        let (delayed, due) = mpsc::channel(DELAYED_MESSAGES_MAX);
+        let current = self.current.clone();
+        host.spawn("disturb", async move {
+            while let Some(message) = inbox.next().await {
+                let Some(delay) = current.read().delay(message.0) else { continue };
+                if delayed.send((Instant::now() + delay, message)).await.is_err() {
+                    return;
+                }
+            }
+        });
+        let next = async |mut due: mpsc::Receiver<(Instant, _)>| {
+            let (at, message) = due.recv().await?;
+            if at > Instant::now() {
+                sleep_until(at).await;
+            }
+            Some((message, due))
+        };
+        stream::unfold(due, next).boxed()
+    }
+}
