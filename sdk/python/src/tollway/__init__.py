@@ -1,0 +1,41 @@
+"""A Tollway client that trusts only genesis. `docs/wire.md` specifies what it sends and checks."""
+
+from .certificate import Absence, Certificate, Position
+from .client import Account, Client
+from .codes import Code
+from .errors import MalformedError, NodeError, ProofError, RefusedError, TollwayError
+from .folder import Folder
+from .keys import SecretKey
+from .network import Network, Rules
+from .outcome import Certified, Expired, Outcome, Refused, Unknown
+from .state import BalanceProof, Receipt, ReceiptProof
+from .transfer import NewAccount, SignedTransfer, Transfer
+
+__all__ = [
+    "Absence",
+    "Account",
+    "BalanceProof",
+    "Certificate",
+    "Certified",
+    "Client",
+    "Code",
+    "Expired",
+    "Folder",
+    "MalformedError",
+    "Network",
+    "NewAccount",
+    "NodeError",
+    "Outcome",
+    "Position",
+    "ProofError",
+    "Receipt",
+    "ReceiptProof",
+    "Refused",
+    "RefusedError",
+    "Rules",
+    "SecretKey",
+    "SignedTransfer",
+    "TollwayError",
+    "Transfer",
+    "Unknown",
+]

@@ -1,0 +1,156 @@
+"""Proof that a transfer is in the ledger, and a validator's word that one never will be."""
+
+from bisect import bisect_left
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from itertools import pairwise
+from typing import NamedTuple, Self
+
+from .errors import ProofError
+from .header import Header
+from .keys import is_signed
+from .merkle import root_from
+from .network import Network
+from .transfer import SignedTransfer
+from .wire import Decodable, Reader, sha256, sized, u16, u32, vector
+
+
+class Position(NamedTuple):
+    height: int
+    index_in_block: int
+
+
+@dataclass(frozen=True, slots=True)
+class Finality(Decodable):
+    """Proof that a block is committed."""
+
+    header: Header
+    #: Where a descendant was finalized instead: the headers from the child up to that one.
+    descendants: tuple[Header, ...]
+    finalization: bytes
+
+    def verify(self, network: Network) -> Header:
+        chain = (self.header, *self.descendants)
+        if any(child.parent != parent.hash() for parent, child in pairwise(chain)):
+            raise ProofError("the headers do not form a chain")
+        network.check_finalized(chain[-1].hash(), self.finalization)
+        return self.header
+
+    def cheapened(self, network: Network) -> Self:
+        """With a finalization of the same block that is checked already, if there is one."""
+        known = network.known_finalization((self.header, *self.descendants)[-1].hash())
+        return replace(self, finalization=known or self.finalization)
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        return cls(Header.read(reader), reader.vector(Header.read), reader.take(reader.u32()))
+
+    def encode(self) -> bytes:
+        descendants = vector(self.descendants, Header.encode)
+        return self.header.encode() + descendants + sized(self.finalization)
+
+
+@dataclass(frozen=True, slots=True)
+class Entry(Decodable):
+    """One batch's part in a block."""
+
+    batch: bytes
+    length: int
+    first_index: int
+    omitted: tuple[int, ...]
+
+    def index_of(self, place: int) -> int:
+        omitted_before = bisect_left(self.omitted, place)
+        if self.omitted[omitted_before : omitted_before + 1] == (place,):
+            raise ProofError("the transfer was left out of the block")
+        return self.first_index + place - omitted_before
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        return cls(reader.hash(), reader.u16(), reader.u32(), reader.vector(Reader.u16))
+
+    def encode(self) -> bytes:
+        return self.batch + u16(self.length) + u32(self.first_index) + vector(self.omitted, u16)
+
+
+@dataclass(frozen=True, slots=True)
+class Inclusion(Decodable):
+    """Proof that some places of one batch are in a committed block."""
+
+    finality: Finality
+    entry: Entry
+    entry_number: int
+    entry_siblings: tuple[bytes, ...]
+    places: tuple[int, ...]
+    siblings: tuple[bytes, ...]
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        return cls(
+            finality=Finality.read(reader),
+            entry=Entry.read(reader),
+            entry_number=reader.u32(),
+            entry_siblings=reader.vector(Reader.hash),
+            places=reader.vector(Reader.u16),
+            siblings=reader.vector(Reader.hash),
+        )
+
+    def encode(self) -> bytes:
+        entry = self.entry.encode() + u32(self.entry_number) + vector(self.entry_siblings, bytes)
+        places = vector(self.places, u16) + vector(self.siblings, bytes)
+        return self.finality.encode() + entry + places
+
+
+@dataclass(frozen=True, slots=True)
+class Certificate(Decodable):
+    """A commit certificate: transfers, and all it takes to check their positions offline."""
+
+    transfers: tuple[SignedTransfer, ...]
+    inclusion: Inclusion
+
+    def verify(self, network: Network) -> list[Position]:
+        """The position of each transfer."""
+        proof, entry = self.inclusion, self.inclusion.entry
+        header = proof.finality.verify(network)
+        if len(self.transfers) != len(proof.places):
+            raise ProofError("the transfers and their places differ in number")
+        hashes = (sha256(signed.encode()) for signed in self.transfers)
+        leaves = list(zip(proof.places, hashes, strict=True))
+        entries = [(proof.entry_number, sha256(entry.encode()))]
+        if (
+            root_from(header.entries, entries, proof.entry_siblings) != header.entries_root
+            or root_from(entry.length, leaves, proof.siblings) != entry.batch
+        ):
+            raise ProofError("the Merkle path does not lead to the root")
+        return [Position(header.height, entry.index_of(place)) for place in proof.places]
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        return cls(reader.vector(SignedTransfer.read), Inclusion.read(reader))
+
+    def encode(self) -> bytes:
+        return vector(self.transfers, SignedTransfer.encode) + self.inclusion.encode()
+
+
+@dataclass(frozen=True, slots=True)
+class Absence(Decodable):
+    """One validator's word that some transfers expired unordered. It takes f + 1 to be sure."""
+
+    validator: int
+    signature: bytes
+
+    def verify(self, network: Network, transfers: Sequence[SignedTransfer]) -> int:
+        """The number of the validator that said so."""
+        message = vector(transfers, SignedTransfer.encode)
+        if self.validator >= len(network.identities) or not is_signed(
+            network.identities[self.validator],
+            network.namespace("absence"),
+            message,
+            self.signature,
+        ):
+            raise ProofError("the statement is not signed by the validator that it names")
+        return self.validator
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        return cls(reader.u16(), reader.take(64))

@@ -1,0 +1,166 @@
+"""The client: a network's genesis, and some nodes to reach it through."""
+
+import asyncio
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any, Self, TypeVar
+
+import httpx
+
+from . import limits
+from .codes import Code
+from .delivery import Delivery, Parcel
+from .errors import MalformedError, ProofError, RefusedError, TollwayError
+from .network import Network
+from .node import SHAPE_ERRORS, Node
+from .outcome import Outcome
+from .roster import Roster
+from .state import BalanceProof, Receipt, ReceiptProof
+from .transfer import SignedTransfer
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True, slots=True)
+class Account:
+    #: Verified against genesis, as is the height after which it held.
+    balance: int
+    height: int
+    #: The most that one node says it would accept from the account now, fee limits included.
+    spendable: int
+
+
+class Client:
+    """Use it in `async with`, and from one event loop. Every `timeout` is in seconds.
+
+    Certificates, balances and expiries are checked against genesis, whoever runs the nodes.
+    Refusals are not signed, so those take it that at most f of the listed nodes lie.
+    """
+
+    def __init__(self, network: Network, urls: Iterable[str]) -> None:
+        # A node that is listed twice must not count as two witnesses.
+        distinct = dict.fromkeys(str(httpx.URL(url)).rstrip("/") for url in urls)
+        if not distinct:
+            raise ValueError("a client needs the address of at least one node")
+        self.network = network
+        self._http = httpx.AsyncClient(
+            timeout=httpx.Timeout(None, connect=limits.CONNECT_TIMEOUT),
+            # With a cap, requests stuck at a bad node would keep others from a good one.
+            limits=httpx.Limits(max_connections=None, max_keepalive_connections=len(distinct) * 8),
+            headers={"accept-encoding": "identity"},
+        )
+        self._roster = Roster([Node(network, self._http, url) for url in distinct], network.rules)
+        self._room = asyncio.Semaphore(limits.BATCHES_UNDER_WAY_MAX)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self._http.aclose()
+
+    async def deliver(
+        self, transfers: Sequence[SignedTransfer], timeout: float = 60
+    ) -> list[Outcome]:
+        """Gets each transfer ordered if it can be, and returns their outcomes in the same order.
+
+        Delivering the same signed bytes again is safe, at any time.
+        """
+        return await self._carry(transfers, timeout, submits=True)
+
+    async def resolve(
+        self, transfers: Sequence[SignedTransfer], timeout: float = 60
+    ) -> list[Outcome]:
+        """Finds out what became of each transfer, and submits none.
+
+        One that is in no block has no certain outcome until it expires, and this waits for that.
+        """
+        return await self._carry(transfers, timeout, submits=False)
+
+    async def balance(self, account: int, min_height: int = 0, timeout: float = 30) -> Account:
+        """A settled balance.
+
+        A liar can prove an old one. Give a certificate's height as `min_height` to be sure that
+        the balance takes that transfer in. Raises `RefusedError` if there is no such account, and
+        `TimeoutError` if no node proves an answer in time.
+        """
+
+        def check(answer: Any) -> Account:
+            proof = BalanceProof.decode(bytes.fromhex(answer["proof"]))
+            balance, height = proof.verify(self.network, account)
+            if height < min_height:
+                raise ProofError("the balance is older than was asked for")
+            return Account(balance, height, int(answer["spendable"]))
+
+        query = {"proof": True, "min_height": min_height}
+        return await self._read(f"accounts/{account}", query, check, timeout)
+
+    async def receipt(self, signed: SignedTransfer, timeout: float = 30) -> Receipt:
+        """Waits until an ordered transfer is settled, and returns its verified receipt."""
+
+        def check(answer: Any) -> Receipt:
+            if answer["status"] != "settled":
+                raise RefusedError(Code.NOT_READY)
+            proof = ReceiptProof.decode(bytes.fromhex(answer["receipt_proof"]))
+            return proof.verify(self.network)[proof.certificate.transfers.index(signed)]
+
+        terms = signed.transfer
+        path = f"transfers/{terms.sender}/{terms.id.hex()}"
+        return await self._read(path, {"expires_at": terms.expires_at}, check, timeout)
+
+    async def _carry(
+        self, transfers: Sequence[SignedTransfer], timeout: float, submits: bool
+    ) -> list[Outcome]:
+        parcels = [Parcel(self.network, signed) for signed in transfers]
+
+        async def carry(batch: list[Parcel]) -> None:
+            async with self._room:
+                await Delivery(self.network, self._roster, batch, submits).run()
+
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout), asyncio.TaskGroup() as batches:
+                for start in range(0, len(parcels), limits.REQUEST_ROWS_MAX):
+                    batches.create_task(carry(parcels[start : start + limits.REQUEST_ROWS_MAX]))
+        return [parcel.conclusion() for parcel in parcels]
+
+    async def _read(
+        self, path: str, query: Mapping[str, int | bool], check: Callable[[Any], T], timeout: float
+    ) -> T:
+        """Asks the next node whenever one fails or is slow, until one proves its answer."""
+        roster = self._roster
+        witnesses = min(len(roster.nodes), self.network.faults + 1)
+        deniers: set[Node] = set()
+        readings: dict[asyncio.Task[T], Node] = {}
+
+        async def read(node: Node) -> T:
+            try:
+                return check(await node.get(path, query))
+            except SHAPE_ERRORS as error:
+                raise MalformedError("the answer is not what was asked for") from error
+
+        nodes = roster.rounds()
+        try:
+            async with asyncio.timeout(timeout):
+                while True:
+                    node = next(nodes)
+                    readings[asyncio.create_task(read(node))] = node
+                    done, _ = await asyncio.wait(
+                        readings, timeout=roster.interval, return_when=asyncio.FIRST_COMPLETED
+                    )
+                    for reading in done:
+                        node = readings.pop(reading)
+                        try:
+                            return reading.result()
+                        except RefusedError as refusal:
+                            if refusal.code == Code.UNKNOWN_ACCOUNT:
+                                deniers.add(node)
+                            if len(deniers) >= witnesses:
+                                raise
+                        except TollwayError:
+                            roster.shun(node)
+                    if done:
+                        await asyncio.sleep(roster.pause(0))
+        finally:
+            for reading in readings:
+                reading.cancel()
+            await asyncio.gather(*readings, return_exceptions=True)

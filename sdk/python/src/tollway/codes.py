@@ -1,0 +1,42 @@
+"""Why a transfer or a request was refused."""
+
+from enum import StrEnum, auto
+
+
+class Code(StrEnum):
+    """In the order of their numbers on the wire."""
+
+    MALFORMED = auto()
+    OVERSIZED = auto()
+    WRONG_NETWORK = auto()
+    SELF_TRANSFER = auto()
+    ZERO_AMOUNT = auto()
+    WEAK_KEY = auto()
+    FEE_LIMIT_TOO_LOW = auto()
+    OVERFLOW = auto()
+    EXPIRED = auto()
+    EXPIRY_TOO_FAR = auto()
+    UNKNOWN_ACCOUNT = auto()
+    DUPLICATE = auto()
+    INSUFFICIENT_RESERVE = auto()
+    BAD_SIGNATURE = auto()
+    ACCOUNTS_FULL = auto()
+    OVERLOADED = auto()
+    NOT_READY = auto()
+    PRUNED = auto()
+    NOT_FOUND = auto()
+
+    @property
+    def is_certain(self) -> bool:
+        """Whether signed bytes truly refused for this reason can never be in a block."""
+        return self in _CERTAIN
+
+
+_CERTAIN = {
+    Code.SELF_TRANSFER,
+    Code.ZERO_AMOUNT,
+    Code.WEAK_KEY,
+    Code.FEE_LIMIT_TOO_LOW,
+    Code.OVERFLOW,
+    Code.BAD_SIGNATURE,
+}

@@ -1,0 +1,29 @@
+"""A network's folder, as `tollway init` and `tollway devnet` write it."""
+
+import json
+from functools import cached_property
+from pathlib import Path
+
+from .client import Client
+from .keys import SecretKey
+from .network import Network
+from .wire import sha256, u32
+
+
+class Folder:
+    def __init__(self, path: str | Path) -> None:
+        self.path = Path(path)
+        self.network = Network.load(self.path / "genesis.json")
+        nodes = json.loads((self.path / "cluster.json").read_bytes())["nodes"]
+        self.urls: list[str] = [node["api"] for node in nodes]
+
+    def client(self) -> Client:
+        return Client(self.network, self.urls)
+
+    def test_key(self, account: int) -> SecretKey:
+        """The key of one of a test network's first accounts."""
+        return SecretKey(sha256(b"tollway/test-account", self._test_seed, u32(account)))
+
+    @cached_property
+    def _test_seed(self) -> bytes:
+        return bytes.fromhex((self.path / "TEST-SEED-DO-NOT-USE-FOR-REAL-MONEY").read_text())

@@ -1,0 +1,41 @@
+"""Bounds and timings. Times are in seconds, or in block intervals where the name says so."""
+
+PROTOCOL_VERSION = 1
+
+FRAME_BYTES_MAX = 1 << 20
+JSON_BYTES_MAX = 16 << 20
+
+#: Transfers in one request.
+REQUEST_ROWS_MAX = 1024
+
+#: Requests' worth of transfers that one client has under way.
+BATCHES_UNDER_WAY_MAX = 64
+
+#: Blocks whose finalizations need no second pairing.
+REMEMBERED_BLOCKS = 256
+
+CONNECT_TIMEOUT = 3.0
+
+#: How long a node is asked to wait for certificates, and how much longer it may take.
+SUBMISSION_WAIT = 20.0
+ANSWER_GRACE = 10.0
+
+#: On a faster chain than this, timings stop shrinking: they would mistake noise for faults.
+INTERVAL_MIN = 0.2
+
+#: How long a request may take before another node is tried too. It grows each time, so that a
+#: slow chain does not draw more and more traffic.
+PATIENCE_INTERVALS = 2.5
+PATIENCE_GROWTH = 1.5
+
+#: The first pause after a refusal. It doubles each time, up to the second.
+BACKOFF_MIN_INTERVALS = 0.25
+BACKOFF_MAX_INTERVALS = 4.0
+
+#: A hint may be a liar's, so the first few are followed only this far.
+DOUBTED_HINTS = 4
+DOUBTED_HINT_MAX = 1.0
+HINT_MAX = 10.0
+
+#: How long a node that failed is passed over.
+SHUN = 10.0

@@ -1,0 +1,84 @@
+"""A checked genesis: the one thing that a client has to trust."""
+
+import json
+from collections.abc import Mapping
+from dataclasses import astuple, dataclass
+from pathlib import Path
+from typing import Any, Self
+
+from . import limits, votes
+from .errors import MalformedError, ProofError
+from .header import StateSummary
+from .wire import sha256, sized, u16, u32, u64, vector
+
+
+@dataclass(frozen=True, slots=True)
+class Rules:
+    k: int
+    block_interval_ms: int
+    clock_tolerance_ms: int
+    lifetime_max_ms: int
+    fee: int
+    opening_fee: int
+    burn_us: int
+    burn_rounds: int
+    block_transfers_max: int
+    block_batches_max: int
+
+    def encode(self) -> bytes:
+        *wide, transfers_max, batches_max = astuple(self)
+        return b"".join(map(u64, wide)) + u32(transfers_max) + u32(batches_max)
+
+
+class Network:
+    def __init__(self, genesis: Mapping[str, Any]) -> None:
+        """`genesis` is the parsed genesis.json. Get it from someone you trust, not from a node."""
+        if genesis.get("version") != limits.PROTOCOL_VERSION:
+            raise MalformedError(f"genesis is not of protocol version {limits.PROTOCOL_VERSION}")
+        self.rules = Rules(**{name: int(value) for name, value in genesis["rules"].items()})
+        validators = [
+            [bytes.fromhex(validator[part]) for part in ("identity", "vote_key", "possession")]
+            for validator in genesis["validators"]
+        ]
+        #: By validator number.
+        self.identities = [identity for identity, _, _ in validators]
+        self._vote_keys = [votes.proven_key(*validator) for validator in sorted(validators)]
+        if not len(set(self.identities)) == len(set(self._vote_keys)) == len(validators) > 0:
+            raise MalformedError("genesis has no validators, or two that share a key")
+        #: f: how many validators may be faulty at once.
+        self.faults = (len(validators) - 1) // 3
+
+        state = genesis["state"]
+        roots = (state[name] for name in ("balances_root", "keys_root", "openings", "burn"))
+        self.id = sha256(
+            b"tollway/genesis",
+            u16(genesis["version"]),
+            sized(genesis["name"].encode()),
+            self.rules.encode(),
+            vector(validators, b"".join),
+            bytes.fromhex(genesis["account_keys"]),
+            u64(int(genesis["supply"])),
+            StateSummary(state["height"], state["accounts"], *map(bytes.fromhex, roots)).encode(),
+        )
+        self._proved: dict[bytes, bytes] = {}
+
+    @classmethod
+    def load(cls, path: str | Path) -> Self:
+        return cls(json.loads(Path(path).read_bytes()))
+
+    def namespace(self, purpose: str) -> bytes:
+        return purpose.encode() + self.id
+
+    def check_finalized(self, header_hash: bytes, finalization: bytes) -> None:
+        if self._proved.get(header_hash) == finalization:
+            return
+        keys, namespace = self._vote_keys, self.namespace("vote")
+        if votes.finalized(finalization, namespace, keys, len(keys) - self.faults) != header_hash:
+            raise ProofError("the headers do not lead to the finalized block")
+        self._proved[header_hash] = finalization
+        if len(self._proved) > limits.REMEMBERED_BLOCKS:
+            del self._proved[next(iter(self._proved))]
+
+    def known_finalization(self, header_hash: bytes) -> bytes | None:
+        """One that was checked lately. In place of another, it makes a proof cheap to check."""
+        return self._proved.get(header_hash)

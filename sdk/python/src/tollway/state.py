@@ -1,0 +1,84 @@
+"""Proofs of balances and receipts, against a state that a committed block carries."""
+
+from bisect import bisect_left
+from dataclasses import dataclass
+from typing import Self
+
+from .certificate import Certificate, Finality, Position
+from .errors import ProofError
+from .network import Network
+from .wire import Decodable, Reader, sha256, u32, u64, vector
+
+_LEAF_BALANCES = 16
+_BRANCH_CHILDREN = 4
+
+
+@dataclass(frozen=True, slots=True)
+class BalanceProof(Decodable):
+    finality: Finality
+    leaf: tuple[int, ...]
+    #: At each level from the leaf up, the other children in order.
+    siblings: tuple[tuple[bytes, ...], ...]
+
+    def verify(self, network: Network, account: int) -> tuple[int, int]:
+        """The account's balance, and the height after which it held."""
+        state = self.finality.verify(network).carried
+        depth = 0
+        while _LEAF_BALANCES * _BRANCH_CHILDREN**depth < state.accounts:
+            depth += 1
+        if not 0 <= account < state.accounts or len(self.siblings) != depth:
+            raise ProofError("the proof is of another state")
+        place, place_in_leaf = divmod(account, _LEAF_BALANCES)
+        node = sha256(*map(u64, self.leaf))
+        for others in self.siblings:
+            place, child = divmod(place, _BRANCH_CHILDREN)
+            node = sha256(*others[:child], node, *others[child:])
+        if node != state.balances_root:
+            raise ProofError("the Merkle path does not lead to the root")
+        return self.leaf[place_in_leaf], state.height
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        return cls(
+            Finality.read(reader),
+            tuple(reader.u64() for _ in range(_LEAF_BALANCES)),
+            reader.vector(lambda _: tuple(reader.hash() for _ in range(_BRANCH_CHILDREN - 1))),
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class Receipt:
+    """What executing a transfer did, beyond moving its amount."""
+
+    position: Position
+    fee: int
+    #: The account that it opened.
+    opened: int | None
+
+
+@dataclass(frozen=True, slots=True)
+class ReceiptProof(Decodable):
+    certificate: Certificate
+    settlement: Finality
+    openings: tuple[int, ...]
+
+    def verify(self, network: Network) -> list[Receipt]:
+        """A receipt for each of the certificate's transfers."""
+        positions = self.certificate.verify(network)
+        state = self.settlement.verify(network).carried
+        openings_hash = sha256(b"tollway/openings", vector(self.openings, u32))
+        if (state.height, state.openings) != (positions[0].height, openings_hash):
+            raise ProofError("the proof is of another state")
+
+        def opened(index: int) -> int | None:
+            rank = bisect_left(self.openings, index)
+            return state.accounts - len(self.openings) + rank if index in self.openings else None
+
+        return [
+            Receipt(position, signed.transfer.fee(network.rules), opened(position.index_in_block))
+            for position, signed in zip(positions, self.certificate.transfers, strict=True)
+        ]
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        return cls(Certificate.read(reader), Finality.read(reader), reader.vector(Reader.u32))

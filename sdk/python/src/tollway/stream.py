@@ -1,0 +1,92 @@
+"""The binary form of the API: one submission in, a stream of verified answers out."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
+
+from . import limits
+from .certificate import Absence, Certificate, Inclusion
+from .codes import Code
+from .errors import MalformedError
+from .network import Network
+from .outcome import Certified
+from .transfer import SignedTransfer
+from .wire import Reader, vector
+
+_CODES = list(Code)
+
+
+@dataclass(frozen=True, slots=True)
+class Refusal:
+    """One node's word, which may be false."""
+
+    code: Code
+    retry_after: float
+
+
+@dataclass(frozen=True, slots=True)
+class Absent:
+    """One node's word that the transfer expired. Only a validator's is signed."""
+
+    validator: int | None
+
+
+Answer = Certified | Refusal | Absent
+
+
+def submission(network: Network, transfers: Sequence[SignedTransfer]) -> bytes:
+    return network.id + vector(transfers, SignedTransfer.encode)
+
+
+class AnswerReader:
+    """Turns the bytes of a response, however they are cut, into at most one answer a row."""
+
+    def __init__(self, network: Network, transfers: Sequence[SignedTransfer]) -> None:
+        self._network = network
+        self._unanswered = dict(enumerate(transfers))
+        self._received = bytearray()
+        self._events = 0
+
+    def feed(self, chunk: bytes) -> Iterator[tuple[int, Answer]]:
+        self._received += chunk
+        while len(self._received) >= 4:
+            length = int.from_bytes(self._received[:4], "little")
+            if length > limits.FRAME_BYTES_MAX:
+                raise MalformedError("a frame is too long")
+            if len(self._received) < 4 + length:
+                return
+            reader = Reader(bytes(self._received[4 : 4 + length]))
+            del self._received[: 4 + length]
+            answers = (self._refused, self._certified, self._expired)[reader.tag(3)](reader)
+            reader.finish()
+            self._events += 1
+            # This bounds what a node can make the client check.
+            if not answers and self._events > 1:
+                raise MalformedError("an event is about no row")
+            yield from answers
+
+    def _refused(self, reader: Reader) -> list[tuple[int, Answer]]:
+        def refusal(reader: Reader) -> tuple[int, Answer]:
+            return reader.u32(), Refusal(_CODES[reader.tag(len(_CODES))], reader.u32() / 1000)
+
+        refusals = reader.vector(refusal)
+        self._take([row for row, _ in refusals])
+        return list(refusals)
+
+    def _certified(self, reader: Reader) -> list[tuple[int, Answer]]:
+        rows, inclusion = reader.vector(Reader.u32), Inclusion.read(reader)
+        inclusion = replace(inclusion, finality=inclusion.finality.cheapened(self._network))
+        certificate = Certificate(self._take(rows), inclusion)
+        positions = zip(rows, certificate.verify(self._network), strict=True)
+        return [(row, Certified(position, certificate)) for row, position in positions]
+
+    def _expired(self, reader: Reader) -> list[tuple[int, Answer]]:
+        rows = reader.vector(Reader.u32)
+        transfers = self._take(rows)
+        validator = Absence.read(reader).verify(self._network, transfers) if reader.tag(2) else None
+        return [(row, Absent(validator)) for row in rows]
+
+    def _take(self, rows: Sequence[int]) -> tuple[SignedTransfer, ...]:
+        try:
+            return tuple(self._unanswered.pop(row) for row in rows)
+        except KeyError:
+            raise MalformedError("an event names a row that is not waiting") from None

@@ -1,0 +1,88 @@
+"""The examples, run as their readers would run them."""
+
+import asyncio
+import sqlite3
+import subprocess
+import sys
+from contextlib import closing, suppress
+from pathlib import Path
+
+import pytest
+from conftest import BALANCE
+
+from tollway import Certificate, Certified, Folder, SignedTransfer, Transfer
+
+pytestmark = pytest.mark.anyio
+
+EXAMPLES = Path(__file__).parents[1] / "examples"
+
+
+def command(example: str, *arguments: object) -> list[str]:
+    return [sys.executable, str(EXAMPLES / example), *map(str, arguments)]
+
+
+def run(example: str, *arguments: object) -> str:
+    return subprocess.check_output(command(example, *arguments), text=True, timeout=300)
+
+
+async def final_balance(folder: Folder, account: int) -> int:
+    """After every block that is committed now."""
+    async with folder.client() as client:
+        marker = Transfer.new(folder.network, 20, 21, 1).sign(folder.network, folder.test_key(20))
+        [outcome] = await client.deliver([marker])
+        assert isinstance(outcome, Certified)
+        return (await client.balance(account, outcome.position.height)).balance
+
+
+def test_the_first_payment_arrives(folder: Folder) -> None:
+    assert f"account 2 holds {BALANCE + 100}" in run("first_payment.py", folder.path)
+
+
+async def test_each_fare_is_charged_once_across_crashes(folder: Folder, tmp_path: Path) -> None:
+    taps, path, collector = tmp_path / "taps.csv", tmp_path / "fares.sqlite", 22
+    rows = (f"tap-{tap},{4200 + tap % 100},25\n" for tap in range(1200))
+    taps.write_text("tap,rider,amount\n" + "".join(rows))
+    arguments = "--dir", folder.path, "--taps", taps, "--database", path, "--collector", collector
+
+    def query(sql: str, *values: object) -> list[tuple[bytes]]:
+        with closing(sqlite3.connect(path)) as database, database:
+            return database.execute(sql, values).fetchall()
+
+    async def open_fare() -> SignedTransfer:
+        while True:
+            with suppress(sqlite3.OperationalError):
+                for (saved,) in query(
+                    "SELECT signed FROM fares WHERE signed NOT NULL AND verdict IS NULL"
+                ):
+                    return SignedTransfer.decode(saved)
+            await asyncio.sleep(0.001)
+
+    # The first crash follows the saving of a batch. The others follow the ordering of one.
+    async with folder.client() as client, asyncio.timeout(120):
+        for crash in range(3):
+            with subprocess.Popen(command("fares.py", *arguments)) as back_end:
+                try:
+                    fare = await open_fare()
+                    if crash > 0:
+                        await client.resolve([fare])
+                finally:
+                    back_end.kill()
+
+    # As if it had stayed down for longer than a saved transfer lives.
+    stale = Transfer.new(folder.network, 4299, collector, 25, lifetime=-1)
+    saved = stale.sign(folder.network, folder.test_key(4299)).encode()
+    assert query(
+        "UPDATE fares SET signed = ? WHERE tap = 'tap-1199' AND signed IS NULL RETURNING tap", saved
+    )
+
+    assert run("fares.py", *arguments) == "paid: 1200\n"
+    assert await final_balance(folder, collector) == BALANCE + 1200 * 25
+    for (certificate,) in query("SELECT DISTINCT certificate FROM fares"):
+        assert Certificate.decode(certificate).verify(folder.network)
+
+
+async def test_the_top_up_service_outspends_its_opening_balance(folder: Folder) -> None:
+    summary = run("top_ups.py", "--dir", folder.path, "--blocks", 6).splitlines()[-1]
+    assert summary.startswith("24000 certified, ") and " refills in " in summary
+    for rider in (100, 4099):
+        assert await final_balance(folder, rider) == BALANCE + 6 * 10

@@ -1,0 +1,119 @@
+"""The SDK against scripted nodes that replay, withhold or bend the test vectors."""
+
+import asyncio
+import json
+import time
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager
+from functools import partial
+
+import pytest
+from test_vectors import NETWORK, VECTORS, signed
+
+from tollway import Certificate, Certified, Client, Code, Expired, Refused, SecretKey, Unknown
+from tollway.wire import sha256, sized, u16, u32, vector
+
+pytestmark = pytest.mark.anyio
+
+CERTIFICATE = Certificate.decode(bytes.fromhex(VECTORS["certificates"][0]["encoding"]))
+TRANSFERS = CERTIFICATE.transfers
+ONLY_ROW = vector([0], u32)
+ACCEPTED = sized(b"\0" + u32(0))
+CERTIFIED = ACCEPTED + sized(b"\1" + ONLY_ROW + CERTIFICATE.inclusion.encode())
+
+
+def refused(code: Code, hint_ms: int = 0) -> bytes:
+    return sized(b"\0" + u32(1) + u32(0) + bytes([list(Code).index(code)]) + u32(hint_ms))
+
+
+def expired(validator: int) -> bytes:
+    seed = sha256(b"tollway/test-node", bytes.fromhex(VECTORS["test_seed"]), u16(validator))
+    identity = SecretKey(sha256(b"tollway/identity", seed))
+    signature = identity.sign(NETWORK.namespace("absence"), u32(1) + TRANSFERS[0].encode())
+    return ACCEPTED + sized(b"\2" + ONLY_ROW + b"\1" + u16(validator) + signature)
+
+
+@asynccontextmanager
+async def client_of(
+    *bodies: bytes | None, asked: list[float] | None = None
+) -> AsyncIterator[Client]:
+    """Each node gives one answer to every request. `None` stands for silence."""
+
+    async def serve(
+        body: bytes | None, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        await reader.readuntil(b"\r\n\r\n")
+        if asked is not None:
+            asked.append(time.monotonic())
+        if body is not None:
+            head = f"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {len(body)}\r\n\r\n"
+            writer.write(head.encode() + body)
+        await reader.read()
+        writer.close()
+
+    async with AsyncExitStack() as stack:
+        urls = []
+        for body in bodies:
+            server = await asyncio.start_server(partial(serve, body), "127.0.0.1")
+            stack.callback(server.close)
+            urls.append(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}")
+        async with Client(NETWORK, urls) as client:
+            yield client
+
+
+@pytest.mark.parametrize(
+    "lie",
+    [None, b"", b"junk" * 9, ACCEPTED, CERTIFIED[:-1] + b"?", expired(0)]
+    + [refused(code, 2**32 - 1) for code in (Code.BAD_SIGNATURE, Code.DUPLICATE, Code.OVERLOADED)],
+    ids=lambda lie: sha256(lie or b"").hex()[:6],
+)
+async def test_a_bad_node_neither_stops_a_payment_nor_falsifies_it(lie: bytes | None) -> None:
+    async with client_of(lie, CERTIFIED) as client:
+        # Each starts at a different node.
+        for [outcome] in await asyncio.gather(client.deliver(TRANSFERS), client.deliver(TRANSFERS)):
+            assert isinstance(outcome, Certified) and outcome.position == (1, 2)
+
+
+async def test_an_expiry_takes_more_validators_than_can_lie() -> None:
+    async with client_of(*map(expired, [0, 1, 2, 0, 1, 2])) as client:
+        assert await client.deliver(TRANSFERS, timeout=2) == [Unknown(None)]
+    async with client_of(*map(expired, [0, 1, 2, 3])) as client:
+        assert await client.deliver(TRANSFERS) == [Expired(None)]
+
+
+async def test_a_refusal_takes_more_nodes_than_can_lie() -> None:
+    async with client_of(*[refused(Code.BAD_SIGNATURE)] * 3) as client:
+        assert isinstance((await client.deliver(TRANSFERS, timeout=2))[0], Unknown)
+    async with client_of(*[refused(Code.BAD_SIGNATURE)] * 4) as client:
+        assert await client.deliver(TRANSFERS) == [Refused(Code.BAD_SIGNATURE)]
+
+
+async def test_a_retry_waits_as_long_as_it_was_asked_to() -> None:
+    asked: list[float] = []
+    async with client_of(*[refused(Code.OVERLOADED, 900)] * 2, asked=asked) as client:
+        delivery = asyncio.create_task(client.deliver(TRANSFERS))
+        while len(asked) < 2 and not delivery.done():
+            await asyncio.sleep(0.01)
+        delivery.cancel()
+    assert asked[1] - asked[0] >= 0.9
+
+
+async def test_a_certificate_of_another_transfer_is_no_outcome() -> None:
+    async with client_of(CERTIFIED) as client:
+        other = signed(VECTORS["transfers"][0]["encoding"])
+        assert await client.deliver([other], timeout=1) == [Unknown(None)]
+
+
+async def test_a_balance_is_what_is_proved_and_no_older_than_asked() -> None:
+    true, false = (VECTORS["balances"][number] for number in (0, -1))
+
+    def account(proof: str) -> bytes:
+        return json.dumps({"balance": "7", "spendable": "7", "proof": proof}).encode()
+
+    async with client_of(
+        None, b"[]", account(false["encoding"]), account(true["encoding"])
+    ) as client:
+        for _ in range(4):
+            assert (await client.balance(3)).balance == int(true["result"]["balance"])
+        with pytest.raises(TimeoutError):
+            await client.balance(3, min_height=2, timeout=1)

@@ -1,0 +1,143 @@
+"""The SDK agrees, byte for byte and verdict for verdict, with `docs/vectors.json`."""
+
+import json
+import random
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+import pytest
+from conftest import ROOT
+
+from tollway import (
+    Absence,
+    BalanceProof,
+    Certificate,
+    Certified,
+    Code,
+    MalformedError,
+    Network,
+    Position,
+    ProofError,
+    ReceiptProof,
+    SecretKey,
+    SignedTransfer,
+    TollwayError,
+)
+from tollway.stream import Absent, AnswerReader, Refusal, submission
+
+VECTORS = json.loads((ROOT / "docs/vectors.json").read_bytes())
+NETWORK = Network(VECTORS["genesis"])
+
+
+def cases(kind: str) -> pytest.MarkDecorator:
+    return pytest.mark.parametrize("case", VECTORS[kind], ids=lambda case: case["name"])
+
+
+def signed(text: str) -> SignedTransfer:
+    return SignedTransfer.decode(bytes.fromhex(text))
+
+
+def expect(case: Any, verify: Callable[[bytes], object]) -> None:
+    if case["result"] is None:
+        with pytest.raises((ProofError, MalformedError)):
+            verify(bytes.fromhex(case["encoding"]))
+    else:
+        assert verify(bytes.fromhex(case["encoding"])) == case["result"]
+
+
+def as_json(position: Position) -> dict[str, int]:
+    return {"height": position.height, "index": position.index_in_block}
+
+
+def test_genesis_hashes_to_the_networks_id() -> None:
+    assert NETWORK.id.hex() == VECTORS["network"]
+
+
+def test_a_vote_key_with_anothers_proof_of_possession_is_rejected() -> None:
+    first, second, *rest = VECTORS["genesis"]["validators"]
+    validators = [first | {"possession": second["possession"]}, second, *rest]
+    with pytest.raises(ProofError):
+        Network(VECTORS["genesis"] | {"validators": validators})
+
+
+def test_codes_have_the_same_names_and_numbers() -> None:
+    assert list(Code) == VECTORS["codes"]
+
+
+def test_signing_gives_the_same_bytes() -> None:
+    transfers = []
+    for case in VECTORS["transfers"]:
+        key = SecretKey(bytes.fromhex(case["secret_key"]))
+        transfers.append(signed(case["encoding"]).transfer.sign(NETWORK, key))
+        assert key.public.hex() == case["public_key"]
+        assert transfers[-1].encode().hex() == case["encoding"]
+        assert transfers[-1].transfer.amount == int(case["json"]["amount"])
+    assert submission(NETWORK, transfers).hex() == VECTORS["submission"]
+
+
+def test_invalid_terms_get_the_same_code() -> None:
+    for case in VECTORS["terms"]:
+        expected = None if case["refusal"] == Code.WEAK_KEY else case["refusal"]
+        assert signed(case["encoding"]).transfer.flaw(NETWORK.rules) == expected
+
+
+@cases("certificates")
+def test_certificates_get_the_same_verdict(case: Any) -> None:
+    assert Certificate.decode(bytes.fromhex(case["encoding"])).encode().hex() == case["encoding"]
+    expect(case, lambda data: list(map(as_json, Certificate.decode(data).verify(NETWORK))))
+
+
+@cases("absences")
+def test_absences_get_the_same_verdict(case: Any) -> None:
+    transfers = list(map(signed, case["transfers"]))
+    expect(case, lambda data: Absence.decode(data).verify(NETWORK, transfers))
+
+
+@cases("balances")
+def test_balance_proofs_get_the_same_verdict(case: Any) -> None:
+    def verify(data: bytes) -> object:
+        balance, height = BalanceProof.decode(data).verify(NETWORK, case["account"])
+        return {"balance": str(balance), "height": height}
+
+    expect(case, verify)
+
+
+@cases("receipts")
+def test_receipt_proofs_get_the_same_verdict(case: Any) -> None:
+    def verify(data: bytes) -> object:
+        return [
+            {
+                "position": as_json(receipt.position),
+                "fee": str(receipt.fee),
+                "opened": receipt.opened,
+            }
+            for receipt in ReceiptProof.decode(data).verify(NETWORK)
+        ]
+
+    expect(case, verify)
+
+
+def test_a_stream_reads_the_same_however_it_is_cut() -> None:
+    reader = AnswerReader(NETWORK, list(map(signed, VECTORS["stream"]["transfers"])))
+    body = bytes.fromhex(VECTORS["stream"]["body"])
+    answers = [answer for byte in body for answer in reader.feed(bytes([byte]))]
+    assert [(row, it.position if isinstance(it, Certified) else it) for row, it in answers] == [
+        (0, Refusal(Code.OVERLOADED, 0.75)),
+        (2, (1, 1)),
+        (1, (1, 3)),
+        (3, Absent(4)),
+        (4, Absent(None)),
+    ]
+
+
+def test_a_damaged_stream_never_certifies_another_position() -> None:
+    transfers = list(map(signed, VECTORS["stream"]["transfers"]))
+    body, chance = bytes.fromhex(VECTORS["stream"]["body"]), random.Random(0)
+    for place in range(len(body)):
+        damaged = bytearray(body)
+        damaged[place] ^= chance.randrange(1, 256)
+        with suppress(TollwayError):
+            for row, answer in AnswerReader(NETWORK, transfers).feed(bytes(damaged)):
+                if isinstance(answer, Certified):
+                    assert (row, answer.position) in [(2, (1, 1)), (1, (1, 3))]
