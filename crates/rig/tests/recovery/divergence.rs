@@ -1,0 +1,80 @@
+//! A balance changes in a running validator's memory.
+
+use std::{fs::File, os::unix::fs::FileExt};
+
+use anyhow::{Result, ensure};
+use procfs::process::{MMPermissions, MMapPath, Process};
+use tollway_protocol::{AccountId, Amount};
+
+use crate::trial::{MARKED, Trial, files_under, opening_balance};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_that_spends_from_a_corrupted_balance_repairs_itself() -> Result<()> {
+    for (k, false_balance) in [(3, Amount(1 << 60)), (3, Amount(0)), (0, Amount(1 << 60))] {
+        let mut trial = Trial::begin(k, &[]).await?;
+        trial.certifies(30).await?;
+        corrupt(&trial, false_balance)?;
+        let spend = async || {
+            let transfer = trial.clients.sign(MARKED, AccountId(2), 500);
+            trial.clients.deliver(vec![transfer]).await[0].position().is_some()
+        };
+        trial.until("the account has paid", spend).await?;
+        repairs_itself(&mut trial).await?;
+        trial.audit().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_asked_for_a_corrupted_balance_repairs_itself() -> Result<()> {
+    let mut trial = Trial::begin(3, &[]).await?;
+    corrupt(&trial, Amount(1 << 60))?;
+    for proof in [false, true] {
+        trial.clients.read(0, &trial.nodes[0], MARKED, proof).await;
+    }
+    repairs_itself(&mut trial).await?;
+    trial.audit().await
+}
+
+async fn repairs_itself(trial: &mut Trial) -> Result<()> {
+    let evidence = trial.network.data_path(0).join("evidence");
+    let has_evidence = async || files_under(&evidence).is_ok_and(|files| !files.is_empty());
+    trial.until("the node saves evidence", has_evidence).await?;
+    trial.is_needed(0).await?;
+    ensure!(trial.events(0, "divergence").await? > 0, "it counted no divergence");
+    for other in 1..4 {
+        let evidence = trial.network.data_path(other).join("evidence");
+        ensure!(!evidence.exists(), "node {other} took itself for the one that diverged");
+    }
+    Ok(())
+}
+
+/// Replaces every copy of the marked balance in the private memory of validator 0.
+fn corrupt(trial: &Trial, false_balance: Amount) -> Result<()> {
+    let id = trial.network.process(0)?.id();
+    let true_balance = opening_balance(MARKED).0.to_le_bytes();
+    trial.network.pause(0)?;
+    let memory = File::options().read(true).write(true).open(format!("/proc/{id}/mem"))?;
+    let mut copies = 0;
+    for region in Process::new(id.try_into()?)?.maps()? {
+        let is_private = matches!(region.pathname, MMapPath::Heap | MMapPath::Anonymous);
+        if !is_private || !region.perms.contains(MMPermissions::WRITE) {
+            continue;
+        }
+        let mut page = [0; 4096];
+        for start in (region.address.0..region.address.1).step_by(page.len()) {
+            // A thread that had not stopped yet may have unmapped it.
+            if memory.read_exact_at(&mut page, start).is_err() {
+                continue;
+            }
+            for (word, address) in page.as_chunks().0.iter().zip((start..).step_by(8)) {
+                if *word == true_balance {
+                    memory.write_all_at(&false_balance.0.to_le_bytes(), address)?;
+                    copies += 1;
+                }
+            }
+        }
+    }
+    ensure!(copies > 0, "the balance is not in the node's memory");
+    trial.network.resume(0)
+}
