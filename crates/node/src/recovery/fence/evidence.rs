@@ -13,7 +13,7 @@ use commonware_cryptography::{
 };
 use commonware_parallel::Sequential;
 use rand::CryptoRng;
-use tollway_protocol::{EngineFinalization, Network, VoteScheme};
+use tollway_protocol::{EngineFinalization, Finalization, Network, VoteScheme};
 
 use crate::peers::PeerId;
 
@@ -64,6 +64,11 @@ impl Evidence {
     pub fn decode(network: &Network, bytes: Bytes) -> Option<Self> {
         let limits = network.vote_verifier().certificate_codec_config();
         Self::new(Artifact::decode_cfg(bytes, &limits).ok()?)
+    }
+
+    /// Does not check the signature.
+    pub fn finalized(network: &Network, finalization: &Finalization) -> Option<Self> {
+        Self::new(Artifact::Finalization(network.decode_finalization(finalization).ok()?))
     }
 
     pub fn encode(&self) -> Bytes {

@@ -43,6 +43,8 @@ pub struct Clearance {
 }
 
 /// Waits until enough validators have testified, and removes the journal if they show it to be old.
+///
+/// The highest finalization that they show is left with `witness`.
 pub async fn clear(
     context: impl Runtime,
     journal: &Journal,
@@ -58,6 +60,7 @@ pub async fn clear(
         host,
         network,
         journal,
+        witness,
         me,
         forgetful: BTreeMap::new(),
         certified_view: 0,
@@ -80,6 +83,7 @@ struct Hearing<'a> {
     host: &'a Host,
     network: &'a Arc<Network>,
     journal: &'a Journal,
+    witness: &'a Witness,
     me: Participant,
     /// Each validator that has answered, and whether it has lost its own journal.
     forgetful: BTreeMap<PeerId, bool>,
@@ -143,6 +147,12 @@ impl Hearing<'_> {
                 self.certified_view = if is_higher { view } else { self.certified_view };
                 self.forgotten_view = if is_forgotten { Some(view) } else { self.forgotten_view };
             }
+        }
+        let tip = testimony.tip.and_then(|tip| Evidence::finalized(self.network, &tip));
+        if let Some(tip) = tip.filter(|tip| tip.view > self.witness.finalized_view())
+            && self.is_genuine(tip.clone()).await
+        {
+            self.witness.remember(tip);
         }
         *self.forgetful.entry(peer).or_insert(true) &= testimony.is_forgetful;
     }

@@ -226,3 +226,20 @@ fn a_witness_that_lost_its_journal_says_so_until_it_has_passed_its_floor() {
         assert!(!witness.testify(PeerId(1)).is_forgetful);
     });
 }
+
+#[test]
+fn a_starting_node_learns_the_highest_genuine_tip() {
+    Testbed::run(4, 3, async |bed| {
+        let tip = |bed: &Testbed, view| Some((&bed.finalization(view, block_in(view))).into());
+        let tips = [tip(&bed, 40), tip(&bed.other_network(), 90), tip(&bed, 30)];
+        let peers = bed.peers(move |peer, _| {
+            let tip = tips[peer.index() - 1].clone();
+            ready(Some(Response::Testimony(Testimony { tip, ..Testimony::default() })))
+        });
+        bed.write_journal(&bed.history()).await;
+        let journal = bed.journal().await;
+        let witness = Witness::new(bed.network.clone(), &journal);
+        clear(bed.context(), &journal, &witness, &bed.host, &peers, &bed.network).await;
+        assert_eq!(witness.testify(ME).tip, tip(&bed, 40));
+    });
+}

@@ -9,7 +9,7 @@ use tollway_protocol::{Finalization, Network};
 
 use super::{
     Journal,
-    evidence::{Activity, Artifact, Evidence, participant},
+    evidence::{Activity, Evidence, participant},
 };
 use crate::peers::PeerId;
 
@@ -75,8 +75,7 @@ impl Witness {
 
     /// Takes note of a finalization that was verified outside the engine.
     pub fn saw(&self, finalization: &Finalization) {
-        let decoded = self.network.decode_finalization(finalization).ok();
-        if let Some(evidence) = decoded.map(Artifact::Finalization).and_then(Evidence::new) {
+        if let Some(evidence) = Evidence::finalized(&self.network, finalization) {
             self.remember(evidence);
         }
     }
@@ -100,7 +99,11 @@ impl Witness {
         self.memory.lock().forgotten_view = view;
     }
 
-    fn remember(&self, evidence: Evidence) {
+    pub(super) fn finalized_view(&self) -> u64 {
+        view(&self.memory.lock().finalization)
+    }
+
+    pub(super) fn remember(&self, evidence: Evidence) {
         let evidence = Arc::new(evidence);
         let keep = |latest: &mut Latest| {
             if view(latest) < evidence.view {
