@@ -378,6 +378,9 @@ pub const HISTORY_READS_MAX: usize = 2;
 /// Balances in one piece of a download.
 pub const DOWNLOAD_PIECE_BALANCES: u32 = 1 << 16;
 
+/// The least in one piece of a block's download, but for the last.
+pub const DOWNLOAD_PIECE_BYTES: usize = 64 << 10;
+
 // HTTP. One source may hold no more of a bound than it leaves free.
 
 pub const CONNECTIONS_MAX: usize = 16_384;

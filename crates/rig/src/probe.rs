@@ -20,6 +20,8 @@ pub struct Status {
     pub ordered_height: Height,
     pub executed_height: Height,
     pub voting: bool,
+    /// A follower has no number.
+    pub validator: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -63,7 +65,7 @@ impl Probe {
 
 impl fmt::Display for Status {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { ordered_height, executed_height, voting } = self;
+        let Self { ordered_height, executed_height, voting, .. } = self;
         write!(formatter, "ordered={ordered_height} executed={executed_height} voting={voting}")
     }
 }

@@ -3,6 +3,7 @@
 use std::{
     backtrace::Backtrace,
     io::{IsTerminal, stderr},
+    panic::PanicHookInfo,
 };
 
 use tracing_subscriber::EnvFilter;
@@ -12,6 +13,9 @@ const DEFAULT_FILTER: &str = "error,tollway=info";
 
 /// The exit code of a panic, as Rust itself has it.
 const PANICKED: i32 = 101;
+
+/// The exit code of a node that cannot go on.
+const FAILED: i32 = 1;
 
 /// `TOLLWAY_LOG` chooses what is logged, and `TOLLWAY_LOG_FORMAT` is `text` or `json`.
 pub fn start() {
@@ -30,7 +34,18 @@ pub fn start() {
 /// A node with one task dead would look alive. It is safe to crash, so it does.
 pub fn exit_on_panic() {
     std::panic::set_hook(Box::new(|panic| {
+        if let Some(failure) = vote_journal_failure(panic) {
+            tracing::error!("the node stops: {failure}. Is the disk full or failing?");
+            std::process::exit(FAILED);
+        }
         tracing::error!(backtrace = %Backtrace::capture(), "the node stops: {panic}");
         std::process::exit(PANICKED);
     }));
+}
+
+/// A panic is the engine's only way to report that a vote could not be saved. The vote is not sent,
+/// so this is the disk's fault and no bug.
+fn vote_journal_failure<'a>(panic: &'a PanicHookInfo) -> Option<&'a str> {
+    let is_engine = panic.location()?.file().contains("commonware-consensus");
+    panic.payload_as_str().filter(|message| is_engine && message.contains(" journal: Runtime("))
 }

@@ -225,11 +225,14 @@ impl LocalNetwork {
         }
     }
 
-    /// Waits until every started node is voting and has executed a block.
+    /// Waits until every started node has executed a block, and is voting if it is a validator.
     pub async fn wait_until_committing(&self) -> Result<()> {
         for node in self.started() {
-            self.wait_for(node, |status| status.voting && status.executed_height > Height::GENESIS)
-                .await?;
+            self.wait_for(node, |status| {
+                (status.voting || status.validator.is_none())
+                    && status.executed_height > Height::GENESIS
+            })
+            .await?;
         }
         Ok(())
     }

@@ -21,7 +21,10 @@ use tollway_protocol::{
 };
 
 use super::{Api, Parameters, Segments, allowance::Share, problem::Problems};
-use crate::gateway::{Gateway, Rejection, Source};
+use crate::{
+    gateway::{Gateway, Rejection, Source},
+    limits::DOWNLOAD_PIECE_BYTES,
+};
 
 /// A committed block
 #[utoipa::path(
@@ -63,19 +66,24 @@ pub(super) async fn transfers(
     Ok(Json(BlockTransfers { height, start, transfers, next }).into_response())
 }
 
-/// Encodes an entry at a time, as the client takes them.
+/// Encodes a few entries at a time, as the client takes them. A piece for each entry could be tiny
+/// or empty, and HTTP/2 clients take many such frames for an attack.
 fn binary(block: Option<Arc<tollway_protocol::Block>>, share: Share) -> Body {
     let Some(block) = block else { return encode(&0_u32).into() };
-    let count = encode(&block.header().transfers);
-    let entries = (0..block.batches().len()).map(move |number| {
+    let mut bytes = encode(&block.header().transfers);
+    let mut numbers = 0..block.batches().len();
+    let pieces = std::iter::from_fn(move || {
         let _held_until_the_end = &share;
-        let (entry, batch) = (&block.outline().entries[number], &block.batches()[number]);
-        let mut bytes = Vec::with_capacity(batch.bytes().len());
-        for place in entry.places() {
-            let transfer = &batch.transfers()[usize::from(place)];
-            transfer.serialize(&mut bytes).expect("writing to memory cannot fail");
+        while bytes.len() < DOWNLOAD_PIECE_BYTES
+            && let Some(number) = numbers.next()
+        {
+            let (entry, batch) = (&block.outline().entries[number], &block.batches()[number]);
+            for place in entry.places() {
+                let transfer = &batch.transfers()[usize::from(place)];
+                transfer.serialize(&mut bytes).expect("writing to memory cannot fail");
+            }
         }
-        bytes
+        (!bytes.is_empty()).then(|| std::mem::take(&mut bytes))
     });
-    Body::from_stream(iter([count].into_iter().chain(entries).map(Ok::<_, Infallible>)))
+    Body::from_stream(iter(pieces.map(Ok::<_, Infallible>)))
 }

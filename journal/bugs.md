@@ -1,0 +1,14 @@
+# Bugs
+
+What went wrong, and what found it.
+
+- **A restarted node took its own last finalization for the top of the chain**, and reported itself
+  caught up and voting until it overheard a later one. The fence collected its peers' tips and passed
+  none on. Found by reading the start-up path.
+- **A full disk ended a validator with a panic** whenever the first write to fail was the engine's vote
+  journal. It now stops with the same message and exit code as for any other write. Found by the recovery
+  test that limits the size of a running node's files.
+- **Downloading a block could break the client's whole HTTP/2 connection.** Each entry went out as one
+  frame, and an entry with every transfer left out as an empty one. After an outage, when clients had
+  retried through several nodes, blocks had enough of those for the client's flood guard to trip. Found
+  by the audit at the end of the recovery tests that stall the chain.
