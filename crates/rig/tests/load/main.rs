@@ -1,0 +1,7 @@
+//! Loads on networks of real processes, with every answer audited.
+
+mod answers;
+mod overload;
+mod reserve;
+mod tampering;
+mod trial;

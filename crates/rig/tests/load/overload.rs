@@ -1,0 +1,80 @@
+//! More is offered than the validators can execute.
+//!
+//! The burn is so heavy that this holds on any machine: two threads execute 4,000 a second at most.
+
+use tollway_rig::{
+    funding::Funding,
+    local::Setup,
+    outcomes::Outcome,
+    trace::{Kind, Row, Terms, Traffic},
+};
+
+use crate::trial::Trial;
+
+const BURN_US: u64 = 500;
+const CAPACITY: u64 = 2 * 1_000_000 / BURN_US;
+const FLOOD_SECONDS: u64 = 3;
+const ACCOUNTS: u32 = 100_000;
+const SERVICE: u32 = 1;
+
+/// Every funded row commits in the end, some were told to come back, and the lag stayed bounded.
+async fn overload(funding: &Funding, rows: impl IntoIterator<Item = Row>) -> Trial {
+    let setup = Setup { burn_us: BURN_US, ..Setup::default() };
+    let trial = Trial::run(&setup, funding, rows).await;
+    assert!(trial.refusals("overloaded").await > 0, "nothing was refused");
+    assert!(trial.report.lag_max <= setup.k, "a node's lag was {}", trial.report.lag_max);
+    trial
+}
+
+/// The median waits of the service and of the riders, each sending at its own rate.
+async fn contest(service_rate: u64, riders_rate: u64) -> (u64, u64) {
+    let rows = |rate: u64, terms: fn(u32) -> Terms| {
+        (0..rate * FLOOD_SECONDS).map(move |number| Row {
+            at_us: number * 1_000_000 / rate,
+            terms: terms(2 + number as u32),
+            kind: Kind::Pay,
+        })
+    };
+    let top_ups = rows(service_rate, |rider| Terms::new(SERVICE, rider, 10, 1));
+    let fares = rows(riders_rate, |rider| Terms::new(rider, 0, 10, 1));
+    let trial = overload(&Funding::uniform(ACCOUNTS, 1_000_000), top_ups.chain(fares)).await;
+
+    let median_wait = |is_service: bool| {
+        let own =
+            trial.answers.iter().filter(|(row, _)| (row.terms.from.0 == SERVICE) == is_service);
+        let wait = |outcome| match outcome {
+            Outcome::Certified { wait_us, .. } => wait_us,
+            _ => u64::MAX,
+        };
+        let mut waits: Vec<_> = own.map(|(_, answer)| wait(answer.outcome)).collect();
+        waits.sort_unstable();
+        waits[waits.len() / 2]
+    };
+    (median_wait(true), median_wait(false))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_burst_of_three_times_the_capacity_is_put_off_and_all_commits_in_the_end() {
+    let plan = format!("3:{calm},{FLOOD_SECONDS}:{},3:{calm}", 3 * CAPACITY, calm = CAPACITY / 8);
+    let traffic = Traffic { plan: Some(plan.parse().unwrap()), ..Traffic::steady(ACCOUNTS, 0, 0) };
+    let trial = overload(&traffic.funding(), traffic.rows()).await;
+
+    assert!(trial.answers.iter().all(|(_, answer)| answer.outcome.position().is_some()));
+    let largest = trial.ledger.blocks.iter().map(|block| block.transfers.len()).max().unwrap();
+    let offered_a_block = 3 * CAPACITY as usize / 2;
+    assert!(largest < offered_a_block, "a block of {largest} was not shrunk");
+}
+
+// Served in turn or by lot, the modest side would wait about as long as the flood does.
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flooding_service_does_not_crowd_riders_out() {
+    let (service_us, riders_us) = contest(3 * CAPACITY, 100).await;
+    assert!(riders_us < service_us / 2, "riders waited {riders_us} µs, the service {service_us}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flood_of_riders_does_not_crowd_a_service_out() {
+    let (service_us, riders_us) = contest(100, 3 * CAPACITY).await;
+    assert!(service_us < riders_us / 2, "the service waited {service_us} µs, riders {riders_us}");
+}
