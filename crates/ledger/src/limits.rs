@@ -25,12 +25,11 @@ pub const LIVE_GRACE: Duration = Duration::from_secs(2);
 /// A snapshot chunk is a subtree of this many levels: 4,096 leaves, or 512 KiB.
 pub const CHUNK_LEVELS: usize = 6;
 
-/// No budget is smaller, so that any batch fits and a throttled node goes on learning its speed.
+/// No budget is smaller unless the burn is heavy, so a throttled node goes on learning its speed.
 pub const BUDGET_TRANSFERS_MIN: u32 = BATCH_TRANSFERS_MAX as u32;
 
 /// The blocks whose median speed a node goes by.
 pub const PACE_SAMPLES: usize = 5;
 
-/// A block that is smaller or quicker than these shows its fixed costs, and not the node's speed.
-pub const PACE_TRANSFERS_MIN: u32 = BUDGET_TRANSFERS_MIN / 2;
+/// A block that is quicker than this shows its fixed costs, and not the node's speed.
 pub const PACE_DURATION_MIN: Duration = Duration::from_millis(20);

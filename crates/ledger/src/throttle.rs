@@ -8,7 +8,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use tollway_protocol::Rules;
 
-use crate::limits::{BUDGET_TRANSFERS_MIN, PACE_DURATION_MIN, PACE_SAMPLES, PACE_TRANSFERS_MIN};
+use crate::limits::{BUDGET_TRANSFERS_MIN, PACE_DURATION_MIN, PACE_SAMPLES};
 
 /// The part of the time for execution that a budget fills. The rest absorbs slow blocks.
 const LOAD: f64 = 0.9;
@@ -20,27 +20,40 @@ const REPAYMENT: f64 = 0.5;
 /// What spreading a block and voting on it take, where execution cannot overlap them.
 const VOTING: Duration = Duration::from_millis(120);
 
-/// Until a node has timed a block, it supposes this many cores and this much beside the burn.
-const SUPPOSED_CORES: f64 = 8.0;
+/// Until a node has timed a block, it supposes at most this many cores, and this much beside the burn.
+const SUPPOSED_CORES_MAX: usize = 8;
 const SUPPOSED_OVERHEAD_US: f64 = 2.0;
 
 /// One node's estimate of how fast it executes.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Pace {
+    cores: usize,
     /// Of the latest telling blocks, in transfers a second.
     speeds: VecDeque<f64>,
 }
 
+impl Default for Pace {
+    fn default() -> Self {
+        Self::on(SUPPOSED_CORES_MAX)
+    }
+}
+
 impl Pace {
+    /// For a node that executes on this many threads.
+    pub fn on(threads: usize) -> Self {
+        Self { cores: threads.clamp(1, SUPPOSED_CORES_MAX), speeds: VecDeque::new() }
+    }
+
     /// Notes that executing a block of this many transfers took this long by the wall clock.
-    pub fn record(&mut self, transfers: u32, took: Duration) {
+    pub fn record(&mut self, rules: &Rules, transfers: u32, took: Duration) {
         // A clock that stood still or was set back has measured nothing.
         if took.is_zero() {
             return;
         }
         let speed = f64::from(transfers) / took.as_secs_f64();
         // Fixed costs make a small block look slow, but never fast: it can raise the estimate.
-        let is_large = transfers >= PACE_TRANSFERS_MIN && took >= PACE_DURATION_MIN;
+        let is_large =
+            transfers >= self.least_budget(rules).div_ceil(2) && took >= PACE_DURATION_MIN;
         let is_faster = self.speed().is_some_and(|known| speed > known);
         if is_large || is_faster {
             self.speeds.push_front(speed);
@@ -51,11 +64,21 @@ impl Pace {
     /// The most transfers that this node would have in the next block, given how many it has been
     /// handed and not finished executing.
     pub fn budget(&self, rules: &Rules, backlog_transfers: u64) -> u32 {
-        let supposed = SUPPOSED_CORES * 1e6 / (rules.burn_us as f64 + SUPPOSED_OVERHEAD_US);
+        let supposed = self.supposed_speed(rules);
         let capacity = self.speed().unwrap_or(supposed) * execution_time(rules).as_secs_f64();
         let excess = (backlog_transfers as f64 - capacity).max(0.0);
         let budget = (LOAD * capacity - REPAYMENT * excess) as u32;
-        budget.max(BUDGET_TRANSFERS_MIN).min(rules.block_transfers_max)
+        budget.max(self.least_budget(rules)).min(rules.block_transfers_max)
+    }
+
+    /// Enough to go on learning from, and little enough to be executed however heavy the burn.
+    fn least_budget(&self, rules: &Rules) -> u32 {
+        let telling = 2.0 * self.supposed_speed(rules) * PACE_DURATION_MIN.as_secs_f64();
+        (telling as u32).clamp(1, BUDGET_TRANSFERS_MIN)
+    }
+
+    fn supposed_speed(&self, rules: &Rules) -> f64 {
+        self.cores as f64 * 1e6 / (rules.burn_us as f64 + SUPPOSED_OVERHEAD_US)
     }
 
     /// The median, which a block or two that were paused half way cannot move far.
@@ -85,5 +108,5 @@ pub fn agreed(budgets: &[u32], quorum: usize) -> u32 {
     let mut budgets = budgets.to_vec();
     budgets.sort_unstable();
     let budget = budgets.get(budgets.len().saturating_sub(quorum));
-    budget.copied().unwrap_or_default().max(BUDGET_TRANSFERS_MIN)
+    budget.copied().unwrap_or(BUDGET_TRANSFERS_MIN)
 }

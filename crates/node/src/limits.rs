@@ -189,6 +189,9 @@ pub const PROPOSALS_EXPANDING: usize = 16;
 /// For this long before a block is due, batches are cut as often as they ever are.
 pub const CUT_HASTE: Duration = Duration::from_millis(80);
 
+/// A block takes batches whole, so they must be small beside its budget if it is to be filled.
+pub const BATCHES_A_BUDGET_MIN: u32 = 16;
+
 /// Signatures checked in one go. More gain little, and keep the first waiting.
 pub const CHECK_TOGETHER_TRANSFERS: usize = 1024;
 

@@ -26,7 +26,7 @@ pub trait Law: Default {
 
 impl Law for Pace {
     fn record(&mut self, transfers: u32, took: Duration) {
-        Pace::record(self, transfers, took);
+        Pace::record(self, &Rules::default(), transfers, took);
     }
 
     fn budget(&mut self, rules: &Rules, backlog: u64) -> u32 {

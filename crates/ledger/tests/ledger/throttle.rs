@@ -12,7 +12,9 @@ fn outcomes(name: &str, k: u64) -> impl Iterator<Item = Outcome> {
 
 fn pace(blocks: &[(u32, u64)]) -> Pace {
     let mut pace = Pace::default();
-    blocks.iter().for_each(|&(transfers, ms)| pace.record(transfers, Duration::from_millis(ms)));
+    blocks.iter().for_each(|&(transfers, ms)| {
+        pace.record(&Rules::default(), transfers, Duration::from_millis(ms))
+    });
     pace
 }
 
@@ -68,6 +70,14 @@ fn a_budget_follows_speed_k_and_backlog_between_its_bounds() {
 }
 
 #[test]
+fn under_a_heavy_burn_the_budget_fits_the_threads_and_is_learned_from_small_blocks() {
+    let (rules, mut pace) = (Rules { burn_us: 1998, ..Rules::default() }, Pace::on(2));
+    assert_eq!(pace.budget(&rules, 0), 450);
+    pace.record(&rules, 100, Duration::from_millis(500));
+    assert_eq!(pace.budget(&rules, 0), 90);
+}
+
+#[test]
 fn quick_blocks_of_the_smallest_budget_lift_it_again() {
     let stalled = [(1024, 5000); 5];
     assert_eq!(pace(&stalled).budget(&Rules::default(), 0), 1024);
@@ -86,6 +96,6 @@ fn no_faulty_minority_sets_the_agreed_budget() {
     assert_eq!(agreed(&[50_000, 0, 70_000, 60_000], 3), 50_000);
     assert_eq!(agreed(&[50_000, u32::MAX, 70_000, 60_000], 3), 60_000);
     assert_eq!(agreed(&[70_000, 60_000], 3), 60_000);
-    assert_eq!(agreed(&[0, 0, 0], 3), 1024);
+    assert_eq!(agreed(&[90, 80, 70], 3), 70);
     assert_eq!(agreed(&[], 3), 1024);
 }

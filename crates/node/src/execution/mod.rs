@@ -42,7 +42,8 @@ impl Execution {
         chain: Chain,
     ) -> (Self, mpsc::Receiver<Settled>) {
         let (settled, settlements) = mpsc::channel(limits::SETTLEMENTS_QUEUED);
-        let (chain, tip, pace) = (Watch::new(chain), Watch::default(), Arc::default());
+        let (chain, tip) = (Watch::new(chain), Watch::default());
+        let pace = Arc::new(Mutex::new(Pace::on(host.parallelism(Priority::Background))));
         let execution = Self { host, rules, metrics, chain, tip, settled, pace };
         execution.host.spawn("execution", execution.clone().run());
         (execution, settlements)
@@ -139,7 +140,7 @@ impl Execution {
 
     fn record(&self, transfers: u32, started: SystemTime) {
         let took = self.host.since(started);
-        self.pace.lock().record(transfers, took);
+        self.pace.lock().record(&self.rules, transfers, took);
         self.metrics.stages.observe("execute", took);
         self.metrics.executed_transfers.inc_by(transfers.into());
         self.metrics.budget.set(self.budget().into());

@@ -23,8 +23,10 @@ impl Spread {
             self.host.timeout(spare * 2 / 3 + self.tick(), full).await;
 
             let transfers = self.uncut.update(std::mem::take);
+            let length_max = (self.execution.budget() / limits::BATCHES_A_BUDGET_MIN) as usize;
+            let length_max = length_max.clamp(1, BATCH_TRANSFERS_MAX);
             let cut = move || -> Vec<_> {
-                let count = transfers.len().div_ceil(BATCH_TRANSFERS_MAX);
+                let count = transfers.len().div_ceil(length_max);
                 transfers.chunks(transfers.len().div_ceil(count)).map(Batch::new).collect()
             };
             for batch in self.host.compute(Priority::Vote, cut).await {

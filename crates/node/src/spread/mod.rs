@@ -21,9 +21,7 @@ pub use pool::Pooled;
 use pool::{Load, Pool};
 pub use proposals::Proposal;
 use proposals::Proposals;
-use tollway_protocol::{
-    Block, Hash, Height, Network, SignedTransfer, Timestamp, encode, limits::BATCH_TRANSFERS_MAX,
-};
+use tollway_protocol::{Block, Hash, Height, Network, SignedTransfer, Timestamp, encode};
 
 use crate::{
     Host, Watch,
@@ -162,7 +160,7 @@ impl Spread {
         self.reports.read(|reports| {
             let budget = reports.budget(view, own, quorum).min(rules.block_transfers_max);
             let room = Load {
-                transfers: budget.unbounded_shr(halvings).max(BATCH_TRANSFERS_MAX as u32).into(),
+                transfers: budget.unbounded_shr(halvings).into(),
                 batches: rules.block_batches_max.into(),
             };
             let is_eligible = |name| {

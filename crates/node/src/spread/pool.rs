@@ -120,7 +120,8 @@ impl Pool {
     }
 
     /// Batches for a block, up to `room`, with the lanes taking turns: when there is not room for
-    /// everything, each gateway gets an equal part or all that it asked for.
+    /// everything, each gateway gets an equal part or all that it asked for. The first batch is
+    /// taken whatever its size, so that no budget stops the queue.
     pub fn select(&self, room: Load, mut is_eligible: impl FnMut(Hash) -> bool) -> Vec<Pooled> {
         let mut taken: HashMap<PeerId, u64> = HashMap::default();
         let mut queue: Vec<(u64, &Pooled)> = Vec::new();
@@ -133,8 +134,9 @@ impl Pool {
 
         let mut transfers = 0;
         let fitting = queue.into_iter().take(room.batches as usize).take_while(|(_, pooled)| {
+            let is_first = transfers == 0;
             transfers += pooled.batch.transfers().len() as u64;
-            transfers <= room.transfers
+            is_first || transfers <= room.transfers
         });
         fitting.map(|(_, pooled)| pooled.clone()).collect()
     }
