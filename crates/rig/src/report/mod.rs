@@ -184,7 +184,7 @@ fn load_cost(record: &Record) -> LoadCost {
     let (sent_late, read_late) =
         (record.send_lateness.percentile(99), record.read_lateness.percentile(99));
     LoadCost {
-        cores: record.load_cpu_seconds / record.seconds as f64,
+        cores: record.load_cores,
         sent_late_p99_ms: sent_late,
         read_late_p99_ms: read_late,
         was_bottleneck: sent_late > Wait::Ms(LATENESS_MAX_MS)

@@ -23,7 +23,7 @@ pub struct Record {
     pub nodes: BTreeMap<usize, Vec<Sample>>,
     pub send_lateness: Waits,
     pub read_lateness: Waits,
-    pub load_cpu_seconds: f64,
+    pub load_cores: f64,
 }
 
 /// The riders, or one hot sender.
@@ -132,7 +132,7 @@ impl Record {
         self.nodes.extend(other.nodes);
         self.send_lateness.merge(&other.send_lateness);
         self.read_lateness.merge(&other.read_lateness);
-        self.load_cpu_seconds += other.load_cpu_seconds;
+        self.load_cores += other.load_cores;
         Ok(())
     }
 

@@ -1,9 +1,10 @@
 //! One network, one trace, and all that came of it.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use tempfile::TempDir;
 use tokio::sync::{Mutex, MutexGuard};
+use tollway_protocol::{Height, api};
 use tollway_rig::{
     audit::{self, Ledger},
     funding::Funding,
@@ -13,6 +14,8 @@ use tollway_rig::{
     report::{Report, Window},
     trace::{Kind, Row, Shard, Terms, Trace},
 };
+
+const READ_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Each test has four validators, and a small machine has room for only so many.
 static TURN: Mutex<()> = Mutex::const_new(());
@@ -27,6 +30,8 @@ pub struct Trial {
     pub answers: Vec<(Row, Answer)>,
     pub report: Report,
     pub ledger: Ledger,
+    /// Balances read during the load, none of which lagged by more than k blocks.
+    pub fresh_reads: u64,
     pub site: Site,
 }
 
@@ -39,6 +44,25 @@ impl Site {
 
     pub fn path(&self, name: &str) -> PathBuf {
         self.root.path().join(name)
+    }
+
+    /// Reads from each node in turn, until one answers from more than k below a committed block.
+    async fn find_stale_read(&self, k: u64, fresh_reads: &mut u64) -> String {
+        let mut ordered = Height::GENESIS;
+        loop {
+            for node in self.network.started().map(|node| self.network.probe(node)) {
+                ordered =
+                    node.status().await.map_or(ordered, |now| now.ordered_height.max(ordered));
+                match node.json::<api::Account>("/v1/accounts/0").await {
+                    Ok(read) if read.height < ordered.minus(k) => {
+                        return format!("{} answered {read:?} after block {ordered}", node.api());
+                    }
+                    Ok(_) => *fresh_reads += 1,
+                    Err(_) => {}
+                }
+            }
+            tokio::time::sleep(READ_INTERVAL).await;
+        }
     }
 
     pub fn trace(&self, rows: impl IntoIterator<Item = Row>) -> Trace {
@@ -70,7 +94,11 @@ impl Trial {
     ) -> Self {
         let site = Site::launch(setup, funding).await;
         let (trace, out, folder) = (site.trace(rows), site.path("run"), site.network.folder());
-        let record = load(folder, &trace, &Options::new(&out)).await.unwrap();
+        let (options, mut fresh_reads) = (Options::new(&out), 0);
+        let record = tokio::select! {
+            record = load(folder, &trace, &options) => record.unwrap(),
+            stale = site.find_stale_read(setup.k, &mut fresh_reads) => panic!("{stale}"),
+        };
         let report = Report::of(&record, Window::default());
         println!("{}\n{report}", report.timeline_text());
         site.network.ensure_alive().unwrap();
@@ -81,7 +109,7 @@ impl Trial {
         let (mut answers, written) = (Vec::new(), outcomes::read(&out).unwrap());
         audit::pair(&trace, Shard::WHOLE, written, |row, answer| answers.push((row, answer)))
             .unwrap();
-        Self { answers, report, ledger, site }
+        Self { answers, report, ledger, fresh_reads, site }
     }
 
     /// How many transfers the gateways say that they refused for this reason.
