@@ -13,7 +13,7 @@ use tokio::sync::OnceCell;
 use tollway_ledger::{LiveIds, Reserve, State, Summary};
 use tollway_protocol::{Block, Finality, Hash, Header, Height, Rules, Transfer};
 
-use crate::store::Store;
+use crate::{limits, store::Store};
 
 pub struct Held {
     pub block: Arc<Block>,
@@ -132,7 +132,21 @@ impl Chain {
         let parent = self.get(held.header().parent)?;
         (parent.block.height() >= self.ordered()?.height).then_some(())?;
         self.tentative.insert((held.block.height(), held.block.hash()), held.clone());
+        self.forget_dead_ends(held.block.hash());
         Some(held)
+    }
+
+    /// While nothing commits, every view can leave a block that nothing builds on. The oldest go.
+    /// If one turns out to be notarized after all, it is read back from the store.
+    fn forget_dead_ends(&mut self, newest: Hash) {
+        let parents: Vec<Hash> = self.tentative.values().map(|held| held.header().parent).collect();
+        let ends = self.tentative.iter().filter(|((_, hash), _)| !parents.contains(hash));
+        let mut ends: Vec<_> = ends.map(|(&key, held)| (held.header().view, key)).collect();
+        ends.retain(|&(_, (_, hash))| hash != newest);
+        ends.sort_unstable();
+        for (_, key) in ends.iter().rev().skip(limits::DEAD_ENDS_MAX) {
+            self.tentative.remove(key);
+        }
     }
 
     /// Commits the child of the last committed block. A cleared chain takes any settled block that

@@ -272,6 +272,9 @@ pub const VIEWS_RETAINED: u64 = 8;
 pub const ENGINE_MAILBOX: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 pub const JOURNAL_BUFFER_BYTES: NonZeroUsize = NonZeroUsize::new(16 << 10).unwrap();
 
+/// Uncommitted blocks without children that stay in memory, besides the newest.
+pub const DEAD_ENDS_MAX: usize = 3;
+
 /// Committed blocks waiting for the gateway.
 pub const COMMITS_QUEUED: usize = 16;
 

@@ -28,6 +28,8 @@ pub enum Objection {
     Transfer(Code),
     #[error("it carries a root that this node did not compute")]
     Root,
+    #[error("its time will not come, by this node's clock, before the view ends")]
+    Early,
     #[error("this node is not current, or the chain has moved on")]
     Stale,
 }
@@ -53,6 +55,10 @@ impl Ordering {
         check_outline(&rules, view, &self.adopt(parent).await.block, &outline)?;
         let header = outline.header.clone();
         self.metrics.stages.observe("proposal_arrives", self.host.now().since(header.time));
+        let early_by = || header.time.since(self.host.now().plus(rules.clock_tolerance()));
+        if early_by() > rules.block_interval() + limits::LEADER_GRACE + limits::VOTING_GRACE {
+            return Err(Objection::Early);
+        }
 
         let block = self.persist(|| self.spread.assemble(outline.clone(), need)).await;
         self.metrics.stages.observe("assemble", self.host.since(started));
@@ -70,7 +76,7 @@ impl Ordering {
         let summary = self.host.compute(Priority::Vote, judge).await?;
         self.metrics.stages.observe("judge", self.host.since(started));
 
-        self.host.sleep(header.time.since(self.host.now().plus(rules.clock_tolerance()))).await;
+        self.host.sleep(early_by()).await;
         self.hold(Held::new(block, summary)).ok_or(Objection::Stale)?;
         // Looked up afresh: if the node has been repaired meanwhile, so has this state.
         let computed = self.execution.find(|chain| {
@@ -82,8 +88,10 @@ impl Ordering {
 
     fn judge(&self, reserve: &Reserve, block: &Arc<Block>) -> Result<Summary, Objection> {
         let admission = reserve.admit(block.header().time, &terms(block));
-        if let Some(&(_, code)) = admission.refused.first() {
-            return Err(Objection::Transfer(code));
+        match admission.refused.first() {
+            Some((_, Code::NotReady)) => return Err(Objection::Stale),
+            Some(&(_, code)) => return Err(Objection::Transfer(code)),
+            None => {}
         }
         let parts = block.parts().zip(self.spread.checked(block));
         let unchecked =
