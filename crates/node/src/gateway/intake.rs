@@ -1,10 +1,10 @@
 //! A submission's way in: cheap refusals, then signatures, then the lane.
 
-use std::{sync::Arc, time::Duration};
+use std::{hint::black_box, sync::Arc, time::Duration};
 
 use tokio::sync::mpsc;
 use tollway_protocol::{
-    Code, SignedTransfer, Timestamp, Transfer,
+    Amount, Code, Height, SignedTransfer, Timestamp, Transfer,
     limits::SUBMISSION_TRANSFERS_MAX,
     stream::{Event, Refusal, Row},
 };
@@ -25,6 +25,10 @@ struct Candidate {
     row: Row,
     /// Whether it took a free place in the queue, rather than one owed to its sender.
     has_place: bool,
+    /// The reserve's height and the sender's debits in flight when it was admitted. For most rows
+    /// neither has changed once the signature is checked, and then neither has the verdict.
+    premises: (Height, Amount),
+    debit: Amount,
 }
 
 impl Gateway {
@@ -115,20 +119,29 @@ impl Gateway {
             transfers.iter().map(|t| pending.standing(t, room.capacity)).collect();
         drop(pending);
 
+        // Most senders' balances are in no cache. Asked for together, they are fetched together.
+        for signed in transfers {
+            black_box(tip.reserve.base().balance(signed.transfer.from));
+        }
+
         let mut candidates = Vec::with_capacity(transfers.len());
         for ((row, signed), standing) in (0..).zip(transfers).zip(standings) {
-            let has_place = room.free > 0;
             if standing.is_pending {
                 sorting.repeated.push((row, *signed));
-            } else if is_full {
-                sorting.refused.push((row, Code::Overloaded));
-            } else if let Err(code) =
-                standing.judge(&tip.reserve, time, &signed.transfer, has_place)
-            {
-                sorting.refused.push((row, code));
-            } else {
-                room.free = room.free.saturating_sub(1);
-                candidates.push(Candidate { row, has_place });
+                continue;
+            }
+            let has_place = room.free > 0;
+            let verdict = standing.judge(has_place, |spent| match is_full {
+                true => Err(Code::Overloaded),
+                false => tip.reserve.judge(&signed.transfer, time, spent),
+            });
+            match verdict {
+                Ok(debit) => {
+                    room.free = room.free.saturating_sub(1);
+                    let premises = (tip.reserve.height(), standing.spent);
+                    candidates.push(Candidate { row, has_place, premises, debit });
+                }
+                Err(code) => sorting.refused.push((row, code)),
             }
         }
         candidates
@@ -156,17 +169,22 @@ impl Gateway {
         };
 
         let mut accepted = Vec::with_capacity(verified.len());
-        for Candidate { row, has_place } in verified {
+        for Candidate { row, has_place, premises, debit } in verified {
             let signed = transfers[row as usize];
             let standing = pending.standing(&signed, room.capacity);
             if standing.is_pending {
                 sorting.repeated.push((row, signed));
                 continue;
             }
-            let verdict = match is_in_a_missed_block(&signed.transfer) {
-                true => Err(Code::Duplicate),
-                false => standing.judge(&tip.reserve, time, &signed.transfer, has_place),
-            };
+            let verdict = standing.judge(has_place, |spent| {
+                if is_in_a_missed_block(&signed.transfer) {
+                    Err(Code::Duplicate)
+                } else if premises == (tip.reserve.height(), spent) {
+                    Ok(debit)
+                } else {
+                    tip.reserve.judge(&signed.transfer, time, spent)
+                }
+            });
             match verdict.and_then(|debit| pending.accept(signed, debit, submitter, row)) {
                 Ok(()) => accepted.push(signed),
                 Err(code) => sorting.refused.push((row, code)),

@@ -49,25 +49,23 @@ pub struct Standing {
     /// These very bytes are pending.
     pub is_pending: bool,
     /// The sender's debits in flight.
-    spent: Amount,
+    pub spent: Amount,
     is_owed_a_place: bool,
     is_restrained: bool,
 }
 
 impl Standing {
     /// The transfer's worst-case debit, if this gateway should carry it. `has_place` says whether
-    /// the queue has a free place for it.
+    /// the queue has a free place for it, and `reserve` judges it after so much is spent.
     pub fn judge(
         &self,
-        reserve: &Reserve,
-        time: Timestamp,
-        transfer: &Transfer,
         has_place: bool,
+        reserve: impl FnOnce(Amount) -> Result<Amount, Code>,
     ) -> Result<Amount, Code> {
         if !has_place && !self.is_owed_a_place {
             return Err(Code::Overloaded);
         }
-        let debit = reserve.judge(transfer, time, self.spent)?;
+        let debit = reserve(self.spent)?;
         if self.is_restrained {
             return Err(Code::Overloaded);
         }

@@ -126,7 +126,8 @@ impl Desk {
 
     fn accept(&mut self, chain: &Chain, signed: SignedTransfer, row: Row) -> Result<(), Code> {
         let standing = self.pending.standing(&signed, u64::MAX);
-        let debit = standing.judge(&chain.reserve(), chain.next_time(), &signed.transfer, true)?;
+        let reserve = |spent| chain.reserve().judge(&signed.transfer, chain.next_time(), spent);
+        let debit = standing.judge(true, reserve)?;
         self.pending.accept(signed, debit, &self.submitter, row)
     }
 
