@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 macro_rules! codes {
     ($($variant:ident $name:literal $message:literal)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
-        #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
+        #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
         pub enum Code {
             $(#[doc = $message] #[error($message)] #[serde(rename = $name)] $variant,)*
         }
@@ -44,6 +44,18 @@ codes! {
     NotReady "not_ready" "the node cannot be sure that it is up to date"
     Pruned "pruned" "the node no longer keeps that height"
     NotFound "not_found" "there is no such thing"
+}
+
+impl utoipa::ToSchema for Code {}
+
+/// The derive cannot see names that a macro gives.
+impl utoipa::PartialSchema for Code {
+    fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
+        utoipa::openapi::ObjectBuilder::new()
+            .schema_type(utoipa::openapi::Type::String)
+            .enum_values(Some(Self::ALL.iter().map(|code| code.name())))
+            .into()
+    }
 }
 
 impl Code {

@@ -31,8 +31,13 @@ impl Gateway {
                     self.node.host.compute(Priority::Vote, deliver).await;
                 },
                 tip = self.node.tip.find(|tip| tip.clone().filter(|tip| is_new(tip))) => {
-                    reserve = Some(tip.reserve.clone());
-                    self.node.host.compute(Priority::Vote, move || gateway.revive(&tip)).await;
+                    let old = reserve.replace(tip.reserve.clone());
+                    let revive = move || {
+                        gateway.revive(&tip);
+                        // It may be the last hold on a state, which is slow to free.
+                        drop(old);
+                    };
+                    self.node.host.compute(Priority::Vote, revive).await;
                 },
             }
         }

@@ -158,7 +158,9 @@ impl Pending {
             return Err(Code::Overloaded);
         }
         let indexmap::map::Entry::Vacant(vacancy) = self.transfers.entry((from, id)) else {
-            return Err(Code::Duplicate);
+            // Other terms hold the id here. They are not ordered and may never be, so this is no
+            // duplicate yet.
+            return Err(Code::Overloaded);
         };
         let whereabouts = Whereabouts::InFlight { debit, serial: self.offered };
         let submitter = submitter.clone();

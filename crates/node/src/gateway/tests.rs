@@ -175,7 +175,7 @@ fn debits_in_flight_count_against_their_sender_until_ordered() {
 fn other_terms_under_the_same_id_are_never_taken_for_the_transfer() {
     let (mut chain, mut desk) = (Chain::new(), Desk::new());
     desk.accept(&chain, payment(1, 10), 0).unwrap();
-    assert_eq!(desk.accept(&chain, payment(1, 20), 1), Err(Code::Duplicate));
+    assert_eq!(desk.accept(&chain, payment(1, 20), 1), Err(Code::Overloaded));
     assert!(chain.run(&mut desk, &[payment(1, 20), payment(1, 10)], &[]).is_empty());
     assert_eq!(desk.revive(&chain, 0), []);
     assert_eq!(desk.handed_back(), [0]);

@@ -1,8 +1,9 @@
 use reqwest::header::ACCEPT;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tollway_node::limits::RECENT_BLOCKS_MAX;
 use tollway_protocol::{
-    AccountId, Amount, Genesis, Payee, Rules, SecretKey, SignedTransfer, StateSummary, Transfer,
+    AccountId, Amount, Code, Genesis, Payee, Rules, SecretKey, SignedTransfer, StateSummary,
+    Transfer,
     api::{Account, Block, BlockTransfers, Stage, TransferReport},
     decode, encode, stream,
 };
@@ -128,6 +129,7 @@ fn the_openapi_document_defines_every_schema_that_it_names() {
     serve(async |served| {
         let document: Value = served.read("/v1/openapi.json").await;
         assert!(document["paths"]["/v1/transfers"]["post"].is_object());
+        assert_eq!(document["components"]["schemas"]["Code"]["enum"], json!(Code::ALL));
         let text = document.to_string();
         let references: Vec<_> = text.split(r##""$ref":"#"##).skip(1).collect();
         assert!(!references.is_empty());
