@@ -12,3 +12,7 @@ What went wrong, and what found it.
   frame, and an entry with every transfer left out as an empty one. After an outage, when clients had
   retried through several nodes, blocks had enough of those for the client's flood guard to trip. Found
   by the audit at the end of the recovery tests that stall the chain.
+- **Under a heavy burn the chain ran into its hard bound on lag**, with gaps of 2 s between commits and
+  every sender refused alike. A node supposed eight cores whatever it had, learned only from blocks of 512
+  transfers or more, and never let a budget fall below 1,024. All three now follow from its threads and
+  the burn, and batches are cut small enough to fill a small block. Found by the overload tests.

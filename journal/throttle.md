@@ -34,6 +34,6 @@ standard deviation of block sizes over their mean.
 beyond one block. A small or quick block counts only if it shows the node to be faster than thought.
 The proposer takes the largest budget that a quorum can meet.
 
-**Left as it is.** A node that has timed nothing supposes eight cores, so that a peak straight after a
-start is not held back. On fewer cores, or when cores are suddenly lost, the first blocks are too large
-and the cadence slips briefly, under every law tried.
+**Left as it is.** A node that has timed nothing supposes that it has all its threads, up to eight, so
+that a peak straight after a start is not held back. If it has not, or when cores are suddenly lost, the
+first blocks are too large and the cadence slips briefly, under every law tried.
