@@ -18,6 +18,10 @@ use tollway_rig::{
     trace::{Trace, Traffic},
 };
 
+/// The same as `tollway`'s, since some of these commands run nodes.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Load, faults and checks for Tollway networks.
 #[derive(Parser)]
 #[command(version)]

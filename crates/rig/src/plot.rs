@@ -116,7 +116,7 @@ pub(crate) fn chart(
             .margin(12)
             .x_label_area_size(40)
             .y_label_area_size(70)
-            .build_cartesian_2d(range(|point| point.0, 1.03), range(|point| point.1, 1.3))?;
+            .build_cartesian_2d(range(|point| point.0, 1.03), range(|point| point.1, 1.45))?;
     let whole = |value: &f64| format!("{value:.0}");
     let mut mesh = chart.configure_mesh();
     mesh.x_desc(across).y_desc(up).y_labels(6).max_light_lines(0).label_style(("sans-serif", 14));

@@ -59,7 +59,7 @@ pub struct Options {
     /// The folder for outcomes.csv and record.json.
     #[arg(long)]
     pub out: PathBuf,
-    /// Send only part I of N, counting from 0.
+    /// Send only part I of N, counting from 0 or from 1.
     #[arg(long, value_name = "I/N", default_value = "0/1")]
     pub shard: Shard,
     /// Use only the nodes with these numbers.

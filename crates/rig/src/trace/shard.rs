@@ -39,9 +39,10 @@ impl FromStr for Shard {
 
     fn from_str(text: &str) -> Result<Self> {
         let (index, count) = text.split_once('/').context("a shard is written I/N")?;
-        let shard = Self { index: index.parse()?, count: count.parse()? };
-        ensure!(shard.index < shard.count, "shards count from 0, so I must be less than N");
-        Ok(shard)
+        let (index, count): (u64, u64) = (index.parse()?, count.parse()?);
+        ensure!(index <= count && count > 0, "there is no part {index} of {count}");
+        // Part N is part 0, so counting from 0 and counting from 1 both cover the trace.
+        Ok(Self { index: index % count, count })
     }
 }
 
