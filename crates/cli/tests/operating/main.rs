@@ -1,4 +1,4 @@
-//! The `tollway` program as an operator meets it: real processes, sockets and files.
+//! The `tollway` program as its users meet it: real processes, sockets and files.
 
 mod ceremony;
 mod deploy;
@@ -7,5 +7,6 @@ mod export;
 mod history;
 mod init;
 mod node;
+mod payments;
 mod program;
 mod traffic;
