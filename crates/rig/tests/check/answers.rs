@@ -1,0 +1,151 @@
+use tollway_protocol::{AccountId, Amount, Code, Hash, Height, SignedTransfer};
+use tollway_rig::check::{Heard, Progress, Promise, Promise::*, Sent, Ticket};
+
+use crate::story::{SECOND, Story, position};
+
+const PAID: Ticket = 0;
+const UNPAID: Ticket = 1;
+
+/// Account 1 pays 30 in block 5 of 20.
+fn story() -> (Story, SignedTransfer) {
+    let mut story = Story::new();
+    let (paid, unpaid) = (story.pay(1, 2, 30, 5), story.pay(3, 2, 1, 1));
+    assert_eq!([story.send(paid), story.send(unpaid)], [PAID, UNPAID]);
+    story.empty_blocks(4).block(&[paid]).empty_blocks(15);
+    (story, paid)
+}
+
+fn balance(balance: u64, height: u64, is_settled: bool) -> Heard {
+    let (balance, height) = (Amount(balance), Height(height));
+    Heard::Balance { account: AccountId(1), balance, height, is_settled }
+}
+
+fn status(ordered: u64, executed: u64, is_voting: bool) -> Heard {
+    Heard::Status { ordered: Height(ordered), executed: Height(executed), is_voting }
+}
+
+#[test]
+fn each_false_answer_breaks_its_promise_unless_a_liar_gave_it() {
+    let states = story().0.states;
+    let hash = story().0.history.ledger[4].header.hash();
+    let block =
+        |hash, state_root, contents| Heard::Block { height: Height(5), hash, state_root, contents };
+    let refused = |ticket, code, is_certain, retry_after_ms| Heard::Refused {
+        ticket,
+        code,
+        is_certain,
+        retry_after_ms,
+    };
+    let report =
+        |ticket, height, progress| Heard::Report { ticket, height: Height(height), progress };
+    let receipt =
+        |fee| Progress::Executed { position: position(5, 0), fee: Amount(fee), opened: None };
+    let state = |balances_root| Heard::State { summary: states[5], balances_root };
+    let table: Vec<(Heard, &[Promise])> = vec![
+        (balance(69, 5, true), &[]),
+        (balance(100, 5, false), &[Truth]),
+        (balance(69, 18, true), &[Truth]),
+        (balance(69, 21, false), &[Truth]),
+        (report(PAID, 5, receipt(1)), &[]),
+        (report(PAID, 4, Progress::Unordered), &[]),
+        (report(PAID, 5, Progress::Unordered), &[Truth]),
+        (report(PAID, 5, receipt(5)), &[Truth]),
+        (report(UNPAID, 5, receipt(1)), &[Truth]),
+        (report(PAID, 20, Progress::Expired), &[Certainty]),
+        (Heard::Absent(vec![UNPAID]), &[]),
+        (Heard::Absent(vec![PAID]), &[Certainty]),
+        (refused(UNPAID, Code::BadSignature, true, None), &[]),
+        (refused(PAID, Code::BadSignature, true, None), &[Certainty]),
+        (refused(PAID, Code::Overloaded, false, Some(50)), &[]),
+        (refused(PAID, Code::Overloaded, false, None), &[Fresh]),
+        (refused(UNPAID, Code::Duplicate, false, None), &[Truth]),
+        (block(hash, Some(states[5].root()), None), &[]),
+        (block(hash, Some(states[4].root()), None), &[Roots]),
+        (block(hash, None, Some(Hash::ZERO)), &[Saved]),
+        (block(Hash::ZERO, None, None), &[Saved]),
+        (state(states[5].balances_root), &[]),
+        (state(states[4].balances_root), &[Conservation]),
+        (Heard::Lacks(Height(5)), &[Saved]),
+        (Heard::Nonsense("a false proof".into()), &[Truth]),
+        (Heard::Stopped("a panic".into()), &[Convergence]),
+    ];
+    for (heard, broken) in table {
+        let (mut story, _) = story();
+        println!("{heard:?}");
+        story.hear(1, 0, heard).breaks(broken);
+        story.history.liars.insert(1);
+        story.breaks(&[]);
+    }
+}
+
+#[test]
+fn a_certificate_binds_the_ledger_whoever_gave_it() {
+    for (height, index, broken) in [(5, 0, &[][..]), (5, 1, &[Saved]), (21, 0, &[Saved])] {
+        let (mut story, paid) = story();
+        story.history.liars.insert(0);
+        story.certify(0, paid, height, index);
+        story.breaks(broken);
+    }
+}
+
+#[test]
+fn an_expiry_may_not_be_told_before_a_block_has_reached_it() {
+    let (mut story, _) = story();
+    story.history.ledger.pop();
+    story.hear(1, 0, Heard::Absent(vec![UNPAID])).breaks(&[Certainty]);
+}
+
+#[test]
+fn nodes_must_agree_on_a_root_that_no_block_carries_yet() {
+    let (mut story, _) = story();
+    let (height, hash) = (Height(20), story.history.ledger[19].header.hash());
+    let block =
+        |root| Heard::Block { height, hash, state_root: Some(Hash([root; 32])), contents: None };
+    story.hear(0, 0, block(1)).hear(1, 0, block(1)).breaks(&[]);
+    story.hear(2, 0, block(2)).breaks(&[Roots]);
+}
+
+#[test]
+fn a_read_is_stale_only_if_it_began_after_the_certificate() {
+    for (began, height, broken) in
+        [(2 * SECOND, 2, &[][..]), (2 * SECOND, 1, &[Fresh]), (SECOND, 1, &[])]
+    {
+        let (mut story, paid) = story();
+        story.certify(SECOND, paid, 5, 0);
+        story.hear(1, began, balance(100, height, false)).breaks(broken);
+    }
+}
+
+#[test]
+fn a_node_more_than_k_behind_may_admit_nothing_new() {
+    for (executed, broken) in [(7, &[][..]), (6, &[Fresh])] {
+        let (mut story, _) = story();
+        story.diary().sent[UNPAID as usize].at = 10;
+        story.hear(1, 0, status(10, 6, true)).hear(1, 10, Heard::Accepted(vec![UNPAID]));
+        story.hear(1, 20, status(10, executed, true)).breaks(broken);
+    }
+}
+
+#[test]
+fn a_sender_is_starved_only_if_funded_and_kept_out_through_a_long_calm() {
+    for (amount, calm_s, broken) in [(99, 10, &[Served][..]), (100, 10, &[]), (99, 9, &[])] {
+        let (mut story, _) = story();
+        let signed = story.pay(4, 2, amount, 1);
+        story.diary().send(Sent { signed, at: 0, pursued_until: Some(20 * SECOND) });
+        story.diary().calm.push(0..calm_s * SECOND);
+        story.breaks(broken);
+    }
+}
+
+#[test]
+fn every_honest_validator_must_vote_on_new_blocks_after_healing() {
+    let lagging = [(3, status(6, 5, true)), (3, status(6, 6, false)), (1, status(6, 6, true))];
+    for (second, last) in lagging {
+        let (mut story, paid) = story();
+        story.certify(0, paid, 5, 0);
+        story.diary().healed_at = Some(2 * SECOND);
+        (0..3).for_each(|node| _ = story.hear(node, 3 * SECOND, status(6, 6, true)));
+        story.hear(3, second * SECOND, last).breaks(&[Convergence]);
+        story.hear(3, 4 * SECOND, status(6, 6, true)).breaks(&[]);
+    }
+}

@@ -1,0 +1,6 @@
+//! Each verdict can fail, and does not fail on the nearest history that keeps the promise.
+
+mod answers;
+mod blocks;
+mod story;
+mod votes;

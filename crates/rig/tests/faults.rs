@@ -1,0 +1,30 @@
+//! A short run of real processes under faults keeps every promise.
+
+use std::{fs, process::Command};
+
+use serde_json::Value;
+
+fn read(path: std::path::PathBuf) -> Value {
+    serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
+}
+
+#[test]
+fn a_seed_of_faults_breaks_no_promise() {
+    let out = tempfile::tempdir().unwrap();
+    let run = Command::new(env!("CARGO_BIN_EXE_tollway-rig"))
+        .args("faults --seed 1 --seconds 25 --rate 100 --accounts 5000 --burn-us 0".split(' '))
+        .arg("--out")
+        .arg(out.path())
+        .env("TOLLWAY_PROGRAM", tollway_rig::local::tollway().unwrap())
+        .output()
+        .unwrap();
+    let said = [run.stdout, run.stderr].concat();
+    assert!(run.status.success(), "{}", String::from_utf8_lossy(&said));
+
+    assert!(read(out.path().join("faults.json")).as_array().unwrap().len() >= 5);
+    for verdict in read(out.path().join("findings.json"))["verdicts"].as_array().unwrap() {
+        // How long a calm lasts depends on the machine.
+        assert!(verdict["checked"] != 0 || verdict["promise"] == "served", "{verdict}");
+    }
+    assert!(out.path().join("timeline.svg").exists());
+}
