@@ -79,6 +79,21 @@ fn each_false_answer_breaks_its_promise_unless_a_liar_gave_it() {
 }
 
 #[test]
+fn an_unordered_transfer_is_a_duplicate_only_of_one_with_other_terms() {
+    let (mut story, _) = story();
+    let unpaid = story.diary().sent[UNPAID as usize].signed;
+    let (mut forged, mut rival) = (unpaid, unpaid);
+    forged.signature.0[0] ^= 1;
+    rival.transfer.amount.0 += 1;
+    let (ticket, code) = (UNPAID, Code::Duplicate);
+    story.hear(1, 0, Heard::Refused { ticket, code, is_certain: false, retry_after_ms: None });
+    story.send(forged);
+    story.breaks(&[Truth]);
+    story.send(rival);
+    story.breaks(&[]);
+}
+
+#[test]
 fn a_certificate_binds_the_ledger_whoever_gave_it() {
     for (height, index, broken) in [(5, 0, &[][..]), (5, 1, &[Saved]), (21, 0, &[Saved])] {
         let (mut story, paid) = story();
