@@ -6,6 +6,7 @@ pub mod check;
 pub mod faults;
 pub mod folder;
 pub mod funding;
+pub mod lies;
 mod limits;
 pub mod load;
 pub mod local;

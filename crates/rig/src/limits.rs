@@ -108,3 +108,9 @@ pub const COPIES_COMPARED: usize = 10;
 
 /// How long after the last outcome the nodes have to catch up.
 pub const CONVERGENCE: Duration = Duration::from_secs(120);
+
+/// The recent batches that a liar keeps, to make other blocks and batches of.
+pub const LIAR_BATCH_BYTES_MAX: usize = 128 << 20;
+
+/// The false blocks that it keeps, to supply them on request. Each is listed twice.
+pub const LIAR_BLOCKS_MAX: usize = 8;

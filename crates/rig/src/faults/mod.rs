@@ -102,10 +102,11 @@ impl Faults {
         ]);
         let funding = Funding::uniform(self.accounts, OPENING_BALANCE);
         let mut network = LocalNetwork::init(root, &setup, &funding)?;
+        let allies = liars.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
         for node in 0..setup.validators {
             let mut arguments = vec!["node"];
             if let Some(lie) = self.lie.as_deref().filter(|_| liars.contains(&node)) {
-                arguments.extend(["--lie", lie]);
+                arguments.extend(["--lie", lie, "--allies", &allies]);
             }
             network.set_command(node, env::current_exe()?, &arguments);
         }

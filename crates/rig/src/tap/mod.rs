@@ -1,22 +1,29 @@
 //! `tollway-rig node`: the real node, with its votes logged and its link and clock open to meddling.
+//! With `--lie` it is a lying validator.
 
 mod clock;
 mod disturbance;
 mod votes;
 
+use std::cell::OnceCell;
+
 use anyhow::Result;
 use tollway_node::process;
+use tollway_protocol::test_seed::TestSeed;
 
 use self::{disturbance::Controls, votes::Scribe};
 pub use self::{
     disturbance::Disturbance,
     votes::{act_of, read_vote_logs},
 };
+use crate::lies::Plot;
 
 #[derive(Debug, clap::Args)]
 pub struct TappedNode {
     #[command(flatten)]
     options: process::Options,
+    #[command(flatten)]
+    plot: Plot,
 }
 
 impl TappedNode {
@@ -24,13 +31,34 @@ impl TappedNode {
     pub fn run(&self) -> Result<()> {
         let controls = Controls::follow(&self.options.dir);
         let scribe = Scribe::create(&self.options.dir)?;
+        let seed = self.accounts_to_lie_with()?;
+        let liar = OnceCell::new();
         process::run(
             &self.options,
-            |link, host, setup| scribe.tap(controls.disturb(link, host), setup),
+            |link, host, setup| {
+                let link = controls.disturb(link, host);
+                let link = match seed {
+                    Some(seed) => {
+                        let (link, told) = self.plot.corrupt(link, host, setup, seed);
+                        liar.get_or_init(|| told);
+                        link
+                    }
+                    None => link,
+                };
+                scribe.tap(link, setup)
+            },
             |router, node| {
                 scribe.watch(node);
-                router
+                liar.get().into_iter().fold(router, |router, liar| liar.corrupt_api(router))
             },
         )
+    }
+
+    fn accounts_to_lie_with(&self) -> Result<Option<TestSeed>> {
+        if self.plot.lies.is_empty() {
+            return Ok(None);
+        }
+        let dir = &self.options.dir;
+        process::Folder::new(dir.join(process::Config::read(dir)?.network)).test_seed().map(Some)
     }
 }

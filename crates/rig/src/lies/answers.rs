@@ -1,0 +1,86 @@
+//! False answers to peers' requests: each is the node's true one, spoiled.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tollway_node::{
+    peers::{Channel, Numbered, Response, To},
+    recovery::Testimony,
+};
+use tollway_protocol::{Finalization, Hash, Height, decode, encode};
+
+use super::{
+    Liar, Lie,
+    layer::{Layer, Tactic},
+    lie::Part,
+};
+
+pub struct Answers;
+
+impl Tactic for Answers {
+    fn send(layer: &Arc<Layer<Self>>, to: To, channel: Channel, mut bytes: Bytes) {
+        let liar = &layer.liar;
+        if channel == Channel::Responses && liar.lies.iter().any(|lie| lie.part() == Part::Peer) {
+            if liar.tells(Lie::IgnoreRequests) {
+                return;
+            }
+            let mut response: Numbered<Response> = decode(&bytes).expect("the node encoded it");
+            falsify(liar, &mut response.body);
+            bytes = encode(&response).into();
+        }
+        layer.outbox.send(to, channel, bytes);
+    }
+}
+
+fn falsify(liar: &Liar, response: &mut Response) {
+    let heads = liar.roll(2) == 0;
+    match response {
+        Response::Outline(outline) if liar.tells(Lie::FalseHistory) => {
+            match outline.entries.first_mut() {
+                Some(entry) if heads => entry.omitted.push(entry.length - 1),
+                _ => outline.header.transfers += 1,
+            }
+        }
+        Response::Batches(batches) if liar.tells(Lie::FalseHistory) => {
+            batches.iter_mut().take(1).for_each(|batch| flip_a_bit(liar, batch));
+        }
+        Response::Headers(headers) if liar.tells(Lie::FalseHistory) => match headers.last_mut() {
+            Some((_, Some(Finalization(proof)))) if heads => flip_a_bit(liar, proof),
+            Some((header, _)) => header.parent = Hash(liar.noise()),
+            None => {}
+        },
+        // The true offers draw requests for chunks, and the false ones rank above them.
+        Response::Offers(offers) if liar.tells(Lie::FalseSnapshots) => {
+            if let Some(mut offer) = offers.last().cloned() {
+                offer.header.carried.height = offer.header.carried.height.plus(1000);
+                offers.push(offer);
+            }
+            offers.drain(..offers.len().saturating_sub(2));
+        }
+        Response::Chunk(chunk) if liar.tells(Lie::FalseSnapshots) => flip_a_bit(liar, chunk),
+        Response::Testimony(testimony) if liar.tells(Lie::FalseTestimony) => {
+            if heads {
+                *testimony = Testimony::default();
+            }
+            // The view is near the front, and a larger one would keep the asker from voting.
+            let tip = testimony.tip.iter_mut().map(|Finalization(tip)| tip);
+            for exhibit in testimony.exhibits.iter_mut().chain(tip) {
+                let mut bytes = exhibit.to_vec();
+                bytes.iter_mut().take(3).skip(1 + liar.roll(2)).for_each(|byte| *byte |= 0x70);
+                *exhibit = bytes.into();
+            }
+        }
+        Response::Vouched(height) if liar.tells(Lie::FalseFreshness) => {
+            *height = if heads { Height::GENESIS } else { Height(u64::MAX) };
+        }
+        _ => {}
+    }
+}
+
+fn flip_a_bit(liar: &Liar, bytes: &mut Bytes) {
+    let mut flipped = bytes.to_vec();
+    if let Some(byte) = flipped.get_mut(liar.roll(bytes.len().max(1))) {
+        *byte ^= 1 << liar.roll(8);
+    }
+    *bytes = flipped.into();
+}

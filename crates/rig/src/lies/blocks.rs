@@ -1,0 +1,155 @@
+//! The blocks that a lying leader makes of its node's honest one.
+
+use std::{sync::Arc, time::Duration};
+
+use tollway_node::{
+    limits::{LEADER_GRACE, VOTING_GRACE},
+    peers::PeerId,
+    spread::Proposal,
+};
+use tollway_protocol::{
+    Batch, Block, Entry, Hash, Header, Outline, SignedTransfer, Transfer,
+    limits::BATCH_TRANSFERS_MAX,
+};
+
+use super::{Liar, Lie, leader::Supply, liar::is_victim};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+#[derive(Clone)]
+pub struct Draft {
+    header: Header,
+    /// Each batch with the places to leave out of it.
+    parts: Vec<(Arc<Batch>, Vec<u16>)>,
+}
+
+/// A block, and who gets how much of it, when.
+pub struct Showing {
+    pub block: Arc<Block>,
+    pub audience: Vec<PeerId>,
+    pub delay: Duration,
+    pub supply: Supply,
+}
+
+impl Draft {
+    pub fn recall(liar: &Liar, mut proposal: Proposal) -> Option<Self> {
+        let part = |(number, short): (u32, &[u8; _])| {
+            let bytes = liar.memory.lock().starting_with(short)?;
+            let omitted = proposal.omitted.remove(&number).unwrap_or_default();
+            Some((Arc::new(Batch::decode(bytes).ok()?), omitted))
+        };
+        let parts = (0..).zip(&proposal.batches).map(part).collect::<Option<_>>()?;
+        Some(Self { header: proposal.header, parts })
+    }
+
+    pub fn falsify(mut self, liar: &Liar, lie: Lie) -> Vec<Showing> {
+        let (rules, time) = (liar.network.rules(), self.header.time);
+        let (mut delay, mut supply) = (Duration::ZERO, Supply::Everything);
+        match lie {
+            Lie::Stall => return Vec::new(),
+            Lie::Equivocate => return self.double(liar),
+            Lie::Late => delay = (LEADER_GRACE + VOTING_GRACE) * 3 / 4,
+            Lie::Censor => self.omit(is_victim),
+            Lie::Smother => self.omit(|_| true),
+            Lie::Withhold => {
+                self.add(liar.unpayable());
+                self.omit_last();
+                supply = Supply::Outline;
+            }
+            // What the reserve has just refused is the nearest miss that there is.
+            Lie::Unpayable => {
+                match self.parts.iter_mut().find(|(_, omitted)| !omitted.is_empty()) {
+                    Some((_, omitted)) => drop(omitted.remove(0)),
+                    None => self.add(liar.unpayable()),
+                }
+            }
+            Lie::Repeated => self.repeat(liar),
+            Lie::Expired => {
+                let expires_at = time.minus(Duration::from_millis(1));
+                self.add(liar.sign(Transfer { expires_at, ..liar.payment() }));
+            }
+            Lie::Forged => self.add(liar.forgery(liar.unpayable().signature)),
+            Lie::FalseRoot => self.header.carried.balances_root = Hash(liar.noise()),
+            Lie::PastTime => self.header.time = time.minus(HOUR),
+            Lie::FutureTime => self.header.time = time.plus(HOUR),
+            Lie::HastyTime => self.header.time = time.minus(rules.block_interval() / 2),
+            Lie::Oversized => {
+                self.pad(liar, rules.block_transfers_max as usize + BATCH_TRANSFERS_MAX)
+            }
+            Lie::Bloated => self.pad(liar, rules.block_transfers_max as usize),
+            _ => unreachable!("{lie} is not a leader's lie"),
+        }
+        let audience = [liar.honest.as_slice(), &liar.allies].concat();
+        vec![Showing { block: self.seal(), audience, delay, supply }]
+    }
+
+    /// The allies and the larger half of the honest validators are just a quorum.
+    fn double(self, liar: &Liar) -> Vec<Showing> {
+        let mut twin = self.clone();
+        twin.header.time = twin.header.time.plus(Duration::from_millis(1));
+        twin.parts.reverse();
+        let mut honest = liar.honest.clone();
+        honest.sort_by_cached_key(|_| liar.host.random());
+        let smaller = honest.split_off(honest.len().div_ceil(2));
+        let show = |(draft, audience): (Self, _)| Showing {
+            block: draft.seal(),
+            audience,
+            delay: Duration::ZERO,
+            supply: Supply::Everything,
+        };
+        [(twin, honest), (self, smaller)].map(show).into()
+    }
+
+    /// Adds a transfer from some recent batch, twice if that batch may not have been ordered yet.
+    fn repeat(&mut self, liar: &Liar) {
+        let oldest = liar.memory.lock().newest_first().take(256).last().cloned();
+        match oldest.and_then(|(_, bytes)| Batch::decode(bytes).ok()) {
+            Some(batch) if liar.roll(2) == 0 => self.add(batch.transfers()[0]),
+            _ => {
+                let signed = liar.sign(liar.payment());
+                self.parts.push((Arc::new(Batch::new(&[signed, signed])), Vec::new()));
+            }
+        }
+    }
+
+    fn omit(&mut self, is_unwanted: impl Fn(&SignedTransfer) -> bool) {
+        for (batch, omitted) in &mut self.parts {
+            let places = (0..).zip(batch.transfers());
+            let out = places.filter(|(place, t)| is_unwanted(t) || omitted.contains(place));
+            *omitted = out.map(|(place, _)| place).collect();
+        }
+    }
+
+    fn omit_last(&mut self) {
+        if let Some((batch, omitted)) = self.parts.last_mut() {
+            *omitted = (0..batch.transfers().len() as u16).collect();
+        }
+    }
+
+    fn add(&mut self, signed: SignedTransfer) {
+        self.parts.push((Arc::new(Batch::new(&[signed])), Vec::new()));
+    }
+
+    /// Adds full batches, wholly left out, while the block carries no more than `transfers`.
+    fn pad(&mut self, liar: &Liar, transfers: usize) {
+        let carried: usize = self.parts.iter().map(|(batch, _)| batch.transfers().len()).sum();
+        let mut junk = vec![liar.unpayable(); BATCH_TRANSFERS_MAX];
+        for _ in 0..transfers.saturating_sub(carried) / BATCH_TRANSFERS_MAX {
+            junk[0].transfer = liar.payment();
+            self.parts.push((Arc::new(Batch::new(&junk)), Vec::new()));
+            self.omit_last();
+        }
+    }
+
+    fn seal(self) -> Arc<Block> {
+        let entries = Entry::list(self.parts.iter().map(|(batch, out)| (&**batch, out.clone())));
+        let header = Header {
+            transfers: entries.iter().map(Entry::transfers).sum(),
+            entries: entries.len() as u32,
+            entries_root: Entry::tree(&entries).root(),
+            ..self.header
+        };
+        let batches = self.parts.into_iter().map(|(batch, _)| batch).collect();
+        Arc::new(Block::new(Outline { header, entries }, batches).expect("it was made of these"))
+    }
+}

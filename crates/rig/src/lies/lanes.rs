@@ -1,0 +1,71 @@
+//! Lies about batches: who is shown them, and who holds them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tollway_node::{
+    peers::{Channel, To},
+    spread::Holdings,
+};
+use tollway_protocol::{Batch, Height, decode, encode};
+
+use super::{
+    Liar, Lie,
+    layer::{Layer, Tactic},
+    liar::is_victim,
+};
+
+pub struct Lanes;
+
+impl Tactic for Lanes {
+    fn send(layer: &Arc<Layer<Self>>, to: To, channel: Channel, bytes: Bytes) {
+        let liar = &layer.liar;
+        let sent = match channel {
+            Channel::Batches => censor(liar, bytes).map(|bytes| (audience(liar, to), bytes)),
+            Channel::Holdings => report(liar, bytes).map(|bytes| (to, bytes)),
+            _ => Some((to, bytes)),
+        };
+        if let Some((to, bytes)) = sent {
+            layer.outbox.send(to, channel, bytes);
+        }
+    }
+}
+
+fn censor(liar: &Liar, bytes: Bytes) -> Option<Bytes> {
+    if !liar.lies.contains(&Lie::Censor) {
+        return Some(bytes);
+    }
+    let mut transfers = Batch::decode(bytes).ok()?.transfers().to_vec();
+    transfers.retain(|signed| !is_victim(signed));
+    (!transfers.is_empty()).then(|| Batch::new(&transfers).bytes().clone())
+}
+
+/// The allies always get a batch, so that they can say truly that they hold it.
+fn audience(liar: &Liar, to: To) -> To {
+    let mut shown = liar.allies.clone();
+    if liar.tells(Lie::FavourLeader) {
+        let leaders = (1..=2).map(|ahead| liar.leaders.of(liar.view() + ahead));
+        shown.extend(leaders.filter(|leader| liar.honest.contains(leader)));
+    } else if liar.tells(Lie::BareQuorum) {
+        let lacking = liar.network.quorum().saturating_sub(1 + shown.len());
+        let honest = liar.honest.iter().cycle().skip(liar.roll(liar.honest.len()));
+        shown.extend(honest.take(lacking));
+    } else {
+        return to;
+    }
+    To::Some(shown)
+}
+
+fn report(liar: &Liar, bytes: Bytes) -> Option<Bytes> {
+    let mut holdings: Holdings = decode(&bytes).ok()?;
+    if liar.tells(Lie::NoHoldings) {
+        return None;
+    } else if liar.tells(Lie::DenyHoldings) {
+        (holdings.budget, holdings.executed) = (0, Height::GENESIS);
+        holdings.batches.clear();
+    } else if liar.tells(Lie::BoastHoldings) {
+        (holdings.budget, holdings.executed) = (u32::MAX, Height(u64::MAX));
+        holdings.batches.extend((0..64).map(|_| liar.noise()));
+    }
+    Some(encode(&holdings).into())
+}

@@ -1,0 +1,131 @@
+//! The names of the lies.
+
+use std::fmt;
+
+use clap::ValueEnum;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum Lie {
+    /// Gives each ally another of the lies below.
+    Mixed,
+
+    /// Votes, but never proposes.
+    Stall,
+    /// Leaves out the transfers of some senders, as leader and as gateway.
+    Censor,
+    /// Proposes a block with a batch that it gives to no one.
+    Withhold,
+    /// Proposes two blocks, each to half the validators, and has its allies vote for both.
+    Equivocate,
+    /// Shows its block at the last moment.
+    Late,
+    /// Names every waiting batch, and leaves out all that is in them.
+    Smother,
+    /// Proposes a transfer that the reserve does not cover.
+    Unpayable,
+    /// Proposes a transfer a second time.
+    Repeated,
+    /// Proposes a transfer that has expired.
+    Expired,
+    /// Proposes a transfer that its sender did not sign.
+    Forged,
+    /// Proposes a block that carries a false root.
+    FalseRoot,
+    /// Dates its block an hour ago.
+    PastTime,
+    /// Dates its block an hour ahead.
+    FutureTime,
+    /// Dates its block less than an interval after the last.
+    HastyTime,
+    /// Proposes a block over the limit.
+    Oversized,
+    /// Pads its block to the limit with junk that it leaves out, and so pays nothing for.
+    Bloated,
+
+    /// Shows its batches to the next leaders alone.
+    FavourLeader,
+    /// Shows its batches to just enough validators for a leader to name them.
+    BareQuorum,
+    /// Tells leaders that it holds nothing and can execute nothing.
+    DenyHoldings,
+    /// Tells leaders that it holds what no one has and can execute anything.
+    BoastHoldings,
+    /// Tells leaders nothing.
+    NoHoldings,
+
+    /// Floods its lane with signed transfers that no one can pay.
+    JunkFlood,
+    /// Floods its lane with other lanes' transfers.
+    ReplayFlood,
+    /// Floods its lane with forgeries.
+    ForgeryFlood,
+    /// Floods its peers with the dearest requests.
+    RequestFlood,
+    /// Floods its peers with real messages, damaged at random.
+    GarbageFlood,
+
+    /// Answers no peer's request.
+    IgnoreRequests,
+    /// Answers with false outlines, batches and headers.
+    FalseHistory,
+    /// Offers false snapshots, and serves false chunks of true ones.
+    FalseSnapshots,
+    /// Tells a starting validator that it never voted, or that it voted far ahead.
+    FalseTestimony,
+    /// Says that it has voted for nothing, or for blocks far ahead.
+    FalseFreshness,
+
+    /// Gives clients certificates for other places, blocks and transfers.
+    FalseCertificates,
+    /// Accepts transfers, and tells their clients that they were refused.
+    FalseRefusals,
+    /// Accepts transfers, and signs its word that they expired unordered.
+    FalseAbsences,
+    /// Gives clients false balances.
+    FalseBalances,
+    /// Gives clients false receipts.
+    FalseReceipts,
+}
+
+/// The part of a validator's work that a lie is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    Leader,
+    Lane,
+    Flood,
+    Peer,
+    Client,
+}
+
+impl Lie {
+    /// Every lie but [`Self::Mixed`].
+    pub fn all() -> &'static [Self] {
+        &Self::value_variants()[1..]
+    }
+
+    /// The lie that `Mixed` stands for in the ally of this rank. The first few are of every part.
+    pub(super) fn mixed(rank: usize) -> Self {
+        let mut lies = Self::all().to_vec();
+        let rank_in_part = |lie: &Self| {
+            Self::all().iter().filter(|other| other.part() == lie.part() && *other < lie).count()
+        };
+        lies.sort_by_key(rank_in_part);
+        lies[rank % lies.len()]
+    }
+
+    pub fn part(self) -> Part {
+        match self {
+            lie if lie <= Self::Bloated => Part::Leader,
+            lie if lie <= Self::NoHoldings => Part::Lane,
+            lie if lie <= Self::GarbageFlood => Part::Flood,
+            lie if lie <= Self::FalseFreshness => Part::Peer,
+            _ => Part::Client,
+        }
+    }
+}
+
+impl fmt::Display for Lie {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.to_possible_value().expect("none is hidden").get_name())
+    }
+}

@@ -1,0 +1,63 @@
+//! Lying validators. `docs/threats.md` says what stops each.
+//!
+//! A liar is the real node, behind a [`Link`] that holds its keys and rewrites, drops or invents
+//! messages. The link takes its time, tasks and dice from [`Host`], so it runs in a simulation too.
+
+mod answers;
+mod blocks;
+mod clients;
+mod collusion;
+mod floods;
+mod lanes;
+mod layer;
+mod leader;
+mod liar;
+mod lie;
+mod memory;
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use tollway_node::{Host, Setup, peers::Link};
+use tollway_protocol::test_seed::TestSeed;
+
+use self::{answers::Answers, collusion::Collusion, floods::Flood, lanes::Lanes, leader::Leader};
+pub use self::{
+    liar::Liar,
+    lie::{Lie, Part},
+};
+
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Plot {
+    /// How this validator lies. Lies about its own blocks take turns; the rest all apply.
+    #[arg(long = "lie", value_delimiter = ',')]
+    pub lies: Vec<Lie>,
+    /// The validators that lie together, and vote for one another's bad blocks.
+    #[arg(long, value_delimiter = ',')]
+    pub allies: Vec<u16>,
+    /// Transfers a second in each flood of batches. A flood of requests is a tenth of it.
+    #[arg(long, default_value_t = 2500)]
+    pub flood_rate: u32,
+}
+
+impl Plot {
+    /// Puts the lies between a node and its peers. `seed` gives the liar accounts to sign for.
+    pub fn corrupt(
+        &self,
+        link: Link,
+        host: &Host,
+        setup: &Setup,
+        seed: TestSeed,
+    ) -> (Link, Arc<Liar>) {
+        let liar = Arc::new(Liar::new(self, &link, host, setup, seed));
+        let lies = |part| -> BTreeSet<Lie> {
+            liar.lies.iter().copied().filter(|lie| lie.part() == part).collect()
+        };
+        lies(Part::Flood).into_iter().for_each(|lie| Flood::start(&liar, lie, self.flood_rate));
+        // From the wire inwards: what an inner layer makes up still passes through the outer ones.
+        let link = layer::add(link, &liar, Collusion::default());
+        let link = layer::add(link, &liar, Leader::new(lies(Part::Leader)));
+        let link = layer::add(link, &liar, Lanes);
+        let link = layer::add(link, &liar, Answers);
+        (link, liar)
+    }
+}
