@@ -62,7 +62,7 @@ impl Gateway {
                 let places = own.iter().map(|found| found.place).collect();
                 let inclusion = Box::new(block.prove(finality.clone(), number, places));
                 let event = Event::Certified { rows, inclusion };
-                let _ = submitter.notices.send(Notice::Certified { event, committed_at });
+                let _ = submitter.notices.try_send(Notice::Certified { event, committed_at });
             }
             self.metrics.ordered.inc_by(matches.len() as u64);
         }

@@ -18,7 +18,7 @@ pub struct Events {
     gateway: Gateway,
     ready: VecDeque<Event>,
     /// About the rows that the gateway carries for this request, while there are any.
-    notices: Option<mpsc::UnboundedReceiver<Notice>>,
+    notices: Option<mpsc::Receiver<Notice>>,
     /// The other rows. They cost the gateway's hot path nothing: the request looks for them itself
     /// after each block.
     watched: Vec<(Row, SignedTransfer)>,
@@ -37,7 +37,7 @@ impl Gateway {
     ) -> Result<Events, Rejection> {
         check_length(&transfers)?;
         self.tip()?;
-        let (_, notices) = mpsc::unbounded_channel();
+        let (_, notices) = mpsc::channel(1);
         let mut events = Events::new(self.clone(), notices, wait);
         events
             .watch((0..).zip(transfers).collect())
@@ -51,11 +51,7 @@ impl Gateway {
 }
 
 impl Events {
-    pub(super) fn new(
-        gateway: Gateway,
-        notices: mpsc::UnboundedReceiver<Notice>,
-        wait: Duration,
-    ) -> Self {
+    pub(super) fn new(gateway: Gateway, notices: mpsc::Receiver<Notice>, wait: Duration) -> Self {
         Self {
             deadline: gateway.node.host.clock() + wait,
             gateway,

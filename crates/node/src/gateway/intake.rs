@@ -64,7 +64,7 @@ impl Gateway {
             }
         }
 
-        let (notices, inbox) = mpsc::unbounded_channel();
+        let (notices, inbox) = mpsc::channel(transfers.len());
         let accepted_at = self.node.host.clock();
         let submitter = Arc::new(Submitter { number: self.number_request(), accepted_at, notices });
         self.accept(room, &transfers, verified, &submitter, &mut sorting);

@@ -24,8 +24,8 @@ pub struct Submitter {
     /// Tells submitters apart in an order that a simulation repeats.
     pub number: u64,
     pub accepted_at: SystemTime,
-    /// Holds at most one notice for each row.
-    pub notices: mpsc::UnboundedSender<Notice>,
+    /// Has room for one notice a row, so sending fails only if the request has gone.
+    pub notices: mpsc::Sender<Notice>,
 }
 
 pub enum Notice {
@@ -286,7 +286,7 @@ impl Carried {
     fn hand_back(&mut self, senders: &mut Senders) {
         self.park(senders, self.since);
         // Whoever stopped waiting can ask later.
-        let _ = self.submitter.notices.send(Notice::Over(self.row, self.signed));
+        let _ = self.submitter.notices.try_send(Notice::Over(self.row, self.signed));
     }
 
     /// Whether to judge it again for block `next`. A long queue is no sign of loss, and offering

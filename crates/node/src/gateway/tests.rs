@@ -6,7 +6,8 @@ use tokio::sync::mpsc;
 use tollway_ledger::{LiveIds, Reserve, State, Summary};
 use tollway_protocol::{
     AccountId, Amount, Batch, Block, Code, Entry, Hash, Header, Height, Outline, Payee, Rules,
-    Signature, SignedTransfer, Timestamp, Transfer, TransferId, stream::Row,
+    Signature, SignedTransfer, Timestamp, Transfer, TransferId, limits::SUBMISSION_TRANSFERS_MAX,
+    stream::Row,
 };
 
 use super::{
@@ -35,7 +36,7 @@ struct Chain {
 struct Desk {
     pending: Pending,
     submitter: Arc<Submitter>,
-    notices: mpsc::UnboundedReceiver<Notice>,
+    notices: mpsc::Receiver<Notice>,
 }
 
 /// Its worst-case debit is `debit`. Nothing here checks signatures.
@@ -118,7 +119,7 @@ impl Chain {
 
 impl Desk {
     fn new() -> Self {
-        let (sender, notices) = mpsc::unbounded_channel();
+        let (sender, notices) = mpsc::channel(SUBMISSION_TRANSFERS_MAX);
         let submitter =
             Submitter { number: 0, accepted_at: SystemTime::UNIX_EPOCH, notices: sender };
         Self { pending: Pending::default(), submitter: Arc::new(submitter), notices }
