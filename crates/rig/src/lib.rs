@@ -15,6 +15,7 @@ pub mod plot;
 pub mod probe;
 pub mod record;
 pub mod report;
+pub mod simulate;
 mod table;
 pub mod tap;
 pub mod trace;

@@ -14,6 +14,7 @@ use tollway_rig::{
     probe::Probe,
     record::{Check, Record},
     report::{self, REPORT_FILE, Report, Window},
+    simulate::Simulate,
     tap::TappedNode,
     trace::{Trace, Traffic},
 };
@@ -56,6 +57,8 @@ enum Command {
         #[arg(long)]
         timeline: bool,
     },
+    /// Run one repeatable schedule of faults for each seed, on simulated machines.
+    Simulate(Simulate),
     /// Draw reports as SVG.
     #[command(subcommand)]
     Plot(Plot),
@@ -110,6 +113,7 @@ struct Audit {
 fn main() -> Result<()> {
     let command = Command::parse();
     match &command {
+        Command::Simulate(simulate) => return simulate.run(),
         Command::Bench(bench) => bench.confine()?,
         Command::Node(node) => return node.run(),
         _ => {}
@@ -147,7 +151,7 @@ impl Command {
             Self::Faults(faults) => faults.run().await,
             Self::Record(record) => record.run().await,
             Self::Check(check) => check.run(),
-            Self::Node(_) => unreachable!("a node makes its own runtime"),
+            Self::Node(_) | Self::Simulate(_) => unreachable!("each makes its own runtime"),
             Self::Status { dir } => status(&Folder::open(dir)?).await,
         }
     }

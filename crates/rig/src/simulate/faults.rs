@@ -1,0 +1,254 @@
+//! Carries out a plan's faults, and keeps to the budget: at most f validators lie or lack data.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use commonware_macros::select;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tollway_node::Leaders;
+
+use super::{
+    disk::Image,
+    machine::Machine,
+    plan::{Aim, Episode, Fate, Fault},
+    process::{Ailments, Fuse},
+    wires::{Group, Obstacle, Traffic},
+    world::World,
+};
+use crate::check::Act;
+
+/// How long a crash waits for its moment, in block intervals.
+const FUSE_BLOCKS: u32 = 3;
+
+/// How often a validator that lost data is asked whether it votes again.
+const RECOVERY_POLL: Duration = Duration::from_millis(100);
+
+/// Faults this close together overlap, as far as the witnesses to a forgotten vote go.
+const OVERLAP: Duration = Duration::from_secs(3);
+
+pub struct Saboteur {
+    world: Arc<World>,
+    /// Machines that some crash has in hand.
+    crashed: Mutex<Group>,
+    /// Validators that have lost data or diverged, and do not vote again yet.
+    impaired: Arc<Mutex<Group>>,
+}
+
+impl Saboteur {
+    /// Returns when every fault is over, and every machine runs.
+    pub async fn run(world: Arc<World>) {
+        let saboteur = Self { world, crashed: Mutex::default(), impaired: Arc::default() };
+        let episodes = saboteur.world.plan.episodes.iter().enumerate();
+        join_all(episodes.map(|(number, episode)| saboteur.play(number, episode))).await;
+    }
+
+    async fn play(&self, number: usize, Episode { during, fault }: &Episode) {
+        let world = &self.world;
+        let old_disks = match *fault {
+            Fault::Crash { disk: Fate::Old(age), .. } => self.back_up(during.start, age).await,
+            _ => Vec::new(),
+        };
+        world.sleep_until(during.start).await;
+        tracing::info!(at = ?world.elapsed(), until = ?during.end, ?fault);
+        let everyone: Group = (0..world.machines.len()).collect();
+        let cut = |from: &Group, to: &Group| {
+            let (from, to, delay) = (from.clone(), to.clone(), Duration::ZERO);
+            let obstacle = Obstacle { from, to, traffic: Traffic::All, loss: 1.0, delay };
+            world.wires.obstruct(number, obstacle);
+        };
+        match *fault {
+            Fault::Crash { victim, fuse, loses_power, disk } => {
+                let machine = self.find(victim);
+                let Some(image) = self.crash(machine, fuse, loses_power).await else { return };
+                world.sleep_until(during.end).await;
+                let old = old_disks.into_iter().nth(machine.number).flatten();
+                self.restart(machine, self.spoil(machine, image, disk, old, during));
+            }
+            Fault::CrashAll { fuse, loses_power } => {
+                let crash = async |machine| {
+                    let Some(image) = self.crash(machine, fuse, loses_power).await else { return };
+                    world.sleep_until(world.roll(during.start..=during.end)).await;
+                    self.restart(machine, image);
+                };
+                join_all(world.machines.iter().map(crash)).await;
+            }
+            Fault::Pause(victim) => {
+                let (pause, resume) =
+                    (|it: &mut Ailments| it.pauses += 1, |it: &mut Ailments| it.pauses -= 1);
+                self.ail(&[self.find(victim).number].into(), during.end, pause, resume).await;
+            }
+            Fault::Isolate { victim, is_deaf, is_mute } => {
+                let victim = [self.find(victim).number].into();
+                is_deaf.then(|| cut(&everyone, &victim));
+                is_mute.then(|| cut(&victim, &everyone));
+            }
+            Fault::Partition { ref side, is_one_way } => {
+                let rest = &everyone - side;
+                cut(side, &rest);
+                (!is_one_way).then(|| cut(&rest, side));
+            }
+            Fault::Hinder { ref from, ref to, traffic, loss, delay } => {
+                let (from, to) = (from.clone(), to.clone());
+                world.wires.obstruct(number, Obstacle { from, to, traffic, loss, delay });
+            }
+            Fault::SlowExecution { ref machines, delay } => {
+                let slow = |it: &mut Ailments| it.execution_delay += delay;
+                self.ail(machines, during.end, slow, |it| it.execution_delay -= delay).await;
+            }
+            Fault::SlowDisk { ref machines, delay } => {
+                let slow = |it: &mut Ailments| it.sync_delay += delay;
+                self.ail(machines, during.end, slow, |it| it.sync_delay -= delay).await;
+            }
+            Fault::Skew { victim, ahead_ms } => {
+                let victim = [self.find(victim).number].into();
+                let skew = |it: &mut Ailments| it.clock_ahead_ms += ahead_ms;
+                self.ail(&victim, during.end, skew, |it| it.clock_ahead_ms -= ahead_ms).await;
+            }
+            Fault::Diverge(victim) => {
+                let machine = self.find(victim);
+                if let Some(gateway) = machine.gateway().filter(|_| self.impair(machine)) {
+                    gateway.node.report_damage("the simulation says so");
+                }
+            }
+        }
+        world.sleep_until(during.end).await;
+        world.wires.clear(number);
+    }
+
+    fn find(&self, aim: Aim) -> &Machine {
+        let number = match aim {
+            Aim::Machine(number) => number,
+            Aim::NextLeader => {
+                let view = self.world.record.lock().view;
+                Leaders::new(&self.world.network).of(view + 1).index()
+            }
+        };
+        &self.world.machines[number]
+    }
+
+    async fn ail(
+        &self,
+        group: &Group,
+        until: Duration,
+        begin: impl Fn(&mut Ailments),
+        end: impl Fn(&mut Ailments),
+    ) {
+        let machines = || group.iter().map(|&number| &self.world.machines[number]);
+        machines().for_each(|machine| begin(&mut machine.ailments.lock()));
+        self.world.sleep_until(until).await;
+        machines().for_each(|machine| end(&mut machine.ailments.lock()));
+        machines().filter_map(Machine::process).for_each(|process| process.thaw());
+    }
+
+    /// Every running machine's disk, as it is `age` before `time`.
+    async fn back_up(&self, time: Duration, age: Duration) -> Vec<Option<Image>> {
+        self.world.sleep_until(time.saturating_sub(age)).await;
+        let copy = |machine: &Machine| Some(machine.process()?.disk.lock().image());
+        self.world.machines.iter().map(copy).collect()
+    }
+
+    /// `None` if the machine is down already.
+    async fn crash(
+        &self,
+        machine: &Machine,
+        fuse: Option<Fuse>,
+        loses_power: bool,
+    ) -> Option<Image> {
+        let process = machine.process().filter(|_| self.crashed.lock().insert(machine.number))?;
+        if let Some(fuse) = fuse {
+            process.light(fuse);
+            select! {
+                _ = process.died_at.until(Option::is_some) => {},
+                _ = self.world.sleep(self.world.interval() * FUSE_BLOCKS) => {},
+            }
+        }
+        tracing::info!(at = ?self.world.elapsed(), machine = machine.number, "crashed");
+        Some(machine.stop(&self.world, loses_power))
+    }
+
+    fn restart(&self, machine: &Machine, image: Image) {
+        tracing::info!(at = ?self.world.elapsed(), machine = machine.number, "started");
+        machine.start(&self.world, image);
+        self.crashed.lock().remove(&machine.number);
+    }
+
+    /// Leaves the disk intact if the budget has no room.
+    fn spoil(
+        &self,
+        machine: &Machine,
+        mut image: Image,
+        fate: Fate,
+        old: Option<Image>,
+        during: &Range<Duration>,
+    ) -> Image {
+        if fate == Fate::Intact || !self.impair(machine) {
+            return image;
+        }
+        let (event, image) = match (fate, old) {
+            (Fate::Old(_), Some(old)) => ("disk_old", old),
+            (Fate::Corrupt, _) => {
+                image.corrupt(&mut self.world.dice());
+                ("disk_corrupt", image)
+            }
+            _ => ("disk_wiped", Image::default()),
+        };
+        self.world.count(event, 1);
+        if event != "disk_wiped" && self.is_crowded(during) {
+            self.excuse_open_votes(machine);
+        }
+        image
+    }
+
+    fn is_crowded(&self, during: &Range<Duration>) -> bool {
+        let overlaps = |other: &&Episode| {
+            other.during.start < during.end + OVERLAP && during.start < other.during.end + OVERLAP
+        };
+        self.world.plan.episodes.iter().filter(overlaps).count() > 1
+    }
+
+    /// An old journal passes for intact if other faults keep the witnesses from its later votes.
+    /// Its owner may then vote again in views that are still open, and is one of the f for that.
+    fn excuse_open_votes(&self, machine: &Machine) {
+        let history = &mut self.world.record.lock().history;
+        let closed = history.ledger.last().map_or(0, |block| block.header.view);
+        history.vote_logs[machine.number].acts.retain(|(_, act)| match *act {
+            Act::Notarize { view, .. } | Act::Nullify { view } | Act::Finalize { view, .. } => {
+                view <= closed
+            }
+            _ => true,
+        });
+    }
+
+    /// Takes a place among the f for the machine, until it votes in a chain that has moved on.
+    fn impair(&self, machine: &Machine) -> bool {
+        let (world, number) = (self.world.clone(), machine.number);
+        if machine.peer.index() >= world.plan.validators || !world.plan.is_honest(machine.peer) {
+            return true;
+        }
+        let (liars, view) = {
+            let record = world.record.lock();
+            (record.history.liars.len(), record.view)
+        };
+        let has_room = liars + self.impaired.lock().len() < world.network.faults();
+        if !has_room || !self.impaired.lock().insert(number) {
+            return false;
+        }
+        let impaired = self.impaired.clone();
+        self.world.spawn(async move {
+            let has_recovered = || {
+                let tip = world.machines[number]
+                    .gateway()
+                    .filter(|it| it.status().voting)?
+                    .node
+                    .tip
+                    .get();
+                tip.filter(|tip| tip.ordered.view > view)
+            };
+            while has_recovered().is_none() {
+                world.sleep(RECOVERY_POLL).await;
+            }
+            impaired.lock().remove(&number);
+        });
+        true
+    }
+}

@@ -1,0 +1,200 @@
+//! A machine, on which the real node is started, questioned and crashed.
+
+use std::{
+    sync::{Arc, OnceLock, Weak},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tollway_node::{
+    Host, Setup, Workers,
+    gateway::Gateway,
+    peers::{Channel, Link, Outbox, PeerId, To},
+    spread::Proposal,
+};
+use tollway_protocol::{ValidatorSecret, decode};
+
+use super::{
+    disk::Image,
+    process::{Ailments, Process},
+    runtime::Context,
+    start_time,
+    world::{Record, World},
+};
+use crate::{
+    check::{Act, Heard, moment},
+    tap::act_of,
+};
+
+pub struct Machine {
+    pub number: usize,
+    pub peer: PeerId,
+    pub ailments: Arc<Mutex<Ailments>>,
+    running: Mutex<Option<Running>>,
+}
+
+struct Running {
+    process: Arc<Process>,
+    /// Once the node has opened its files.
+    gateway: Arc<OnceLock<Gateway>>,
+    main: Handle<()>,
+}
+
+/// Writes down each vote and proposal as it leaves.
+struct Tap {
+    outbox: Arc<dyn Outbox>,
+    process: Arc<Process>,
+    gateway: Weak<OnceLock<Gateway>>,
+    record: Arc<Mutex<Record>>,
+}
+
+impl Machine {
+    pub fn new(number: usize, peer: PeerId) -> Self {
+        Self { number, peer, ailments: Arc::default(), running: Mutex::default() }
+    }
+
+    pub fn process(&self) -> Option<Arc<Process>> {
+        let running = self.running.lock();
+        Some(running.as_ref()?.process.clone()).filter(|process| process.is_alive())
+    }
+
+    /// For a look from outside, which a pause does not hold up. Clients use [`Self::ask`].
+    pub fn gateway(&self) -> Option<Gateway> {
+        self.process()?;
+        self.running.lock().as_ref()?.gateway.get().cloned()
+    }
+
+    /// Runs a client's request in the node. `None` if the node is down, dies or takes too long.
+    pub async fn ask<T: Send + 'static, Answer: Future<Output = T> + Send + 'static>(
+        &self,
+        world: &World,
+        patience: Duration,
+        request: impl FnOnce(Gateway) -> Answer,
+    ) -> Option<T> {
+        let (gateway, (done, answer)) = (self.gateway()?, oneshot::channel());
+        let request = request(gateway.clone());
+        gateway.node.host.spawn("request", async { drop(done.send(request.await)) });
+        drop(gateway);
+        world.context.timeout(patience, answer).await.ok()?.ok()
+    }
+
+    pub fn start(&self, world: &Arc<World>, image: Image) {
+        let clock = world.context.child("clock");
+        let process = Process::new(self.number, clock, image, self.ailments.clone());
+        let gateway = Arc::<OnceLock<_>>::default();
+        let link = world.wires.connect(process.clone(), world.directory.clone());
+        let tap = Tap {
+            outbox: link.outbox,
+            process: process.clone(),
+            gateway: Arc::downgrade(&gateway),
+            record: world.record.clone(),
+        };
+        tap.note(Act::Started);
+        let link = Link { outbox: Arc::new(tap), ..link };
+
+        let context = Context { shared: world.context.child("node"), process: process.clone() };
+        let (world, peer, opened) = (world.clone(), self.peer, gateway.clone());
+        let main = context.spawn(move |context| run_node(context, world, peer, link, opened));
+        *self.running.lock() = Some(Running { process, gateway, main });
+    }
+
+    /// Kills the node if it still lives, and returns what is left on its disk.
+    pub fn stop(&self, world: &World, loses_power: bool) -> Image {
+        let Running { process, gateway, main } =
+            self.running.lock().take().expect("it was started");
+        process.kill();
+        main.abort();
+        for (event, times) in gateway.get().map(events).unwrap_or_default() {
+            world.count(&event, times);
+        }
+        let disk = process.disk.lock();
+        match process.died_at.get().filter(|_| loses_power) {
+            Some(died_at) => disk.image_after_power_loss(died_at, &mut world.dice()),
+            None => disk.image(),
+        }
+    }
+}
+
+async fn run_node(
+    context: Context,
+    world: Arc<World>,
+    peer: PeerId,
+    link: Link,
+    gateway: Arc<OnceLock<Gateway>>,
+) {
+    let process = context.process.clone();
+    let workers = Workers::Simulated(Arc::new(move |priority| process.compute_time(priority)));
+    let host = Host::new(context.child("host"), workers);
+    let setup = Setup {
+        network: world.network.clone(),
+        secret: ValidatorSecret::from_seed(world.seed.node_seed(peer.0)),
+        genesis_keys: world.genesis_keys.clone(),
+        genesis_balances: world.genesis_balances.clone(),
+        retention: world.plan.retention,
+        snapshot_interval: world.plan.snapshot_interval,
+    };
+    let serve = async {
+        let node = tollway_node::start(context.child("parts"), host.clone(), link, setup).await;
+        gateway.get_or_init(|| Gateway::start(node));
+    };
+    let watch = async {
+        let reason = host.failure().await;
+        world.hear(peer.0, world.moment(), Heard::Stopped(reason));
+        context.process.kill();
+    };
+    futures::join!(serve, watch);
+}
+
+/// What the node has counted in `tollway_events_total`.
+pub fn events(gateway: &Gateway) -> Vec<(String, u64)> {
+    let event = |line: &str| {
+        let rest = line.strip_prefix("tollway_events_total{kind=\"")?;
+        let (kind, times) = rest.split_once("\"} ")?;
+        Some((kind.to_owned(), times.parse().ok()?))
+    };
+    gateway.node.host.metrics_text().lines().filter_map(event).collect()
+}
+
+impl Tap {
+    fn note(&self, act: Act) {
+        let elapsed = self.process.true_clock.current().duration_since(start_time());
+        let mut record = self.record.lock();
+        if let Act::Notarize { view, .. } | Act::Nullify { view } = act {
+            record.view = record.view.max(view);
+        }
+        let log = &mut record.history.vote_logs[self.process.machine];
+        log.acts.push((moment(elapsed.unwrap_or_default()), act));
+    }
+
+    fn is_voting(&self) -> bool {
+        let gateway = self.gateway.upgrade();
+        gateway.is_some_and(|gateway| gateway.get().is_some_and(|it| it.node.status().voting))
+    }
+}
+
+impl Outbox for Tap {
+    fn send(&self, to: To, channel: Channel, bytes: Bytes) {
+        let act = match channel {
+            Channel::Votes => act_of(bytes.clone()),
+            Channel::Proposals => {
+                decode(&bytes).ok().map(|it: Proposal| Act::Saw(it.header.into()))
+            }
+            _ => None,
+        };
+        if let Some(act) = act.filter(|_| self.process.is_alive()) {
+            if let Act::Notarize { .. } = act {
+                self.note(Act::Voting(self.is_voting()));
+            }
+            tracing::debug!(?act, "sent");
+            self.note(act);
+        }
+        self.outbox.send(to, channel, bytes);
+    }
+
+    fn block(&self, peer: PeerId) {
+        self.outbox.block(peer);
+    }
+}

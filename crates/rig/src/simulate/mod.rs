@@ -1,0 +1,115 @@
+//! Whole networks of real nodes on the deterministic runtime, one schedule of faults for each seed.
+//!
+//! A seed draws a [`Plan`]. Its run fills a [`History`](crate::check::History), which the same
+//! checker judges as judges real processes. A seed repeats exactly, for as long as the code does.
+
+mod disk;
+mod faults;
+mod machine;
+mod payers;
+mod plan;
+mod process;
+mod readers;
+mod run;
+mod runtime;
+mod tally;
+mod wires;
+mod world;
+
+use std::{
+    num::NonZeroUsize,
+    ops::RangeInclusive,
+    thread,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use parking_lot::Mutex;
+use tracing_subscriber::EnvFilter;
+
+pub use self::{
+    plan::Plan,
+    run::Outcome,
+    tally::{RARE_PATHS, Tally},
+};
+
+/// A node's tasks nest deeply, and all of a run's share one thread.
+const STACK_BYTES: usize = 32 << 20;
+
+#[derive(clap::Args)]
+pub struct Simulate {
+    /// FIRST..LAST, both included, or one seed.
+    #[arg(long, value_parser = parse_seeds)]
+    seeds: RangeInclusive<u64>,
+    /// How many seeds run at once. The default is one for each core.
+    #[arg(long)]
+    jobs: Option<NonZeroUsize>,
+    /// Fail unless the seeds reach every rare path, which takes a hundred or so.
+    #[arg(long)]
+    demand_rare_paths: bool,
+    /// Print each seed's plan and digest, and its nodes' logs at this level or by this filter.
+    #[arg(long)]
+    log: Option<String>,
+}
+
+impl Simulate {
+    pub fn run(&self) -> Result<()> {
+        let progress = ProgressBar::new(self.seeds.end().saturating_sub(*self.seeds.start()) + 1);
+        if let Some(filter) = &self.log {
+            let logs = tracing_subscriber::fmt().with_env_filter(EnvFilter::try_new(filter)?);
+            logs.without_time().with_ansi(false).with_target(false).init();
+        }
+        let tally = simulate(self.seeds.clone(), self.jobs, |outcome| {
+            let Outcome { seed, digest, failures, .. } = outcome;
+            progress.suspend(|| {
+                if self.log.is_some() {
+                    println!("{:?}\nseed {seed}: digest {digest}", Plan::draw(*seed));
+                }
+                failures.iter().for_each(|failure| println!("seed {seed}: {failure}"));
+            });
+            progress.inc(1);
+        });
+        progress.finish_and_clear();
+        println!("{tally}");
+        ensure!(tally.failures.is_empty(), "{} seeds failed", tally.failures.len());
+        let missed = tally.missed_paths();
+        ensure!(!self.demand_rare_paths || missed.is_empty(), "never reached: {missed:?}");
+        Ok(())
+    }
+}
+
+/// Runs the seeds on `jobs` threads, or on every core, and reports each as it ends.
+pub fn simulate(
+    seeds: impl Iterator<Item = u64> + Send,
+    jobs: Option<NonZeroUsize>,
+    report: impl Fn(&Outcome) + Sync,
+) -> Tally {
+    let jobs = jobs.or(thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
+    let (seeds, tally) = (Mutex::new(seeds), Mutex::new(Tally::default()));
+    let work = || {
+        // In a pool of one, whatever a node would spread over its cores stays on this thread.
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).stack_size(STACK_BYTES).build();
+        let pool = pool.expect("a thread can be started");
+        for seed in std::iter::from_fn(|| seeds.lock().next()) {
+            let outcome = pool.install(|| run::run(Plan::draw(seed)));
+            report(&outcome);
+            tally.lock().add(outcome);
+        }
+    };
+    thread::scope(|scope| (0..jobs).for_each(|_| drop(scope.spawn(work))));
+    tally.into_inner()
+}
+
+/// Far enough from the epoch for any clock to be set back.
+fn start_time() -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000)
+}
+
+fn parse_seeds(text: &str) -> Result<RangeInclusive<u64>> {
+    let (first, last) = text.split_once("..").unwrap_or((text, text));
+    let seed = |text: &str| text.parse().with_context(|| format!("`{text}` is not a seed"));
+    let seeds = seed(first)?..=seed(last)?;
+    ensure!(!seeds.is_empty(), "the last seed comes before the first");
+    Ok(seeds)
+}

@@ -1,0 +1,269 @@
+//! All that a seed decides before its run begins: the network, the workload and the faults.
+
+use std::{collections::BTreeSet, ops::Range, time::Duration};
+
+use rand::{
+    RngExt, SeedableRng,
+    rngs::ChaCha8Rng,
+    seq::{IndexedRandom, IteratorRandom},
+};
+use tollway_node::peers::{Channel, PeerId};
+use tollway_protocol::Rules;
+
+use super::{
+    process::{Fuse, Step},
+    wires::{Group, Traffic},
+};
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub seed: u64,
+    pub validators: usize,
+    pub has_follower: bool,
+    /// Validators whose keys run on a second machine too.
+    pub twins: BTreeSet<usize>,
+    pub rules: Rules,
+    pub snapshot_interval: u64,
+    pub retention: Option<Duration>,
+    pub latency: Duration,
+    pub workload: Workload,
+    /// Every fault is over by then.
+    pub storm: Duration,
+    pub episodes: Vec<Episode>,
+}
+
+/// The rates are for each block interval.
+#[derive(Clone, Copy, Debug)]
+pub struct Workload {
+    pub accounts: u32,
+    pub rides: u32,
+    /// What the hot sender tries to pay, which is about twice what it can.
+    pub hot_debits: u32,
+    pub reads: u32,
+    pub stunts: u32,
+}
+
+#[derive(Clone, Debug)]
+pub struct Episode {
+    pub during: Range<Duration>,
+    pub fault: Fault,
+}
+
+#[derive(Clone, Debug)]
+pub enum Fault {
+    Crash {
+        victim: Aim,
+        fuse: Option<Fuse>,
+        loses_power: bool,
+        disk: Fate,
+    },
+    /// Each comes back in its own time.
+    CrashAll {
+        fuse: Option<Fuse>,
+        loses_power: bool,
+    },
+    Pause(Aim),
+    Isolate {
+        victim: Aim,
+        is_deaf: bool,
+        is_mute: bool,
+    },
+    Partition {
+        side: Group,
+        is_one_way: bool,
+    },
+    Hinder {
+        from: Group,
+        to: Group,
+        traffic: Traffic,
+        loss: f64,
+        delay: Duration,
+    },
+    SlowExecution {
+        machines: Group,
+        delay: Duration,
+    },
+    SlowDisk {
+        machines: Group,
+        delay: Duration,
+    },
+    Skew {
+        victim: Aim,
+        ahead_ms: i64,
+    },
+    /// The node is told that its state is damaged, as a read that found so would tell it.
+    Diverge(Aim),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Aim {
+    Machine(usize),
+    /// Of the view after the latest in which anyone voted.
+    NextLeader,
+}
+
+/// What a crashed machine's disk is when it starts again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Intact,
+    Wiped,
+    /// A copy made this long before the crash.
+    Old(Duration),
+    Corrupt,
+}
+
+struct Draw {
+    dice: ChaCha8Rng,
+    machines: usize,
+    interval: Duration,
+}
+
+impl Plan {
+    pub fn draw(seed: u64) -> Self {
+        let dice = ChaCha8Rng::seed_from_u64(seed);
+        let mut draw = Draw { dice, machines: 0, interval: Duration::ZERO };
+        // A vote's signature is most of a run's cost, so most networks are small.
+        let validators = match draw.dice.random_range(0..20) {
+            0 => draw.one_of([8, 9, 10, 10]),
+            1..=4 => draw.one_of([5, 6, 7, 7]),
+            _ => 4,
+        };
+        let twins = if draw.dice.random_bool(0.15) { (validators - 1) / 3 } else { 0 };
+        let twins = (0..validators).sample(&mut draw.dice, twins).into_iter().collect();
+        let rules = Rules {
+            k: draw.one_of([0, 1, 1, 2, 2, 3, 3, 3, 4, 5, 6, 7, 8]),
+            block_interval_ms: draw.one_of([50, 200, 500, 500, 1000, 1000, 2000]),
+            lifetime_max_ms: draw.one_of([4000, 4000, 8000, 15_000, 60_000]),
+            ..Rules::default()
+        };
+        let mut plan = Self {
+            seed,
+            validators,
+            has_follower: draw.dice.random_bool(0.15),
+            twins,
+            rules,
+            snapshot_interval: draw.one_of([1, 2, 3, 4, 8, 32]),
+            retention: draw.one_of([None, Some(Duration::ZERO), Some(Duration::ZERO)]),
+            latency: Duration::from_millis(draw.one_of([1, 5, 15, 40])),
+            workload: Workload {
+                accounts: draw.one_of([16, 60, 300]),
+                rides: draw.one_of([0, 2, 6]),
+                hot_debits: draw.one_of([0, 4, 4, 16]),
+                reads: draw.one_of([1, 3]),
+                stunts: draw.one_of([0, 1, 2]),
+            },
+            storm: rules.block_interval() * draw.dice.random_range(20..=50) + WARM_UP,
+            episodes: Vec::new(),
+        };
+        (draw.machines, draw.interval) = (plan.identities().len(), rules.block_interval());
+        let episodes = draw.dice.random_range(1..=8);
+        plan.episodes = (0..episodes).map(|_| draw.episode(plan.storm)).collect();
+        plan.episodes.extend(plan.parting_of_twins(&mut draw));
+        plan.episodes.sort_by_key(|episode| episode.during.start);
+        plan
+    }
+
+    /// Who each machine is: the validators, then the follower, then the twins.
+    pub fn identities(&self) -> Vec<PeerId> {
+        let first = 0..self.validators + usize::from(self.has_follower);
+        first.chain(self.twins.iter().copied()).map(|number| PeerId(number as u16)).collect()
+    }
+
+    pub fn is_honest(&self, peer: PeerId) -> bool {
+        !self.twins.contains(&peer.index())
+    }
+
+    /// Twins do their worst when each has half of the honest validators to itself.
+    fn parting_of_twins(&self, draw: &mut Draw) -> Option<Episode> {
+        let honest = (0..self.validators).filter(|number| !self.twins.contains(number));
+        let half = honest.sample(&mut draw.dice, (self.validators - self.twins.len()) / 2);
+        let side = half.into_iter().chain(self.twins.iter().copied()).collect();
+        let fault = Fault::Partition { side, is_one_way: false };
+        (!self.twins.is_empty()).then(|| Episode { during: draw.span(self.storm), fault })
+    }
+}
+
+/// About what a new network takes to commit its first block.
+const WARM_UP: Duration = Duration::from_secs(2);
+
+impl Draw {
+    fn episode(&mut self, storm: Duration) -> Episode {
+        Episode { during: self.span(storm), fault: self.fault() }
+    }
+
+    fn span(&mut self, storm: Duration) -> Range<Duration> {
+        let longest = self.one_of([self.interval, storm / 8, storm / 3, storm * 3 / 4]);
+        let length = self.up_to(longest);
+        let start = self.up_to(storm - length);
+        start..start + length
+    }
+
+    fn fault(&mut self) -> Fault {
+        let (victim, loses_power) = (self.aim(), self.dice.random_bool(0.7));
+        let (everyone, never) = ((0..self.machines).collect::<Group>(), Duration::ZERO);
+        match self.dice.random_range(0..22) {
+            0..=2 => Fault::Crash { victim, fuse: self.fuse(), loses_power, disk: Fate::Intact },
+            3..=6 => {
+                let age = self.up_to(self.interval * 20);
+                let disk = self.one_of([Fate::Wiped, Fate::Old(age), Fate::Corrupt]);
+                Fault::Crash { victim, fuse: self.fuse(), loses_power, disk }
+            }
+            7..=8 => Fault::CrashAll { fuse: self.fuse(), loses_power },
+            9 => Fault::Pause(victim),
+            10..=11 => {
+                let (is_deaf, is_mute) = self.one_of([(true, true), (true, false), (false, true)]);
+                Fault::Isolate { victim, is_deaf, is_mute }
+            }
+            12 => Fault::Partition { side: self.group(), is_one_way: self.dice.random() },
+            13 => {
+                let (loss, delay) = (self.one_of([0.0, 0.05, 0.3]), self.up_to(self.interval * 2));
+                let (from, to) = (self.group(), everyone);
+                Fault::Hinder { from, to, traffic: Traffic::All, loss, delay }
+            }
+            14..=15 => {
+                let traffic = self.one_of([Traffic::NotarizeVotes, Traffic::FinalizeVotes]);
+                let (loss, to) = (self.one_of([0.5, 1.0, 1.0]), everyone.clone());
+                Fault::Hinder { from: everyone, to, traffic, loss, delay: never }
+            }
+            16..=17 => {
+                let traffic = Traffic::On(self.one_of(Channel::ALL));
+                let (from, to, loss) = (self.group(), self.group(), self.one_of([0.5, 1.0]));
+                Fault::Hinder { from, to, traffic, loss, delay: never }
+            }
+            18 => {
+                let delay = self.up_to(self.interval * 4);
+                Fault::SlowExecution { machines: self.group(), delay }
+            }
+            19 => Fault::SlowDisk { machines: self.group(), delay: self.up_to(self.interval) },
+            20 => {
+                let most = self.one_of([300, 3000, 100_000]);
+                Fault::Skew { victim, ahead_ms: self.dice.random_range(-most..=most) }
+            }
+            _ => Fault::Diverge(victim),
+        }
+    }
+
+    fn aim(&mut self) -> Aim {
+        let machine = Aim::Machine(self.dice.random_range(0..self.machines));
+        self.one_of([machine, Aim::NextLeader])
+    }
+
+    fn fuse(&mut self) -> Option<Fuse> {
+        let on_disk = Fuse { step: Step::ChangedDisk, spared: self.dice.random_range(0..20) };
+        let on_vote = Fuse { step: Step::SentVote, spared: self.dice.random_range(0..3) };
+        self.one_of([None, Some(on_disk), Some(on_vote)])
+    }
+
+    fn group(&mut self) -> Group {
+        let size = self.dice.random_range(1..=self.machines);
+        (0..self.machines).sample(&mut self.dice, size).into_iter().collect()
+    }
+
+    fn up_to(&mut self, most: Duration) -> Duration {
+        Duration::from_millis(self.dice.random_range(0..=most.as_millis() as u64))
+    }
+
+    fn one_of<T: Copy, const N: usize>(&mut self, choices: [T; N]) -> T {
+        *choices.choose(&mut self.dice).expect("there is a choice")
+    }
+}

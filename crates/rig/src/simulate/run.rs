@@ -1,0 +1,190 @@
+//! One seed's run: a storm of faults under load, then a calm in which every honest node must recover.
+
+use std::{
+    collections::BTreeMap,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+    time::Duration,
+};
+
+use commonware_macros::select;
+use commonware_runtime::{Runner, deterministic};
+use futures::future::join_all;
+use tollway_protocol::{Hash, Height, encode};
+
+use super::{
+    disk::Image,
+    faults::Saboteur,
+    machine::Machine,
+    payers::HOT_SENDER,
+    plan::Plan,
+    readers, start_time,
+    world::{Record, World},
+};
+use crate::check::{Act, Heard, LedgerBlock, check};
+
+/// What one round of waking tasks takes.
+const STEP: Duration = Duration::from_micros(10);
+
+/// How long after the last fault a node has for each thing that it owes.
+const RECOVERY_MAX: Duration = Duration::from_secs(60);
+
+/// How long the blocks of the last certificates heard have to reach a disk.
+const LAST_WRITES: Duration = Duration::from_millis(100);
+
+pub struct Outcome {
+    pub seed: u64,
+    /// Of all that was sent, heard and signed, and of the order in which tasks ran.
+    pub digest: Hash,
+    pub events: BTreeMap<String, u64>,
+    /// Empty if every promise was kept.
+    pub failures: Vec<String>,
+}
+
+pub fn run(plan: Plan) -> Outcome {
+    let seed = plan.seed;
+    catch_unwind(AssertUnwindSafe(|| run_and_check(plan))).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<&str>().copied();
+        let text = text.or(panic.downcast_ref::<String>().map(String::as_str));
+        let failures = vec![format!("panic: {}", text.unwrap_or("no message"))];
+        Outcome { seed, digest: Hash::ZERO, events: BTreeMap::new(), failures }
+    })
+}
+
+fn run_and_check(plan: Plan) -> Outcome {
+    let seed = plan.seed;
+    let config =
+        deterministic::Config::new().with_seed(seed).with_cycle(STEP).with_start_time(start_time());
+    let (record, schedule, mut failures) =
+        deterministic::Runner::new(config).start(async |context| {
+            let world = World::new(context, plan);
+            let failures = world.live().await;
+            (world.record.clone(), world.context.auditor().state(), failures)
+        });
+    let record = record.lock();
+    let findings = check(&record.history).expect("the nodes took this genesis");
+    for verdict in findings.verdicts.iter().filter(|verdict| verdict.broken > 0) {
+        failures.push(format!("{}: {}", verdict.promise.words(), verdict.counterexamples[0]));
+    }
+    let mut events = record.events.clone();
+    let counts = [
+        ("block_committed", findings.blocks),
+        ("transfer_committed", findings.transfers),
+        ("transfer_at_its_senders_limit", findings.transfers_at_limit),
+        ("leader_changed_with_hot_sender_at_limit", leader_changes_at_the_limit(&record)),
+    ];
+    events.extend(counts.into_iter().filter(|count| count.1 > 0).map(|(a, b)| (a.into(), b)));
+    let digest = Hash::of(&[&encode(&record.history), schedule.as_bytes()]);
+    Outcome { seed, digest, events, failures }
+}
+
+/// Blocks that follow a skipped view and hold a debit of the hot sender, which was refused for its
+/// reserve between the block before and this one.
+fn leader_changes_at_the_limit(Record { history, hot_refusals, .. }: &Record) -> u64 {
+    let is_one = |[parent, block]: &&[LedgerBlock; 2]| {
+        let between = parent.header.time..=block.header.time;
+        block.header.view > parent.header.view + 1
+            && block.transfers.iter().any(|signed| signed.transfer.from == HOT_SENDER)
+            && hot_refusals.iter().any(|time| between.contains(time))
+    };
+    history.ledger.array_windows().filter(is_one).count() as u64
+}
+
+impl World {
+    /// Returns what the nodes failed to do in the calm.
+    async fn live(self: &Arc<Self>) -> Vec<String> {
+        self.spawn(self.wires.clone().deliver());
+        self.spawn(self.clone().observe());
+        self.machines.iter().for_each(|machine| machine.start(self, Image::default()));
+        let failures = select! {
+            failures = self.storm_and_calm() => failures,
+            never = self.keep_busy() => never,
+        };
+        // Those that were sent in the last moments have yet to start.
+        self.sleep(self.interval()).await;
+        self.pursuits.until(|&pursuits| pursuits == 0).await;
+        self.diary(|diary| diary.calm.iter_mut().for_each(|calm| calm.end = self.moment()));
+
+        let heard = self.diary(|diary| diary.exchanges.len());
+        self.sleep(LAST_WRITES).await;
+        self.copy_ledger().await;
+        self.diary(|diary| diary.exchanges.truncate(heard));
+        self.machines.iter().for_each(|machine| drop(machine.stop(self, false)));
+        failures
+    }
+
+    async fn keep_busy<Never>(self: &Arc<Self>) -> Never {
+        loop {
+            self.start_payments();
+            self.start_reads();
+            self.sleep(self.interval()).await;
+        }
+    }
+
+    async fn storm_and_calm(self: &Arc<Self>) -> Vec<String> {
+        futures::join!(Saboteur::run(self.clone()), self.sleep_until(self.plan.storm));
+        tracing::info!(at = ?self.elapsed(), "healed");
+        self.diary(|diary| diary.healed_at = Some(self.moment()));
+        let view = self.record.lock().view;
+        let inspect = async |machine: &Machine| {
+            let debt = self.inspect(machine, view).await.err()?;
+            let status = machine.gateway().map(|gateway| gateway.status());
+            let status = status.map(|it| (it.activity, it.ordered_height.0, it.executed_height.0));
+            Some(format!("in the calm: node {} did not {debt}: {status:?}", machine.peer))
+        };
+        let failures = join_all(self.honest_machines().map(inspect)).await;
+        failures.into_iter().flatten().collect()
+    }
+
+    /// Has an honest node show that it is whole again, or says what it would not do.
+    async fn inspect(self: &Arc<Self>, machine: &Machine, storm_view: u64) -> Result<(), String> {
+        let has_vouched = || async {
+            let is_new = |(_, act): &(_, Act)| matches!(*act, Act::Notarize { view, .. } if view > storm_view);
+            let is_follower = machine.peer.index() >= self.plan.validators;
+            is_follower
+                || self.record.lock().history.vote_logs[machine.number].acts.iter().any(is_new)
+        };
+        self.insist("vouch for a new block", has_vouched).await?;
+        self.insist("have a payment ordered", || self.ride(Some(machine))).await?;
+        let now = self.moment();
+        self.diary(|diary| diary.calm = Vec::from([now..now]));
+
+        self.copy_ledger().await;
+        let top = self.ledger_height();
+        let is_level = || async {
+            let Some(status) = machine.gateway().map(|it| it.status()) else { return false };
+            self.hear(machine.peer.0, self.moment(), Heard::from(&status));
+            status.executed_height >= top && (status.voting || status.validator.is_none())
+        };
+        self.insist("catch up", is_level).await?;
+        self.insist("show its balances", || self.read(machine, readers::whole_state)).await?;
+        for height in (1..=top.0).rev().map(Height) {
+            let shows_it = || async move {
+                !self.must_keep(height) || self.read(machine, |it| readers::block(it, height)).await
+            };
+            self.insist(&format!("show block {height}"), shows_it).await?;
+        }
+        Ok(())
+    }
+
+    /// A node that prunes still keeps every block in which a transfer may be live.
+    fn must_keep(&self, height: Height) -> bool {
+        let time = self.record.lock().history.ledger[height.0 as usize - 1].header.time;
+        self.plan.retention.is_none() || self.now().since(time) <= self.plan.rules.lifetime_max()
+    }
+
+    async fn insist<Done: Future<Output = bool>>(
+        &self,
+        debt: &str,
+        attempt: impl Fn() -> Done,
+    ) -> Result<(), String> {
+        let deadline = self.elapsed() + RECOVERY_MAX;
+        while !attempt().await {
+            if self.elapsed() > deadline {
+                return Err(debt.into());
+            }
+            self.sleep(self.interval() / 4).await;
+        }
+        Ok(())
+    }
+}

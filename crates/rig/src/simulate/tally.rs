@@ -1,0 +1,59 @@
+//! What a range of seeds found, and which rare paths it reached.
+
+use std::{collections::BTreeMap, fmt};
+
+use super::Outcome;
+
+/// A range of seeds that misses one of these has not tested what it is there to test.
+pub const RARE_PATHS: [&str; 7] = [
+    "executed_block_rolled_back",
+    "more_than_k_unfinalized",
+    "leader_changed_with_hot_sender_at_limit",
+    "snapshot_fetched_during_pruning",
+    "transfer_at_its_senders_limit",
+    "opened_account_spent",
+    "divergence",
+];
+
+#[derive(Default)]
+pub struct Tally {
+    pub seeds: u64,
+    /// By seed.
+    pub failures: BTreeMap<u64, Vec<String>>,
+    events: BTreeMap<String, Reach>,
+}
+
+#[derive(Default)]
+struct Reach {
+    seeds: u64,
+    times: u64,
+}
+
+impl Tally {
+    pub fn add(&mut self, Outcome { seed, events, failures, .. }: Outcome) {
+        self.seeds += 1;
+        if !failures.is_empty() {
+            self.failures.insert(seed, failures);
+        }
+        for (event, times) in events {
+            let reach = self.events.entry(event).or_default();
+            reach.seeds += 1;
+            reach.times += times;
+        }
+    }
+
+    pub fn missed_paths(&self) -> Vec<&'static str> {
+        RARE_PATHS.into_iter().filter(|&path| !self.events.contains_key(path)).collect()
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "{:<44}{:>8}{:>12}", "event", "seeds", "times")?;
+        for (event, Reach { seeds, times }) in &self.events {
+            writeln!(formatter, "{event:<44}{seeds:>8}{times:>12}")?;
+        }
+        let failed: Vec<_> = self.failures.keys().collect();
+        write!(formatter, "{} seeds, of which {} failed: {failed:?}", self.seeds, failed.len())
+    }
+}

@@ -1,0 +1,188 @@
+//! The network between the machines. It delays and reorders every message, and loses what the
+//! obstacles in force say.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use commonware_macros::select;
+use commonware_runtime::{Clock, deterministic};
+use futures::{StreamExt, channel::mpsc};
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
+use tokio::sync::Notify;
+use tollway_node::{
+    limits::PEER_BAN,
+    peers::{Channel, Directory, Link, Outbox, PeerId, To},
+};
+
+use super::process::{Process, Step};
+use crate::{check::Act, tap::act_of};
+
+/// Machines, by number.
+pub type Group = BTreeSet<usize>;
+
+#[derive(Clone, Debug)]
+pub struct Obstacle {
+    pub from: Group,
+    pub to: Group,
+    pub traffic: Traffic,
+    pub loss: f64,
+    /// The most that it adds to a message that gets through.
+    pub delay: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Traffic {
+    All,
+    On(Channel),
+    NotarizeVotes,
+    FinalizeVotes,
+}
+
+pub struct Wires {
+    clock: deterministic::Context,
+    /// Who each machine says it is. Twins say the same.
+    identities: Vec<PeerId>,
+    latency: Duration,
+    state: Mutex<State>,
+    posted: Notify,
+}
+
+struct State {
+    dice: ChaCha8Rng,
+    /// Each under the number of the fault that put it there.
+    obstacles: Vec<(usize, Obstacle)>,
+    /// Until when a machine will have nothing to do with a peer.
+    bans: BTreeMap<(usize, PeerId), SystemTime>,
+    sockets: BTreeMap<usize, Vec<Socket>>,
+    under_way: BTreeMap<(SystemTime, u64), (Socket, PeerId, Bytes)>,
+    sent: u64,
+}
+
+type Socket = mpsc::UnboundedSender<(PeerId, Bytes)>;
+
+struct Plug {
+    wires: Arc<Wires>,
+    process: Arc<Process>,
+}
+
+impl Wires {
+    pub fn new(
+        mut clock: deterministic::Context,
+        identities: Vec<PeerId>,
+        latency: Duration,
+    ) -> Arc<Self> {
+        let (obstacles, bans, sockets, under_way) = Default::default();
+        let dice = ChaCha8Rng::from_rng(&mut clock);
+        let state = Mutex::new(State { dice, obstacles, bans, sockets, under_way, sent: 0 });
+        Arc::new(Self { clock, identities, latency, state, posted: Notify::new() })
+    }
+
+    /// What was on its way to the machine's last process is lost with it.
+    pub fn connect(self: &Arc<Self>, process: Arc<Process>, directory: Directory) -> Link {
+        let mut sockets = Vec::new();
+        let inboxes = Channel::ALL.map(|_| {
+            let (socket, inbox) = mpsc::unbounded();
+            sockets.push(socket);
+            inbox.boxed()
+        });
+        let mut state = self.state.lock();
+        state.bans.retain(|&(machine, _), _| machine != process.machine);
+        state.sockets.insert(process.machine, sockets);
+        Link { directory, outbox: Arc::new(Plug { wires: self.clone(), process }), inboxes }
+    }
+
+    pub fn obstruct(&self, fault: usize, obstacle: Obstacle) {
+        self.state.lock().obstacles.push((fault, obstacle));
+    }
+
+    pub fn clear(&self, fault: usize) {
+        self.state.lock().obstacles.retain(|&(cause, _)| cause != fault);
+    }
+
+    pub async fn deliver(self: Arc<Self>) {
+        loop {
+            let next = self.deliver_due().unwrap_or(self.clock.current() + self.latency * 1000);
+            select! {
+                _ = self.posted.notified() => {},
+                _ = self.clock.sleep_until(next) => {},
+            }
+        }
+    }
+
+    /// Returns when the next message is due.
+    fn deliver_due(&self) -> Option<SystemTime> {
+        let mut state = self.state.lock();
+        loop {
+            let first = state.under_way.first_entry()?;
+            if first.key().0 > self.clock.current() {
+                return Some(first.key().0);
+            }
+            let (socket, sender, bytes) = first.remove();
+            socket.unbounded_send((sender, bytes)).ok();
+        }
+    }
+
+    fn post(&self, from: usize, to: usize, kinds: [Traffic; 3], channel: Channel, bytes: &Bytes) {
+        let State { dice, obstacles, bans, sockets, under_way, sent } = &mut *self.state.lock();
+        let (now, sender) = (self.clock.current(), self.identities[from]);
+        let is_banned = |ban| bans.get(ban).is_some_and(|&until| now < until);
+        if [(from, self.identities[to]), (to, sender)].iter().any(is_banned) {
+            return;
+        }
+        let mut arrival = now + dice.random_range(self.latency / 2..=self.latency);
+        for (_, obstacle) in obstacles {
+            let is_on_the_way = obstacle.from.contains(&from) && obstacle.to.contains(&to);
+            if is_on_the_way && kinds.contains(&obstacle.traffic) {
+                if dice.random_bool(obstacle.loss) {
+                    return;
+                }
+                arrival += dice.random_range(Duration::ZERO..=obstacle.delay);
+            }
+        }
+        if let Some(sockets) = sockets.get(&to) {
+            *sent += 1;
+            let socket = sockets[channel as usize].clone();
+            under_way.insert((arrival, *sent), (socket, sender, bytes.clone()));
+            self.posted.notify_one();
+        }
+    }
+}
+
+impl Outbox for Plug {
+    fn send(&self, to: To, channel: Channel, bytes: Bytes) {
+        if !self.process.is_alive() {
+            return;
+        }
+        let vote = (channel == Channel::Votes).then(|| act_of(bytes.clone())).flatten();
+        let kind = match vote {
+            Some(Act::Notarize { .. }) => Traffic::NotarizeVotes,
+            Some(Act::Finalize { .. }) => Traffic::FinalizeVotes,
+            _ => Traffic::All,
+        };
+        let (from, identities) = (self.process.machine, &self.wires.identities);
+        for (machine, peer) in identities.iter().enumerate() {
+            let is_addressed = match &to {
+                To::All => true,
+                To::One(one) => one == peer,
+                To::Some(peers) => peers.contains(peer),
+            };
+            if is_addressed && *peer != identities[from] {
+                let kinds = [Traffic::All, Traffic::On(channel), kind];
+                self.wires.post(from, machine, kinds, channel, &bytes);
+            }
+        }
+        if vote.is_some() {
+            self.process.took(Step::SentVote);
+        }
+    }
+
+    fn block(&self, peer: PeerId) {
+        let until = self.wires.clock.current() + PEER_BAN;
+        self.wires.state.lock().bans.insert((self.process.machine, peer), until);
+    }
+}

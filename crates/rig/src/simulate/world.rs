@@ -1,0 +1,154 @@
+//! The machines of one run, and the record of what was heard from them.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use commonware_runtime::{Clock, Spawner, Supervisor, deterministic};
+use parking_lot::{Mutex, MutexGuard};
+use rand::{
+    RngExt, SeedableRng,
+    distr::uniform::{SampleRange, SampleUniform},
+    rngs::ChaCha8Rng,
+};
+use tollway_ledger::State;
+use tollway_node::{Watch, peers::Directory};
+use tollway_protocol::{
+    AccountId, Amount, Genesis, Hash, Network, Timestamp, ValidatorSecret,
+    limits::PROTOCOL_VERSION, test_seed::TestSeed,
+};
+
+use super::{machine::Machine, payers, plan::Plan, start_time, wires::Wires};
+use crate::check::{Diary, Exchange, Heard, History, Moment, NodeNumber, VoteLog, moment};
+
+pub struct World {
+    pub plan: Plan,
+    pub context: deterministic::Context,
+    pub network: Arc<Network>,
+    pub directory: Directory,
+    pub seed: TestSeed,
+    pub genesis_keys: Bytes,
+    pub genesis_balances: Bytes,
+    pub wires: Arc<Wires>,
+    pub machines: Vec<Machine>,
+    pub record: Arc<Mutex<Record>>,
+    /// Payments that their clients are still trying to have ordered.
+    pub pursuits: Watch<usize>,
+    dice: Mutex<ChaCha8Rng>,
+}
+
+pub struct Record {
+    /// Its one diary is that of all the clients, and it has a vote log for each machine.
+    pub history: History,
+    /// How often each rare thing has happened.
+    pub events: BTreeMap<String, u64>,
+    /// The latest in which anyone has voted.
+    pub view: u64,
+    /// When a gateway told the hot sender that it could not spend so much.
+    pub hot_refusals: Vec<Timestamp>,
+}
+
+impl World {
+    pub fn new(mut context: deterministic::Context, plan: Plan) -> Arc<Self> {
+        let seed = TestSeed(Hash::tagged("tollway/simulation", &plan.seed).0);
+        let balances = payers::first_balances(&plan);
+        let keys = (0..plan.workload.accounts).map(|number| seed.account_key(AccountId(number)));
+        let genesis_keys: Bytes = keys.flat_map(|key| key.public().0).collect();
+        let secret = |number: usize| ValidatorSecret::from_seed(seed.node_seed(number as u16));
+        let genesis = Genesis {
+            version: PROTOCOL_VERSION,
+            name: "simulation".into(),
+            rules: plan.rules,
+            validators: (0..plan.validators).map(|number| secret(number).public()).collect(),
+            account_keys: Hash::of(&[&genesis_keys]),
+            supply: Amount(balances.iter().map(|balance| balance.0).sum()),
+            state: *State::genesis(&balances, genesis_keys.clone()).summary(),
+        };
+        let network = Arc::new(Network::new(genesis.clone()).expect("a plan keeps to the ranges"));
+        let follower = plan.has_follower.then(|| secret(plan.validators).identity.public());
+
+        let identities = plan.identities();
+        let genesis_balances =
+            balances.iter().flat_map(|balance| balance.0.to_le_bytes()).collect();
+        let mut history = History::new(genesis, seed, balances);
+        history.diaries.push(Diary::default());
+        for &peer in &identities {
+            history.vote_logs.push(VoteLog { validator: peer.0, acts: Vec::new() });
+            history.liars.extend((!plan.is_honest(peer)).then_some(peer.0));
+        }
+        let record = Record { history, events: BTreeMap::new(), view: 0, hot_refusals: Vec::new() };
+        Arc::new(Self {
+            directory: Directory::new(&network, follower.as_slice()).expect("the keys are sound"),
+            machines: (0..).zip(&identities).map(|(n, &peer)| Machine::new(n, peer)).collect(),
+            wires: Wires::new(context.child("wires"), identities, plan.latency),
+            record: Arc::new(Mutex::new(record)),
+            pursuits: Watch::default(),
+            dice: Mutex::new(ChaCha8Rng::from_rng(&mut context)),
+            plan,
+            context,
+            network,
+            seed,
+            genesis_keys,
+            genesis_balances,
+        })
+    }
+
+    pub fn now(&self) -> Timestamp {
+        self.context.current().into()
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        self.context.current().duration_since(start_time()).expect("the true clock only advances")
+    }
+
+    pub fn moment(&self) -> Moment {
+        moment(self.elapsed())
+    }
+
+    pub fn interval(&self) -> Duration {
+        self.plan.rules.block_interval()
+    }
+
+    pub async fn sleep(&self, duration: Duration) {
+        self.context.sleep(duration).await;
+    }
+
+    pub async fn sleep_until(&self, elapsed: Duration) {
+        self.context.sleep_until(start_time() + elapsed).await;
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.context.child("rig").spawn(|_| task);
+    }
+
+    pub fn dice(&self) -> MutexGuard<'_, ChaCha8Rng> {
+        self.dice.lock()
+    }
+
+    pub fn roll<T: SampleUniform>(&self, range: impl SampleRange<T>) -> T {
+        self.dice().random_range(range)
+    }
+
+    pub fn any_machine(&self) -> &Machine {
+        &self.machines[self.roll(0..self.machines.len())]
+    }
+
+    pub fn honest_machines(&self) -> impl Iterator<Item = &Machine> {
+        self.machines.iter().filter(|machine| self.plan.is_honest(machine.peer))
+    }
+
+    pub fn diary<T>(&self, write: impl FnOnce(&mut Diary) -> T) -> T {
+        write(&mut self.record.lock().history.diaries[0])
+    }
+
+    /// Notes an answer that has just arrived.
+    pub fn hear(&self, node: NodeNumber, began: Moment, heard: Heard) {
+        let exchange = Exchange { node: Some(node), began, ended: self.moment(), heard };
+        self.diary(|diary| diary.exchanges.push(exchange));
+    }
+
+    pub fn count(&self, event: &str, times: u64) {
+        if times > 0 {
+            *self.record.lock().events.entry(event.into()).or_default() += times;
+        }
+    }
+}
