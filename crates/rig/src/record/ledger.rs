@@ -3,7 +3,7 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use futures::future::join_all;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tollway_protocol::{Header, Height};
 
 use super::Recorder;
@@ -21,7 +21,10 @@ pub async fn complete(recorder: &Recorder) -> Vec<LedgerBlock> {
     let statuses = join_all(recorder.honest_nodes().map(|node| recorder.node(node).status())).await;
     let known = statuses.into_iter().flatten().map(|status| status.ordered_height);
     let top = known.fold(recorder.notebook.highest_certified(), Height::max);
-    tokio::time::timeout_at(Instant::now() + CONVERGENCE, copy_until(recorder, top)).await.ok();
+    if timeout(CONVERGENCE, copy_until(recorder, top)).await.is_err() {
+        let missing = recorder.ledger.lock().len() + 1;
+        eprintln!("no honest node shows block {missing}, so all from there on will count as lost");
+    }
     std::mem::take(&mut recorder.ledger.lock())
 }
 
