@@ -76,7 +76,7 @@ impl Timeline {
             curve("offered", |second| Some(second.waits_ms.len() as u64)),
             curve("certified", |second| Some(second.certified as u64)),
         ];
-        let waits = [curve("p99 wait", |second| second.p99_ms().or(Some(0)))];
+        let waits = [curve("p99 wait", Second::p99_ms)];
         let nodes = [
             curve("validators voting", |second| Some(second.voting.len() as u64)),
             curve("blocks ordered, not executed", |second| Some(second.lag)),

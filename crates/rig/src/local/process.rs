@@ -36,6 +36,8 @@ impl Process {
     pub fn spawn(mut command: Command, log: &Path) -> Result<Self> {
         let log = File::options().create(true).append(true).open(log)?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        // In this process's group, a paused child would be hung up on when the shell above exits.
+        command.process_group(0);
         #[expect(unsafe_code)]
         // SAFETY: between fork and exec the closure makes one system call and allocates nothing.
         unsafe {
