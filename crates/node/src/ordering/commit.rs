@@ -171,13 +171,26 @@ impl Committer {
 
 impl Ordering {
     /// Some ancestors of a committed block, from its parent down.
+    ///
+    /// A block commits with its descendant, so after a crash it may be on a quorum's disks with
+    /// none of them knowing it as committed. It can then be found only by its hash.
     pub async fn ancestors(&self, child: &Header) -> Result<Lineage, Missing> {
-        let top = child.height.minus(1);
-        let stored = self.store.header(top).await.filter(|(one, _)| one.hash() == child.parent);
-        let held = || self.execution.read(|c| Some((c.get(child.parent)?.header().clone(), None)));
-        if let Some(parent) = stored.or_else(held) {
+        let stored = self.store.header(child.height.minus(1)).await;
+        if let Some(parent) = stored.filter(|(header, _)| header.hash() == child.parent) {
             return Ok(vec![parent]);
         }
+        if let Some(parent) = self.spread.own_outline(child.parent).await {
+            return Ok(vec![(parent.header, None)]);
+        }
+        if let Some(committed) = self.fetch_committed_ancestors(child).await {
+            return Ok(committed);
+        }
+        let parent = self.spread.outline(child.parent, Need::History).await.ok_or(Missing)?;
+        Ok(vec![(parent.header, None)])
+    }
+
+    async fn fetch_committed_ancestors(&self, child: &Header) -> Option<Lineage> {
+        let top = child.height.minus(1);
         let accept = async |response| {
             let Response::Headers(mut headers) = response else { return None };
             headers.truncate(limits::FETCH_HEADERS_MAX.into());
@@ -193,7 +206,7 @@ impl Ordering {
             self.host.compute(Priority::Intake, check).await
         };
         let request = Request::Headers { top, count: limits::FETCH_HEADERS_MAX };
-        self.peers.fetch(&request, None, limits::HISTORY_PATIENCE, accept).await.ok_or(Missing)
+        self.peers.fetch(&request, None, limits::HISTORY_PATIENCE, accept).await
     }
 
     /// Starts getting a committed block at once, so that several can be on their way.
