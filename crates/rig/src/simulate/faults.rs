@@ -1,6 +1,6 @@
 //! Carries out a plan's faults, and keeps to the budget: at most f validators lie or lack data.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use commonware_macros::select;
 use futures::future::join_all;
@@ -9,19 +9,16 @@ use tollway_node::Leaders;
 
 use super::{
     disk::Image,
-    machine::Machine,
+    machine::{Machine, view_of},
     plan::{Aim, Episode, Fate, Fault},
     process::{Ailments, Fuse},
     wires::{Group, Obstacle, Traffic},
     world::World,
 };
-use crate::check::Act;
+use crate::check::Moment;
 
 /// How long a crash waits for its moment, in block intervals.
 const FUSE_BLOCKS: u32 = 3;
-
-/// How often a validator that lost data is asked whether it votes again.
-const RECOVERY_POLL: Duration = Duration::from_millis(100);
 
 /// Faults this close together overlap, as far as the witnesses to a forgotten vote go.
 const OVERLAP: Duration = Duration::from_secs(3);
@@ -30,14 +27,21 @@ pub struct Saboteur {
     world: Arc<World>,
     /// Machines that some crash has in hand.
     crashed: Mutex<Group>,
-    /// Validators that have lost data or diverged, and do not vote again yet.
-    impaired: Arc<Mutex<Group>>,
+    /// By machine, the last time that it lost data or diverged.
+    losses: Mutex<BTreeMap<usize, Loss>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Loss {
+    at: Moment,
+    /// The latest in which anyone had voted.
+    view: u64,
 }
 
 impl Saboteur {
     /// Returns when every fault is over, and every machine runs.
     pub async fn run(world: Arc<World>) {
-        let saboteur = Self { world, crashed: Mutex::default(), impaired: Arc::default() };
+        let saboteur = Self { world, crashed: Mutex::default(), losses: Mutex::default() };
         let episodes = saboteur.world.plan.episodes.iter().enumerate();
         join_all(episodes.map(|(number, episode)| saboteur.play(number, episode))).await;
     }
@@ -211,44 +215,33 @@ impl Saboteur {
     fn excuse_open_votes(&self, machine: &Machine) {
         let history = &mut self.world.record.lock().history;
         let closed = history.ledger.last().map_or(0, |block| block.header.view);
-        history.vote_logs[machine.number].acts.retain(|(_, act)| match *act {
-            Act::Notarize { view, .. } | Act::Nullify { view } | Act::Finalize { view, .. } => {
-                view <= closed
-            }
-            _ => true,
-        });
+        history.vote_logs[machine.number].acts.retain(|(_, act)| view_of(act) <= Some(closed));
     }
 
-    /// Takes a place among the f for the machine, until it votes in a chain that has moved on.
+    /// Takes a place among the f for the machine, if there is one, until it has voted again and
+    /// the chain has moved on.
     fn impair(&self, machine: &Machine) -> bool {
-        let (world, number) = (self.world.clone(), machine.number);
-        if machine.peer.index() >= world.plan.validators || !world.plan.is_honest(machine.peer) {
+        let World { plan, network, .. } = &*self.world;
+        let is_bound = |it: &&Machine| it.peer.index() < plan.validators && plan.is_honest(it.peer);
+        if !is_bound(&machine) {
             return true;
         }
-        let (liars, view) = {
-            let record = world.record.lock();
-            (record.history.liars.len(), record.view)
-        };
-        let has_room = liars + self.impaired.lock().len() < world.network.faults();
-        if !has_room || !self.impaired.lock().insert(number) {
-            return false;
+        let others = self.world.machines.iter().filter(|other| other.number != machine.number);
+        let sound = others.filter(is_bound).filter(|other| self.is_sound(other));
+        let has_room = sound.count() >= network.quorum();
+        if has_room {
+            let loss = Loss { at: self.world.moment(), view: self.world.record.lock().view };
+            self.losses.lock().insert(machine.number, loss);
         }
-        let impaired = self.impaired.clone();
-        self.world.spawn(async move {
-            let has_recovered = || {
-                let tip = world.machines[number]
-                    .gateway()
-                    .filter(|it| it.status().voting)?
-                    .node
-                    .tip
-                    .get();
-                tip.filter(|tip| tip.ordered.view > view)
-            };
-            while has_recovered().is_none() {
-                world.sleep(RECOVERY_POLL).await;
-            }
-            impaired.lock().remove(&number);
-        });
-        true
+        has_room
+    }
+
+    /// Before its first vote a validator's journal is empty, which a restart must take for a loss.
+    fn is_sound(&self, machine: &Machine) -> bool {
+        let loss = self.losses.lock().get(&machine.number).copied().unwrap_or_default();
+        let record = self.world.record.lock();
+        let mut acts = record.history.vote_logs[machine.number].acts.iter();
+        acts.any(|(at, act)| *at > loss.at && view_of(act).is_some_and(|view| view > loss.view))
+            && record.history.ledger.last().map_or(0, |block| block.header.view) >= loss.view
     }
 }

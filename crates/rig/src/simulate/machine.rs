@@ -26,8 +26,12 @@ use super::{
 };
 use crate::{
     check::{Act, Heard, moment},
+    lies::Plot,
     tap::act_of,
 };
+
+/// Transfers a second. A flood's weight means nothing here, only what it is made of.
+const FLOOD_RATE: u32 = 10;
 
 pub struct Machine {
     pub number: usize,
@@ -122,7 +126,7 @@ async fn run_node(
     context: Context,
     world: Arc<World>,
     peer: PeerId,
-    link: Link,
+    mut link: Link,
     gateway: Arc<OnceLock<Gateway>>,
 ) {
     let process = context.process.clone();
@@ -136,6 +140,11 @@ async fn run_node(
         retention: world.plan.retention,
         snapshot_interval: world.plan.snapshot_interval,
     };
+    if world.plan.liars.contains(&peer.index()) {
+        let allies = world.plan.liars.iter().map(|&liar| liar as u16).collect();
+        let plot = Plot { lies: world.plan.lies.clone(), allies, flood_rate: FLOOD_RATE };
+        (link, _) = plot.corrupt(link, &host, &setup, world.seed);
+    }
     let serve = async {
         let node = tollway_node::start(context.child("parts"), host.clone(), link, setup).await;
         gateway.get_or_init(|| Gateway::start(node));
@@ -148,23 +157,36 @@ async fn run_node(
     futures::join!(serve, watch);
 }
 
-/// What the node has counted in `tollway_events_total`.
+/// What the node has counted in `tollway_events_total`, and the lies that it has told.
 pub fn events(gateway: &Gateway) -> Vec<(String, u64)> {
     let event = |line: &str| {
-        let rest = line.strip_prefix("tollway_events_total{kind=\"")?;
-        let (kind, times) = rest.split_once("\"} ")?;
-        Some((kind.to_owned(), times.parse().ok()?))
+        let (metric, rest) = line.split_once("=\"")?;
+        let (name, times) = rest.split_once("\"} ")?;
+        let name = match metric {
+            "tollway_events_total{kind" => name.to_owned(),
+            "tollway_lies_total{lie" => format!("lie: {name}"),
+            _ => return None,
+        };
+        Some((name, times.parse().ok()?))
     };
     gateway.node.host.metrics_text().lines().filter_map(event).collect()
+}
+
+/// `None` unless it is a vote.
+pub fn view_of(act: &Act) -> Option<u64> {
+    match *act {
+        Act::Notarize { view, .. } | Act::Nullify { view } | Act::Finalize { view, .. } => {
+            Some(view)
+        }
+        _ => None,
+    }
 }
 
 impl Tap {
     fn note(&self, act: Act) {
         let elapsed = self.process.true_clock.current().duration_since(start_time());
         let mut record = self.record.lock();
-        if let Act::Notarize { view, .. } | Act::Nullify { view } = act {
-            record.view = record.view.max(view);
-        }
+        record.view = record.view.max(view_of(&act).unwrap_or_default());
         let log = &mut record.history.vote_logs[self.process.machine];
         log.acts.push((moment(elapsed.unwrap_or_default()), act));
     }

@@ -8,12 +8,13 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 use tollway_node::peers::{Channel, PeerId};
-use tollway_protocol::Rules;
+use tollway_protocol::{Rules, limits::BATCH_TRANSFERS_MAX};
 
 use super::{
     process::{Fuse, Step},
     wires::{Group, Traffic},
 };
+use crate::lies::{Lie, Part};
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -22,6 +23,9 @@ pub struct Plan {
     pub has_follower: bool,
     /// Validators whose keys run on a second machine too.
     pub twins: BTreeSet<usize>,
+    /// Validators that tell all of `lies`, together.
+    pub liars: BTreeSet<usize>,
+    pub lies: Vec<Lie>,
     pub rules: Rules,
     pub snapshot_interval: u64,
     pub retention: Option<Duration>,
@@ -141,6 +145,8 @@ impl Plan {
             validators,
             has_follower: draw.dice.random_bool(0.15),
             twins,
+            liars: BTreeSet::new(),
+            lies: Vec::new(),
             rules,
             snapshot_interval: draw.one_of([1, 2, 3, 4, 8, 32]),
             retention: draw.one_of([None, Some(Duration::ZERO), Some(Duration::ZERO)]),
@@ -160,6 +166,9 @@ impl Plan {
         plan.episodes = (0..episodes).map(|_| draw.episode(plan.storm)).collect();
         plan.episodes.extend(plan.parting_of_twins(&mut draw));
         plan.episodes.sort_by_key(|episode| episode.during.start);
+        if plan.twins.is_empty() && draw.dice.random_bool(0.3) {
+            plan.add_liars(&mut draw);
+        }
         plan
     }
 
@@ -170,7 +179,19 @@ impl Plan {
     }
 
     pub fn is_honest(&self, peer: PeerId) -> bool {
-        !self.twins.contains(&peer.index())
+        !self.twins.contains(&peer.index()) && !self.liars.contains(&peer.index())
+    }
+
+    /// Lies to clients are left out, since they are told over HTTP.
+    fn add_liars(&mut self, draw: &mut Draw) {
+        let liars =
+            draw.one_of([1, self.validators, self.validators]).min((self.validators - 1) / 3);
+        self.liars = (0..self.validators).sample(&mut draw.dice, liars).into_iter().collect();
+        let lies = Lie::all().iter().copied().filter(|lie| lie.part() != Part::Client);
+        let count = draw.dice.random_range(1..=5);
+        self.lies = lies.sample(&mut draw.dice, count);
+        // Some lies fill a block.
+        self.rules.block_transfers_max = BATCH_TRANSFERS_MAX as u32;
     }
 
     /// Twins do their worst when each has half of the honest validators to itself.
