@@ -166,10 +166,10 @@ impl Host {
         self.0.collected.lock().register_collector(Box::new(collector));
     }
 
-    /// Our metrics, after those of the runtime and the engine, in the OpenMetrics text format.
+    /// Our metrics, in the OpenMetrics text format. The engine's are left out: they come to half a
+    /// megabyte on 100 validators.
     pub fn metrics_text(&self) -> String {
-        let theirs = self.0.context.metrics_text();
-        let mut text = theirs.trim_end_matches("# EOF\n").to_owned();
+        let mut text = String::new();
         encode_registry(&mut text, &self.0.collected.lock())
             .and_then(|()| encode(&mut text, &self.0.registry.lock()))
             .expect("writing to memory cannot fail");
@@ -185,7 +185,6 @@ trait Context: Send + Sync {
     fn pause(&self, duration: Duration) -> BoxFuture<'static, ()>;
     fn start(&self, label: &'static str, task: BoxFuture<'static, ()>);
     fn write(&self, folder: &'static str, name: String, text: String) -> Written<'_>;
-    fn metrics_text(&self) -> String;
 }
 
 impl<R: Runtime> Context for R {
@@ -206,9 +205,5 @@ impl<R: Runtime> Context for R {
             let (blob, _) = self.open(folder, name.as_bytes()).await?;
             blob.write_at(0, text.into_bytes(), WriteOptions::SYNC).await
         })
-    }
-
-    fn metrics_text(&self) -> String {
-        self.encode()
     }
 }

@@ -169,13 +169,11 @@ pub const STORE_DESCENDANTS_MAX: usize = 4096;
 
 // Spreading
 
-/// The shortest that a batch gathers transfers grows with the network, within these bounds.
-pub const TICK_A_VALIDATOR: Duration = Duration::from_micros(100);
-pub const TICK_MIN: Duration = Duration::from_millis(3);
+/// The least time between two batches, or two reports to a leader. Each is a message to or from
+/// every validator, so the tick grows with the network, within these bounds.
+pub const TICK_A_VALIDATOR: Duration = Duration::from_micros(80);
+pub const TICK_MIN: Duration = Duration::from_millis(2);
 pub const TICK_MAX: Duration = Duration::from_millis(10);
-
-/// How many times in one such tick a validator may tell the leader of new batches.
-pub const REPORTS_A_TICK: u32 = 3;
 
 /// Batches that one validator reports in one view.
 pub const REPORTED_BATCHES_MAX: usize = 16_384;
@@ -187,7 +185,7 @@ pub const PROPOSAL_VIEWS_AWAY_MAX: u64 = 4;
 pub const PROPOSALS_EXPANDING: usize = 16;
 
 /// For this long before a block is due, batches are cut as often as they ever are.
-pub const CUT_HASTE: Duration = Duration::from_millis(80);
+pub const CUT_HASTE: Duration = Duration::from_millis(65);
 
 /// A block takes batches whole, so they must be small beside its budget if it is to be filled.
 pub const BATCHES_A_BUDGET_MIN: u32 = 16;
@@ -212,6 +210,9 @@ pub const FORGER_SHUNNED: Duration = Duration::from_secs(30);
 
 /// How long before its block is due a leader starts hearing from the others.
 pub const HOLDINGS_LEAD: Duration = Duration::from_millis(150);
+
+/// For this long before a block is due, its leader hears from each validator every tick.
+pub const HOLDINGS_HASTE: Duration = Duration::from_millis(25);
 
 /// How long a leader whose block is due waits for a quorum to report.
 pub const HOLDINGS_WAIT: Duration = Duration::from_millis(100);

@@ -18,6 +18,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 pub use link::{Channel, Directory, Inbox, Link, Outbox, PeerId, To, bridge};
 pub use message::{Numbered, Request, Response};
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
 use tollway_protocol::{Timestamp, decode, encode};
 
@@ -35,15 +36,20 @@ struct Shared {
     inboxes: Mutex<Vec<Option<Inbox>>>,
     last_heard_ms: Arc<[AtomicU64]>,
     asked: Mutex<HashMap<(PeerId, u64), oneshot::Sender<Response>>>,
+    sent: Counter,
 }
 
 impl Peers {
     pub fn start(host: Host, link: Link, me: PeerId, validators: usize) -> Self {
         let Link { directory, outbox, inboxes } = link;
         let last_heard_ms: Arc<[_]> = directory.keys().iter().map(|_| AtomicU64::new(0)).collect();
+        let received: Counter =
+            host.metric("received_bytes", "Bytes from peers", Counter::default());
         let noted = inboxes.map(|inbox| {
             let (host, last_heard_ms) = (host.clone(), last_heard_ms.clone());
-            let note = move |(peer, _): &(PeerId, Bytes)| {
+            let received = received.clone();
+            let note = move |(peer, bytes): &(PeerId, Bytes)| {
+                received.inc_by(bytes.len() as u64);
                 last_heard_ms[peer.index()].store(host.now().0, Relaxed);
             };
             Some(inbox.inspect(note).boxed())
@@ -57,6 +63,7 @@ impl Peers {
             inboxes: Mutex::new(noted.into()),
             last_heard_ms,
             asked: Mutex::default(),
+            sent: host.metric("sent_bytes", "Bytes addressed to peers", Counter::default()),
         }));
         host.spawn("responses", peers.clone().take_responses());
         peers
@@ -102,7 +109,14 @@ impl Peers {
     }
 
     pub fn send(&self, to: To, channel: Channel, bytes: impl Into<Bytes>) {
-        self.0.outbox.send(to, channel, bytes.into());
+        let bytes = bytes.into();
+        let copies = match &to {
+            To::All => self.0.last_heard_ms.len() - 1,
+            To::One(_) => 1,
+            To::Some(peers) => peers.len(),
+        };
+        self.0.sent.inc_by((copies * bytes.len()) as u64);
+        self.0.outbox.send(to, channel, bytes);
     }
 
     pub fn block(&self, peer: PeerId, offence: &str) {

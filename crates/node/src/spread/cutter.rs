@@ -19,8 +19,7 @@ impl Spread {
             self.uncut.until(|uncut| !uncut.is_empty()).await;
             let started = self.host.clock();
             let full = self.uncut.until(|uncut| uncut.len() >= BATCH_TRANSFERS_MAX);
-            let spare = self.next_block_in().saturating_sub(limits::CUT_HASTE);
-            self.host.timeout(spare * 2 / 3 + self.tick(), full).await;
+            self.host.timeout(self.patience(limits::CUT_HASTE), full).await;
 
             let transfers = self.uncut.update(std::mem::take);
             let length_max = (self.execution.budget() / limits::BATCHES_A_BUDGET_MIN) as usize;

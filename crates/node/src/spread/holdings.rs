@@ -5,11 +5,11 @@
 //! batch to the leader alone, and even if f of those reports are lies, f + 1 honest validators can
 //! supply the rest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, hash_map::Entry};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_macros::select;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use futures::StreamExt;
 use tollway_ledger::throttle;
 use tollway_protocol::{Hash, Height, decode, encode};
@@ -46,32 +46,47 @@ struct Report {
 }
 
 #[derive(Default)]
-pub struct Reports(BTreeMap<PeerId, Report>);
+pub struct Reports {
+    latest: BTreeMap<PeerId, Report>,
+    /// How many of those reports have each batch. It is kept up as they come, since a leader has
+    /// no time to count when its block is due.
+    holders: HashMap<HalfName, usize>,
+}
 
 impl Reports {
     fn add(&mut self, validator: PeerId, holdings: Holdings) {
-        let report = self.0.entry(validator).or_default();
+        let report = self.latest.entry(validator).or_default();
         if report.view != holdings.view {
-            report.batches.clear();
+            for name in report.batches.drain() {
+                if let Entry::Occupied(mut holders) = self.holders.entry(name) {
+                    *holders.get_mut() -= 1;
+                    if *holders.get() == 0 {
+                        holders.remove();
+                    }
+                }
+            }
         }
         let room = limits::REPORTED_BATCHES_MAX.saturating_sub(report.batches.len());
-        report.batches.extend(holdings.batches.into_iter().take(room));
+        for name in holdings.batches.into_iter().take(room) {
+            if report.batches.insert(name) {
+                *self.holders.entry(name).or_default() += 1;
+            }
+        }
         (report.view, report.executed, report.budget) =
             (holdings.view, holdings.executed, holdings.budget);
     }
 
     fn of_view(&self, view: u64) -> impl Iterator<Item = &Report> {
-        self.0.values().filter(move |report| report.view == view)
+        self.latest.values().filter(move |report| report.view == view)
     }
 
     pub fn reporters(&self, view: u64) -> usize {
         self.of_view(view).count()
     }
 
-    /// Whether `others` validators say that they hold the batch.
-    pub fn is_held(&self, view: u64, name: Hash, others: usize) -> bool {
-        let holders = self.of_view(view).filter(|report| report.batches.contains(&half_name(name)));
-        holders.take(others).count() == others
+    /// How many other validators say that they hold the batch.
+    pub fn holders(&self, name: Hash) -> usize {
+        self.holders.get(&half_name(name)).copied().unwrap_or_default()
     }
 
     /// The size of block that a quorum can execute, this node's `own` budget among them.
@@ -82,7 +97,7 @@ impl Reports {
     }
 
     pub fn executed_by(&self, validator: PeerId) -> Option<Height> {
-        Some(self.0.get(&validator)?.executed)
+        Some(self.latest.get(&validator)?.executed)
     }
 }
 
@@ -97,7 +112,7 @@ impl Spread {
         }
     }
 
-    /// Reports the whole pool shortly before the block is due, and then each arrival. Never ends.
+    /// Reports the whole pool shortly before the block is due, and then what arrives. Never ends.
     async fn report_in(&self, view: u64) {
         self.host.sleep(self.next_block_in().saturating_sub(limits::HOLDINGS_LEAD)).await;
         let leader = self.leaders.of(view);
@@ -113,7 +128,7 @@ impl Spread {
             let holdings = Holdings { view, executed, budget, batches };
             self.peers.send(To::One(leader), Channel::Holdings, encode(&holdings));
             reported = arrivals;
-            self.host.sleep(self.tick() / limits::REPORTS_A_TICK).await;
+            self.host.sleep(self.patience(limits::HOLDINGS_HASTE)).await;
             self.pool.until(|pool| pool.arrivals() > reported).await;
         }
         std::future::pending().await
@@ -127,6 +142,47 @@ impl Spread {
             {
                 self.reports.update(|reports| reports.add(peer, holdings));
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn holdings(view: u64, budget: u32, names: &[Hash]) -> Holdings {
+        let batches = names.iter().copied().map(half_name).collect();
+        Holdings { view, executed: Height::GENESIS, budget, batches }
+    }
+
+    #[test]
+    fn a_validator_counts_once_however_often_it_reports_a_batch() {
+        let (mut reports, name) = (Reports::default(), Hash::of(&[b"batch"]));
+        reports.add(PeerId(1), holdings(7, 0, &[name, name]));
+        reports.add(PeerId(1), holdings(7, 0, &[name]));
+        reports.add(PeerId(1), holdings(8, 0, &[name]));
+        assert_eq!(reports.holders(name), 1);
+        reports.add(PeerId(2), holdings(8, 0, &[name]));
+        assert_eq!(reports.holders(name), 2);
+    }
+
+    #[test]
+    fn a_report_for_another_view_replaces_the_last() {
+        let (mut reports, name) = (Reports::default(), Hash::of(&[b"batch"]));
+        reports.add(PeerId(1), holdings(7, 0, &[name]));
+        reports.add(PeerId(1), holdings(11, 0, &[]));
+        assert_eq!((reports.holders(name), reports.reporters(7)), (0, 0));
+        assert!(reports.holders.is_empty());
+    }
+
+    #[test]
+    fn one_validator_of_four_can_neither_lower_nor_raise_the_budget() {
+        for lie in [0, u32::MAX] {
+            let mut reports = Reports::default();
+            reports.add(PeerId(1), holdings(7, 50_000, &[]));
+            reports.add(PeerId(2), holdings(7, 50_000, &[]));
+            reports.add(PeerId(3), holdings(7, lie, &[]));
+            assert_eq!(reports.budget(7, 50_000, 3), 50_000);
         }
     }
 }

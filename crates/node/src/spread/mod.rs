@@ -163,9 +163,8 @@ impl Spread {
                 transfers: budget.unbounded_shr(halvings).into(),
                 batches: rules.block_batches_max.into(),
             };
-            let is_eligible = |name| {
-                !named.contains(&name) && (*CODED || reports.is_held(view, name, quorum - 1))
-            };
+            let is_eligible =
+                |name| !named.contains(&name) && (*CODED || reports.holders(name) + 1 >= quorum);
             self.pool.read(|pool| pool.select(room, is_eligible))
         })
     }
@@ -207,10 +206,13 @@ impl Spread {
         self.reports.read(|reports| reports.executed_by(peer))
     }
 
-    /// The shortest that a batch gathers transfers. Each costs a message to every validator.
-    fn tick(&self) -> Duration {
+    /// How long to gather before sending. Only what is sent in the last moments before a block has
+    /// to be quick: within `haste` of it this is one tick, and until then most of the time to spare.
+    fn patience(&self, haste: Duration) -> Duration {
         let validators = self.network.validators().len() as u32;
-        (limits::TICK_A_VALIDATOR * validators).clamp(limits::TICK_MIN, limits::TICK_MAX)
+        let tick =
+            (limits::TICK_A_VALIDATOR * validators).clamp(limits::TICK_MIN, limits::TICK_MAX);
+        self.next_block_in().saturating_sub(haste) * 2 / 3 + tick
     }
 
     /// The time until the next block is due, by this node's clock.
