@@ -87,10 +87,11 @@ impl From<Amount> for String {
 }
 
 impl TryFrom<String> for Amount {
-    type Error = ParseIntError;
+    type Error = crate::Malformed;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
-        text.parse()
+        let is_plain = text.len() <= 20 && !text.starts_with('+');
+        text.parse().ok().filter(|_| is_plain).ok_or(crate::Malformed("amount"))
     }
 }
 

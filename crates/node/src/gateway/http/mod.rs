@@ -5,6 +5,7 @@
 mod allowance;
 mod blocks;
 mod bounds;
+mod document;
 mod history;
 mod problem;
 mod reads;
@@ -30,13 +31,6 @@ pub use self::{
 };
 use super::{Gateway, Rejection};
 
-#[derive(OpenApi)]
-#[openapi(info(
-    title = "Tollway",
-    description = "Submit signed transfers, wait for their commit certificates, and read the ledger."
-))]
-struct Document;
-
 #[derive(Clone)]
 struct Api {
     gateway: Gateway,
@@ -45,7 +39,7 @@ struct Api {
 
 pub fn router(gateway: Gateway) -> Router {
     let api = Api { gateway, bounds: Arc::default() };
-    let (router, document) = OpenApiRouter::with_openapi(Document::openapi())
+    let (router, document) = OpenApiRouter::with_openapi(document::Document::openapi())
         .routes(routes!(reads::account))
         .routes(routes!(reads::transfer))
         .routes(routes!(reads::balances))
@@ -61,7 +55,7 @@ pub fn router(gateway: Gateway) -> Router {
         .routes(routes!(reads::genesis))
         .routes(routes!(reads::metrics))
         .split_for_parts();
-    let document = Arc::new(document);
+    let document = Arc::new(document::make_exact(&document, api.gateway.node.network.id()));
     router
         .route("/v1/openapi.json", get(async move || Json(document.as_ref().clone())))
         .route("/", get(Html(include_str!("index.html"))))
