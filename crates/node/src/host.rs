@@ -54,6 +54,7 @@ pub struct Host(Arc<Shared>);
 
 struct Shared {
     context: Box<dyn Context>,
+    wall_clock: Box<dyn Fn() -> SystemTime + Send + Sync>,
     workers: Workers,
     dice: Mutex<ChaCha8Rng>,
     registry: Mutex<Registry>,
@@ -63,10 +64,21 @@ struct Shared {
 
 impl Host {
     /// Tasks end with the task that owns `context`.
-    pub fn new(mut context: impl Runtime, workers: Workers) -> Self {
+    pub fn new(context: impl Runtime, workers: Workers) -> Self {
+        let clock = context.child("wall_clock");
+        Self::with_wall_clock(context, workers, move || clock.current())
+    }
+
+    /// For a machine whose time of day can be set, while the clock of `context` runs on evenly.
+    pub fn with_wall_clock(
+        mut context: impl Runtime,
+        workers: Workers,
+        wall_clock: impl Fn() -> SystemTime + Send + Sync + 'static,
+    ) -> Self {
         Self(Arc::new(Shared {
             dice: Mutex::new(ChaCha8Rng::from_rng(&mut context)),
             context: Box::new(context),
+            wall_clock: Box::new(wall_clock),
             workers,
             registry: Mutex::new(Registry::with_prefix("tollway")),
             collected: Mutex::default(),
@@ -74,15 +86,17 @@ impl Host {
         }))
     }
 
+    /// The time of day, for block times and expiries. It can jump either way.
     pub fn now(&self) -> Timestamp {
-        self.clock().into()
+        (self.0.wall_clock)().into()
     }
 
+    /// For timing things. It never jumps, so it drifts from [`Self::now`].
     pub fn clock(&self) -> SystemTime {
         self.0.context.clock()
     }
 
-    /// The time since `start`, or zero if the clock was set back.
+    /// The time since `start`, which was read from [`Self::clock`].
     pub fn since(&self, start: SystemTime) -> Duration {
         self.clock().duration_since(start).unwrap_or_default()
     }

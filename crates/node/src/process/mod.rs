@@ -8,6 +8,7 @@ mod config;
 mod folder;
 mod logs;
 pub mod secret_file;
+mod steady;
 mod stop;
 mod transport;
 mod vitals;
@@ -17,6 +18,7 @@ use std::{
     num::NonZeroUsize,
     path::{Path, PathBuf},
     sync::Arc,
+    time::SystemTime,
 };
 
 use anyhow::{Context, Result, anyhow};
@@ -79,6 +81,7 @@ pub fn run(
     let identity = setup.secret.identity.public();
     let threads = options.threads.or(config.threads).map(NonZeroUsize::get);
     let threads = threads.unwrap_or_else(|| workers::default_threads(&config, identity));
+    let workers = workers::start(threads)?;
     let runtime = runtime::Config::new()
         .with_storage_directory(&data)
         .with_worker_threads(threads.clamp(2, limits::SOCKET_THREADS_MAX))
@@ -86,8 +89,9 @@ pub fn run(
         .with_connect_timeout(limits::CONNECT_TIMEOUT)
         .with_read_write_timeout(limits::CONNECTION_SILENCE);
     runtime::Runner::new(runtime).start(async |context| {
+        let context = steady::Steady(context);
         let mut signals = StopSignals::listen()?;
-        let host = Host::new(context.child("host"), workers::start(threads)?);
+        let host = Host::with_wall_clock(context.child("host"), workers, SystemTime::now);
         host.collect(vitals::Vitals { data: data.clone() });
         let serve = async {
             let link = transport::connect(context.child("transport"), &config, &setup.network, &setup.secret.identity)?;

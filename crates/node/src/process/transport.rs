@@ -2,13 +2,13 @@
 
 use std::{num::NonZeroUsize, time::Duration};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context, Result};
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{ChaCha20Poly1305, ed25519};
 use commonware_p2p::{
     Address, AddressableManager, AddressableTrackedPeers, Ingress, authenticated::lookup,
 };
-use commonware_runtime::{Quota, tokio::Context};
+use commonware_runtime::Quota;
 use commonware_stream::{
     cups::{self, Cups},
     sake::{self, Sake},
@@ -16,7 +16,7 @@ use commonware_stream::{
 use commonware_utils::{NZU32, NZUsize, ordered::Map};
 use tollway_protocol::{Network, PublicKey, SecretKey};
 
-use super::Config;
+use super::{Config, steady::Steady};
 use crate::{
     limits,
     peers::{Channel, Directory, Link, bridge},
@@ -31,7 +31,7 @@ const NOWHERE: std::net::SocketAddr =
     std::net::SocketAddr::V4(std::net::SocketAddrV4::new(std::net::Ipv4Addr::UNSPECIFIED, 0));
 
 pub fn connect(
-    context: Context,
+    context: Steady,
     config: &Config,
     network: &Network,
     identity: &SecretKey,
