@@ -94,14 +94,14 @@ pub fn run(
         let host = Host::with_wall_clock(context.child("host"), workers, SystemTime::now);
         host.collect(vitals::Vitals { data: data.clone() });
         let serve = async {
-            let link = transport::connect(context.child("transport"), &config, &setup.network, &setup.secret.identity)?;
+            let link = transport::connect(context.child("transport"), &config, &setup)?;
             let link = wrap_link(link, &host, &setup);
             let network = setup.network.id();
             let node = crate::start(context.child("node"), host.clone(), link, setup).await;
             host.collect(vitals::Membership(node.clone()));
             let statements = config.history.statements.then(|| data.join("statements"));
             let router = wrap_router(router(node.clone(), statements), &node);
-            tracing::info!(%network, %identity, validator = node.validator, api = %config.api.listen, threads, "started");
+            tracing::info!(%network, %identity, api = %config.api.listen, threads, "started");
             http::serve(router, tokio::net::TcpListener::from_std(api)?, tls).await;
             Err(anyhow!("the API's listener closed"))
         };

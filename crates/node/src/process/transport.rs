@@ -1,6 +1,10 @@
 //! Authenticated, encrypted connections to the peers in the configuration.
 
-use std::{num::NonZeroUsize, time::Duration};
+use std::{
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    num::NonZeroUsize,
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use commonware_codec::{Copying, DecodeExt};
@@ -18,7 +22,7 @@ use tollway_protocol::{Network, PublicKey, SecretKey};
 
 use super::{Config, steady::Steady};
 use crate::{
-    limits,
+    Setup, limits,
     peers::{Channel, Directory, Link, bridge},
 };
 
@@ -27,15 +31,10 @@ use crate::{
 const CLOCK_SKEW_MAX: Duration = Duration::from_hours(24 * 365);
 
 /// Stands where the transport wants an address that it will not use.
-const NOWHERE: std::net::SocketAddr =
-    std::net::SocketAddr::V4(std::net::SocketAddrV4::new(std::net::Ipv4Addr::UNSPECIFIED, 0));
+const NOWHERE: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
-pub fn connect(
-    context: Steady,
-    config: &Config,
-    network: &Network,
-    identity: &SecretKey,
-) -> Result<Link> {
+pub fn connect(context: Steady, config: &Config, setup: &Setup) -> Result<Link> {
+    let (network, identity) = (&setup.network, &setup.secret.identity);
     let me = identity.public();
     let mut followers: Vec<_> = config.followers.iter().map(|follower| follower.identity).collect();
     let is_validator = network.validators().iter().any(|validator| validator.identity == me);
