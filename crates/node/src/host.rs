@@ -36,7 +36,7 @@ pub enum Priority {
     Vote,
     /// Checking what clients and peers send.
     Intake,
-    /// Execution, snapshots and history.
+    /// Execution, restoring snapshots, and history.
     Background,
 }
 

@@ -98,8 +98,8 @@ impl Snapshots {
         let mut draft = self.must("begin a snapshot", Draft::begin(&**shelf, height)).await;
         for number in 0..state.chunks() {
             let state = state.clone();
-            let chunk = match host.compute(Priority::Background, move || state.chunk(number)).await
-            {
+            // In the executor's pool, each of these short jobs would wait for a whole block.
+            let chunk = match host.compute(Priority::Intake, move || state.chunk(number)).await {
                 Ok(chunk) => chunk,
                 Err(damaged) => {
                     self.discard(height).await;
