@@ -20,3 +20,9 @@ NAT. One dial goes out every 10 ms, and a peer is tried again after 250 to 500 m
   handshakes open to anyone, so the guide asks for a firewall on the peer port.
 - A peer that the engine blocks is kept out for 5 s rather than hours. An honest node with a damaged
   disk can earn a block, and the quorum may need it next.
+
+**Measured** once, with 100 validators and 12 million accounts on one 32-core machine, idle, in a
+dev build. The machine was shared and badly overloaded (load average 100 to 270), so the times are
+ceilings. All 4,950 connections were up by the first sample after the last node had started, 32 s
+from launch. The first block came at 40 s. A killed node had its 99 connections back within 3.5 s of
+starting. Private memory settled at about 310 MB a node, after a peak of 396 MB while starting.

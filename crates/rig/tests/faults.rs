@@ -28,3 +28,15 @@ fn a_seed_of_faults_breaks_no_promise() {
     }
     assert!(out.path().join("timeline.svg").exists());
 }
+
+/// This seed sets two clocks 90 s ahead for a moment each, which once stopped the chain.
+#[test]
+fn correcting_a_clock_that_ran_ahead_breaks_no_promise() {
+    let run = Command::new(env!("CARGO_BIN_EXE_tollway-rig"))
+        .args("faults --seed 23 --seconds 60 --rate 500".split(' '))
+        .env("TOLLWAY_PROGRAM", tollway_rig::local::tollway().unwrap())
+        .output()
+        .unwrap();
+    let said = String::from_utf8_lossy(&[run.stdout, run.stderr].concat()).into_owned();
+    assert!(run.status.success() && said.contains("skew 90000 ms"), "{said}");
+}

@@ -55,7 +55,7 @@ pub struct Options {
     /// How long validators keep blocks, such as 90s, 2h or forever.
     #[arg(long, default_value_t = History::default().retention)]
     retention: Retention,
-    /// How often a node saves its state.
+    /// The least time between two snapshots of a node's state.
     #[arg(long, default_value_t = History::default().snapshot_interval)]
     snapshot_interval: humantime::Duration,
     /// Any text. With it and --burn-rounds, the same options give the same folder on any machine.

@@ -1,7 +1,7 @@
-use std::{fs, net::TcpListener};
+use std::{fs, net::TcpListener, process::Command};
 
 use tempfile::tempdir;
-use tollway_node::process::{Config, Folder, TlsFiles};
+use tollway_node::process::{self, Config, Folder, Options, TlsFiles};
 use tollway_protocol::{Height, SecretKey};
 
 use crate::program::{eventually, exit_of, fail, network, running_network};
@@ -110,6 +110,29 @@ async fn a_node_that_cannot_write_exits_with_a_failure_and_says_why() {
     assert_eq!(exit_of(network.process(0).unwrap()).await.code(), Some(1));
     let log = fs::read_to_string(network.log_path(0)).unwrap();
     assert!(log.lines().any(|line| line.starts_with("error:") && line.contains("block")), "{log}");
+}
+
+/// The program has no way to be made to panic, so this test runs itself as the node.
+#[tokio::test]
+async fn a_panic_in_any_task_ends_the_process() {
+    const NODE_DIR: &str = "TOLLWAY_TEST_PANICKING_NODE";
+    if let Some(dir) = std::env::var_os(NODE_DIR) {
+        let options = Options { dir: dir.into(), threads: None, until_stdin_closes: false };
+        let plant = |router, _: &_| {
+            tokio::spawn(async { panic!("planted") });
+            router
+        };
+        let node = std::thread::spawn(move || process::run(&options, |link, _, _| link, plant));
+        return drop(node.join());
+    }
+    let root = tempdir().unwrap();
+    let mut network = network(root.path(), "");
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.arg("a_panic_in_any_task").env(NODE_DIR, network.folder().node_path(0));
+    network.start_as(0, command).unwrap();
+    assert_eq!(exit_of(network.process(0).unwrap()).await.code(), Some(101));
+    let log = fs::read_to_string(network.log_path(0)).unwrap();
+    assert!(log.contains("the node stops") && log.contains("planted"), "{log}");
 }
 
 #[tokio::test]
