@@ -2,6 +2,8 @@
 //!
 //!     cargo run --release --example block_log -- FOLDER [GIGABYTES]
 
+#![expect(clippy::disallowed_methods, reason = "it times a real disk")]
+
 use std::{
     path::Path,
     sync::Arc,

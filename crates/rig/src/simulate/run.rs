@@ -147,7 +147,7 @@ impl World {
         self.insist("vouch for a new block", has_vouched).await?;
         self.insist("have a payment ordered", || self.ride(Some(machine))).await?;
         let now = self.moment();
-        self.diary(|diary| diary.calm = Vec::from([now..now]));
+        self.diary(|diary| diary.calm = std::iter::once(now..now).collect());
 
         self.copy_ledger().await;
         let top = self.ledger_height();

@@ -204,6 +204,7 @@ fn real_files_survive_damage_even_to_the_runtimes_own_header() {
 }
 
 #[test]
+#[expect(clippy::disallowed_methods, reason = "the race is between real threads")]
 fn reads_that_race_with_pruning_lose_nothing_else_and_keep_few_files_open() {
     let (folder, blocks) = (tempfile::tempdir().unwrap(), chain(150, 2, 40));
     on_real_files(folder.path(), TINY, async |store| keep_now(&store, &blocks, 1).await);
