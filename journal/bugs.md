@@ -16,3 +16,6 @@ What went wrong, and what found it.
   every sender refused alike. A node supposed eight cores whatever it had, learned only from blocks of 512
   transfers or more, and never let a budget fall below 1,024. All three now follow from its threads and
   the burn, and batches are cut small enough to fill a small block. Found by the overload tests.
+- **A clock that was set back left its node deaf** while it went on saying that it was voting. Two
+  such nodes of four, one after the other, stopped the chain for 90 s. Found by `tollway-rig faults`,
+  seeds 12 and 23, as starved senders and a network that did not converge.

@@ -1,0 +1,28 @@
+# A checker that knows only the promises
+
+**The problem.** Tests written beside the code share its beliefs. The promises are about what clients
+hear while nodes fail, so they had to be checked from there, by code that has not seen the node's.
+
+**What was chosen.**
+
+- *A history is a plain value, and the check is a pure function of it.* Real processes, remote
+  machines and a simulation can all fill one, and a saved history can be judged again.
+- *No search for an order.* A certificate names its position and a read names its height, so one
+  replay of the ledger says what every answer should have been.
+- *Time is compared only within one recording.* Freshness needs "this certificate arrived before that
+  read left", which one monotonic clock can say and two machines' clocks cannot.
+- *Faults are stated, not undone.* They overlap, so each step works out what every node should be from
+  the faults in force. Ending a pause cannot then revive a node that a later fault has killed.
+- *Clock skew replaces `clock_gettime` in the rig's own program.* A setting in the node would have
+  skewed only the node's reading of the time, and not the engine's or the transport's. It would also
+  have put misbehaviour into `tollway`.
+- *Link faults act on messages, inside the process.* That gives one-way partitions and loss with no
+  proxies and no privileges. The price is that connections never break.
+
+**Wrong guesses.**
+
+- The checker first took `duplicate` to mean "already ordered", as the code's own message says, and
+  failed its first runs on that. `docs/api.md` also allows it for a rival that is only pending. The check
+  now demands an ordered twin, or that other terms were really sent under that id.
+- In two early runs no node would hand over one block, and the checker reported all that came after
+  as lost. The recorder now says when it could not copy the ledger to its end.
