@@ -16,8 +16,11 @@ pub const PEER_SILENCE: Duration = Duration::from_secs(3);
 /// How long one peer has to answer a request for data.
 pub const FETCH_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// How many peers are asked for the same data at once.
-pub const FETCH_PEERS_MAX: usize = 4;
+/// For every so many peers that are being asked for the same data, the next waits as long again.
+pub const FETCH_PEERS_A_PACE: usize = 4;
+
+/// For how long a peer that kept a request waiting is asked after the others.
+pub const STALLER_MEMORY: Duration = Duration::from_secs(30);
 
 /// The pause after a peer says that it lacks the data, which may still be on its way there.
 pub const FETCH_PAUSE: Duration = Duration::from_millis(5);
@@ -190,6 +193,10 @@ pub const CUT_HASTE: Duration = Duration::from_millis(65);
 /// A block takes batches whole, so they must be small beside its budget if it is to be filled.
 pub const BATCHES_A_BUDGET_MIN: u32 = 16;
 
+/// A batch gathers a tick longer for every so many that its lane has waiting, so that a pause of
+/// the chain does not take an honest lane over its limit of short batches.
+pub const CUT_BATCHES_A_TICK: u64 = 32;
+
 /// Signatures checked in one go. More gain little, and keep the first waiting.
 pub const CHECK_TOGETHER_TRANSFERS: usize = 1024;
 
@@ -198,6 +205,11 @@ pub const POOL_BLOCKS: u64 = 4;
 
 /// A block's worth, at least, so that a node which executes slowly still holds what others order.
 pub const POOL_BUDGET_MIN: u64 = 100_000;
+
+/// Beyond its equal part of the pool's batches, and this many at most, a lane's must be this long
+/// on average. Every batch costs each validator's report a name, however little is in it.
+pub const POOL_SHORT_BATCHES_A_LANE: u64 = 1024;
+pub const POOL_LONG_BATCH_TRANSFERS: u64 = 256;
 
 /// A batch that this many blocks have passed over is dropped. Its gateway offers it again.
 pub const POOL_AGE_BLOCKS: u64 = 16;
@@ -306,6 +318,12 @@ pub const RETENTION_SLACK: Duration = Duration::from_secs(20);
 pub const BACKFILL_BYTES_A_SECOND: f64 = 40e6;
 pub const BACKFILL_CHECK: Duration = Duration::from_secs(1);
 pub const BACKFILL_RETRY: Duration = Duration::from_secs(10);
+
+/// The longest honest request: one for the most batches, each a number and a name.
+pub const REQUEST_BYTES_MAX: usize = 64 + FETCH_BATCHES_MAX * 36;
+
+/// The least time between two testimonies to one peer, each a hundred times its request's length.
+pub const TESTIMONY_GAP: Duration = Duration::from_millis(50);
 
 /// Requests from one peer that wait to be answered.
 pub const REQUESTS_A_PEER: usize = 64;

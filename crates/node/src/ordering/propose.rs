@@ -88,9 +88,11 @@ impl Ordering {
     }
 
     fn fill(&self, reserve: &Reserve, time: Timestamp, candidates: Vec<Pooled>) -> (Body, Summary) {
-        let is_sound = |Pooled { batch, is_checked }: &Pooled| {
+        let is_sound = |Pooled { batch, checked_below }: &Pooled| {
+            let unchecked =
+                batch.transfers().iter().filter(|t| t.transfer.from.0 >= *checked_below);
             let is_sound =
-                *is_checked || are_signed(&self.network, reserve.base(), batch.transfers());
+                *checked_below == u32::MAX || are_signed(&self.network, reserve.base(), unchecked);
             if !is_sound {
                 self.spread.discard(batch.name());
             }

@@ -93,11 +93,12 @@ impl Ordering {
             Some(&(_, code)) => return Err(Objection::Transfer(code)),
             None => {}
         }
-        let parts = block.parts().zip(self.spread.checked(block));
-        let unchecked =
-            parts.filter(|(_, is_checked)| !is_checked).flat_map(|((entry, batch), _)| {
-                entry.places().map(|place| &batch.transfers()[usize::from(place)])
-            });
+        let parts = block.parts().zip(self.spread.checked_below(block));
+        let parts = parts.filter(|&(_, checked_below)| checked_below < u32::MAX);
+        let unchecked = parts.flat_map(|((entry, batch), checked_below)| {
+            let kept = entry.places().map(|place| &batch.transfers()[usize::from(place)]);
+            kept.filter(move |signed| signed.transfer.from.0 >= checked_below)
+        });
         let unchecked: Vec<_> = unchecked.collect();
         let are_sound = unchecked
             .par_chunks(limits::CHECK_TOGETHER_TRANSFERS)

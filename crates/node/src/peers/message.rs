@@ -16,7 +16,7 @@ pub struct Numbered<T> {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
     Outline(Hash),
-    /// Batches of a block, each by the number of its entry and by its name.
+    /// Batches of a block, each by the number of its entry and by its name, in ascending order.
     Batches {
         block: Hash,
         wanted: Vec<(u32, Hash)>,
@@ -38,6 +38,7 @@ pub enum Response {
     /// The peer does not have it.
     Nothing,
     Outline(Outline),
+    /// One for each that was wanted, and empty for each that the peer lacks.
     Batches(Vec<Bytes>),
     Headers(Vec<(Header, Option<Finalization>)>),
     Testimony(Testimony),

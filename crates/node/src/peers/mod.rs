@@ -35,6 +35,8 @@ struct Shared {
     outbox: Arc<dyn Outbox>,
     inboxes: Mutex<Vec<Option<Inbox>>>,
     last_heard_ms: Arc<[AtomicU64]>,
+    /// When each peer last kept a fetch waiting.
+    stalled_at: Mutex<Vec<Timestamp>>,
     asked: Mutex<HashMap<(PeerId, u64), oneshot::Sender<Response>>>,
     sent: Counter,
 }
@@ -61,6 +63,7 @@ impl Peers {
             directory,
             outbox,
             inboxes: Mutex::new(noted.into()),
+            stalled_at: Mutex::new(vec![Timestamp(0); last_heard_ms.len()]),
             last_heard_ms,
             asked: Mutex::default(),
             sent: host.metric("sent_bytes", "Bytes addressed to peers", Counter::default()),
@@ -86,11 +89,14 @@ impl Peers {
         (0..self.0.validators as u16).map(PeerId)
     }
 
-    /// Every other node, followers included: in random order, those heard from lately first.
+    /// Every other node, followers included: in random order, but the silent and the slow last.
     pub fn shuffled(&self) -> Vec<PeerId> {
         let all = (0..self.0.last_heard_ms.len() as u16).map(PeerId);
         let mut others: Vec<_> = all.filter(|&peer| peer != self.me()).collect();
-        others.sort_by_cached_key(|&peer| (self.is_silent(peer), self.0.host.random()));
+        let (host, stalled_at) = (&self.0.host, self.0.stalled_at.lock());
+        let now = host.now();
+        let stalls = |peer: PeerId| now.since(stalled_at[peer.index()]) < limits::STALLER_MEMORY;
+        others.sort_by_cached_key(|&peer| (self.is_silent(peer), stalls(peer), host.random()));
         others
     }
 
@@ -137,7 +143,8 @@ impl Peers {
 
     /// Asks node after node until `accept` takes an answer, or all have been asked.
     ///
-    /// A peer that stalls costs only `patience`, after which the next is asked as well.
+    /// A peer that stalls costs only `patience`, after which the next is asked as well. The pace
+    /// slackens in case they are all merely busy, but never stops: a few liars could stop it.
     pub async fn fetch<T, Accepted: Future<Output = Option<T>>>(
         &self,
         request: &Request,
@@ -149,14 +156,17 @@ impl Peers {
         let mut unasked = first.into_iter().chain(self.shuffled());
         let mut waiting = FuturesUnordered::new();
         loop {
-            if waiting.len() < limits::FETCH_PEERS_MAX
-                && let Some(peer) = unasked.next()
-            {
-                waiting.push(self.ask(peer, request.clone(), limits::FETCH_TIMEOUT));
-            }
+            let next = unasked.next();
+            waiting.extend(next.map(|peer| self.ask(peer, request.clone(), limits::FETCH_TIMEOUT)));
+            let pause = patience * waiting.len().div_ceil(limits::FETCH_PEERS_A_PACE).max(1) as u32;
             let response = select! {
                 response = waiting.next() => response?,
-                _ = self.0.host.sleep(patience) => continue,
+                _ = self.0.host.sleep(pause) => {
+                    if let Some(peer) = next {
+                        self.0.stalled_at.lock()[peer.index()] = self.0.host.now();
+                    }
+                    continue;
+                },
             };
             if let Some(accepted) = accept(response.unwrap_or(Response::Nothing)).await {
                 return Some(accepted);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use tokio::sync::mpsc;
-use tollway_protocol::{Hash, Height, decode};
+use tollway_protocol::{Hash, Height, Timestamp, decode};
 
 use super::Snapshots;
 use crate::{
@@ -25,11 +25,23 @@ pub async fn serve(ordering: Ordering, snapshots: Snapshots) {
     };
     let queues: Vec<_> = (0..peers.directory().keys().len()).map(open_queue).collect();
 
+    let mut testified_at = vec![Timestamp(0); queues.len()];
+
     let mut inbox = peers.take_inbox(Channel::Requests);
     while let Some((peer, bytes)) = inbox.next().await {
+        if bytes.len() > limits::REQUEST_BYTES_MAX {
+            continue;
+        }
         let Ok(Numbered { number, body }) = decode(&bytes) else { continue };
         let response = match body {
-            Request::Testimony => Response::Testimony(witness.testify(peer)),
+            Request::Testimony => {
+                let (now, last) = (host.now(), &mut testified_at[peer.index()]);
+                if (*last..last.plus(limits::TESTIMONY_GAP)).contains(&now) {
+                    continue;
+                }
+                *last = now;
+                Response::Testimony(witness.testify(peer))
+            }
             Request::Vouched => freshness.answer().map_or(Response::Nothing, Response::Vouched),
             body => match queues[peer.index()].try_send(Numbered { number, body }) {
                 Ok(()) => continue,
@@ -53,7 +65,7 @@ impl Server {
         let mut owed = Duration::ZERO;
         let mut last = host.clock();
         while let Some(Numbered { number, body }) = requests.recv().await {
-            let response = self.answer(body).await.unwrap_or(Response::Nothing);
+            let response = self.answer(peer, body).await.unwrap_or(Response::Nothing);
             let bytes = peers.respond(peer, number, response).max(limits::REQUEST_COST_BYTES);
             owed = owed.saturating_sub(host.since(last)) + time_for(bytes);
             last = host.clock();
@@ -61,13 +73,13 @@ impl Server {
         }
     }
 
-    async fn answer(&self, request: Request) -> Option<Response> {
+    async fn answer(&self, peer: PeerId, request: Request) -> Option<Response> {
         match request {
             Request::Outline(hash) => {
                 self.ordering.spread.own_outline(hash).await.map(Response::Outline)
             }
             Request::Batches { block, wanted } => {
-                self.batches(block, wanted).await.map(Response::Batches)
+                self.batches(peer, block, wanted).await.map(Response::Batches)
             }
             Request::Headers { top, count } => Some(self.headers(top, count).await),
             Request::Snapshot(request) => Some(self.snapshots.serve(request).await),
@@ -75,26 +87,36 @@ impl Server {
         }
     }
 
-    async fn batches(&self, block: Hash, wanted: Vec<(u32, Hash)>) -> Option<Vec<Bytes>> {
-        let Ordering { spread, execution, store, .. } = &self.ordering;
-        (wanted.len() <= limits::FETCH_BATCHES_MAX).then_some(())?;
-        let batches = match spread.pooled(wanted.iter().map(|&(_, name)| name)) {
-            Some(batches) => batches,
-            None => match execution.read(|chain| Some(chain.get(block)?.block.clone())) {
-                Some(block) => {
-                    let batch = |&(number, _): &(u32, _)| block.batches().get(number as usize);
-                    wanted
-                        .iter()
-                        .map(|one| Some(batch(one)?.bytes().clone()))
-                        .collect::<Option<_>>()?
-                }
-                None => {
-                    let numbers: Vec<u32> = wanted.iter().map(|&(number, _)| number).collect();
-                    store.batches(block, &numbers).await?
-                }
-            },
+    async fn batches(
+        &self,
+        peer: PeerId,
+        block: Hash,
+        wanted: Vec<(u32, Hash)>,
+    ) -> Option<Vec<Bytes>> {
+        let Ordering { peers, spread, execution, store, .. } = &self.ordering;
+        let numbers: Vec<u32> = wanted.iter().map(|&(number, _)| number).collect();
+        numbers.is_sorted_by(|earlier, later| earlier < later).then_some(())?;
+        let fits = |batches: &[Bytes]| {
+            batches.iter().map(Bytes::len).sum::<usize>() <= limits::FETCH_BYTES
         };
-        (batches.iter().map(Bytes::len).sum::<usize>() <= limits::FETCH_BYTES).then_some(batches)
+
+        let mut found = spread.pooled(wanted.iter().map(|&(_, name)| name));
+        if let Some(block) = execution.read(|chain| Some(chain.get(block)?.block.clone())) {
+            let batch = |&number: &u32| Some(block.batches().get(number as usize)?.bytes().clone());
+            found = numbers.iter().map(batch).collect();
+        }
+        if found.contains(&None)
+            && let Some(stored) = store.batches(block, &numbers).await
+        {
+            // The outline told the asker how much this was, and a refusal would be a free read.
+            if fits(&stored) {
+                return Some(stored);
+            }
+            peers.block(peer, "a request for more than an answer holds");
+            return None;
+        }
+        let batches: Vec<_> = found.into_iter().map(Option::unwrap_or_default).collect();
+        fits(&batches).then_some(batches)
     }
 
     async fn headers(&self, top: Height, count: u16) -> Response {

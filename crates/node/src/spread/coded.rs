@@ -171,7 +171,7 @@ impl Spread {
             let code = spread.code();
             let decode = move || decode_stripe(&code, stripe, shards);
             for batch in spread.host.compute(Priority::Vote, decode).await.unwrap_or_default() {
-                let pooled = Pooled { batch: Arc::new(batch), is_checked: false };
+                let pooled = Pooled { batch: Arc::new(batch), checked_below: 0 };
                 spread.store.stage(&pooled.batch);
                 spread.pool.update(|pool| pool.insert(leader, pooled));
             }

@@ -19,7 +19,9 @@ impl Spread {
             self.uncut.until(|uncut| !uncut.is_empty()).await;
             let started = self.host.clock();
             let full = self.uncut.until(|uncut| uncut.len() >= BATCH_TRANSFERS_MAX);
-            self.host.timeout(self.patience(limits::CUT_HASTE), full).await;
+            let waiting = self.pool.read(|pool| pool.lane(self.peers.me()).batches);
+            let restraint = self.tick() * (waiting / limits::CUT_BATCHES_A_TICK) as u32;
+            self.host.timeout(self.patience(limits::CUT_HASTE) + restraint, full).await;
 
             let transfers = self.uncut.update(std::mem::take);
             let length_max = (self.execution.budget() / limits::BATCHES_A_BUDGET_MIN) as usize;
@@ -36,7 +38,7 @@ impl Spread {
                     self.peers.send(To::All, Channel::Batches, batch.bytes().clone());
                 }
                 self.store.stage(&batch);
-                let pooled = Pooled { batch, is_checked: true };
+                let pooled = Pooled { batch, checked_below: u32::MAX };
                 self.pool.update(|pool| pool.insert(self.peers.me(), pooled));
             }
             self.metrics.stages.observe("cut", self.host.since(started));

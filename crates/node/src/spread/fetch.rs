@@ -105,25 +105,33 @@ impl Spread {
         self.assemble(self.outline(hash, need).await?, need).await
     }
 
-    /// The leader is not asked first: its link is the one that a proposal must not fill.
+    /// The leader is not asked first: its link is the one that a proposal must not fill. Lying
+    /// gateways can see to it that no one else has them all, so each peer gives what it has.
     async fn fetch_batches(
         &self,
         block: Hash,
-        wanted: Vec<(u32, Hash)>,
+        mut wanted: Vec<(u32, Hash)>,
         need: Need,
     ) -> Option<Vec<(u32, Batch)>> {
-        let accept = async |response| {
-            let Response::Batches(batches) = response else { return None };
-            let wanted = (batches.len() == wanted.len()).then(|| wanted.clone())?;
-            let check = |((number, name), bytes)| {
-                let batch = Batch::decode(bytes).ok()?;
-                (batch.name() == name).then_some((number, batch))
+        let mut fetched = Vec::new();
+        while !wanted.is_empty() {
+            let accept = async |response| {
+                let Response::Batches(batches) = response else { return None };
+                let offered = wanted.clone().into_iter().zip(batches);
+                let check = |((number, name), bytes)| {
+                    let batch = Batch::decode(bytes).ok()?;
+                    (batch.name() == name).then_some((number, batch))
+                };
+                let check_all = move || offered.filter_map(check).collect::<Vec<_>>();
+                let sound = self.host.compute(Priority::Intake, check_all).await;
+                (!sound.is_empty()).then_some(sound)
             };
-            let check_all = move || wanted.into_iter().zip(batches).map(check).collect();
-            self.host.compute(Priority::Intake, check_all).await
-        };
-        let request = Request::Batches { block, wanted: wanted.clone() };
-        self.peers.fetch(&request, None, need.patience(), accept).await
+            let request = Request::Batches { block, wanted: wanted.clone() };
+            let some = self.peers.fetch(&request, None, need.patience(), accept).await?;
+            wanted.retain(|(number, _)| some.binary_search_by_key(number, |got| got.0).is_err());
+            fetched.extend(some);
+        }
+        Some(fetched)
     }
 }
 

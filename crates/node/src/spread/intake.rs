@@ -49,7 +49,9 @@ impl Spread {
         let batches = limits::POOL_BLOCKS * u64::from(self.network.rules().block_batches_max);
         let lanes = self.network.validators().len() as u64;
         let (own, all) = self.pool.read(|pool| (pool.lane(lane), pool.total()));
+        let short_batches = (batches / lanes).min(limits::POOL_SHORT_BATCHES_A_LANE);
         (all.transfers < transfers || own.transfers < transfers / lanes)
+            && own.batches <= short_batches + own.transfers / limits::POOL_LONG_BATCH_TRANSFERS
             && (all.batches < batches || own.batches < batches / lanes)
     }
 
@@ -77,8 +79,9 @@ impl Spread {
             };
             if self.pool.read(|pool| pool.is_new(batch.name())) {
                 let accounts = keys.map_or(0, State::accounts);
-                let is_checked = batch.transfers().iter().all(|t| t.transfer.from.0 < accounts);
-                batches.push((lane, Pooled { batch: Arc::new(batch), is_checked }));
+                let are_known = batch.transfers().iter().all(|t| t.transfer.from.0 < accounts);
+                let checked_below = if are_known { u32::MAX } else { accounts };
+                batches.push((lane, Pooled { batch: Arc::new(batch), checked_below }));
             }
         }
         let Some(keys) = keys else { return batches };

@@ -177,10 +177,10 @@ impl Spread {
         }
     }
 
-    /// For each of a block's batches, whether all its signatures were checked on arrival.
-    pub fn checked(&self, block: &Block) -> Vec<bool> {
-        let is_checked = |pool: &Pool, name| pool.get(name).is_some_and(|pooled| pooled.is_checked);
-        self.pool.read(|pool| block.batches().iter().map(|b| is_checked(pool, b.name())).collect())
+    /// For each of a block's batches, its [`Pooled::checked_below`].
+    pub fn checked_below(&self, block: &Block) -> Vec<u32> {
+        let bound = |pool: &Pool, name| pool.get(name).map_or(0, |pooled| pooled.checked_below);
+        self.pool.read(|pool| block.batches().iter().map(|b| bound(pool, b.name())).collect())
     }
 
     pub fn discard(&self, batch: Hash) {
@@ -195,8 +195,8 @@ impl Spread {
         self.metrics.backlog.set(total.transfers as i64);
     }
 
-    /// The batches with these names, if all of them wait for a block.
-    pub fn pooled(&self, names: impl Iterator<Item = Hash>) -> Option<Vec<Bytes>> {
+    /// Each of the batches with these names, if it waits for a block.
+    pub fn pooled(&self, names: impl Iterator<Item = Hash>) -> Vec<Option<Bytes>> {
         self.pool
             .read(|pool| names.map(|name| Some(pool.get(name)?.batch.bytes().clone())).collect())
     }

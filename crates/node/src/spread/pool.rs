@@ -13,8 +13,8 @@ use crate::{limits, peers::PeerId};
 #[derive(Clone)]
 pub struct Pooled {
     pub batch: Arc<Batch>,
-    /// Every signature in it was checked, and holds.
-    pub is_checked: bool,
+    /// The signatures of the senders numbered below this were checked, and hold.
+    pub checked_below: u32,
 }
 
 struct Slot {
@@ -123,12 +123,14 @@ impl Pool {
     /// everything, each gateway gets an equal part or all that it asked for. The first batch is
     /// taken whatever its size, so that no budget stops the queue.
     pub fn select(&self, room: Load, mut is_eligible: impl FnMut(Hash) -> bool) -> Vec<Pooled> {
+        // Short batches use up the block's entries, so each costs its lane an entry's worth too.
+        let entry_cost = room.transfers / room.batches;
         let mut taken: HashMap<PeerId, u64> = HashMap::default();
         let mut queue: Vec<(u64, &Pooled)> = Vec::new();
         for (lane, pooled) in self.since(0).filter(|(_, pooled)| is_eligible(pooled.batch.name())) {
             let before = taken.entry(lane).or_default();
             queue.push((*before, pooled));
-            *before += pooled.batch.transfers().len() as u64;
+            *before += pooled.batch.transfers().len() as u64 + entry_cost;
         }
         queue.sort_by_key(|&(before, _)| before);
 

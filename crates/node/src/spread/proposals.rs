@@ -3,11 +3,15 @@
 //! A leader sends its outline to everyone at the worst moment, so it abbreviates the names of the
 //! batches. A node that cannot expand them, or expands them wrongly, asks for the outline in full.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    future::ready,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use futures::StreamExt;
-use tollway_protocol::{Entry, Hash, Header, Outline, decode};
+use tollway_protocol::{Entry, Hash, Header, Outline, Rules, decode};
 
 use super::{Pool, Spread};
 use crate::{
@@ -38,6 +42,13 @@ impl From<&Outline> for Proposal {
 }
 
 impl Proposal {
+    /// No proposal of a valid block is longer, even if it leaves out every transfer.
+    fn bytes_max(rules: &Rules) -> usize {
+        let entry = size_of::<ShortName>() + 2 * size_of::<u32>();
+        let omitted = rules.block_transfers_max as usize * size_of::<u16>();
+        size_of::<Self>() + rules.block_batches_max as usize * entry + omitted
+    }
+
     /// A guess at the outline, if the pool has a batch for every short name.
     fn expand(&self, pool: &Pool) -> Option<Outline> {
         // The last to be named are the likeliest not to have arrived.
@@ -74,16 +85,23 @@ impl Proposals {
 }
 
 impl Spread {
+    /// Looks at one proposal for each view, so that no leader's flood can delay another's.
     pub(super) async fn take_proposals(self) {
-        let proposals =
-            self.peers.take_inbox(Channel::Proposals).filter_map(async |(peer, bytes)| {
-                let proposal: Proposal = decode(&bytes).ok()?;
-                let view = proposal.header.view;
-                let is_timely = view.abs_diff(self.view.get()) <= limits::PROPOSAL_VIEWS_AWAY_MAX;
-                let fits =
-                    proposal.batches.len() <= self.network.rules().block_batches_max as usize;
-                (is_timely && fits && self.leaders.of(view) == peer).then_some((peer, proposal))
-            });
+        let rules = self.network.rules();
+        let bytes_max = Proposal::bytes_max(rules);
+        let mut seen = BTreeSet::new();
+        let mut first_of_its_view = |(peer, bytes): (PeerId, Bytes)| {
+            let (Header { view, .. }, now) =
+                (Header::deserialize(&mut &bytes[..]).ok()?, self.view.get());
+            seen.retain(|seen| now.abs_diff(*seen) <= limits::PROPOSAL_VIEWS_AWAY_MAX);
+            let is_timely = now.abs_diff(view) <= limits::PROPOSAL_VIEWS_AWAY_MAX;
+            let is_first = is_timely && self.leaders.of(view) == peer && seen.insert(view);
+            (is_first && bytes.len() <= bytes_max).then_some(())?;
+            let proposal: Proposal = decode(&bytes).ok()?;
+            (proposal.batches.len() <= rules.block_batches_max as usize).then_some((peer, proposal))
+        };
+        let inbox = self.peers.take_inbox(Channel::Proposals);
+        let proposals = inbox.filter_map(|message| ready(first_of_its_view(message)));
         let take = async |(leader, proposal): (PeerId, Proposal)| {
             let expanded = self.pool.find(|pool| proposal.expand(pool));
             if let Some(outline) = self.host.timeout(super::proposal_grace(), expanded).await
