@@ -11,7 +11,8 @@ use tollway_node::{
     spread::Proposal,
 };
 use tollway_protocol::{
-    Batch, Height, SignedTransfer, decode, encode, limits::BATCH_TRANSFERS_MAX,
+    AccountId, Batch, Height, Signature, SignedTransfer, Transfer, decode, encode,
+    limits::BATCH_TRANSFERS_MAX,
 };
 
 use super::{Liar, Lie};
@@ -48,15 +49,22 @@ impl Flood {
                 (liar.host.sleep(Duration::from_secs(1) / WAVES_A_SECOND), self.clone());
             for (channel, bytes) in liar.host.compute(Priority::Intake, move || flood.wave()).await
             {
-                liar.wire.send(To::Some(liar.honest.clone()), channel, bytes.clone());
-                // A leader names only what a quorum holds.
-                if channel == Channel::Batches {
-                    liar.wire.send(To::Some(liar.allies.clone()), channel, bytes);
-                }
+                liar.wire.send(self.audience(channel), channel, bytes);
                 liar.count(*lie);
             }
             pause.await;
         }
+    }
+
+    /// A leader names a batch only if a quorum holds it.
+    fn audience(&self, channel: Channel) -> To {
+        let mut audience = self.liar.honest.clone();
+        if self.lie == Lie::CrumbFlood {
+            audience.swap_remove(self.liar.roll(audience.len()));
+        } else if channel == Channel::Batches {
+            audience.extend(&self.liar.allies);
+        }
+        To::Some(audience)
     }
 
     fn wave(&self) -> Vec<(Channel, Bytes)> {
@@ -64,6 +72,7 @@ impl Flood {
         let transfers: Vec<_> = match self.lie {
             Lie::RequestFlood => return messages.map(|_| self.request()).collect(),
             Lie::GarbageFlood => return messages.map(|_| self.garbage()).collect(),
+            Lie::CrumbFlood => return (0..self.size).map(|_| self.crumb()).collect(),
             Lie::JunkFlood => (0..self.size).map(|_| liar.unpayable()).collect(),
             Lie::ReplayFlood => self.replays(),
             Lie::ForgeryFlood => {
@@ -85,6 +94,13 @@ impl Flood {
         drop(memory);
         transfers.sort_by_cached_key(|_| self.liar.host.random());
         transfers
+    }
+
+    /// From an account that does not exist, so that it needs no signature.
+    fn crumb(&self) -> (Channel, Bytes) {
+        let transfer = Transfer { from: AccountId(u32::MAX), ..self.liar.payment() };
+        let crumb = SignedTransfer { transfer, signature: Signature([0; _]) };
+        (Channel::Batches, encode(&crumb).into())
     }
 
     fn request(&self) -> (Channel, Bytes) {

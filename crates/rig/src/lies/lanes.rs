@@ -1,4 +1,4 @@
-//! Lies about batches: who is shown them, and who holds them.
+//! Lies about batches: who is shown them, who holds them, and who must fetch them to vote.
 
 use std::sync::Arc;
 
@@ -23,6 +23,7 @@ impl Tactic for Lanes {
         let sent = match channel {
             Channel::Batches => censor(liar, bytes).map(|bytes| (audience(liar, to), bytes)),
             Channel::Holdings => report(liar, bytes).map(|bytes| (to, bytes)),
+            Channel::Votes if liar.tells(Lie::NoVotes) => None,
             _ => Some((to, bytes)),
         };
         if let Some((to, bytes)) = sent {

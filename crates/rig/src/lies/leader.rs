@@ -1,9 +1,6 @@
 //! A lying leader: takes the block that its node proposes, and shows the others something else.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    sync::Arc,
-};
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
@@ -40,8 +37,8 @@ pub enum Supply {
 }
 
 impl Leader {
-    pub fn new(lies: BTreeSet<Lie>) -> Self {
-        let lies = Mutex::new(lies.into_iter().collect());
+    pub fn new(lies: Vec<Lie>) -> Self {
+        let lies = Mutex::new(lies.into());
         Self { lies, proposal: Mutex::default(), shown: Mutex::default() }
     }
 

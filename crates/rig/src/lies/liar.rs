@@ -1,11 +1,8 @@
 //! What all of one validator's lies share: its keys, its allies, and a count of what it has told.
 
-use std::{
-    collections::BTreeSet,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use parking_lot::Mutex;
@@ -25,7 +22,7 @@ pub struct Liar {
     pub(super) host: Host,
     pub(super) network: Arc<Network>,
     pub(super) me: PeerId,
-    pub(super) lies: BTreeSet<Lie>,
+    pub(super) lies: Vec<Lie>,
     /// Without this validator.
     pub(super) allies: Vec<PeerId>,
     pub(super) honest: Vec<PeerId>,
@@ -75,7 +72,7 @@ impl Liar {
     }
 
     /// What this validator was asked to tell, with `Mixed` settled.
-    pub fn lies(&self) -> &BTreeSet<Lie> {
+    pub fn lies(&self) -> &[Lie] {
         &self.lies
     }
 

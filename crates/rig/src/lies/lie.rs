@@ -50,6 +50,8 @@ pub enum Lie {
     DenyHoldings,
     /// Tells leaders that it holds what no one has and can execute anything.
     BoastHoldings,
+    /// Casts no vote, so that a block needs every honest validator's.
+    NoVotes,
     /// Tells leaders nothing.
     NoHoldings,
 
@@ -57,6 +59,8 @@ pub enum Lie {
     JunkFlood,
     /// Floods its lane with other lanes' transfers.
     ReplayFlood,
+    /// Floods its lane with batches of one transfer, each shown to too few to be named.
+    CrumbFlood,
     /// Floods its lane with forgeries.
     ForgeryFlood,
     /// Floods its peers with the dearest requests.

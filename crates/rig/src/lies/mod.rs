@@ -15,7 +15,7 @@ mod liar;
 mod lie;
 mod memory;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use tollway_node::{Host, Setup, peers::Link};
 use tollway_protocol::test_seed::TestSeed;
@@ -49,7 +49,7 @@ impl Plot {
         seed: TestSeed,
     ) -> (Link, Arc<Liar>) {
         let liar = Arc::new(Liar::new(self, &link, host, setup, seed));
-        let lies = |part| -> BTreeSet<Lie> {
+        let lies = |part| -> Vec<Lie> {
             liar.lies.iter().copied().filter(|lie| lie.part() == part).collect()
         };
         lies(Part::Flood).into_iter().for_each(|lie| Flood::start(&liar, lie, self.flood_rate));

@@ -1,0 +1,111 @@
+//! Real networks under load in which f validators lie together, judged by the checker.
+
+mod trial;
+
+use anyhow::Result;
+use tollway_protocol::Code;
+use tollway_rig::lies::{Lie, Lie::*};
+
+use self::trial::Trial;
+
+const INVALID_BLOCKS: [Lie; 9] =
+    [Unpayable, Repeated, Expired, Forged, FalseRoot, PastTime, FutureTime, HastyTime, Oversized];
+const UNFAIR_BLOCKS: [Lie; 7] = [Stall, Censor, Withhold, Equivocate, Late, Smother, Bloated];
+const FLOODS: [Lie; 3] = [JunkFlood, ReplayFlood, RequestFlood];
+const GARBAGE: [Lie; 2] = [ForgeryFlood, GarbageFlood];
+const HIDDEN_BATCHES: [Lie; 2] = [FavourLeader, NoHoldings];
+const SCARCE_BATCHES: [Lie; 4] = [BareQuorum, BoastHoldings, IgnoreRequests, NoVotes];
+const FALSE_RECOVERY: [Lie; 4] = [FalseHistory, FalseSnapshots, FalseTestimony, FalseFreshness];
+const FALSE_ANSWERS: [Lie; 5] =
+    [FalseCertificates, FalseRefusals, FalseAbsences, FalseBalances, FalseReceipts];
+const CROWDING: [Lie; 2] = [CrumbFlood, DenyHoldings];
+
+#[test]
+fn every_lie_is_in_some_test() {
+    let tested = [
+        INVALID_BLOCKS.as_slice(),
+        &UNFAIR_BLOCKS,
+        &FLOODS,
+        &GARBAGE,
+        &HIDDEN_BATCHES,
+        &SCARCE_BATCHES,
+        &FALSE_RECOVERY,
+        &FALSE_ANSWERS,
+        &CROWDING,
+    ];
+    let mut tested = tested.concat();
+    tested.sort();
+    assert_eq!(tested, Lie::all());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_invalid_block_is_refused_for_its_own_reason_though_allies_vote_for_it() -> Result<()>
+{
+    let trial = Trial::start(10, 3, &INVALID_BLOCKS).await?;
+    let codes = [Code::InsufficientReserve, Code::Duplicate, Code::Expired, Code::BadSignature];
+    let others = ["did not compute", "its time is wrong", "its time will not come", "its size or"];
+    for reason in codes.map(|code| code.to_string()).into_iter().chain(others.map(String::from)) {
+        trial.until_logged(&reason).await?;
+    }
+    trial.judge().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_that_stalls_censors_or_equivocates_starves_no_one() -> Result<()> {
+    Trial::start(4, 1, &UNFAIR_BLOCKS).await?.judge().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn three_equivocators_of_ten_cannot_fork_the_chain() -> Result<()> {
+    let trial = Trial::start(10, 3, &[Equivocate]).await?;
+    trial.until_told(Equivocate, 6).await?;
+    trial.judge().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn floods_of_junk_replays_and_requests_are_left_out_of_the_ledger() -> Result<()> {
+    let trial = Trial::start(4, 1, &FLOODS).await?;
+    trial.until_counted("tollway_omitted_transfers_total", 5000).await?;
+    trial.judge().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lane_of_crumbs_is_cut_short_and_crowds_no_one_out() -> Result<()> {
+    let trial = Trial::start(4, 1, &CROWDING).await?;
+    trial.until_counted(r#"tollway_events_total{kind="batch_refused"}"#, 1).await?;
+    trial.judge().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lane_of_forgeries_is_shunned_and_garbage_stops_no_node() -> Result<()> {
+    let trial = Trial::start(4, 1, &GARBAGE).await?;
+    trial.until_counted(r#"tollway_events_total{kind="lane_shunned"}"#, 1).await?;
+    trial.judge().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_batch_shown_only_to_leaders_holds_no_block_up() -> Result<()> {
+    Trial::start(4, 1, &HIDDEN_BATCHES).await?.judge().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn batches_shown_to_a_bare_quorum_are_fetched_though_the_liars_give_nothing() -> Result<()> {
+    let trial = Trial::start(10, 3, &SCARCE_BATCHES).await?;
+    trial.until_counted(r#"tollway_events_total{kind="batches_fetched"}"#, 10).await?;
+    trial.judge().await
+}
+
+/// The wiped validator is the third of the three that may be faulty.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wiped_validator_recovers_among_peers_that_lie_to_it() -> Result<()> {
+    let mut trial = Trial::start(10, 2, &FALSE_RECOVERY).await?;
+    trial.until_counted("tollway_settled_height", 40).await?;
+    trial.wipe(0).await?;
+    trial.until_logged("fetched a snapshot").await?;
+    trial.judge().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn clients_believe_no_false_answer_and_are_served_elsewhere() -> Result<()> {
+    Trial::start(4, 1, &FALSE_ANSWERS).await?.judge().await
+}

@@ -1,0 +1,141 @@
+//! A network whose last validators lie, with recording clients at work on it.
+
+use std::{
+    fs,
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use tempfile::TempDir;
+use tollway_rig::{
+    check::{Heard, Moment, NodeNumber, Promise, check},
+    funding::Funding,
+    lies::Lie,
+    local::{LocalNetwork, PATIENCE, Setup},
+    record::{Recording, Workload},
+};
+
+/// Every leader has several turns in this many.
+const BLOCKS_AFTER_THE_LIES: u64 = 30;
+
+pub struct Trial {
+    recording: Recording,
+    network: LocalNetwork,
+    honest: Range<usize>,
+    liars: Range<usize>,
+    lies: Vec<Lie>,
+    root: TempDir,
+}
+
+impl Trial {
+    pub async fn start(validators: usize, liars: usize, lies: &[Lie]) -> Result<Self> {
+        // Kept unless the trial passes.
+        let root =
+            tempfile::Builder::new().prefix("tollway-lies-").disable_cleanup(true).tempdir()?;
+        let init_arguments = ["--block-transfers-max=20000", "--snapshot-interval=2s"];
+        let setup = Setup {
+            validators,
+            block_interval_ms: 250,
+            init_arguments: init_arguments.map(String::from).into(),
+            ..Setup::default()
+        };
+        let funding = Funding::uniform(2000, 1_000_000_000);
+        let mut network = LocalNetwork::init(root.path(), &setup, &funding)?;
+
+        let (honest, liars) = (0..validators - liars, validators - liars..validators);
+        let allies = list(liars.clone());
+        for node in 0..validators {
+            let mut arguments = vec!["node"];
+            // Each starts its round of lies at another, so that all are soon told.
+            let own = list(lies.iter().cycle().skip(3 * node).take(lies.len()));
+            if liars.contains(&node) {
+                arguments.extend(["--lie", &own, "--allies", &allies]);
+            }
+            network.set_command(node, env!("CARGO_BIN_EXE_tollway-rig"), &arguments);
+        }
+        network.start_all()?;
+        for node in honest.clone() {
+            network.wait_for(node, |status| status.voting).await?;
+        }
+        let workload = Workload { seed: 1, rate: 100, seconds: 0, retention_s: 600 };
+        let numbers = liars.clone().map(|liar| liar as NodeNumber).collect();
+        let recording = Recording::start(network.folder(), &workload, numbers)?;
+        Ok(Self { recording, network, honest, liars, lies: lies.to_vec(), root })
+    }
+
+    pub async fn wipe(&mut self, node: usize) -> Result<()> {
+        self.network.kill(node);
+        fs::remove_dir_all(self.network.data_path(node))?;
+        self.network.start(node)?;
+        self.network.wait_for(node, |status| status.voting).await.map(drop)
+    }
+
+    /// Waits until the liars have told `lie` so many times between them.
+    pub async fn until_told(&self, lie: Lie, times: u64) -> Result<()> {
+        let series = format!(r#"tollway_lies_total{{lie="{lie}"}}"#);
+        let told = async || self.counts(self.liars.clone(), &series).await.iter().sum::<u64>();
+        self.until(&series, async || told().await >= times).await
+    }
+
+    /// Waits until a metric reaches `count` on some honest validator.
+    pub async fn until_counted(&self, series: &str, count: u64) -> Result<()> {
+        let highest = async || self.counts(self.honest.clone(), series).await.into_iter().max();
+        self.until(series, async || highest().await >= Some(count)).await
+    }
+
+    /// Waits until some honest validator has logged these words.
+    pub async fn until_logged(&self, words: &str) -> Result<()> {
+        let log = |node| fs::read_to_string(self.network.log_path(node)).unwrap_or_default();
+        self.until(words, async || self.honest.clone().any(|node| log(node).contains(words))).await
+    }
+
+    /// Waits until every lie is told and the chain has gone well past it, then checks the record.
+    pub async fn judge(mut self) -> Result<()> {
+        for &lie in &self.lies {
+            self.until_told(lie, 1).await?;
+        }
+        let goal = self.network.probe(0).status().await?.ordered_height.plus(BLOCKS_AFTER_THE_LIES);
+        for node in self.honest.clone() {
+            self.network.wait_for(node, |status| status.executed_height >= goal).await?;
+        }
+        let mut history = self.recording.finish().await?;
+        self.network.ensure_alive()?;
+        history.diaries[0].calm.push(0..Moment::MAX);
+
+        let (findings, kept) = (check(&history)?, self.root.path().display());
+        ensure!(findings.is_clean(), "see {kept}: {findings}");
+        ensure!(findings.verdict(Promise::Served).checked > 0, "see {kept}: {findings}");
+        let mut exchanges = history.diaries[0].exchanges.iter();
+        let was_caught = exchanges.any(|exchange| matches!(exchange.heard, Heard::Nonsense(_)));
+        let can_be_caught = self.lies.contains(&Lie::FalseCertificates);
+        ensure!(was_caught || !can_be_caught, "no client noticed a false proof");
+        self.root.disable_cleanup(false);
+        Ok(())
+    }
+
+    async fn counts(&self, nodes: Range<usize>, series: &str) -> Vec<u64> {
+        let mut counts = Vec::new();
+        for node in nodes {
+            let Ok(response) = self.network.probe(node).get("/metrics").await else { continue };
+            let metrics = response.text().await.unwrap_or_default();
+            let count = |line: &str| line.strip_prefix(series)?.trim().parse::<u64>().ok();
+            counts.extend(metrics.lines().find_map(count));
+        }
+        counts
+    }
+
+    async fn until(&self, what: &str, holds: impl AsyncFn() -> bool) -> Result<()> {
+        let deadline = Instant::now() + PATIENCE;
+        while !holds().await {
+            self.network.ensure_alive()?;
+            ensure!(Instant::now() < deadline, "gave up on {what}: see {:?}", self.root.path());
+            tokio::time::sleep(Duration::from_millis(250)).await;
+        }
+        Ok(())
+    }
+}
+
+fn list(items: impl Iterator<Item = impl ToString>) -> String {
+    items.map(|item| item.to_string()).collect::<Vec<_>>().join(",")
+}
