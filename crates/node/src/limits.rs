@@ -195,7 +195,7 @@ pub const BATCHES_A_BUDGET_MIN: u32 = 16;
 
 /// A batch gathers a tick longer for every so many that its lane has waiting, so that a pause of
 /// the chain does not take an honest lane over its limit of short batches.
-pub const CUT_BATCHES_A_TICK: u64 = 32;
+pub const CUT_BATCHES_A_TICK: u64 = 64;
 
 /// Signatures checked in one go. More gain little, and keep the first waiting.
 pub const CHECK_TOGETHER_TRANSFERS: usize = 1024;

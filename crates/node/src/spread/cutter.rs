@@ -20,7 +20,7 @@ impl Spread {
             let started = self.host.clock();
             let full = self.uncut.until(|uncut| uncut.len() >= BATCH_TRANSFERS_MAX);
             let waiting = self.pool.read(|pool| pool.lane(self.peers.me()).batches);
-            let restraint = self.tick() * (waiting / limits::CUT_BATCHES_A_TICK) as u32;
+            let restraint = limits::TICK_MAX * (waiting / limits::CUT_BATCHES_A_TICK) as u32;
             self.host.timeout(self.patience(limits::CUT_HASTE) + restraint, full).await;
 
             let transfers = self.uncut.update(std::mem::take);
