@@ -6,6 +6,9 @@ use tollway_protocol::{Amount, Code, Payee, Rules, Timestamp, Transfer, limits::
 /// ancestors, committed or not, and the transfers admitted earlier in the block.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Standing {
+    /// Its own [`Transfer::worst_case_debit`]. That is dear for an opening, so it is found along
+    /// with the lookups, on all cores even if one sender fills the block.
+    pub debit: Result<Amount, Code>,
     /// How many accounts exist after block n - k.
     pub accounts: u32,
     /// The sender's balance after block n - k.
@@ -24,7 +27,7 @@ pub(crate) fn decide(
     transfer: &Transfer,
     standing: &Standing,
 ) -> Result<Amount, Code> {
-    let debit = transfer.worst_case_debit(rules)?;
+    let debit = standing.debit?;
     if transfer.expires_at < time {
         return Err(Code::Expired);
     }

@@ -126,7 +126,7 @@ impl Reserve {
     fn standing(&self, transfer: &Transfer) -> Standing {
         let balance = self.base.balance(transfer.from).unwrap_or_default();
         let committed = self.live.find_below(transfer.from, transfer.id, self.lowest_ancestor());
-        let mut standing = self.at_base(balance, committed);
+        let mut standing = self.at_base(transfer, balance, committed);
         for ancestor in self.ancestors.iter() {
             standing.include(ancestor.shard(transfer.from), transfer, self.is_above_base(ancestor));
         }
@@ -138,8 +138,9 @@ impl Reserve {
         let senders: Vec<AccountId> = transfers.iter().map(|transfer| transfer.from).collect();
         let balances = self.base.each_balance(&senders).into_iter();
         let found = balances.zip(self.live.find_each(transfers, self.lowest_ancestor()));
-        let mut standings: Vec<Standing> =
-            found.map(|(balance, committed)| self.at_base(balance, committed)).collect();
+        let at_base =
+            |((balance, committed), &transfer)| self.at_base(transfer, balance, committed);
+        let mut standings: Vec<Standing> = found.zip(transfers).map(at_base).collect();
         for ancestor in self.ancestors.iter() {
             let is_above_base = self.is_above_base(ancestor);
             for (standing, transfer) in standings.iter_mut().zip(transfers) {
@@ -149,9 +150,19 @@ impl Reserve {
         standings
     }
 
-    fn at_base(&self, balance: Amount, committed: Option<Ordered>) -> Standing {
-        let id_taken_until = committed.map(|ordered| ordered.expires_at);
-        Standing { accounts: self.base.accounts(), balance, reserved: Amount::ZERO, id_taken_until }
+    fn at_base(
+        &self,
+        transfer: &Transfer,
+        balance: Amount,
+        committed: Option<Ordered>,
+    ) -> Standing {
+        Standing {
+            debit: transfer.worst_case_debit(&self.rules),
+            accounts: self.base.accounts(),
+            balance,
+            reserved: Amount::ZERO,
+            id_taken_until: committed.map(|ordered| ordered.expires_at),
+        }
     }
 
     fn decide(
