@@ -2,6 +2,8 @@
 
 mod chain;
 mod execution;
+#[cfg(test)]
+mod fuzz;
 pub mod gateway;
 mod host;
 mod leaders;

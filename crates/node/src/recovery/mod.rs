@@ -8,7 +8,7 @@ mod join;
 mod serve;
 mod snapshots;
 #[cfg(test)]
-mod testbed;
+pub(crate) mod testbed;
 mod upkeep;
 
 pub(crate) use catch_up::CatchUp;

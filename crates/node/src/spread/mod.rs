@@ -3,6 +3,8 @@
 mod coded;
 mod cutter;
 mod fetch;
+#[cfg(test)]
+mod fuzz;
 mod holdings;
 mod intake;
 mod pool;

@@ -50,7 +50,7 @@ impl Proposal {
     }
 
     /// A guess at the outline, if the pool has a batch for every short name.
-    fn expand(&self, pool: &Pool) -> Option<Outline> {
+    pub(super) fn expand(&self, pool: &Pool) -> Option<Outline> {
         // The last to be named are the likeliest not to have arrived.
         let batches: Vec<_> = self
             .batches

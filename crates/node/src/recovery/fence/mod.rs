@@ -5,6 +5,8 @@
 //! `docs/recovery.md` proves the bound.
 
 mod evidence;
+#[cfg(test)]
+mod fuzz;
 mod journal;
 #[cfg(test)]
 mod tests;

@@ -6,6 +6,8 @@
 mod fetch;
 mod file;
 #[cfg(test)]
+mod fuzz;
+#[cfg(test)]
 mod tests;
 
 use std::{collections::BTreeMap, sync::Arc};

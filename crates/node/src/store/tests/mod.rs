@@ -2,6 +2,7 @@ mod basics;
 mod chain;
 mod crashes;
 mod damage;
+mod fuzz;
 mod records;
 mod searches;
 

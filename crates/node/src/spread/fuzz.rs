@@ -1,0 +1,23 @@
+//! Whatever a leader sends in place of a proposal.
+
+use tollway_protocol::{decode, encode};
+
+use super::{Pool, Pooled, Proposal};
+use crate::{
+    fuzz::{Samples, fuzz},
+    peers::PeerId,
+};
+
+#[test]
+fn proposals() {
+    let (Samples { block, .. }, mut pool) = (Samples::new(), Pool::default());
+    for batch in block.batches() {
+        pool.insert(PeerId(0), Pooled { batch: batch.clone(), checked_below: 0 });
+    }
+    fuzz("proposals", &[encode(&Proposal::from(block.outline()))], |bytes| {
+        let outline = decode::<Proposal>(bytes).ok().and_then(|p| p.expand(&pool));
+        let Some(outline) = outline.filter(|outline| outline.is_whole()) else { return false };
+        assert_eq!(outline.entries, block.outline().entries);
+        true
+    });
+}

@@ -1,0 +1,81 @@
+//! Whatever a disk returns, including records whose checksums hold but whose bodies are damaged.
+
+use tollway_protocol::{Hash, Height, Timestamp, encode};
+
+use crate::{
+    fuzz::{Samples, decode_exactly, fuzz},
+    store::{
+        fingerprints::{self, Key, Table},
+        index::Index,
+        note::{Commit, Contents, News, Note},
+        record::{Address, Append, Kind},
+        segment::{SegmentName, salvage},
+    },
+};
+
+const NAME: SegmentName = SegmentName { number: 3, salt: 0x5eed };
+const SOMEWHERE: Address = Address { segment: 3, offset: 0, length: 40 };
+
+fn notes(contents: Address, commit: Address) -> [Note; 3] {
+    let news = [
+        News::Stored { contents, segments: vec![NAME] },
+        News::Committed { commit, time: Timestamp(1000), transfers: 3 },
+        News::Fingerprinted(Table { pages: commit, seed: 1 }),
+    ];
+    news.map(|news| Note { height: Height(1), block: Hash::ZERO, news })
+}
+
+fn contents(samples: &Samples, batch: Address) -> Vec<u8> {
+    encode(&Contents { outline: samples.block.outline().clone(), batches: vec![batch; 2] })
+}
+
+fn commit(Samples { finality, .. }: &Samples) -> Vec<u8> {
+    let finalization = Some(finality.finalization.clone());
+    encode(&Commit { header: finality.header.clone(), finalization })
+}
+
+#[test]
+fn segments() {
+    let (samples, mut append) = (Samples::new(), Append::new(NAME, 0));
+    let batch = append.push(Kind::Batch, samples.block.batches()[1].bytes().clone());
+    let stored = append.push(Kind::Contents, contents(&samples, batch));
+    let written = notes(stored, append.push(Kind::Commit, commit(&samples)));
+    written.iter().for_each(|note| _ = append.push(Kind::Note, encode(note)));
+    fuzz("segments", &[append.into_parts().concat()], |bytes| {
+        let salvaged = salvage(NAME, bytes);
+        assert!(salvaged.iter().all(|note| written.contains(note)));
+        salvaged == written
+    });
+}
+
+#[test]
+fn catalogues() {
+    fuzz("catalogues", &[encode(&notes(SOMEWHERE, SOMEWHERE).to_vec())], |bytes| {
+        let Some(notes) = decode_exactly::<Vec<Note>>(bytes) else { return false };
+        let mut index = Index::default();
+        index.set_segment(NAME, 4000, true);
+        notes.iter().for_each(|note| index.apply(note));
+        _ = (index.history(), index.height_at(Timestamp(1000)));
+        index.window(Timestamp(0)..=Timestamp(2000));
+        index.prune(Height(2));
+        true
+    });
+}
+
+#[test]
+fn records_of_blocks_and_commits() {
+    let samples = Samples::new();
+    let valid = [contents(&samples, SOMEWHERE)];
+    fuzz("records of blocks", &valid, |bytes| decode_exactly::<Contents>(bytes).is_some());
+    let valid = [commit(&samples)];
+    fuzz("records of commits", &valid, |bytes| decode_exactly::<Commit>(bytes).is_some());
+}
+
+#[test]
+fn pages_of_fingerprints() {
+    let samples = Samples::new();
+    let probe = Key::new(1).probe(&samples.transfers()[0].transfer, 1);
+    fuzz("pages of fingerprints", &fingerprints::build(&samples.block, 1), |page| {
+        probe.entries(page) == Some(vec![0])
+    });
+}
