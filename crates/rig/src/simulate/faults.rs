@@ -222,12 +222,12 @@ impl Saboteur {
     /// the chain has moved on.
     fn impair(&self, machine: &Machine) -> bool {
         let World { plan, network, .. } = &*self.world;
-        let is_bound = |it: &&Machine| it.peer.index() < plan.validators && plan.is_honest(it.peer);
-        if !is_bound(&machine) {
+        let is_validator = |it: &Machine| it.peer.index() < plan.validators;
+        if !is_validator(machine) {
             return true;
         }
-        let others = self.world.machines.iter().filter(|other| other.number != machine.number);
-        let sound = others.filter(is_bound).filter(|other| self.is_sound(other));
+        let others = self.world.honest_machines().filter(|other| other.number != machine.number);
+        let sound = others.filter(|other| is_validator(other) && self.is_sound(other));
         let has_room = sound.count() >= network.quorum();
         if has_room {
             let loss = Loss { at: self.world.moment(), view: self.world.record.lock().view };

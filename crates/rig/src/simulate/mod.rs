@@ -5,6 +5,7 @@
 
 mod disk;
 mod faults;
+mod hot_sender;
 mod machine;
 mod payers;
 mod plan;
@@ -19,6 +20,7 @@ mod world;
 use std::{
     num::NonZeroUsize,
     ops::RangeInclusive,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
     time::{Duration, SystemTime},
 };
@@ -48,6 +50,9 @@ pub struct Simulate {
     /// Fail unless the seeds reach every rare path, which takes a hundred or so.
     #[arg(long)]
     demand_rare_paths: bool,
+    /// Start no more seeds once one has failed.
+    #[arg(long)]
+    fail_fast: bool,
     /// Print each seed's plan and digest, and its nodes' logs at this level or by this filter.
     #[arg(long)]
     log: Option<String>,
@@ -60,7 +65,9 @@ impl Simulate {
             let logs = tracing_subscriber::fmt().with_env_filter(EnvFilter::try_new(filter)?);
             logs.without_time().with_ansi(false).with_target(false).init();
         }
-        let tally = simulate(self.seeds.clone(), self.jobs, |outcome| {
+        let should_stop = AtomicBool::new(false);
+        let seeds = self.seeds.clone().take_while(|_| !should_stop.load(Relaxed));
+        let tally = simulate(seeds, self.jobs, |outcome| {
             let Outcome { seed, digest, failures, .. } = outcome;
             progress.suspend(|| {
                 if self.log.is_some() {
@@ -68,6 +75,7 @@ impl Simulate {
                 }
                 failures.iter().for_each(|failure| println!("seed {seed}: {failure}"));
             });
+            should_stop.fetch_or(self.fail_fast && !failures.is_empty(), Relaxed);
             progress.inc(1);
         });
         progress.finish_and_clear();

@@ -7,7 +7,10 @@ use rand::{
     rngs::ChaCha8Rng,
     seq::{IndexedRandom, IteratorRandom},
 };
-use tollway_node::peers::{Channel, PeerId};
+use tollway_node::{
+    limits::RETENTION_SLACK,
+    peers::{Channel, PeerId},
+};
 use tollway_protocol::{Rules, limits::BATCH_TRANSFERS_MAX};
 
 use super::{
@@ -31,7 +34,7 @@ pub struct Plan {
     pub retention: Option<Duration>,
     pub latency: Duration,
     pub workload: Workload,
-    /// Every fault is over by then.
+    /// How long faults go on for, if the last does not outlast it.
     pub storm: Duration,
     pub episodes: Vec<Episode>,
 }
@@ -165,10 +168,12 @@ impl Plan {
         let episodes = draw.dice.random_range(1..=8);
         plan.episodes = (0..episodes).map(|_| draw.episode(plan.storm)).collect();
         plan.episodes.extend(plan.parting_of_twins(&mut draw));
-        plan.episodes.sort_by_key(|episode| episode.during.start);
         if plan.twins.is_empty() && draw.dice.random_bool(0.3) {
             plan.add_liars(&mut draw);
         }
+        plan.episodes.extend(plan.aftershock(&mut draw));
+        plan.episodes.extend(plan.late_wipe(&mut draw));
+        plan.episodes.sort_by_key(|episode| episode.during.start);
         plan
     }
 
@@ -192,6 +197,23 @@ impl Plan {
         self.lies = lies.sample(&mut draw.dice, count);
         // Some lies fill a block.
         self.rules.block_transfers_max = BATCH_TRANSFERS_MAX as u32;
+    }
+
+    /// A power cut just as the network gets over something else, when most is in the air.
+    fn aftershock(&self, draw: &mut Draw) -> Option<Episode> {
+        let start = self.episodes.choose(&mut draw.dice)?.during.end + draw.up_to(draw.interval);
+        let fault = Fault::CrashAll { fuse: draw.fuse(), loses_power: true };
+        let during = start..start + draw.up_to(draw.interval);
+        draw.dice.random_bool(0.3).then_some(Episode { during, fault })
+    }
+
+    /// Pruning begins late in a run, where few other faults would send a node for a snapshot.
+    fn late_wipe(&self, draw: &mut Draw) -> Option<Episode> {
+        let pruning = self.retention?.max(self.rules.lifetime_max() + RETENTION_SLACK) + WARM_UP;
+        let end = pruning + draw.up_to(self.storm.checked_sub(pruning)?);
+        let fault =
+            Fault::Crash { victim: draw.aim(), fuse: None, loses_power: true, disk: Fate::Wiped };
+        draw.dice.random_bool(0.7).then_some(Episode { during: end - draw.interval..end, fault })
     }
 
     /// Twins do their worst when each has half of the honest validators to itself.

@@ -10,7 +10,7 @@ use tollway_protocol::{
 use super::{
     machine::{Machine, events},
     payers::HOT_SENDER,
-    world::World,
+    world::{Record, World},
 };
 use crate::check::{Heard, LedgerBlock, Ticket, balances_root, contents_hash};
 
@@ -104,10 +104,11 @@ impl World {
                 }
                 let read = |it: Gateway| async move { it.node.store.block_at(height).await };
                 let Some(Some(block)) = machine.ask(self, STATUS_POLL, read).await else { break };
-                let ledger = &mut self.record.lock().history.ledger;
-                if ledger.len() as u64 + 1 == height.0 {
+                let Record { history, blocks, .. } = &mut *self.record.lock();
+                if blocks.len() as u64 + 1 == height.0 {
                     let transfers = block.transfers().copied().collect();
-                    ledger.push(LedgerBlock { header: block.header().clone(), transfers });
+                    history.ledger.push(LedgerBlock { header: block.header().clone(), transfers });
+                    blocks.push(block);
                 }
             }
         }

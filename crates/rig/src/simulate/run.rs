@@ -13,15 +13,10 @@ use futures::future::join_all;
 use tollway_protocol::{Hash, Height, encode};
 
 use super::{
-    disk::Image,
-    faults::Saboteur,
-    machine::Machine,
-    payers::HOT_SENDER,
-    plan::Plan,
-    readers, start_time,
-    world::{Record, World},
+    disk::Image, faults::Saboteur, hot_sender, machine::Machine, plan::Plan, readers, start_time,
+    world::World,
 };
-use crate::check::{Act, Heard, LedgerBlock, check};
+use crate::check::{Act, Heard, check};
 
 /// What one round of waking tasks takes.
 const STEP: Duration = Duration::from_micros(10);
@@ -57,7 +52,7 @@ fn run_and_check(plan: Plan) -> Outcome {
         deterministic::Config::new().with_seed(seed).with_cycle(STEP).with_start_time(start_time());
     let (record, schedule, mut failures) =
         deterministic::Runner::new(config).start(async |context| {
-            let world = World::new(context, plan);
+            let world = World::new(context, plan.clone());
             let failures = world.live().await;
             (world.record.clone(), world.context.auditor().state(), failures)
         });
@@ -66,28 +61,19 @@ fn run_and_check(plan: Plan) -> Outcome {
     for verdict in findings.verdicts.iter().filter(|verdict| verdict.broken > 0) {
         failures.push(format!("{}: {}", verdict.promise.words(), verdict.counterexamples[0]));
     }
+    let omissions = hot_sender::omissions(&plan, &record);
+    failures.extend(omissions.as_ref().err().cloned());
     let mut events = record.events.clone();
     let counts = [
         ("block_committed", findings.blocks),
         ("transfer_committed", findings.transfers),
         ("transfer_at_its_senders_limit", findings.transfers_at_limit),
-        ("leader_changed_with_hot_sender_at_limit", leader_changes_at_the_limit(&record)),
+        ("transfer_left_out_for_its_reserve", omissions.unwrap_or_default()),
+        ("leader_changed_with_hot_sender_at_limit", hot_sender::leader_changes(&record)),
     ];
     events.extend(counts.into_iter().filter(|count| count.1 > 0).map(|(a, b)| (a.into(), b)));
     let digest = Hash::of(&[&encode(&record.history), schedule.as_bytes()]);
     Outcome { seed, digest, events, failures }
-}
-
-/// Blocks that follow a skipped view and hold a debit of the hot sender, which was refused for its
-/// reserve between the block before and this one.
-fn leader_changes_at_the_limit(Record { history, hot_refusals, .. }: &Record) -> u64 {
-    let is_one = |[parent, block]: &&[LedgerBlock; 2]| {
-        let between = parent.header.time..=block.header.time;
-        block.header.view > parent.header.view + 1
-            && block.transfers.iter().any(|signed| signed.transfer.from == HOT_SENDER)
-            && hot_refusals.iter().any(|time| between.contains(time))
-    };
-    history.ledger.array_windows().filter(is_one).count() as u64
 }
 
 impl World {

@@ -5,12 +5,13 @@ use std::{collections::BTreeMap, fmt};
 use super::Outcome;
 
 /// A range of seeds that misses one of these has not tested what it is there to test.
-pub const RARE_PATHS: [&str; 7] = [
+pub const RARE_PATHS: [&str; 8] = [
     "executed_block_rolled_back",
     "more_than_k_unfinalized",
     "leader_changed_with_hot_sender_at_limit",
     "snapshot_fetched_during_pruning",
     "transfer_at_its_senders_limit",
+    "transfer_left_out_for_its_reserve",
     "opened_account_spent",
     "divergence",
 ];

@@ -13,7 +13,7 @@ use rand::{
 use tollway_ledger::State;
 use tollway_node::{Watch, peers::Directory};
 use tollway_protocol::{
-    AccountId, Amount, Genesis, Hash, Network, Timestamp, ValidatorSecret,
+    AccountId, Amount, Block, Genesis, Hash, Network, Timestamp, ValidatorSecret,
     limits::PROTOCOL_VERSION, test_seed::TestSeed,
 };
 
@@ -39,6 +39,8 @@ pub struct World {
 pub struct Record {
     /// Its one diary is that of all the clients, and it has a vote log for each machine.
     pub history: History,
+    /// The history's ledger, with the transfers that each block left out.
+    pub blocks: Vec<Arc<Block>>,
     /// How often each rare thing has happened.
     pub events: BTreeMap<String, u64>,
     /// The latest in which anyone has voted.
@@ -75,7 +77,8 @@ impl World {
             history.vote_logs.push(VoteLog { validator: peer.0, acts: Vec::new() });
             history.liars.extend((!plan.is_honest(peer)).then_some(peer.0));
         }
-        let record = Record { history, events: BTreeMap::new(), view: 0, hot_refusals: Vec::new() };
+        let (blocks, events, view, hot_refusals) = Default::default();
+        let record = Record { history, blocks, events, view, hot_refusals };
         Arc::new(Self {
             directory: Directory::new(&network, follower.as_slice()).expect("the keys are sound"),
             machines: (0..).zip(&identities).map(|(n, &peer)| Machine::new(n, peer)).collect(),
