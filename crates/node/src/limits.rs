@@ -52,6 +52,9 @@ pub const SNAPSHOT_REST: Duration = Duration::from_millis(15);
 /// How long peers have to say which snapshots they hold.
 pub const OFFERS_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// How much longer the last f of them have.
+pub const OFFERS_GRACE: Duration = Duration::from_millis(100);
+
 /// Snapshots tried in one attempt, so that false offers cost a bounded time.
 pub const OFFERS_TRIED: usize = 3;
 

@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use tollway_ledger::{Chunk, Restore, State};
 use tollway_protocol::{Finality, Hash, Height};
 
@@ -78,12 +78,8 @@ impl Snapshots {
     /// Best first. Anyone can prove any committed state without having it, so the newest is best
     /// only among those that an honest validator is sure to hold.
     async fn offers(&self, peers: &Peers, above: Height) -> Vec<Offer> {
-        let ask = |peer| async move {
-            let request = Request::Snapshot(SnapshotRequest::Offers);
-            (peer, peers.ask(peer, request, limits::OFFERS_TIMEOUT).await)
-        };
         let mut offers: BTreeMap<Hash, Offer> = BTreeMap::new();
-        for (peer, response) in join_all(peers.shuffled().into_iter().map(ask)).await {
+        for (peer, response) in self.survey(peers).await {
             let Some(Response::Offers(finalities)) = response else { continue };
             let newest = finalities.into_iter().rev().take(limits::SNAPSHOTS_KEPT);
             for finality in newest.filter(|finality| finality.header.carried.height > above) {
@@ -103,6 +99,23 @@ impl Snapshots {
         });
         offers.truncate(limits::OFFERS_TRIED);
         offers
+    }
+
+    /// Peers drop their snapshots as they make new ones. So once all but f have said
+    /// which they hold, the rest are not waited for long: those answers would go stale.
+    async fn survey(&self, peers: &Peers) -> Vec<(PeerId, Option<Response>)> {
+        let ask = |peer| async move {
+            let request = Request::Snapshot(SnapshotRequest::Offers);
+            (peer, peers.ask(peer, request, limits::OFFERS_TIMEOUT).await)
+        };
+        let mut unheard: FuturesUnordered<_> = peers.shuffled().into_iter().map(ask).collect();
+        let mut answers = Vec::new();
+        while unheard.len() > self.0.network.faults() {
+            answers.extend(unheard.next().await);
+        }
+        let late = unheard.take_until(self.0.host.sleep(limits::OFFERS_GRACE));
+        answers.extend(late.collect::<Vec<_>>().await);
+        answers
     }
 
     fn has_honest(&self, peers: &Peers, holders: &[PeerId]) -> bool {
