@@ -42,8 +42,22 @@ impl Saboteur {
     /// Returns when every fault is over, and every machine runs.
     pub async fn run(world: Arc<World>) {
         let saboteur = Self { world, crashed: Mutex::default(), losses: Mutex::default() };
+        saboteur.await_first_votes().await;
         let episodes = saboteur.world.plan.episodes.iter().enumerate();
         join_all(episodes.map(|(number, episode)| saboteur.play(number, episode))).await;
+    }
+
+    /// A validator that misses the network's start is one of the f, and liars leave it no place.
+    async fn await_first_votes(&self) {
+        let World { plan, .. } = &*self.world;
+        let validators = || self.world.honest_machines().filter(|it| it.number < plan.validators);
+        let has_liars = validators().count() < plan.validators;
+        while has_liars
+            && self.world.elapsed() < plan.storm
+            && !validators().all(|validator| self.is_sound(validator))
+        {
+            self.world.sleep(plan.latency).await;
+        }
     }
 
     async fn play(&self, number: usize, Episode { during, fault }: &Episode) {

@@ -131,7 +131,8 @@ async fn run_node(
 ) {
     let process = context.process.clone();
     let workers = Workers::Simulated(Arc::new(move |priority| process.compute_time(priority)));
-    let host = Host::new(context.child("host"), workers);
+    let process = context.process.clone();
+    let host = Host::with_wall_clock(context.child("host"), workers, move || process.wall_clock());
     let setup = Setup {
         network: world.network.clone(),
         secret: ValidatorSecret::from_seed(world.seed.node_seed(peer.0)),
@@ -147,7 +148,11 @@ async fn run_node(
     }
     let serve = async {
         let node = tollway_node::start(context.child("parts"), host.clone(), link, setup).await;
+        let store = node.store.clone();
         gateway.get_or_init(|| Gateway::start(node));
+        if world.plan.is_honest(peer) {
+            world.copy_ledger(&store).await;
+        }
     };
     let watch = async {
         let reason = host.failure().await;

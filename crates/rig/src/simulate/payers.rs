@@ -1,7 +1,8 @@
 //! Clients that pay: riders, a hot sender at its limit, and some who try what must not work.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::ready, sync::Arc, time::Duration};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use rand::RngExt;
 use tollway_node::gateway::{Gateway, Rejection, Source};
 use tollway_protocol::{
@@ -27,6 +28,9 @@ const HOT_FEE_LIMIT: u64 = 2;
 /// A client waits this many block intervals at one node, and this much more.
 const WAIT_BLOCKS: u32 = 4;
 const WAIT_GRACE: Duration = Duration::from_secs(1);
+
+/// How long a payment goes without a certificate before it is offered to the next node as well.
+const FAILOVER: Duration = Duration::from_millis(900);
 
 #[derive(Clone, Copy)]
 enum Call {
@@ -179,17 +183,18 @@ impl World {
         let sent = Sent { signed, at, pursued_until: Some(at + moment(life)) };
         let rows = vec![(self.diary(|diary| diary.send(sent)), signed)];
         self.pursuits.update(|pursuits| *pursuits += 1);
-        let mut machines = self.machines.iter().cycle().skip(self.any_machine().number);
-        let has_committed = loop {
-            let machine = machines.next().expect("a cycle has no end");
-            if self.call(machine, Call::Submit, rows.clone()).await {
-                break true;
-            } else if self.now() > signed.transfer.expires_at {
-                self.call(machine, Call::LookUp, rows).await;
-                break false;
-            }
-            self.sleep(self.interval().min(WAIT_GRACE) / 2).await;
+        let first = self.any_machine().number;
+        let turns = 0..=life.div_duration_f64(FAILOVER) as u32;
+        let attempt = async |turn: u32| {
+            self.sleep(FAILOVER * turn).await;
+            let machine = &self.machines[(first + turn as usize) % self.machines.len()];
+            self.call(machine, Call::Submit, rows.clone()).await
         };
+        let attempts: FuturesUnordered<_> = turns.map(attempt).collect();
+        let has_committed = attempts.any(ready).await;
+        if !has_committed {
+            self.call(self.any_machine(), Call::LookUp, rows).await;
+        }
         self.pursuits.update(|pursuits| *pursuits -= 1);
         has_committed
     }
@@ -225,6 +230,7 @@ struct Request {
 impl Request {
     async fn run(self, gateway: Gateway, call: Call) -> bool {
         let (transfers, wait) = (self.rows.iter().map(|row| row.1).collect(), self.world.wait());
+        self.hear_status(&gateway);
         let events = match call {
             Call::Submit => gateway.submit(Source(self.began % 64), transfers, wait).await,
             Call::LookUp => gateway.lookup(transfers, wait).await,
@@ -242,6 +248,7 @@ impl Request {
             if let (Event::Refused(refusals), Some(rows)) = (&event, unjudged.take()) {
                 let accepted = rows.filter(|&row| refusals.iter().all(|it| it.row != row));
                 self.hear(Heard::Accepted(self.pick(&accepted.collect::<Vec<_>>()).0));
+                self.hear_status(&gateway);
             }
             is_certified |= matches!(event, Event::Certified { .. });
             self.note(event);
@@ -280,6 +287,11 @@ impl Request {
 
     fn pick(&self, rows: &[Row]) -> (Vec<Ticket>, Vec<SignedTransfer>) {
         rows.iter().map(|&row| self.rows[row as usize]).unzip()
+    }
+
+    /// Those on either side of a submission show whether the node was too far behind to take it.
+    fn hear_status(&self, gateway: &Gateway) {
+        self.world.hear(self.node, self.world.moment(), (&gateway.status()).into());
     }
 
     fn hear(&self, heard: Heard) {

@@ -115,8 +115,7 @@ impl Process {
         .await
     }
 
-    /// What its own clock says.
-    pub fn clock(&self) -> SystemTime {
+    pub fn wall_clock(&self) -> SystemTime {
         let ahead_ms = self.ailments.lock().clock_ahead_ms;
         let (now, skew) =
             (self.true_clock.current(), Duration::from_millis(ahead_ms.unsigned_abs()));

@@ -2,7 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tollway_node::gateway::{Gateway, Rejection};
+use tollway_node::{
+    gateway::{Gateway, Rejection},
+    store::Store,
+};
 use tollway_protocol::{
     AccountId, Amount, Height, ProofError, SignedTransfer, Transfer, api::AccountQuery,
 };
@@ -15,6 +18,9 @@ use super::{
 use crate::check::{Heard, LedgerBlock, Ticket, balances_root, contents_hash};
 
 const STATUS_POLL: Duration = Duration::from_millis(200);
+
+/// A block that commits long after its time can be pruned as soon as a snapshot is saved.
+const LEDGER_POLL: Duration = Duration::from_millis(10);
 
 /// What the observer remembers of a node that is recovering.
 #[derive(Clone, Copy, Default)]
@@ -93,23 +99,21 @@ impl World {
         Height(self.record.lock().history.ledger.len() as u64)
     }
 
-    /// Copies the blocks that honest nodes have committed since the last time.
-    pub async fn copy_ledger(&self) {
-        for machine in self.honest_machines() {
-            loop {
-                let height = self.ledger_height().next();
-                let has_it = |gateway: &Gateway| gateway.status().ordered_height >= height;
-                if !machine.gateway().as_ref().is_some_and(has_it) {
-                    break;
-                }
-                let read = |it: Gateway| async move { it.node.store.block_at(height).await };
-                let Some(Some(block)) = machine.ask(self, STATUS_POLL, read).await else { break };
-                let Record { history, blocks, .. } = &mut *self.record.lock();
-                if blocks.len() as u64 + 1 == height.0 {
-                    let transfers = block.transfers().copied().collect();
-                    history.ledger.push(LedgerBlock { header: block.header().clone(), transfers });
-                    blocks.push(block);
-                }
+    /// Copies the blocks that a node commits, unless another's copy came first.
+    pub async fn copy_ledger(&self, store: &Store) {
+        loop {
+            let height = self.ledger_height().next();
+            let is_kept = store.history().is_some_and(|kept| height <= *kept.end());
+            let block = if is_kept { store.block_at(height).await } else { None };
+            let Some(block) = block else {
+                self.sleep(LEDGER_POLL).await;
+                continue;
+            };
+            let Record { history, blocks, .. } = &mut *self.record.lock();
+            if blocks.len() as u64 + 1 == height.0 {
+                let transfers = block.transfers().copied().collect();
+                history.ledger.push(LedgerBlock { header: block.header().clone(), transfers });
+                blocks.push(block);
             }
         }
     }
@@ -145,7 +149,6 @@ impl World {
                 }
             }
             recoveries.iter_mut().flatten().for_each(|it| it.has_seen_pruning |= has_pruned);
-            self.copy_ledger().await;
             self.sleep(STATUS_POLL).await;
         }
     }

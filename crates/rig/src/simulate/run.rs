@@ -93,7 +93,6 @@ impl World {
 
         let heard = self.diary(|diary| diary.exchanges.len());
         self.sleep(LAST_WRITES).await;
-        self.copy_ledger().await;
         self.diary(|diary| diary.exchanges.truncate(heard));
         self.machines.iter().for_each(|machine| drop(machine.stop(self, false)));
         failures
@@ -135,7 +134,6 @@ impl World {
         let now = self.moment();
         self.diary(|diary| diary.calm = std::iter::once(now..now).collect());
 
-        self.copy_ledger().await;
         let top = self.ledger_height();
         let is_level = || async {
             let Some(status) = machine.gateway().map(|it| it.status()) else { return false };

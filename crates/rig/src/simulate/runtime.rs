@@ -1,4 +1,4 @@
-//! The deterministic runtime as one [`Process`] sees it: with its own clock, disk and pauses.
+//! The deterministic runtime as one [`Process`] sees it: with its own disk and its own pauses.
 
 use std::{
     convert::Infallible,
@@ -94,7 +94,7 @@ impl Metrics for Context {
 
 impl Clock for Context {
     fn current(&self) -> SystemTime {
-        self.process.clock()
+        self.shared.current()
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
@@ -102,7 +102,7 @@ impl Clock for Context {
     }
 
     fn sleep_until(&self, end: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<> {
-        self.sleep(end.duration_since(self.current()).unwrap_or_default())
+        self.shared.sleep_until(end)
     }
 }
 
