@@ -36,7 +36,7 @@ struct Shared {
     inboxes: Mutex<Vec<Option<Inbox>>>,
     last_heard_ms: Arc<[AtomicU64]>,
     /// When each peer last kept a fetch waiting.
-    stalled_at: Mutex<Vec<Timestamp>>,
+    stalled_at: Mutex<Vec<Option<Timestamp>>>,
     asked: Mutex<HashMap<(PeerId, u64), oneshot::Sender<Response>>>,
     sent: Counter,
 }
@@ -63,7 +63,7 @@ impl Peers {
             directory,
             outbox,
             inboxes: Mutex::new(noted.into()),
-            stalled_at: Mutex::new(vec![Timestamp(0); last_heard_ms.len()]),
+            stalled_at: Mutex::new(vec![None; last_heard_ms.len()]),
             last_heard_ms,
             asked: Mutex::default(),
             sent: host.metric("sent_bytes", "Bytes addressed to peers", Counter::default()),
@@ -95,7 +95,9 @@ impl Peers {
         let mut others: Vec<_> = all.filter(|&peer| peer != self.me()).collect();
         let (host, stalled_at) = (&self.0.host, self.0.stalled_at.lock());
         let now = host.now();
-        let stalls = |peer: PeerId| now.since(stalled_at[peer.index()]) < limits::STALLER_MEMORY;
+        let stalls = |peer: PeerId| {
+            stalled_at[peer.index()].is_some_and(|at| now.since(at) < limits::STALLER_MEMORY)
+        };
         others.sort_by_cached_key(|&peer| (self.is_silent(peer), stalls(peer), host.random()));
         others
     }
@@ -163,7 +165,7 @@ impl Peers {
                 response = waiting.next() => response?,
                 _ = self.0.host.sleep(pause) => {
                     if let Some(peer) = next {
-                        self.0.stalled_at.lock()[peer.index()] = self.0.host.now();
+                        self.0.stalled_at.lock()[peer.index()] = Some(self.0.host.now());
                     }
                     continue;
                 },
@@ -204,5 +206,32 @@ struct Asked<'a> {
 impl Drop for Asked<'_> {
     fn drop(&mut self) {
         self.peers.0.asked.lock().remove(&self.key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use tollway_protocol::Height;
+
+    use super::*;
+    use crate::recovery::testbed::Testbed;
+
+    #[test]
+    fn peers_that_stall_hold_a_fetch_up_for_less_than_a_timeout_and_only_once() {
+        Testbed::run(13, 3, async |testbed| {
+            let peers = testbed.peers(|peer, _| {
+                ready((peer == PeerId(12)).then_some(Response::Vouched(Height(1))))
+            });
+            let accept = async |response| matches!(response, Response::Vouched(_)).then_some(());
+            for _ in 0..20 {
+                let began = testbed.host.clock();
+                let fetch = peers.fetch(&Request::Vouched, None, limits::PROPOSAL_PATIENCE, accept);
+                assert_eq!(fetch.await, Some(()));
+                assert!(testbed.host.since(began) < limits::FETCH_TIMEOUT);
+            }
+            assert!(testbed.requests_sent() <= 20 + 11);
+        });
     }
 }

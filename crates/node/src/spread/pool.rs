@@ -143,3 +143,24 @@ impl Pool {
         fitting.map(|(_, pooled)| pooled.clone()).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fuzz::Samples;
+
+    #[test]
+    fn a_lane_of_tiny_batches_does_not_take_all_of_a_blocks_entries() {
+        let (mut signed, mut pool) = (Samples::new().transfers()[0], Pool::default());
+        for (lane, batches, length) in [(1, 100, 1), (2, 20, 200)] {
+            for _ in 0..batches {
+                signed.transfer.amount.0 += 1;
+                let batch = Arc::new(Batch::new(&vec![signed; length]));
+                pool.insert(PeerId(lane), Pooled { batch, checked_below: 0 });
+            }
+        }
+        let chosen = pool.select(Load { transfers: 100_000, batches: 64 }, |_| true);
+        let long = chosen.iter().filter(|pooled| pooled.batch.transfers().len() > 1);
+        assert_eq!((chosen.len(), long.count()), (64, 20));
+    }
+}
