@@ -19,3 +19,20 @@ What went wrong, and what found it.
 - **A clock that was set back left its node deaf** while it went on saying that it was voting. Two
   such nodes of four, one after the other, stopped the chain for 90 s. Found by `tollway-rig faults`,
   seeds 12 and 23, as starved senders and a network that did not converge.
+- **One validator could hold up every transfer with tiny batches.** A report to the leader names the
+  oldest 16,384 batches in the pool, and a lane could put twice that many there, each shown to too few to
+  be ordered. Tiny batches also took all of a block's entries, since lanes took turns by transfers alone.
+  Found by reading, then shown with `crumb-flood`: on 4 validators at 1,000 transfers a second, the median
+  wait was 2,385 ms before the fix and 450 ms after (one run each, on a busy machine).
+- **A missing batch could be slow to fetch for good.** A request was answered only by a peer that had all
+  of it, and liars can see to it that only the leader does. Four peers that stalled also stopped a fetch
+  for 4 s. Peers now give what they have, and those that stall are passed over. Found by reading. On one
+  machine, with 10 liars of 31 and little traffic, the fix made no difference that could be measured.
+- **A leader could drown other leaders' proposals** by sending hundreds that could not be expanded, each
+  of which held one of 16 places for 40 ms. Found by reading.
+- **Requests could cost far more than they were charged.** Each peer could park 64 of 8 MiB in memory,
+  have a block read from disk 512 times over for an answer that was then refused as too long, or draw
+  thousands of testimonies a second. Found by reading.
+- **Junk could put its cost on the leader's clock.** One unknown sender in a batch had all its signatures
+  checked again while the block was being proposed, and the keys of one sender's openings were checked on
+  one core, signed or not. Found by reading.
