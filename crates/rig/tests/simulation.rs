@@ -10,6 +10,8 @@ const ONCE_FAILED: &[u64] = &[
     2675, 4268,
     // Snapshots were dropped while a node waited for silent peers to offer theirs.
     3203,
+    // A peer that voted but answered nothing made catching up slower than the chain.
+    5561,
     // Data was lost before some validator had first voted, which makes more than f faulty.
     723, 1165, 1351, 2656, // The simulation's own clients and observers were too slow.
     3239, 3730, 4170, 4317, 5154, 5222, 5476,

@@ -125,6 +125,7 @@ impl Saboteur {
             Fault::Diverge(victim) => {
                 let machine = self.find(victim);
                 if let Some(gateway) = machine.gateway().filter(|_| self.impair(machine)) {
+                    world.count("damage_reported", 1);
                     gateway.node.report_damage("the simulation says so");
                 }
             }

@@ -68,10 +68,10 @@ impl Simulate {
         let should_stop = AtomicBool::new(false);
         let seeds = self.seeds.clone().take_while(|_| !should_stop.load(Relaxed));
         let tally = simulate(seeds, self.jobs, |outcome| {
-            let Outcome { seed, digest, failures, .. } = outcome;
+            let Outcome { seed, digest, events, failures } = outcome;
             progress.suspend(|| {
                 if self.log.is_some() {
-                    println!("{:?}\nseed {seed}: digest {digest}", Plan::draw(*seed));
+                    println!("{:?}\nseed {seed}: digest {digest}, {events:?}", Plan::draw(*seed));
                 }
                 failures.iter().for_each(|failure| println!("seed {seed}: {failure}"));
             });

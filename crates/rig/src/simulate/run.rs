@@ -16,7 +16,7 @@ use super::{
     disk::Image, faults::Saboteur, hot_sender, machine::Machine, plan::Plan, readers, start_time,
     world::World,
 };
-use crate::check::{Act, Heard, check};
+use crate::check::{Act, Heard, check, moment};
 
 /// What one round of waking tasks takes.
 const STEP: Duration = Duration::from_micros(10);
@@ -26,6 +26,9 @@ const RECOVERY_MAX: Duration = Duration::from_secs(60);
 
 /// How long the blocks of the last certificates heard have to reach a disk.
 const LAST_WRITES: Duration = Duration::from_millis(100);
+
+/// A node that takes this much over four blocks to serve again is counted, but has not failed.
+const RECOVERY_SLOW: Duration = Duration::from_secs(8);
 
 pub struct Outcome {
     pub seed: u64,
@@ -63,6 +66,9 @@ fn run_and_check(plan: Plan) -> Outcome {
     }
     let omissions = hot_sender::omissions(&plan, &record);
     failures.extend(omissions.as_ref().err().cloned());
+    if record.events.get("divergence") > record.events.get("damage_reported") {
+        failures.push("a node diverged that no fault had damaged".into());
+    }
     let mut events = record.events.clone();
     let counts = [
         ("block_committed", findings.blocks),
@@ -132,6 +138,9 @@ impl World {
         self.insist("vouch for a new block", has_vouched).await?;
         self.insist("have a payment ordered", || self.ride(Some(machine))).await?;
         let now = self.moment();
+        let healed_at = self.diary(|diary| diary.healed_at).unwrap_or_default();
+        let is_slow = now - healed_at > moment(RECOVERY_SLOW + self.interval() * 4);
+        self.count("slow_recovery", is_slow.into());
         self.diary(|diary| diary.calm = std::iter::once(now..now).collect());
 
         let top = self.ledger_height();
