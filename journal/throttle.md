@@ -17,7 +17,7 @@ standard deviation of block sizes over their mean.
 | Heavy burn, from idle | 99% / 14.15 s / 0% | 78% / 1.76 s / 64% | 91% / 1.25 s / 2% | 88% / 1.08 s / 1% | 89% / 1.08 s / 1% |
 | One slow node | 99% / 1.86 s / 0% | 72% / 0.62 s / 54% | 87% / 0.50 s / 2% | 88% / 0.50 s / 1% | 87% / 0.50 s / 2% |
 | Speed varies by ±50% | 94% / 2.64 s / 0% | 59% / 0.75 s / 64% | 83% / 0.89 s / 25% | 76% / 0.50 s / 30% | 79% / 0.50 s / 24% |
-| Two thirds of cores lost | 92% / 5.56 s / 0% | 72% / 1.24 s / 52% | 89% / 1.43 s / 2% | 88% / 1.34 s / 1% | 87% / 1.36 s / 1% |
+| Two thirds of cores lost | 92% / 5.56 s / 0% | 72% / 1.24 s / 52% | 89% / 1.43 s / 2% | 87% / 1.34 s / 1% | 87% / 1.36 s / 1% |
 | Pauses of 0.8 s | 96% / 2.65 s / 0% | 55% / 0.74 s / 63% | 86% / 0.50 s / 15% | 75% / 0.50 s / 39% | 83% / 0.50 s / 21% |
 
 ![Block sizes under each law](throttle.svg)
@@ -37,3 +37,8 @@ The proposer takes the largest budget that a quorum can meet.
 **Left as it is.** A node that has timed nothing supposes that it has all its threads, up to eight, so
 that a peak straight after a start is not held back. If it has not, or when cores are suddenly lost, the
 first blocks are too large and the cadence slips briefly, under every law tried.
+
+**A wrong turn.** At k = 0 the model showed a gap of 0.56 s before the burst began, and the test was
+narrowed to the time after it. The cause was that first guess: the model told executors of six cores
+that they had eight. It now tells them their threads, as a node does, and the test covers every gap
+again. Another test keeps the wrong guess, and shows that only the first blocks pay for it.

@@ -20,11 +20,19 @@ const RUN_S: f64 = 60.0;
 const ONSET_S: f64 = 10.0;
 
 pub trait Law: Default {
+    fn on(_threads: usize) -> Self {
+        Self::default()
+    }
+
     fn record(&mut self, transfers: u32, took: Duration);
     fn budget(&mut self, rules: &Rules, backlog: u64) -> u32;
 }
 
 impl Law for Pace {
+    fn on(threads: usize) -> Self {
+        Pace::on(threads)
+    }
+
     fn record(&mut self, transfers: u32, took: Duration) {
         Pace::record(self, &Rules::default(), transfers, took);
     }
@@ -40,6 +48,8 @@ pub struct Scenario {
     burn_us: u64,
     /// Transfers offered a second, before the onset and after.
     offered: [f64; 2],
+    /// The threads that each executor is told it has, which is all it knows until it times a block.
+    pub threads: usize,
     /// The cores of each executor, before the onset and after.
     cores: [[f64; NODES]; 2],
     /// Each execution takes up to this share more or less than it should.
@@ -52,6 +62,7 @@ const BURST: Scenario = Scenario {
     name: "burst",
     burn_us: 25,
     offered: [90e3, 600e3],
+    threads: 6,
     cores: [[6.0; NODES]; 2],
     noise: 0.05,
     pause_s: 0.0,
@@ -63,6 +74,7 @@ pub const SCENARIOS: [Scenario; 7] = [
         name: "heavy burn",
         burn_us: 100,
         offered: [0.0, 270e3],
+        threads: 8,
         cores: [[3.0; 4]; 2],
         ..BURST
     },
@@ -85,7 +97,7 @@ pub struct Block {
 pub struct Outcome {
     /// What was executed after the onset, over what was offered or could have been.
     pub yield_share: f64,
-    /// Between two blocks, after the onset.
+    /// Between any two blocks.
     pub longest_gap_s: f64,
     /// Of block sizes, from ten seconds after the onset: their standard deviation over their mean.
     pub swing: f64,
@@ -93,7 +105,6 @@ pub struct Outcome {
     pub start_share: f64,
 }
 
-#[derive(Default)]
 struct Executor<L> {
     law: L,
     /// For each block, when its execution starts and ends.
@@ -105,7 +116,11 @@ impl Scenario {
     pub fn run<L: Law>(&self, k: u64, seed: u64) -> Vec<Block> {
         let rules = Rules { k, burn_us: self.burn_us, ..Rules::default() };
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut executors: [Executor<L>; NODES] = Default::default();
+        let mut executors: [Executor<L>; NODES] = std::array::from_fn(|_| Executor {
+            law: L::on(self.threads),
+            spans: Vec::new(),
+            recorded: 0,
+        });
         let (mut blocks, mut now, mut waiting) = (Vec::new(), 0.0, 0.0);
         while now < RUN_S {
             let budgets =
@@ -147,8 +162,7 @@ impl Scenario {
         let mean = settled.iter().sum::<f64>() / settled.len() as f64;
         let squares: f64 = settled.iter().map(|size| (size - mean).powi(2)).sum();
         let possible = self.offered[1].min(self.speed(self.cores[1][QUORUM - 1]));
-        let pairs = blocks.windows(2).filter(|pair| pair[1].time_s > ONSET_S);
-        let gaps = pairs.map(|pair| pair[1].time_s - pair[0].time_s);
+        let gaps = blocks.windows(2).map(|pair| pair[1].time_s - pair[0].time_s);
         let end_s = blocks[blocks.len() - 1].executed_s;
         Outcome {
             yield_share: sizes(ONSET_S).sum::<f64>() / (possible * (end_s - ONSET_S - INTERVAL_S)),

@@ -47,6 +47,19 @@ fn the_cadence_holds_when_execution_cannot_overlap_voting() {
 }
 
 #[test]
+fn fewer_cores_than_threads_make_only_the_first_blocks_late() {
+    let mut burst = SCENARIOS[0];
+    burst.threads = 8;
+    let mut late = Vec::new();
+    for blocks in (0..20).map(|seed| burst.run::<Pace>(0, seed)) {
+        let gaps = blocks.windows(2).map(|pair| pair[1].time_s - pair[0].time_s);
+        late.extend(gaps.enumerate().filter(|&(_, gap_s)| gap_s >= 0.51));
+    }
+    assert!(!late.is_empty(), "the first guess was not too high");
+    assert!(late.iter().all(|&(block, gap_s)| block <= 2 && gap_s < 0.6), "{late:?}");
+}
+
+#[test]
 fn a_quiet_spell_does_not_throttle_the_first_blocks_of_a_peak() {
     assert!(outcomes("quiet, then peak", 3).all(|outcome| outcome.start_share > 0.99));
 }
