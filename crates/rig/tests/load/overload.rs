@@ -2,6 +2,7 @@
 //!
 //! The burn is so heavy that this holds on any machine: two threads execute 4,000 a second at most.
 
+use tollway_protocol::Height;
 use tollway_rig::{
     funding::Funding,
     local::Setup,
@@ -17,12 +18,29 @@ const FLOOD_SECONDS: u64 = 3;
 const ACCOUNTS: u32 = 100_000;
 const SERVICE: u32 = 1;
 
-/// Every funded row commits in the end, some were told to come back, and no read was stale.
+/// Every funded row commits in the end, some were told to come back, a quorum kept within k blocks
+/// and went on answering reads, and no read was stale.
 async fn overload(funding: &Funding, rows: impl IntoIterator<Item = Row>) -> Trial {
     let setup = Setup { burn_us: BURN_US, ..Setup::default() };
     let trial = Trial::run(&setup, funding, rows).await;
     assert!(trial.refusals("overloaded").await > 0, "nothing was refused");
-    assert!(trial.fresh_reads > 0, "no node answered a read");
+
+    // The middle of the flood: between a quarter and three quarters of all transfers were ordered.
+    let ledger = &trial.ledger;
+    let ordered_by = |height: Height| -> usize {
+        let blocks = ledger.blocks.iter().take(height.next().above(ledger.first) as usize);
+        blocks.map(|block| block.transfers.len()).sum()
+    };
+    let middle = trial.answers.len() / 4..trial.answers.len() * 3 / 4;
+    let is_silent = |node: &usize| {
+        let mut own = trial.reads.iter().filter(|read| read.node == *node);
+        !own.any(|read| middle.contains(&ordered_by(read.height)))
+    };
+    let silent: Vec<_> = trial.site.network.started().filter(is_silent).collect();
+    assert!(
+        silent.len() <= trial.site.faults_tolerated(),
+        "{silent:?} answered no read in the flood"
+    );
     trial
 }
 

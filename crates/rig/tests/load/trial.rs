@@ -31,8 +31,13 @@ pub struct Trial {
     pub report: Report,
     pub ledger: Ledger,
     /// Balances read during the load, none of which lagged by more than k blocks.
-    pub fresh_reads: u64,
+    pub reads: Vec<Read>,
     pub site: Site,
+}
+
+pub struct Read {
+    pub node: usize,
+    pub height: Height,
 }
 
 impl Site {
@@ -46,23 +51,39 @@ impl Site {
         self.root.path().join(name)
     }
 
-    /// Reads from each node in turn, until one answers from more than k below a committed block.
-    async fn find_stale_read(&self, k: u64, fresh_reads: &mut u64) -> String {
+    /// Reads from each node in turn, until one answers from more than k below a committed block,
+    /// or until no quorum is within k blocks of one.
+    ///
+    /// A node outside the quorum may lag further. Then it must refuse, and nobody waits for it.
+    async fn find_excess_lag(&self, k: u64, reads: &mut Vec<Read>) -> String {
         let mut ordered = Height::GENESIS;
         loop {
-            for node in self.network.started().map(|node| self.network.probe(node)) {
-                ordered =
-                    node.status().await.map_or(ordered, |now| now.ordered_height.max(ordered));
-                match node.json::<api::Account>("/v1/accounts/0").await {
+            // Nodes are asked at different moments, so all are held to a block that came before.
+            let (committed, mut laggards) = (ordered, Vec::new());
+            for node in self.network.started() {
+                let probe = self.network.probe(node);
+                if let Ok(now) = probe.status().await {
+                    ordered = ordered.max(now.ordered_height);
+                    let lag = committed.min(now.ordered_height).above(now.executed_height);
+                    laggards.extend((lag > k).then_some((node, lag)));
+                }
+                match probe.json::<api::Account>("/v1/accounts/0").await {
                     Ok(read) if read.height < ordered.minus(k) => {
-                        return format!("{} answered {read:?} after block {ordered}", node.api());
+                        return format!("node {node} answered {read:?} after block {ordered}");
                     }
-                    Ok(_) => *fresh_reads += 1,
+                    Ok(read) => reads.push(Read { node, height: read.height }),
                     Err(_) => {}
                 }
             }
+            if laggards.len() > self.faults_tolerated() {
+                return format!("block {committed} is committed, yet nodes lag: {laggards:?}");
+            }
             tokio::time::sleep(READ_INTERVAL).await;
         }
+    }
+
+    pub fn faults_tolerated(&self) -> usize {
+        (self.network.started().count() - 1) / 3
     }
 
     pub fn trace(&self, rows: impl IntoIterator<Item = Row>) -> Trace {
@@ -94,10 +115,10 @@ impl Trial {
     ) -> Self {
         let site = Site::launch(setup, funding).await;
         let (trace, out, folder) = (site.trace(rows), site.path("run"), site.network.folder());
-        let (options, mut fresh_reads) = (Options::new(&out), 0);
+        let (options, mut reads) = (Options::new(&out), Vec::new());
         let record = tokio::select! {
             record = load(folder, &trace, &options) => record.unwrap(),
-            stale = site.find_stale_read(setup.k, &mut fresh_reads) => panic!("{stale}"),
+            excess = site.find_excess_lag(setup.k, &mut reads) => panic!("{excess}"),
         };
         let report = Report::of(&record, Window::default());
         println!("{}\n{report}", report.timeline_text());
@@ -109,7 +130,7 @@ impl Trial {
         let (mut answers, written) = (Vec::new(), outcomes::read(&out).unwrap());
         audit::pair(&trace, Shard::WHOLE, written, |row, answer| answers.push((row, answer)))
             .unwrap();
-        Self { answers, report, ledger, fresh_reads, site }
+        Self { answers, report, ledger, reads, site }
     }
 
     /// How many transfers the gateways say that they refused for this reason.
