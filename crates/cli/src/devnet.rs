@@ -1,14 +1,10 @@
 //! `tollway devnet`: a test network on this machine, each node in a process of its own.
 
-use std::{
-    fmt,
-    path::{Path, PathBuf},
-    process::Stdio,
-    time::Duration,
-};
+use std::{fmt, path::PathBuf, process::Stdio, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
+use futures::future::OptionFuture;
 use serde::Serialize;
 use tokio::{
     process::{ChildStdin, Command},
@@ -19,6 +15,7 @@ use tollway_client::Client;
 use tollway_node::process::{ClusterNode, Folder, StopSignals};
 
 use crate::{
+    demo::Demo,
     output::Output,
     setup::{self, init},
 };
@@ -29,6 +26,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
 pub struct Options {
+    /// Send a few hundred transfers a second, with hot senders and some mistakes, to watch on the
+    /// dashboard. Accounts 1 to 9 are left alone.
+    #[arg(long)]
+    demo: bool,
     /// The network's folder. If it holds one already, that chain goes on and the options below
     /// are not used.
     #[arg(long, default_value = "devnet")]
@@ -61,16 +62,18 @@ pub async fn run(options: Options, output: Output) -> Result<()> {
     let result = tokio::select! {
         biased;
         () = signals.received() => Ok(()),
-        result = supervise(&mut nodes, &options.dir, output) => result,
+        result = supervise(&mut nodes, &options, output) => result,
     };
     nodes.stop().await;
     result
 }
 
-async fn supervise(nodes: &mut Nodes, dir: &Path, output: Output) -> Result<()> {
+async fn supervise(nodes: &mut Nodes, options: &Options, output: Output) -> Result<()> {
+    let dir = &options.dir;
     let folder = Folder::new(dir);
     let cluster = folder.cluster()?;
     let client = Client::new(folder.network()?.into(), cluster.nodes.iter().map(|node| &node.api))?;
+    let demo = options.demo.then(|| Demo::new(client.clone(), folder.test_seed()?)).transpose()?;
     let program = std::env::args().next().unwrap_or("tollway".into());
     let mut running = Running { program, dir: dir.into(), nodes: Vec::new() };
     for node in cluster.nodes {
@@ -82,8 +85,14 @@ async fn supervise(nodes: &mut Nodes, dir: &Path, output: Output) -> Result<()> 
     }
     output.print(&running)?;
     // Killing a node to see the rest carry on is a fair use of a test network.
-    while let Some(ending) = nodes.next_ending().await {
-        eprintln!("{ending}");
+    let report_endings = async {
+        while let Some(ending) = nodes.next_ending().await {
+            eprintln!("{ending}");
+        }
+    };
+    tokio::select! {
+        () = report_endings => {}
+        Some(()) = OptionFuture::from(demo.map(Demo::run)) => {}
     }
     bail!("every node has stopped")
 }

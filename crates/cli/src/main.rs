@@ -1,6 +1,7 @@
 //! The `tollway` program.
 
 mod burn;
+mod demo;
 mod devnet;
 mod exit;
 mod export;

@@ -400,6 +400,13 @@ pub const NEXT_BLOCK_WAIT: Duration = Duration::from_millis(100);
 pub const RECENT_BLOCKS_MAX: usize = 16;
 pub const RECENT_TRANSFERS_MAX: usize = 200_000;
 
+/// How many of those transfers are looked at to find the hot senders.
+pub const HOT_SENDER_SAMPLE_MAX: usize = 4096;
+
+/// How many hot senders are named, and the part of the transfers that makes a sender hot.
+pub const HOT_SENDERS_MAX: usize = 5;
+pub const HOT_SENDER_SHARE_MIN_PER_MILLE: u32 = 10;
+
 /// Clients' reads of the store at once.
 pub const HISTORY_READS_MAX: usize = 2;
 

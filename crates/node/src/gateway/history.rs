@@ -61,6 +61,11 @@ impl History {
         drop(forgotten);
     }
 
+    /// The blocks that are in memory, ascending.
+    pub fn recent_blocks(&self) -> Vec<Arc<Block>> {
+        self.recent.lock().iter().map(|commit| commit.block.clone()).collect()
+    }
+
     pub async fn finality(&self, height: Height) -> Result<Finality, Code> {
         if let Some(commit) = self.recent(height) {
             return Ok(commit.finality.clone());

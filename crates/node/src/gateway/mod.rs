@@ -5,6 +5,7 @@
 //! `events`. Whatever misses that way, or is asked about later, is settled by `inquiry` from
 //! `history`. Only [`http`] knows of sockets, so a simulation calls [`Gateway`] directly.
 
+mod activity;
 mod delivery;
 mod events;
 mod feed;

@@ -140,7 +140,7 @@ impl Gateway {
     }
 
     /// A tip whose `height_of` is at least `min_height`, and fresh for a read that begins now.
-    async fn fresh_tip(
+    pub(super) async fn fresh_tip(
         &self,
         min_height: Height,
         height_of: impl Fn(&Tip) -> Option<Height>,

@@ -4,7 +4,7 @@ use tollway_node::limits::RECENT_BLOCKS_MAX;
 use tollway_protocol::{
     AccountId, Amount, Code, Genesis, Payee, Rules, SecretKey, SignedTransfer, StateSummary,
     Transfer,
-    api::{Account, Block, BlockTransfers, Stage, TransferReport},
+    api::{Account, Activity, Block, BlockTransfers, Stage, TransferReport},
     decode, encode, stream,
 };
 
@@ -34,6 +34,32 @@ fn a_balance_comes_from_the_height_asked_for_and_with_a_proof_if_settled() {
             assert!(payee.settled && payee.height >= height);
         });
     }
+}
+
+#[test]
+fn a_hot_senders_debits_are_committed_until_the_base_takes_them_in() {
+    let rules = Rules::default();
+    serve_with(rules, 1, async |served| {
+        let signed = [1, 1, 1, 3].map(|from| served.sign(terms(from, 2, 5)));
+        let height = proved(&served, &served.submit(&signed).await, 0, &signed[0]).height;
+        let activity = eventually(async || {
+            let activity: Activity = served.read("/v1/activity").await;
+            let is_listed = activity.blocks.last()?.height >= height;
+            (is_listed && activity.reserve_height > height).then_some(activity)
+        });
+        let activity = activity.await;
+
+        assert_eq!(activity.base_height, rules.base_height(activity.reserve_height));
+        let block = activity.blocks.iter().find(|block| block.height == height).unwrap();
+        assert_eq!(block.transfers, 4);
+        let [sender] = activity.senders[..] else { panic!("{activity:?}") };
+        assert_eq!((sender.account, sender.share_per_mille), (AccountId(1), 750));
+        let committed = if activity.base_height < height { 18 } else { 0 };
+        assert_eq!(
+            [sender.balance, sender.committed, sender.pending, sender.spendable],
+            [BALANCE - 18 + committed, committed, 0, BALANCE - 18].map(Amount)
+        );
+    });
 }
 
 #[test]

@@ -11,6 +11,7 @@
 //! | `GET /v1/feed?`[`FeedQuery`] | [`FeedPage`] |
 //! | `GET /v1/accounts/{number}/statement?`[`StatementQuery`] | [`Statement`], from a follower |
 //! | `GET /v1/balances` | Binary: every balance after one executed block |
+//! | `GET /v1/activity` | [`Activity`] |
 //! | `GET /v1/status` | [`Status`], always |
 //! | `GET /v1/ready` | [`Status`] while the node can give fresh answers, else `not_ready` |
 //! | `GET /v1/genesis` | [`Genesis`](crate::Genesis) |
@@ -30,13 +31,14 @@
 //! - `/v1/balances` is an encoded [`StateSummary`](crate::StateSummary), then one little-endian
 //!   `u64` for each of its accounts.
 
+mod activity;
 mod history;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use utoipa::{IntoParams, ToSchema};
 
-pub use self::history::*;
+pub use self::{activity::*, history::*};
 use crate::{
     AccountId, Amount, BalanceProof, Certificate, Code, Finality, Hash, Height, Position,
     PublicKey, Receipt, ReceiptProof, Signature, SignedTransfer, Timestamp, TransferId,

@@ -5,6 +5,7 @@
 mod allowance;
 mod blocks;
 mod bounds;
+mod dashboard;
 mod document;
 mod history;
 mod problem;
@@ -16,8 +17,7 @@ mod transfers;
 use std::sync::Arc;
 
 use axum::{
-    Json, Router, extract::FromRef, http::StatusCode, middleware::from_fn_with_state,
-    response::Html, routing::get,
+    Json, Router, extract::FromRef, http::StatusCode, middleware::from_fn_with_state, routing::get,
 };
 use tollway_protocol::Code;
 use utoipa::OpenApi;
@@ -43,6 +43,7 @@ pub fn router(gateway: Gateway) -> Router {
         .routes(routes!(reads::account))
         .routes(routes!(reads::transfer))
         .routes(routes!(reads::balances))
+        .routes(routes!(reads::activity))
         .routes(routes!(blocks::block))
         .routes(routes!(blocks::transfers))
         .routes(routes!(history::statement))
@@ -58,7 +59,7 @@ pub fn router(gateway: Gateway) -> Router {
     let document = Arc::new(document::make_exact(&document, api.gateway.node.network.id()));
     router
         .route("/v1/openapi.json", get(async move || Json(document.as_ref().clone())))
-        .route("/", get(Html(include_str!("index.html"))))
+        .merge(dashboard::routes())
         .route_layer(from_fn_with_state(api.clone(), limit_unsent))
         .fallback(async || Rejection::because(Code::NotFound, "see /v1/openapi.json"))
         .method_not_allowed_fallback(async || {

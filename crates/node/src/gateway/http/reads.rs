@@ -12,7 +12,7 @@ use axum::{
 use futures::{StreamExt, stream::iter};
 use tollway_protocol::{
     AccountId, Genesis, TransferId,
-    api::{Account, AccountQuery, Status, TransferQuery, TransferReport},
+    api::{Account, AccountQuery, Activity, Status, TransferQuery, TransferReport},
     encode, stream,
 };
 
@@ -81,6 +81,17 @@ pub(super) async fn balances(
     });
     let body = Body::from_stream(iter([summary]).chain(pieces).map(Ok::<_, Infallible>));
     Ok(([(CONTENT_TYPE, stream::CONTENT_TYPE)], body).into_response())
+}
+
+/// The latest blocks, and the reserves of their busiest senders
+///
+/// As fresh as an account's balance.
+#[utoipa::path(
+    get, path = "/v1/activity",
+    responses((status = 200, description = "The activity", body = Activity), Problems),
+)]
+pub(super) async fn activity(State(gateway): State<Gateway>) -> Result<Json<Activity>, Rejection> {
+    gateway.activity().await.map(Json)
 }
 
 /// The node's own view, which may be stale

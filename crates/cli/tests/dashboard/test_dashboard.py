@@ -1,0 +1,169 @@
+"""What someone who opens the dashboard sees."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+from contextlib import ExitStack, contextmanager
+
+import pytest
+from selenium.webdriver.common.by import By
+from selenium.webdriver.support.select import Select
+
+PATIENCE_S = 120
+
+
+def eventually(attempt, is_right=bool):
+    deadline = time.monotonic() + PATIENCE_S
+    while not is_right(result := attempt()):
+        assert time.monotonic() < deadline, f"still {result!r}"
+        time.sleep(0.1)
+    return result
+
+
+def texts(browser, selector):
+    """Of what is visible, all at one moment."""
+    script = """return [...document.querySelectorAll(arguments[0])]
+        .filter((found) => found.checkVisibility()).map((found) => found.innerText)"""
+    return [" ".join(text.split()) for text in browser.execute_script(script, selector)]
+
+
+def sees(browser, selector, pattern):
+    """Waits for the pattern, and returns its groups."""
+    search = re.compile(pattern).search
+    return search(eventually(lambda: " | ".join(texts(browser, selector)), search)).groups()
+
+
+def number(text):
+    return int(text.replace(",", ""))
+
+
+def look_up(browser, kind, what):
+    for button in browser.find_elements(By.CSS_SELECTOR, "dialog[open] button"):
+        button.click()
+    eventually(lambda: "#" not in browser.current_url)
+    Select(browser.find_element(By.NAME, "kind")).select_by_value(kind)
+    field = browser.find_element(By.NAME, "what")
+    field.clear()
+    field.send_keys(f"{what}\n")
+
+
+def finds(browser, kind, what, pattern):
+    """Asks until the answer fits, as someone would while a transfer settles or a node is busy."""
+
+    def ask():
+        look_up(browser, kind, what)
+        sees(browser, "#found-body", "^(?!Asking).")
+        return texts(browser, "dialog")[0]
+
+    eventually(ask, re.compile(pattern).search)
+
+
+@contextmanager
+def paused(pids):
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def test_blocks_move_from_ordered_to_settled(browser):
+    sees(browser, "#condition", "Validator 0 · voting")
+    (newest,) = sees(browser, "#ordered", r"^([1-9][\d,]*)$")
+    sees(browser, f'.block.settled[href="#block/{number(newest) + 1}"]', ".")
+    sees(browser, ".block.executed", r"^[1-9]\d* \d+")
+    settled, executed, ordered = map(number, texts(browser, "#settled, #executed, #ordered"))
+    assert settled <= executed <= ordered and settled <= ordered - 3
+
+
+def test_the_figures_show_the_demonstration_traffic(browser):
+    sees(browser, "#rate", r"^[1-9]")
+    median, tail = sees(browser, "#wait, #wait-tail", r"([\d,]+) \| ([\d,]+)")
+    assert 0 < number(median) <= number(tail)
+    sees(browser, ".figure", r"\d of k = 3 blocks")
+    sees(browser, "#refusals", r"Expired [1-9]")
+    sees(browser, "#validators-note", "hears 4 of 4. A block takes 3")
+
+
+def test_a_hot_senders_reserve_adds_up_to_its_balance(browser):
+    parts = r"([1-9][\d,]*) committed to debits ([\d,]+) waiting here ([\d,]+) spendable now"
+    balance, *parts = map(number, sees(browser, "#reserves li", rf"balance ([\d,]+) {parts}"))
+    assert sum(parts) == balance
+
+
+def test_a_payment_is_found_by_transfer_block_and_account(browser, devnet):
+    pay = ["pay", "--json", "--dir", devnet.folder, "--from", "1", "--to", "2", "--amount", "1234"]
+    paid = json.loads(subprocess.check_output([devnet.program, *pay]))
+    height = paid["position"]["height"]
+
+    facts = f"Settled.* Amount 1,234 From account 1 To account 2 Fee 1 Position block {height},"
+    finds(browser, "transfer", f"1/{paid['id']}", facts)
+    finds(browser, "account", 2, "Balance 1,001,234 Spendable now 1,001,234")
+    finds(browser, "block", height, f"Block {height} .*Settled")
+    link = browser.find_element(By.CSS_SELECTOR, "#found-body li a")
+    sender, amount = re.match(r"Account (\d+) pays (\S+)", link.text).groups()
+    link.click()
+    sees(browser, "#found-body", f"Amount {amount} From account {sender} ")
+
+
+@pytest.mark.parametrize(
+    ("kind", "what", "answer"),
+    [
+        ("account", 5000, "no such account"),
+        ("block", 10**9, "highest block"),
+        ("transfer", "1/" + "0" * 32, "Unknown here"),
+        ("transfer", "<b>", "not in the right form"),
+    ],
+)
+def test_what_is_not_there_is_explained(browser, kind, what, answer):
+    finds(browser, kind, what, answer)
+
+
+def test_it_fits_a_phone_and_follows_its_colour_scheme(browser):
+    phone = {"width": 360, "height": 740, "deviceScaleFactor": 2, "mobile": True}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", phone)
+    sees(browser, "#reserves", "spendable now")
+    assert browser.execute_script("return document.documentElement.scrollWidth") == 360
+
+    def brightness(scheme):
+        features = [{"name": "prefers-color-scheme", "value": scheme}]
+        browser.execute_cdp_cmd("Emulation.setEmulatedMedia", {"features": features})
+        colour = browser.find_element(By.TAG_NAME, "html").value_of_css_property("background-color")
+        return int(re.search(r"\d+", colour)[0])
+
+    assert brightness("dark") < 64 and brightness("light") > 192
+
+
+def test_a_silent_validator_and_then_a_stalled_chain_are_named(browser, devnet):
+    with paused(devnet.pids[3:]):
+        sees(browser, "#validators", r"Validator 3 silent for \d+ s")
+        with paused(devnet.pids[2:3]):
+            sees(browser, "#alarm", "no new blocks")
+            sees(browser, "#reserves-note", "gives no balances")
+            assert texts(browser, "#reserves li") == []
+    eventually(lambda: texts(browser, "#alarm") == [])
+
+
+def test_a_node_that_dies_and_loses_its_disk_is_unreachable_then_recovering(browser, devnet):
+    """It comes last, because it leaves the network a node short."""
+    sees(browser, "#condition", "voting")
+    os.kill(devnet.pids[0], signal.SIGKILL)
+    sees(browser, "#alarm", "not answering. What is shown is from")
+
+    folder = devnet.folder / "node-0"
+    eventually(lambda: not os.path.exists(f"/proc/{devnet.pids[0]}"))
+    shutil.rmtree(folder / "data")
+    command = [devnet.program, "node", "--until-stdin-closes", "--dir", folder]
+    with ExitStack() as running:
+        # With no peer to ask, it cannot finish recovering before the page has seen it.
+        with paused(devnet.pids[1:]):
+            running.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE))
+            sees(browser, "#alarm", "recovering: ")
+        sees(browser, "#condition", "voting")
+        assert texts(browser, "main.stale") == []

@@ -1,0 +1,41 @@
+// Asking the node. Paths are relative, so that the page also works behind a proxy's prefix.
+
+const TIMEOUT_MS = 4000;
+
+/** The node answered, and said no. */
+export class Problem extends Error {
+  constructor({ code, title, detail }) {
+    super(detail ? `${title}: ${detail}` : title);
+    this.code = code;
+  }
+}
+
+async function get(path) {
+  const response = await fetch(path, { cache: "no-store", signal: AbortSignal.timeout(TIMEOUT_MS) });
+  if (!response.ok) throw new Problem(await response.json());
+  return response;
+}
+
+export async function read(path) {
+  return (await get(`v1/${path}`)).json();
+}
+
+/** The refusals so far by code, and the waits so far as [seconds, how many took no longer]. */
+export async function readMetrics() {
+  const text = await (await get("metrics")).text();
+  const series = (pattern) => [...text.matchAll(pattern)].map(([, label, count]) => [label, Number(count)]);
+  const waits = series(/^tollway_stage_seconds_bucket\{le="(.+?)",stage="accepted_to_committed"\} (\d+)/gm);
+  return {
+    refusals: new Map(series(/^tollway_gateway_refused_total\{code="(\w+)"\} (\d+)/gm)),
+    waits: waits.map(([bound, count]) => [bound === "+Inf" ? Infinity : Number(bound), count]),
+  };
+}
+
+/** Calls `step` for ever, one call at a time, and not while the page is out of sight. */
+export async function poll(intervalMs, step, onFailure = () => {}) {
+  for (;;) {
+    const pause = new Promise((resume) => setTimeout(resume, intervalMs));
+    if (!document.hidden) await step().catch(onFailure);
+    await pause;
+  }
+}
