@@ -17,7 +17,7 @@ use tollway_protocol::{
 
 const TICK: Duration = Duration::from_millis(100);
 const RUSH_PERIOD: Duration = Duration::from_secs(40);
-const TIMEOUT: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// While this many of one party's ticks await their answers, it sends no more.
 const TICKS_UNDER_WAY_MAX: usize = 64;
@@ -85,7 +85,7 @@ impl Demo {
                 self.submit(node, top_ups).await.into_iter().filter_map(fare).collect();
             // Sent at once, every fare would just have missed a block, and skew the waits.
             sleep(rules.block_interval().mul_f64(random_range(0.0..1.0))).await;
-            self.submit(node, fares).await;
+            self.client.deliver(&fares, TIMEOUT).await;
         };
         rush().for_each_concurrent(TICKS_UNDER_WAY_MAX, tick).await;
     }
