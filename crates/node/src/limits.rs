@@ -229,7 +229,7 @@ pub const HOLDINGS_LEAD: Duration = Duration::from_millis(150);
 /// For this long before a block is due, its leader hears from each validator every tick.
 pub const HOLDINGS_HASTE: Duration = Duration::from_millis(25);
 
-/// How long a leader whose block is due waits for a quorum to report.
+/// How long a leader whose block is due waits for the others to report.
 pub const HOLDINGS_WAIT: Duration = Duration::from_millis(100);
 
 /// Outlines kept from one leader.

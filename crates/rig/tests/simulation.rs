@@ -10,6 +10,8 @@ const ONCE_FAILED: &[u64] = &[
     2675, 4268,
     // Snapshots were dropped while a node waited for silent peers to offer theirs.
     3203,
+    // Liars who reported first, and denied holding anything, kept honest blocks empty.
+    8217,
     // A peer that voted but answered nothing made catching up slower than the chain.
     5561,
     // Data was lost before some validator had first voted, which makes more than f faulty.

@@ -156,19 +156,32 @@ impl Spread {
             unordered.flat_map(|held| held.block.batches()).map(|batch| batch.name()).collect()
         });
         let (own, quorum) = (self.execution.budget(), self.network.quorum());
-        let heard = self.reports.until(|reports| reports.reporters(view) + 1 >= quorum);
-        self.host.timeout(limits::HOLDINGS_WAIT, heard).await;
-
-        self.reports.read(|reports| {
-            let budget = reports.budget(view, own, quorum).min(rules.block_transfers_max);
-            let room = Load {
-                transfers: budget.unbounded_shr(halvings).into(),
-                batches: rules.block_batches_max.into(),
-            };
+        let room = |budget: u32| Load {
+            transfers: budget.min(rules.block_transfers_max).unbounded_shr(halvings).into(),
+            batches: rules.block_batches_max.into(),
+        };
+        let select = |reports: &Reports| {
             let is_eligible =
                 |name| !named.contains(&name) && (*CODED || reports.holders(name) + 1 >= quorum);
-            self.pool.read(|pool| pool.select(room, is_eligible))
-        })
+            self.pool.read(|pool| pool.select(room(reports.budget(view, own, quorum)), is_eligible))
+        };
+        let started = self.host.clock();
+        let hear = async |validators| {
+            let heard = self.reports.until(|reports| reports.reporters(view) + 1 >= validators);
+            let wait = limits::HOLDINGS_WAIT.saturating_sub(self.host.since(started));
+            self.host.timeout(wait, heard).await;
+        };
+
+        hear(quorum).await;
+        let selected = self.reports.read(select);
+        let transfers: usize = selected.iter().map(|pooled| pooled.batch.transfers().len()).sum();
+        let waiting = self.pool.read(Pool::total).transfers;
+        if 2 * transfers as u64 >= waiting.min(room(own).transfers) {
+            return selected;
+        }
+        // The first quorum to report may take in f liars, who say that they hold nothing.
+        hear(self.peers.validators().filter(|&peer| !self.peers.is_silent(peer)).count()).await;
+        self.reports.read(select)
     }
 
     /// Sends out a block that this node proposes.
