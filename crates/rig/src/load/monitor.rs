@@ -102,8 +102,8 @@ async fn scrape(probe: &Probe) -> Result<(Usage, Gauges)> {
             "process_cpu_seconds_total" => usage.cpu_seconds = value,
             "process_resident_memory_bytes" => usage.resident_bytes = value as u64,
             "process_private_memory_bytes" => usage.private_bytes = value as u64,
-            "tollway_sent_bytes_total" => gauges.sent_bytes = value,
-            "tollway_received_bytes_total" => gauges.received_bytes = value,
+            "sent_bytes_total" => gauges.sent_bytes = value,
+            "received_bytes_total" => gauges.received_bytes = value,
             _ => {}
         }
     }
