@@ -21,8 +21,9 @@ hear while nodes fail, so they had to be checked from there, by code that has no
 
 **Wrong guesses.**
 
-- The checker first took `duplicate` to mean "already ordered", as the code's own message says, and
-  failed its first runs on that. `docs/api.md` also allows it for a rival that is only pending. The check
-  now demands an ordered twin, or that other terms were really sent under that id.
+- The checker's first runs failed on a `duplicate` whose rival was only pending. The API's document
+  allowed that, so the check was loosened. That was the wrong side to change: the client had been told
+  of a transfer that was in no block. The gateway now answers `overloaded`, and the check again demands
+  an ordered twin.
 - In two early runs no node would hand over one block, and the checker reported all that came after
   as lost. The recorder now says when it could not copy the ledger to its end.

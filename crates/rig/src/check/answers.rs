@@ -1,7 +1,7 @@
 //! Holds each answer, taken alone, against the ledger.
 
-use foldhash::{HashMap, HashSet};
-use tollway_protocol::{AccountId, Code, Hash, Height, Position, SignedTransfer, TransferId};
+use foldhash::HashMap;
+use tollway_protocol::{Code, Hash, Height, Position, SignedTransfer};
 
 use super::{
     Diary, Exchange, Findings, Heard, Progress,
@@ -16,22 +16,11 @@ pub struct Answers<'a> {
     /// The first root heard for each block, where no committed block carries one yet.
     roots: HashMap<Height, Hash>,
     contents: HashMap<Height, Hash>,
-    /// Unordered ids that were sent with more than one set of terms. One of those may have been
-    /// pending at the node that called another a duplicate.
-    contested: HashSet<(AccountId, TransferId)>,
 }
 
 impl<'a> Answers<'a> {
     pub fn new(model: &'a Model<'a>, findings: &'a mut Findings) -> Self {
-        let (mut first_terms, mut contested) = (HashMap::default(), HashSet::default());
-        for sent in model.history.diaries.iter().flat_map(|diary| &diary.sent) {
-            let (terms, id) =
-                (&sent.signed.transfer, (sent.signed.transfer.from, sent.signed.transfer.id));
-            if !model.ids.contains_key(&id) && *first_terms.entry(id).or_insert(terms) != terms {
-                contested.insert(id);
-            }
-        }
-        Self { model, findings, roots: HashMap::default(), contents: HashMap::default(), contested }
+        Self { model, findings, roots: HashMap::default(), contents: HashMap::default() }
     }
 
     pub fn check(&mut self, diary: &Diary, exchange: &Exchange) {
@@ -119,8 +108,7 @@ impl<'a> Answers<'a> {
             });
         }
         if code == Code::Duplicate {
-            let id = (signed.transfer.from, signed.transfer.id);
-            let has_twin = self.model.ids.contains_key(&id) || self.contested.contains(&id);
+            let has_twin = self.model.ids.contains_key(&(signed.transfer.from, signed.transfer.id));
             self.require(exchange, Truth, has_twin, || {
                 format!("a duplicate of nothing: {signed:?}")
             });

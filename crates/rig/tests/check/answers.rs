@@ -79,7 +79,7 @@ fn each_false_answer_breaks_its_promise_unless_a_liar_gave_it() {
 }
 
 #[test]
-fn an_unordered_transfer_is_a_duplicate_only_of_one_with_other_terms() {
+fn a_rival_that_was_never_ordered_makes_no_duplicate() {
     let (mut story, _) = story();
     let unpaid = story.diary().sent[UNPAID as usize].signed;
     let (mut forged, mut rival) = (unpaid, unpaid);
@@ -90,7 +90,7 @@ fn an_unordered_transfer_is_a_duplicate_only_of_one_with_other_terms() {
     story.send(forged);
     story.breaks(&[Truth]);
     story.send(rival);
-    story.breaks(&[]);
+    story.breaks(&[Truth]);
 }
 
 #[test]
