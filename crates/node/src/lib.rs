@@ -1,6 +1,7 @@
 //! A Tollway node: a validator, or a follower if its identity is not in genesis.
 
 mod chain;
+mod disk;
 mod execution;
 #[cfg(test)]
 mod fuzz;
@@ -15,7 +16,6 @@ pub mod peers;
 pub mod process;
 pub mod recovery;
 pub mod spread;
-mod statements;
 pub mod store;
 mod watch;
 

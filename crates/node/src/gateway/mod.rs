@@ -21,6 +21,7 @@ mod restraint;
 mod room;
 mod senders;
 mod signatures;
+pub(crate) mod statements;
 
 use std::{
     ops::Deref,
@@ -34,7 +35,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tollway_protocol::{Code, Rules};
 
-pub use self::{events::Events, feed::ExecutedBlock, signatures::Source};
+pub use self::{events::Events, signatures::Source};
 use self::{history::History, metrics::Metrics, pending::Pending, signatures::Signatures};
 use crate::{
     Node,

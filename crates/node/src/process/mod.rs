@@ -34,10 +34,9 @@ pub use stop::StopSignals;
 
 use crate::{
     Host, Node, Setup,
-    gateway::{Gateway, http},
+    gateway::{Gateway, http, statements::Statements},
     limits,
     peers::Link,
-    statements::Statements,
 };
 
 #[derive(Clone, Debug, clap::Args)]

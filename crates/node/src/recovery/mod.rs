@@ -1,7 +1,6 @@
 //! Coming back from a crash, a lost disk or a divergence. `docs/recovery.md` has the arguments.
 
 mod catch_up;
-mod disk;
 pub mod fence;
 mod freshness;
 mod join;

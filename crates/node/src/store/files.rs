@@ -5,11 +5,11 @@ use std::{collections::VecDeque, sync::Arc};
 use commonware_runtime::Error;
 use parking_lot::Mutex;
 
-use super::{
+use super::segment::SegmentName;
+use crate::{
     disk::{Disk, File},
-    segment::SegmentName,
+    limits::STORE_IDLE_FILES_MAX,
 };
-use crate::limits::STORE_IDLE_FILES_MAX;
 
 pub struct Files {
     disk: Box<dyn Disk>,

@@ -14,13 +14,12 @@ use tollway_protocol::{
 
 use super::{
     Store,
-    disk::Cache,
     fingerprints::{self, Key, Probe, Table},
     index::{Committed, Window},
     record::Kind,
     writer::Job,
 };
-use crate::{Host, Priority, limits::STORE_SEARCHED_BLOCKS_MAX};
+use crate::{Host, Priority, disk::Cache, limits::STORE_SEARCHED_BLOCKS_MAX};
 
 /// What the kept history says of a transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

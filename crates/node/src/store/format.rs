@@ -3,10 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollway_protocol::{Hash, decode, encode};
 
-use super::{
-    disk::{self, Cache, Disk},
-    open::OpenError,
-};
+use super::open::OpenError;
+use crate::disk::{self, Cache, Disk};
 
 /// Raised with every change to what the store writes. The label itself never changes shape.
 pub const FORMAT_VERSION: u16 = 1;
@@ -40,7 +38,7 @@ pub async fn check(disk: &dyn Disk, network: Hash) -> Result<(), OpenError> {
     let ours = Label { version: FORMAT_VERSION, network }.to_bytes();
     let found = match disk.open(LABEL_NAME).await {
         Ok((file, _)) => file.read(0, ours.len(), Cache::Keep).await.ok(),
-        Err(error) if disk::is_damage(&error) => None,
+        Err(error) if disk::is_bad_header(&error) => None,
         Err(error) => return Err(error.into()),
     };
     match found.and_then(|bytes| Label::from_bytes(&bytes)) {

@@ -12,7 +12,6 @@
 //!
 //! `journal/block-log.md` has the reasons and the measurements.
 
-mod disk;
 mod files;
 mod find;
 mod fingerprints;
@@ -43,7 +42,6 @@ use tollway_protocol::{
 
 pub use self::find::Search;
 use self::{
-    disk::Disk,
     files::Files,
     metrics::Metrics,
     note::Commit,
@@ -53,11 +51,14 @@ use self::{
 };
 use crate::{
     Host, Runtime,
+    disk::{self, Disk},
     limits::{
         STORE_DESCENDANTS_MAX, STORE_JOBS_MAX, STORE_READS_MAX, STORE_SEARCHES_MAX,
         STORE_SEGMENT_BYTES, STORE_STAGED_WRITE_BYTES, STORE_UNFINGERPRINTED_MAX,
     },
 };
+
+const PARTITION: &str = "blocks";
 
 #[derive(Clone)]
 pub struct Store {
@@ -94,7 +95,7 @@ impl Sizes {
 impl Store {
     /// Never returns if the log is another version's or network's, or the disk refuses.
     pub async fn open(context: impl Runtime, host: Host, network: Arc<Network>) -> Self {
-        Self::on(Box::new(context), Sizes::REAL, host, network).await
+        Self::on(disk::partition(context, PARTITION), Sizes::REAL, host, network).await
     }
 
     async fn on(disk: Box<dyn Disk>, sizes: Sizes, host: Host, network: Arc<Network>) -> Self {

@@ -7,12 +7,15 @@ use tracing::warn;
 
 use super::{
     Log,
-    disk::{self, Cache, Disk},
     format::{self, FORMAT_VERSION},
     note::Note,
     segment::{self, Segment, SegmentName},
 };
-use crate::{Priority, limits::STORE_READS_MAX};
+use crate::{
+    Priority,
+    disk::{self, Cache, Disk},
+    limits::STORE_READS_MAX,
+};
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -44,7 +47,7 @@ impl Log {
             let (length, notes) = match outcome {
                 Ok(Some(loaded)) => loaded,
                 Ok(None) => continue,
-                Err(error) if disk::is_damage(&error) => {
+                Err(error) if disk::is_bad_header(&error) => {
                     warn!(segment = name.number, %error, "a file of the block log is unreadable");
                     // Indexed as empty, so that pruning removes it.
                     (0, Vec::new())

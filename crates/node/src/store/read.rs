@@ -8,13 +8,13 @@ use tracing::warn;
 
 use super::{
     Log,
-    disk::{self, Cache, File},
     note::{Commit, Contents},
     record::{Address, Kind, Raw},
     segment::SegmentName,
 };
 use crate::{
     Priority,
+    disk::{self, Cache, File},
     limits::{STORE_OPEN_ATTEMPTS, STORE_OPEN_PAUSE, STORE_READ_GAP_BYTES, STORE_UNCACHED_BYTES},
 };
 
@@ -51,7 +51,7 @@ impl Log {
         for _ in 0..STORE_OPEN_ATTEMPTS {
             match self.files.get(name, is_kept).await {
                 Ok(file) => return file,
-                Err(error) if disk::is_damage(&error) => return None,
+                Err(error) if disk::is_bad_header(&error) => return None,
                 Err(error) => warn!(%error, "cannot open a file of the block log"),
             }
             self.host.sleep(STORE_OPEN_PAUSE).await;

@@ -10,10 +10,10 @@ use commonware_runtime::Error;
 use tollway_protocol::{decode, encode};
 
 use super::{
-    disk::{Cache, File},
     note::{Contents, News, Note},
     record::{self, Address, Append, FRAME_BYTES, Kind, Raw},
 };
+use crate::disk::{Cache, File};
 
 const SEAL_BYTES: u32 = (FRAME_BYTES + size_of::<Address>()) as u32;
 

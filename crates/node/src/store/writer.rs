@@ -11,14 +11,14 @@ use tollway_protocol::{Block, Hash, Height, encode};
 
 use super::{
     Log,
-    disk::Cache,
     fingerprints::Table,
     note::{Commit, News, Note},
     record::{Address, Append, Kind},
     segment::{Segment, SegmentName},
 };
-use crate::limits::{
-    STORE_SEGMENT_NOTES, STORE_SYNC_DELAY, STORE_UNCACHED_BYTES, STORE_WRITE_BYTES,
+use crate::{
+    disk::Cache,
+    limits::{STORE_SEGMENT_NOTES, STORE_SYNC_DELAY, STORE_UNCACHED_BYTES, STORE_WRITE_BYTES},
 };
 
 const PAGE_CACHE_PAGE_BYTES: u32 = 4096;

@@ -13,8 +13,7 @@ use tollway_protocol::{
 use super::{Api, Parameters, Segments, problem::Problems};
 use crate::{
     Priority,
-    gateway::{Gateway, Rejection, Source},
-    statements::Statements,
+    gateway::{Gateway, Rejection, Source, statements::Statements},
 };
 
 /// Executed blocks and their receipts, from a cursor

@@ -16,8 +16,8 @@ use tollway_protocol::{EngineFinalization, Hash, Network};
 use super::evidence::{Artifact, Evidence, Kind, participant};
 use crate::{
     Host, Runtime,
+    disk::{DiskError, is_damage, names, remove, stop},
     peers::PeerId,
-    recovery::disk::{DiskError, is_damage, names, remove, stop},
 };
 
 /// Holds a mark while the journal is being removed. Half a journal could pass for a whole one.

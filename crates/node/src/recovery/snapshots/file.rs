@@ -6,66 +6,32 @@ use std::{ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use commonware_runtime::{Blob, ReadOptions, Storage, WriteOptions};
-use futures::{FutureExt, future::BoxFuture};
 use tollway_protocol::{Finality, Hash, Height, decode, encode};
 
 use crate::{
+    disk::{Cache, Disk, DiskError, File},
     limits,
-    recovery::disk::{self, DiskError},
 };
 
-const PARTITION: &str = "snapshots";
+pub const PARTITION: &str = "snapshots";
 const FOOTER_BYTES: u64 = 40;
 
-type Io<'a, T> = BoxFuture<'a, Result<T, DiskError>>;
-
-/// The snapshots' partition, with the runtime's type erased.
-pub trait Shelf: Send + Sync {
-    fn heights(&self) -> Io<'_, Vec<Height>>;
-    fn open_file(&self, height: Height) -> Io<'_, (Arc<dyn File>, u64)>;
-    fn remove_file(&self, height: Height) -> Io<'_, ()>;
+/// The heights that have a file, complete or not.
+pub async fn heights(disk: &dyn Disk) -> Result<Vec<Height>, DiskError> {
+    let names = disk.names().await?.into_iter();
+    Ok(names.filter_map(|name| name.try_into().ok()).map(u64::from_be_bytes).map(Height).collect())
 }
 
-pub trait File: Send + Sync {
-    fn read(&self, range: Range<u64>) -> Io<'_, Bytes>;
-    /// Durable on return.
-    fn write(&self, offset: u64, bytes: Bytes) -> Io<'_, ()>;
+pub async fn remove(disk: &dyn Disk, height: Height) -> Result<(), DiskError> {
+    disk.remove(&name(height)).await
 }
 
-impl<S: Storage> Shelf for S {
-    fn heights(&self) -> Io<'_, Vec<Height>> {
-        Box::pin(async {
-            let names = disk::names(self, PARTITION).await?.into_iter();
-            let numbers = names.filter_map(|name| name.try_into().ok().map(u64::from_be_bytes));
-            Ok(numbers.map(Height).collect())
-        })
-    }
-
-    fn open_file(&self, height: Height) -> Io<'_, (Arc<dyn File>, u64)> {
-        Box::pin(async move {
-            let (blob, length) = self.open(PARTITION, &height.0.to_be_bytes()).await?;
-            Ok((Arc::new(blob) as Arc<dyn File>, length))
-        })
-    }
-
-    fn remove_file(&self, height: Height) -> Io<'_, ()> {
-        Box::pin(async move { disk::remove(self, PARTITION, Some(&height.0.to_be_bytes())).await })
-    }
+fn name(height: Height) -> [u8; 8] {
+    height.0.to_be_bytes()
 }
 
-impl<B: Blob> File for B {
-    fn read(&self, range: Range<u64>) -> Io<'_, Bytes> {
-        Box::pin(async move {
-            let length = (range.end - range.start) as usize;
-            let buffers = self.read_at(range.start, length, ReadOptions::default()).await?;
-            Ok(buffers.coalesce().freeze().into())
-        })
-    }
-
-    fn write(&self, offset: u64, bytes: Bytes) -> Io<'_, ()> {
-        self.write_at(offset, bytes, WriteOptions::SYNC).boxed()
-    }
+async fn read(file: &dyn File, range: Range<u64>) -> Result<Bytes, DiskError> {
+    file.read(range.start, (range.end - range.start) as usize, Cache::Keep).await
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -83,15 +49,15 @@ pub struct Snapshot {
 
 impl Snapshot {
     /// `None` if the file was never finished, or its manifest is damaged.
-    pub async fn open(shelf: &dyn Shelf, height: Height) -> Result<Option<Self>, DiskError> {
-        let (file, length) = shelf.open_file(height).await?;
+    pub async fn open(disk: &dyn Disk, height: Height) -> Result<Option<Self>, DiskError> {
+        let (file, length) = disk.open(&name(height)).await?;
         let Some(footer_start) = length.checked_sub(FOOTER_BYTES) else { return Ok(None) };
-        let footer = file.read(footer_start..length).await?;
+        let footer = read(&*file, footer_start..length).await?;
         let (hash, manifest_bytes): (Hash, u64) = decode(&footer).expect("any 40 bytes decode");
         if manifest_bytes > footer_start.min(limits::MESSAGE_BYTES_MAX as u64) {
             return Ok(None);
         }
-        let bytes = file.read(footer_start - manifest_bytes..footer_start).await?;
+        let bytes = read(&*file, footer_start - manifest_bytes..footer_start).await?;
         let manifest = (Hash::of(&[&bytes]) == hash).then(|| decode(&bytes).ok()).flatten();
         let snapshot = manifest.map(|manifest| Self { file, manifest });
         Ok(snapshot.filter(|snapshot| snapshot.height() == height))
@@ -110,7 +76,7 @@ impl Snapshot {
         let (ends, number) = (&self.manifest.ends, number as usize);
         let end = *ends.get(number)?;
         let start = number.checked_sub(1).map_or(0, |before| ends[before]);
-        self.file.read(start..end).await.ok()
+        read(&*self.file, start..end).await.ok()
     }
 }
 
@@ -121,15 +87,15 @@ pub struct Draft {
 }
 
 impl Draft {
-    pub async fn begin(shelf: &dyn Shelf, height: Height) -> Result<Self, DiskError> {
-        shelf.remove_file(height).await?;
-        Ok(Self { file: shelf.open_file(height).await?.0, ends: Vec::new() })
+    pub async fn begin(disk: &dyn Disk, height: Height) -> Result<Self, DiskError> {
+        remove(disk, height).await?;
+        Ok(Self { file: disk.open(&name(height)).await?.0, ends: Vec::new() })
     }
 
     pub async fn append(&mut self, chunk: Bytes) -> Result<(), DiskError> {
         let start = self.length();
         self.ends.push(start + chunk.len() as u64);
-        self.file.write(start, chunk).await
+        self.file.write_durably(start, chunk).await
     }
 
     pub async fn finish(self, finality: Finality) -> Result<Snapshot, DiskError> {
@@ -137,7 +103,7 @@ impl Draft {
         let manifest = Manifest { finality, ends: self.ends };
         let mut bytes = encode(&manifest);
         bytes.extend(encode(&(Hash::of(&[&bytes]), bytes.len() as u64)));
-        self.file.write(start, bytes.into()).await?;
+        self.file.write_durably(start, bytes.into()).await?;
         Ok(Snapshot { file: self.file, manifest })
     }
 

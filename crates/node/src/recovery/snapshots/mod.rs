@@ -20,9 +20,13 @@ use tollway_ledger::{Chunk, Damaged, Restore, State};
 use tollway_protocol::{Finality, Height, Network};
 
 pub use self::fetch::FetchProgress;
-use self::file::{Draft, Shelf, Snapshot};
-use super::disk::{DiskError, is_damage, stop};
-use crate::{Host, Priority, Runtime, limits, peers::Response};
+use self::file::{Draft, Snapshot};
+use crate::{
+    Host, Priority, Runtime,
+    disk::{self, Disk, DiskError, is_damage, stop},
+    limits,
+    peers::Response,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum SnapshotRequest {
@@ -39,7 +43,7 @@ struct Shared {
     host: Host,
     network: Arc<Network>,
     genesis_keys: Bytes,
-    shelf: Box<dyn Shelf>,
+    disk: Box<dyn Disk>,
     kept: Mutex<BTreeMap<Height, Arc<Snapshot>>>,
     /// Held while a snapshot is written, so that the disk sees one at a time.
     writing: tokio::sync::Mutex<()>,
@@ -54,10 +58,10 @@ impl Snapshots {
         genesis_keys: Bytes,
     ) -> Self {
         let snapshots = Self::empty(context, host, network, genesis_keys);
-        let Shared { shelf, network, kept, .. } = &*snapshots.0;
-        for height in snapshots.must("list the snapshots", shelf.heights()).await {
+        let Shared { disk, network, kept, .. } = &*snapshots.0;
+        for height in snapshots.must("list the snapshots", file::heights(&**disk)).await {
             let opening = async {
-                match Snapshot::open(&**shelf, height).await {
+                match Snapshot::open(&**disk, height).await {
                     Err(error) if is_damage(&error) => Ok(None),
                     opened => opened,
                 }
@@ -78,8 +82,9 @@ impl Snapshots {
         network: Arc<Network>,
         genesis_keys: Bytes,
     ) -> Self {
-        let (shelf, kept, writing) = (Box::new(context), Mutex::default(), Default::default());
-        Self(Arc::new(Shared { host, network, genesis_keys, shelf, kept, writing }))
+        let disk = disk::partition(context, file::PARTITION);
+        let (kept, writing) = (Mutex::default(), Default::default());
+        Self(Arc::new(Shared { host, network, genesis_keys, disk, kept, writing }))
     }
 
     /// The heights of the states that are saved, ascending.
@@ -91,13 +96,13 @@ impl Snapshots {
     /// carries it. This takes seconds, on purpose: votes share the disk.
     pub async fn save(&self, state: State, finality: Finality) -> Result<(), Damaged> {
         assert_eq!(*state.summary(), finality.header.carried, "only a settled state is saved");
-        let Shared { host, shelf, kept, writing, .. } = &*self.0;
+        let Shared { host, disk, kept, writing, .. } = &*self.0;
         let _one_at_a_time = writing.lock().await;
         let (height, began) = (state.height(), host.clock());
         if kept.lock().contains_key(&height) {
             return Ok(());
         }
-        let mut draft = self.must("begin a snapshot", Draft::begin(&**shelf, height)).await;
+        let mut draft = self.must("begin a snapshot", Draft::begin(&**disk, height)).await;
         for number in 0..state.chunks() {
             let state = state.clone();
             // In the executor's pool, each of these short jobs would wait for a whole block.
@@ -177,7 +182,7 @@ impl Snapshots {
 
     async fn discard(&self, height: Height) {
         self.0.kept.lock().remove(&height);
-        self.must("remove a snapshot", self.0.shelf.remove_file(height)).await;
+        self.must("remove a snapshot", file::remove(&*self.0.disk, height)).await;
     }
 
     async fn must<T>(&self, attempt: &str, work: impl Future<Output = Result<T, DiskError>>) -> T {

@@ -25,10 +25,10 @@ use super::{
     chain::{batches, chain, finalization, network, transfer},
     host, open,
 };
-use crate::Host;
-use crate::store::{
-    Search, Sizes, Store,
-    disk::{Cache, Disk, File},
+use crate::{
+    Host,
+    disk::{self, Cache, Disk, File},
+    store::{PARTITION, Search, Sizes, Store},
 };
 
 /// Lets so many changes to the disk through, each after a random wait, and then blows.
@@ -78,6 +78,10 @@ impl File for Fused<Arc<dyn File>> {
         self.change(self.0.write(at, parts, cache))
     }
 
+    fn write_durably(&self, at: u64, bytes: Bytes) -> BoxFuture<'_, Result<(), Error>> {
+        self.change(self.0.write_durably(at, bytes))
+    }
+
     fn sync(&self) -> BoxFuture<'_, Result<(), Error>> {
         self.change(self.0.sync())
     }
@@ -125,7 +129,7 @@ fn crash(
     machine.boot(async |context| {
         let (host, blown) = (host(&context), Notify::new());
         let fuse = Arc::new(Fuse { host: host.clone(), changes_left: changes.into(), blown });
-        let disk = Fused(Box::new(context.child("store")) as Box<dyn Disk>, fuse.clone());
+        let disk = Fused(disk::partition(context.child("store"), PARTITION), fuse.clone());
         let work = async {
             let store = Store::on(Box::new(disk), sizes, host, network()).await;
             follow(&store, blocks, to).await;

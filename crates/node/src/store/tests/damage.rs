@@ -18,10 +18,11 @@ use super::{
     host, open,
 };
 use crate::{
+    Runtime,
+    disk::{self, Cache},
     limits::STORE_IDLE_FILES_MAX,
     store::{
-        Search, Sizes, Store,
-        disk::{Cache, Disk, PARTITION},
+        PARTITION, Search, Sizes, Store,
         format::{FORMAT_VERSION, LABEL_NAME, Label},
     },
 };
@@ -39,18 +40,17 @@ fn image(blocks: &[Arc<Block>], seed: u64) -> Image {
         }
     });
     machine.boot(async |context| {
-        let mut names = context.names().await.unwrap();
-        names.sort();
-        let mut image = Image::new();
-        for name in names {
-            let (file, length) = context.open(&name).await.unwrap();
+        let (disk, mut image) = (disk::partition(context, PARTITION), Image::new());
+        for name in disk.names().await.unwrap() {
+            let (file, length) = disk.open(&name).await.unwrap();
             image.push((name, file.read(0, length as usize, Cache::Keep).await.unwrap().into()));
         }
         image
     })
 }
 
-async fn restore(disk: &impl Disk, image: &Image) {
+async fn restore(context: &impl Runtime, image: &Image) {
+    let disk = disk::partition(context.child("restore"), PARTITION);
     for (name, bytes) in image {
         let (file, _) = disk.open(name).await.unwrap();
         file.write(0, vec![bytes.clone().into()], Cache::Keep).await.unwrap();

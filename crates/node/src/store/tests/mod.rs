@@ -12,8 +12,8 @@ use commonware_runtime::deterministic;
 use tollway_protocol::{Block, Height};
 
 use self::chain::{finalization, network};
-use super::{Sizes, Store};
-use crate::{Host, Runtime, Workers};
+use super::{PARTITION, Sizes, Store};
+use crate::{Host, Runtime, Workers, disk};
 
 const TINY: Sizes = Sizes { segment_bytes: 4000, staged_write_bytes: 600 };
 
@@ -22,7 +22,8 @@ fn host(context: &impl Runtime) -> Host {
 }
 
 async fn open(context: &impl Runtime, sizes: Sizes) -> Store {
-    Store::on(Box::new(context.child("store")), sizes, host(context), network()).await
+    let disk = disk::partition(context.child("store"), PARTITION);
+    Store::on(disk, sizes, host(context), network()).await
 }
 
 /// A simulated machine, which loses power after each run.

@@ -22,9 +22,9 @@ use tollway_protocol::{
 };
 
 use self::book::{Book, Covered};
+use super::{Gateway, feed::ExecutedBlock};
 use crate::{
     Watch,
-    gateway::{ExecutedBlock, Gateway},
     limits::{STATEMENT_PAUSE, STATEMENT_REBUILD_PAUSE},
 };
 

@@ -1,0 +1,145 @@
+//! The runtime's storage with its types erased, and what its errors mean.
+//!
+//! A node does without data that is damaged, and stops for a disk that fails.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+pub use commonware_runtime::Error as DiskError;
+use commonware_runtime::{Blob, IoBuf, ReadOptions, Storage, WriteOptions};
+use futures::{FutureExt, future::BoxFuture};
+
+use crate::Host;
+
+pub type Io<'a, T> = BoxFuture<'a, Result<T, DiskError>>;
+
+/// Whether bytes are worth a place in the operating system's page cache.
+#[derive(Clone, Copy)]
+pub enum Cache {
+    Keep,
+    Bypass,
+}
+
+/// One folder of files.
+pub trait Disk: Send + Sync {
+    /// The file and its length. It is created if it is not there.
+    fn open<'a>(&'a self, name: &'a [u8]) -> Io<'a, (Arc<dyn File>, u64)>;
+    fn remove<'a>(&'a self, name: &'a [u8]) -> Io<'a, ()>;
+    fn names(&self) -> Io<'_, Vec<Vec<u8>>>;
+}
+
+pub trait File: Send + Sync {
+    fn read(&self, offset: u64, length: usize, cache: Cache) -> Io<'_, Bytes>;
+    fn write(&self, offset: u64, parts: Vec<Bytes>, cache: Cache) -> Io<'_, ()>;
+    /// Syncs these bytes, and need not sync others.
+    fn write_durably(&self, offset: u64, bytes: Bytes) -> Io<'_, ()>;
+    fn sync(&self) -> Io<'_, ()>;
+}
+
+struct Partition<S> {
+    storage: S,
+    name: &'static str,
+}
+
+pub fn partition(storage: impl Storage, name: &'static str) -> Box<dyn Disk> {
+    Box::new(Partition { storage, name })
+}
+
+impl<S: Storage> Disk for Partition<S> {
+    fn open<'a>(&'a self, name: &'a [u8]) -> Io<'a, (Arc<dyn File>, u64)> {
+        Box::pin(async move {
+            let (blob, length) = self.storage.open(self.name, name).await?;
+            Ok((Arc::new(blob) as Arc<dyn File>, length))
+        })
+    }
+
+    fn remove<'a>(&'a self, name: &'a [u8]) -> Io<'a, ()> {
+        remove(&self.storage, self.name, Some(name)).boxed()
+    }
+
+    fn names(&self) -> Io<'_, Vec<Vec<u8>>> {
+        names(&self.storage, self.name).boxed()
+    }
+}
+
+impl<B: Blob> File for B {
+    fn read(&self, offset: u64, length: usize, cache: Cache) -> Io<'_, Bytes> {
+        let options = match cache {
+            Cache::Keep => ReadOptions::default(),
+            Cache::Bypass => ReadOptions::DONT_CACHE,
+        };
+        Box::pin(async move {
+            Ok(self.read_at(offset, length, options).await?.coalesce().freeze().into())
+        })
+    }
+
+    fn write(&self, offset: u64, parts: Vec<Bytes>, cache: Cache) -> Io<'_, ()> {
+        let options = match cache {
+            Cache::Keep => WriteOptions::default(),
+            Cache::Bypass => WriteOptions::DONT_CACHE,
+        };
+        let parts: Vec<IoBuf> = parts.into_iter().map(IoBuf::from).collect();
+        self.write_at(offset, parts, options).boxed()
+    }
+
+    fn write_durably(&self, offset: u64, bytes: Bytes) -> Io<'_, ()> {
+        self.write_at(offset, bytes, WriteOptions::SYNC).boxed()
+    }
+
+    fn sync(&self) -> Io<'_, ()> {
+        Blob::sync(self).boxed()
+    }
+}
+
+/// Whether opening a file failed because the runtime's own header in it is spoiled.
+pub fn is_bad_header(error: &DiskError) -> bool {
+    matches!(
+        error,
+        DiskError::BlobCorrupt(..)
+            | DiskError::BlobLayoutMismatch { .. }
+            | DiskError::BlobVersionMismatch { .. }
+            | DiskError::ReadFailed
+    )
+}
+
+/// Whether the disk answered, but with bytes that cannot be what was written.
+pub fn is_damage(error: &DiskError) -> bool {
+    matches!(
+        error,
+        DiskError::PartitionCorrupt(_)
+            | DiskError::BlobInsufficientLength
+            | DiskError::BlobCorrupt(..)
+            | DiskError::BlobLayoutMismatch { .. }
+            | DiskError::BlobVersionMismatch { .. }
+            | DiskError::InvalidChecksum
+            | DiskError::OffsetOverflow
+    )
+}
+
+/// Never returns, so that nothing relies on what could not be done.
+pub async fn stop<T>(host: &Host, attempt: &str, error: DiskError) -> T {
+    host.fail(format_args!("could not {attempt}: {error}. Is the disk full or failing?"));
+    std::future::pending().await
+}
+
+/// The files in a partition, which need not exist, in order.
+pub async fn names(storage: &impl Storage, partition: &str) -> Result<Vec<Vec<u8>>, DiskError> {
+    let mut names = match storage.scan(partition).await {
+        Err(DiskError::PartitionMissing(_)) => Vec::new(),
+        scanned => scanned?,
+    };
+    names.sort();
+    Ok(names)
+}
+
+/// Durably removes a file, or a whole partition, if it exists.
+pub async fn remove(
+    storage: &impl Storage,
+    partition: &str,
+    name: Option<&[u8]>,
+) -> Result<(), DiskError> {
+    match storage.remove(partition, name).await {
+        Err(DiskError::PartitionMissing(_) | DiskError::BlobMissing(..)) => Ok(()),
+        removed => removed,
+    }
+}
