@@ -261,6 +261,7 @@ fn files_from_another_copy_of_the_log_never_pass_for_ours() {
     };
     let theirs: Vec<_> = ours.iter().map(rival).collect();
     let (our_image, their_image) = (image(&ours, 1), image(&theirs, 2));
+    let (mut whole, mut lost) = (0, 0);
     for (file, foreign) in their_image.into_iter().enumerate().take(our_image.len() - 1) {
         let mut mixed = our_image.clone();
         mixed[file] = foreign;
@@ -270,10 +271,12 @@ fn files_from_another_copy_of_the_log_never_pass_for_ours() {
             for block in &ours {
                 let read = store.batches(block.hash(), &Vec::from_iter(0..20)).await;
                 let written = block.batches().iter().map(|batch| batch.bytes());
+                *if read.is_some() { &mut whole } else { &mut lost } += 1;
                 assert!(read.is_none_or(|read| read.iter().eq(written)));
             }
         });
     }
+    assert!(whole > 0 && lost > 0, "{whole} blocks were read, and {lost} were missing");
 }
 
 #[test]
