@@ -20,8 +20,6 @@ pub struct Status {
     pub ordered_height: Height,
     pub executed_height: Height,
     pub voting: bool,
-    /// A follower has no number.
-    pub validator: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -58,6 +56,17 @@ impl Probe {
         self.json("/v1/status").await
     }
 
+    pub async fn metrics(&self) -> Result<String> {
+        Ok(self.get("/metrics").await?.text().await?)
+    }
+
+    /// The value of one series, named with its labels. One that has not appeared yet is 0.
+    pub async fn count(&self, series: &str) -> Result<u64> {
+        let metrics = self.metrics().await?;
+        let value = metrics.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));
+        Ok(value.map_or(Ok(0), str::parse)?)
+    }
+
     pub async fn block(&self, height: Height) -> Result<BlockRoots> {
         self.json(&format!("/v1/blocks/{height}")).await
     }
@@ -65,7 +74,7 @@ impl Probe {
 
 impl fmt::Display for Status {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { ordered_height, executed_height, voting, .. } = self;
+        let Self { ordered_height, executed_height, voting } = self;
         write!(formatter, "ordered={ordered_height} executed={executed_height} voting={voting}")
     }
 }

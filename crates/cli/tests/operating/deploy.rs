@@ -22,7 +22,7 @@ async fn every_metric_that_is_watched_or_documented_is_served() {
     traffic::send(network.folder(), &traffic::client(network.folder(), 0..5), 20).await;
     let mut served = String::new();
     for node in network.started() {
-        let text = network.probe(node).get("/metrics").await.unwrap().text().await.unwrap();
+        let text = network.probe(node).metrics().await.unwrap();
         served.extend(text.split_inclusive('\n').filter(|line| !line.starts_with('#')));
     }
     let served = metric_names(&served);

@@ -78,7 +78,7 @@ async fn watch(
 }
 
 async fn scrape(probe: &Probe) -> Result<(Usage, Gauges)> {
-    let text = probe.get("/metrics").await?.text().await?;
+    let text = probe.metrics().await?;
     let (mut usage, mut gauges) = (Usage::default(), Gauges::default());
     for line in text.lines().filter(|line| !line.starts_with('#')) {
         let Some((series, Ok(value))) =

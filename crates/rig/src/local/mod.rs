@@ -70,6 +70,7 @@ impl Default for Setup {
 pub struct LocalNetwork {
     root: PathBuf,
     folder: Folder,
+    validators: usize,
     threads: Option<usize>,
     nodes: Vec<Node>,
     _ports: Ports,
@@ -106,7 +107,8 @@ impl LocalNetwork {
             process: None,
         };
         let nodes = folder.apis().iter().map(node).collect();
-        Ok(Self { root: root.to_owned(), folder, threads: setup.threads, nodes, _ports: ports })
+        let Setup { validators, threads, .. } = *setup;
+        Ok(Self { root: root.to_owned(), folder, validators, threads, nodes, _ports: ports })
     }
 
     /// A new network with every node voting.
@@ -206,6 +208,17 @@ impl LocalNetwork {
         Ok(())
     }
 
+    /// Waits until `holds`, and fails if a node stops meanwhile.
+    pub async fn until(&self, what: &str, mut holds: impl AsyncFnMut() -> bool) -> Result<()> {
+        let deadline = Instant::now() + PATIENCE;
+        while !holds().await {
+            self.ensure_alive()?;
+            ensure!(Instant::now() < deadline, "gave up waiting until {what}: see {:?}", self.root);
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
     /// Waits until the node's status satisfies `condition`.
     pub async fn wait_for(
         &self,
@@ -228,11 +241,11 @@ impl LocalNetwork {
     /// Waits until every started node has executed a block, and is voting if it is a validator.
     pub async fn wait_until_committing(&self) -> Result<()> {
         for node in self.started() {
-            self.wait_for(node, |status| {
-                (status.voting || status.validator.is_none())
-                    && status.executed_height > Height::GENESIS
-            })
-            .await?;
+            let is_follower = node >= self.validators;
+            let commits = |status: &Status| {
+                (status.voting || is_follower) && status.executed_height > Height::GENESIS
+            };
+            self.wait_for(node, commits).await?;
         }
         Ok(())
     }
@@ -243,8 +256,12 @@ impl LocalNetwork {
         program::run(export.args(["export", "--node", self.folder.api(node), "--out"]).arg(out))
     }
 
+    pub fn log(&self, node: usize) -> String {
+        fs::read_to_string(self.log_path(node)).unwrap_or_default()
+    }
+
     pub fn log_tail(&self, node: usize) -> String {
-        let log = fs::read_to_string(self.log_path(node)).unwrap_or_default();
+        let log = self.log(node);
         let lines: Vec<_> = log.lines().collect();
         lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n")
     }

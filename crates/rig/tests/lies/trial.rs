@@ -1,10 +1,6 @@
 //! A network whose last validators lie, with recording clients at work on it.
 
-use std::{
-    fs,
-    ops::Range,
-    time::{Duration, Instant},
-};
+use std::{fs, ops::Range};
 
 use anyhow::{Result, ensure};
 use tempfile::TempDir;
@@ -12,7 +8,7 @@ use tollway_rig::{
     check::{Heard, Moment, NodeNumber, Promise, check},
     funding::Funding,
     lies::Lie,
-    local::{LocalNetwork, PATIENCE, Setup},
+    local::{LocalNetwork, Setup},
     record::{Recording, Workload},
 };
 
@@ -75,19 +71,19 @@ impl Trial {
     pub async fn until_told(&self, lie: Lie, times: u64) -> Result<()> {
         let series = format!(r#"tollway_lies_total{{lie="{lie}"}}"#);
         let told = async || self.counts(self.liars.clone(), &series).await.iter().sum::<u64>();
-        self.until(&series, async || told().await >= times).await
+        self.network.until(&series, async || told().await >= times).await
     }
 
     /// Waits until a metric reaches `count` on some honest validator.
     pub async fn until_counted(&self, series: &str, count: u64) -> Result<()> {
         let highest = async || self.counts(self.honest.clone(), series).await.into_iter().max();
-        self.until(series, async || highest().await >= Some(count)).await
+        self.network.until(series, async || highest().await >= Some(count)).await
     }
 
     /// Waits until some honest validator has logged these words.
     pub async fn until_logged(&self, words: &str) -> Result<()> {
-        let log = |node| fs::read_to_string(self.network.log_path(node)).unwrap_or_default();
-        self.until(words, async || self.honest.clone().any(|node| log(node).contains(words))).await
+        let has_logged = |node| self.network.log(node).contains(words);
+        self.network.until(words, async || self.honest.clone().any(has_logged)).await
     }
 
     /// Waits until every lie is told and the chain has gone well past it, then checks the record.
@@ -117,22 +113,9 @@ impl Trial {
     async fn counts(&self, nodes: Range<usize>, series: &str) -> Vec<u64> {
         let mut counts = Vec::new();
         for node in nodes {
-            let Ok(response) = self.network.probe(node).get("/metrics").await else { continue };
-            let metrics = response.text().await.unwrap_or_default();
-            let count = |line: &str| line.strip_prefix(series)?.trim().parse::<u64>().ok();
-            counts.extend(metrics.lines().find_map(count));
+            counts.extend(self.network.probe(node).count(series).await);
         }
         counts
-    }
-
-    async fn until(&self, what: &str, holds: impl AsyncFn() -> bool) -> Result<()> {
-        let deadline = Instant::now() + PATIENCE;
-        while !holds().await {
-            self.network.ensure_alive()?;
-            ensure!(Instant::now() < deadline, "gave up on {what}: see {:?}", self.root.path());
-            tokio::time::sleep(Duration::from_millis(250)).await;
-        }
-        Ok(())
     }
 }
 

@@ -135,13 +135,10 @@ impl Trial {
 
     /// How many transfers the gateways say that they refused for this reason.
     pub async fn refusals(&self, code: &str) -> u64 {
-        let series = format!("tollway_gateway_refused_total{{code=\"{code}\"}} ");
+        let series = format!("tollway_gateway_refused_total{{code=\"{code}\"}}");
         let mut total = 0;
         for node in self.site.network.started() {
-            let metrics = self.site.network.probe(node).get("/metrics").await.unwrap();
-            let metrics = metrics.text().await.unwrap();
-            let count = metrics.lines().find_map(|line| line.strip_prefix(&series));
-            total += count.unwrap().parse::<u64>().unwrap();
+            total += self.site.network.probe(node).count(&series).await.unwrap();
         }
         total
     }

@@ -27,9 +27,9 @@ impl Trial {
         for number in self.network.started() {
             let node = &self.nodes[number];
             self.network.wait_for(number, |status| status.executed_height >= certified).await?;
-            self.until("the node is ready", async || self.is_ready(number).await).await?;
+            self.network.until("the node is ready", async || self.is_ready(number).await).await?;
             self.saw_no_double_vote(number).await?;
-            ensure!(!self.log(number).contains("panicked"), "node {number} panicked");
+            ensure!(!self.network.log(number).contains("panicked"), "node {number} panicked");
             ensure!(node.balances().await?.1 == balances, "node {number} has other balances");
 
             let earliest = node.status().await?.earliest_height.context("it keeps no block")?;
@@ -80,7 +80,7 @@ impl Trial {
             };
             found.is_some()
         };
-        self.until("the block is served", read).await?;
+        self.network.until("the block is served", read).await?;
         Ok(found.context("the wait ends with an answer")??)
     }
 }

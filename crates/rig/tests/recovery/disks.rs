@@ -144,12 +144,16 @@ async fn a_disk_that_takes_no_more_stops_the_node_cleanly() -> Result<()> {
         let process = trial.network.process(0)?;
         let limit = Rlimit { current: Some(file_bytes_max), maximum: Some(file_bytes_max) };
         prlimit(Pid::from_raw(process.id().try_into()?), Resource::Fsize, limit)?;
-        let stopped = trial.until("the node stops", async || false).await;
+        let stopped = trial.network.until("the node stops", async || false).await;
         let exit = process.exit()?.with_context(|| format!("{stopped:?}"))?;
         trial.network.kill(0);
-        ensure!(exit.code() == Some(1), "it ended with {exit}:\n{}", trial.log(0));
+        ensure!(exit.code() == Some(1), "it ended with {exit}:\n{}", trial.network.log(0));
         trial.logs(0, "disk").await?;
-        ensure!(!trial.log(0).contains("panicked"), "it panicked:\n{}", trial.log(0));
+        ensure!(
+            !trial.network.log(0).contains("panicked"),
+            "it panicked:\n{}",
+            trial.network.log(0)
+        );
 
         trial.certifies(5).await?;
         trial.network.start(0)?;

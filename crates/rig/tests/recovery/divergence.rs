@@ -18,7 +18,7 @@ async fn a_validator_that_spends_from_a_corrupted_balance_repairs_itself() -> Re
             let transfer = trial.clients.sign(MARKED, AccountId(2), 500);
             trial.clients.deliver(vec![transfer]).await[0].position().is_some()
         };
-        trial.until("the account has paid", spend).await?;
+        trial.network.until("the account has paid", spend).await?;
         repairs_itself(&mut trial).await?;
         trial.audit().await?;
     }
@@ -39,7 +39,7 @@ async fn a_validator_asked_for_a_corrupted_balance_repairs_itself() -> Result<()
 async fn repairs_itself(trial: &mut Trial) -> Result<()> {
     let evidence = trial.network.data_path(0).join("evidence");
     let has_evidence = async || files_under(&evidence).is_ok_and(|files| !files.is_empty());
-    trial.until("the node saves evidence", has_evidence).await?;
+    trial.network.until("the node saves evidence", has_evidence).await?;
     trial.is_needed(0).await?;
     ensure!(trial.events(0, "divergence").await? > 0, "it counted no divergence");
     for other in 1..4 {

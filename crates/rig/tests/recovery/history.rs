@@ -21,7 +21,7 @@ async fn prunes(
             let block = trial.nodes[node].block(height).await;
             block.is_err_and(|error| error.code() == Some(Code::Pruned))
         };
-        trial.until("the block is pruned", is_pruned).await?;
+        trial.network.until("the block is pruned", is_pruned).await?;
     }
     Ok(())
 }
@@ -63,7 +63,10 @@ async fn a_follower_takes_transfers_and_keeps_what_validators_prune() -> Result<
     trial.network.kill(FOLLOWER);
     trial.certifies(25).await?;
     trial.network.start(FOLLOWER)?;
-    trial.until("the follower answers", async || trial.answers(FOLLOWER, MARKED).await).await?;
+    trial
+        .network
+        .until("the follower answers", async || trial.answers(FOLLOWER, MARKED).await)
+        .await?;
 
     let client = Client::new(trial.genesis.clone(), [trial.nodes[FOLLOWER].url()])?;
     let transfer = trial.clients.sign(MARKED, AccountId(2), 500);

@@ -36,7 +36,7 @@ async fn a_node_without_a_quorum_refuses_reads_and_is_not_ready() -> Result<()> 
     let trial = Trial::begin(3, &[]).await?;
     let (paid, _) = trial.clients.record.lock().outcomes[0];
     (2..4).try_for_each(|node| trial.network.pause(node))?;
-    trial.until("the node is not ready", async || !trial.is_ready(0).await).await?;
+    trial.network.until("the node is not ready", async || !trial.is_ready(0).await).await?;
 
     let (from, id) = (paid.transfer.from, paid.transfer.id);
     for path in
@@ -49,7 +49,7 @@ async fn a_node_without_a_quorum_refuses_reads_and_is_not_ready() -> Result<()> 
 
     (2..4).try_for_each(|node| trial.network.resume(node))?;
     trial.certifies(5).await?;
-    trial.until("the node is ready", async || trial.is_ready(0).await).await?;
+    trial.network.until("the node is ready", async || trial.is_ready(0).await).await?;
     trial.audit().await
 }
 
@@ -68,6 +68,6 @@ async fn a_read_is_from_the_height_asked_for_or_is_refused() -> Result<()> {
             false
         }
     };
-    trial.until("the node answers from that height", answers).await?;
+    trial.network.until("the node answers from that height", answers).await?;
     trial.audit().await
 }

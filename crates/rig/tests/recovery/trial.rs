@@ -5,7 +5,6 @@ use std::{
     path::{Path, PathBuf},
     sync::{Arc, LazyLock},
     thread,
-    time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
@@ -15,7 +14,7 @@ use tollway_client::{Client, Node};
 use tollway_protocol::{AccountId, Amount, Height, Network};
 use tollway_rig::{
     funding::Funding,
-    local::{LocalNetwork, PATIENCE, Setup},
+    local::{LocalNetwork, Setup},
 };
 
 use crate::traffic::{Clients, Traffic};
@@ -30,7 +29,6 @@ const BALANCE: Amount = Amount(1_000_000);
 const MARKED_BALANCE: Amount = Amount(0x0053_C9A7_1E6B_D2F5);
 
 const CORES_A_TRIAL: usize = 4;
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub fn opening_balance(account: AccountId) -> Amount {
     if account == MARKED { MARKED_BALANCE } else { BALANCE }
@@ -86,20 +84,10 @@ impl Trial {
         self.clients.record.lock().certified
     }
 
-    pub async fn until(&self, what: &str, mut holds: impl AsyncFnMut() -> bool) -> Result<()> {
-        let deadline = Instant::now() + PATIENCE;
-        while !holds().await {
-            self.network.ensure_alive()?;
-            ensure!(Instant::now() < deadline, "gave up waiting until {what}");
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-        Ok(())
-    }
-
     /// Waits until clients hold a certificate this many blocks above their highest now.
     pub async fn certifies(&self, blocks: u64) -> Result<()> {
         let goal = self.certified().plus(blocks);
-        self.until("the chain moves on", async || self.certified() >= goal).await
+        self.network.until("the chain moves on", async || self.certified() >= goal).await
     }
 
     /// Waits until the node votes and answers, and has caught up with what is certified now.
@@ -108,7 +96,7 @@ impl Trial {
         self.network
             .wait_for(node, |status| status.voting && status.executed_height >= goal)
             .await?;
-        self.until("the node answers", async || self.answers(node, MARKED).await).await
+        self.network.until("the node answers", async || self.answers(node, MARKED).await).await
     }
 
     /// Proves that the node has recovered, by crashing another so that no block commits without it.
@@ -137,20 +125,14 @@ impl Trial {
         self.network.probe(node).get("/v1/ready").await.is_ok()
     }
 
-    pub fn log(&self, node: usize) -> String {
-        fs::read_to_string(self.network.log_path(node)).unwrap_or_default()
-    }
-
     pub async fn logs(&self, node: usize, words: &str) -> Result<()> {
         let what = format!("node {node} logs {words:?}");
-        self.until(&what, async || self.log(node).contains(words)).await
+        self.network.until(&what, async || self.network.log(node).contains(words)).await
     }
 
     /// How often the node has counted this event since it started.
     pub async fn events(&self, node: usize, event: &str) -> Result<u64> {
-        let metrics = self.network.probe(node).get("/metrics").await?.text().await?;
-        let line = metrics.lines().find(|line| line.contains(&format!("\"{event}\"")));
-        Ok(line.and_then(|line| line.rsplit(' ').next()).map_or(Ok(0), str::parse)?)
+        self.network.probe(node).count(&format!(r#"tollway_events_total{{kind="{event}"}}"#)).await
     }
 
     pub async fn saw_no_double_vote(&self, node: usize) -> Result<()> {
