@@ -6,37 +6,24 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
+use tollway_node::process::{self, ClusterNode};
 use tollway_protocol::{Network, test_seed::TestSeed};
-
-const SEED_FILE: &str = "TEST-SEED-DO-NOT-USE-FOR-REAL-MONEY";
 
 #[derive(Clone, Debug)]
 pub struct Folder {
-    path: PathBuf,
-    nodes: Vec<Listing>,
-}
-
-#[derive(Deserialize)]
-struct Cluster {
-    nodes: Vec<Listing>,
-}
-
-#[derive(Clone, Debug, Deserialize)]
-struct Listing {
-    dir: PathBuf,
-    api: String,
+    files: process::Folder,
+    nodes: Vec<ClusterNode>,
 }
 
 impl Folder {
     pub fn open(path: impl Into<PathBuf>) -> Result<Self> {
-        let path = path.into();
-        let Cluster { nodes } = read_json(&path.join("cluster.json"))?;
-        Ok(Self { path, nodes })
+        let files = process::Folder::new(path);
+        Ok(Self { nodes: files.cluster()?.nodes, files })
     }
 
     pub fn path(&self) -> &Path {
-        &self.path
+        self.files.path()
     }
 
     pub fn nodes(&self) -> usize {
@@ -44,7 +31,7 @@ impl Folder {
     }
 
     pub fn node_path(&self, node: usize) -> PathBuf {
-        self.path.join(&self.nodes[node].dir)
+        self.path().join(&self.nodes[node].dir)
     }
 
     pub fn api(&self, node: usize) -> &str {
@@ -56,19 +43,16 @@ impl Folder {
     }
 
     pub fn network(&self) -> Result<Network> {
-        Ok(Network::new(read_json(&self.path.join("genesis.json"))?)?)
+        self.files.network()
     }
 
     pub fn opening_balances(&self) -> Result<Vec<u64>> {
-        let path = self.path.join("accounts.balances");
-        let bytes = fs::read(&path).with_context(|| format!("reading {}", path.display()))?;
+        let bytes = self.files.account_balances(self.network()?.genesis())?;
         Ok(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
     }
 
     pub fn seed(&self) -> Result<TestSeed> {
-        let path = self.path.join(SEED_FILE);
-        let read = || Ok::<_, anyhow::Error>(fs::read_to_string(&path)?.trim().parse()?);
-        read().with_context(|| format!("reading {}", path.display()))
+        self.files.test_seed()
     }
 }
 
