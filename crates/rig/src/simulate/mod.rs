@@ -14,6 +14,8 @@ mod readers;
 mod run;
 mod runtime;
 mod tally;
+#[cfg(test)]
+mod tests;
 mod wires;
 mod world;
 
