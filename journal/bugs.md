@@ -36,3 +36,17 @@ What went wrong, and what found it.
 - **Junk could put its cost on the leader's clock.** One unknown sender in a batch had all its signatures
   checked again while the block was being proposed, and the keys of one sender's openings were checked on
   one core, signed or not. Found by reading.
+- **A power cut could halt the chain for good.** A block that a descendant commits is noted as committed
+  without a sync. If every validator lost that note, each had the block on disk and the finalization above
+  it, but looked for ancestors only by height, among committed blocks. They are now found by hash too.
+  Found by the simulation: seven of its first 2,500 seeds, from 286 on.
+- **With k = 0, a node one block behind admitted transfers.** Found by `tollway-rig faults`, seed 52, and
+  by the simulation, seed 2675.
+- **One silent peer could make every fetch of a snapshot fail** where blocks were short. The node waited a
+  second for that peer's offers, and by then the others had dropped the snapshots that they offered. Found
+  by the simulation, seed 3203. That seed, 4486 and 5561 also showed a node that never caught up while a
+  peer ignored its requests. They pass now that peers that stall are passed over as well.
+- **f liars could keep honest leaders' blocks nearly empty** whenever the chain ran behind its schedule. A
+  leader proposed as soon as a quorum had reported, and that quorum took in the liars, who said that they
+  held nothing. It now waits up to 100 ms for the rest if the block would be less than half full. Found by
+  the simulation, seed 8217: for 60 s no honest gateway got a payment certified within its client's 1.2 s.
