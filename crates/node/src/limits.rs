@@ -237,7 +237,6 @@ pub const PROPOSALS_A_LEADER: usize = 2;
 
 /// How long the parts of a proposal get to arrive unasked.
 pub const PROPOSAL_GRACE: Duration = Duration::from_millis(40);
-pub const CODED_GRACE: Duration = Duration::from_millis(600);
 
 /// How long one peer has to supply something before a second is asked too.
 pub const PROPOSAL_PATIENCE: Duration = Duration::from_millis(80);
@@ -253,13 +252,6 @@ pub const FETCH_HEADERS_MAX: u16 = 128;
 
 /// Requests under way for one block.
 pub const FETCHES_A_BLOCK: usize = 6;
-
-/// A block is coded in stripes of at most this size.
-pub const STRIPE_BYTES: usize = 1 << 20;
-pub const STRIPES_MAX: usize = 160;
-
-/// Batches waiting for a leader to check them.
-pub const CODED_BATCHES_QUEUED: usize = 4096;
 
 // Ordering
 

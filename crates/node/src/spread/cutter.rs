@@ -32,11 +32,7 @@ impl Spread {
             };
             for batch in self.host.compute(Priority::Vote, cut).await {
                 let batch = Arc::new(batch);
-                if *super::CODED {
-                    self.send_batch(&batch);
-                } else {
-                    self.peers.send(To::All, Channel::Batches, batch.bytes().clone());
-                }
+                self.peers.send(To::All, Channel::Batches, batch.bytes().clone());
                 self.store.stage(&batch);
                 let pooled = Pooled { batch, checked_below: u32::MAX };
                 self.pool.update(|pool| pool.insert(self.peers.me(), pooled));

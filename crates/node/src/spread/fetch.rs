@@ -23,7 +23,7 @@ pub enum Need {
 impl Need {
     fn grace(self) -> Duration {
         match self {
-            Self::Proposal { .. } => super::proposal_grace(),
+            Self::Proposal { .. } => limits::PROPOSAL_GRACE,
             Self::History => Duration::ZERO,
         }
     }

@@ -3,16 +3,20 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{FutureExt, Stream, StreamExt};
+use futures::{FutureExt, StreamExt};
 use tokio::sync::Semaphore;
 use tollway_ledger::State;
 use tollway_protocol::{Batch, Network, SignedTransfer, limits::TRANSFER_BYTES_MAX};
 
 use super::{Pooled, Spread};
-use crate::{Priority, limits, peers::PeerId};
+use crate::{
+    Priority, limits,
+    peers::{Channel, PeerId},
+};
 
 impl Spread {
-    pub(super) async fn take_batches(self, mut inbox: impl Stream<Item = (PeerId, Bytes)> + Unpin) {
+    pub(super) async fn take_batches(self) {
+        let mut inbox = self.peers.take_inbox(Channel::Batches);
         let workers = Arc::new(Semaphore::new(self.host.parallelism(Priority::Intake)));
         while let Some(first) = inbox.next().await {
             let worker = workers.clone().acquire_owned().await.expect("it is never closed");

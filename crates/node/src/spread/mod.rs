@@ -1,6 +1,9 @@
-//! Gets transfers from gateways to leaders, and blocks from leaders to everyone.
+//! Gets every transfer to every node before the block that orders it is proposed.
+//!
+//! Each gateway has a lane: it cuts batches (`cutter`) and sends them to all, who check them
+//! (`intake`), keep them (`pool`) and tell the next leader so (`holdings`). A proposal then only
+//! has to name them (`proposals`), and a node that lacks one asks for it (`fetch`).
 
-mod coded;
 mod cutter;
 mod fetch;
 #[cfg(test)]
@@ -34,15 +37,6 @@ use crate::{
     peers::{Channel, PeerId, Peers, To},
     store::Store,
 };
-
-/// For the contest between the two data paths: `TOLLWAY_SPREAD=coded` on every node.
-static CODED: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("TOLLWAY_SPREAD").is_ok_and(|path| path == "coded"));
-
-/// How long the parts of a proposal get to arrive unasked.
-fn proposal_grace() -> Duration {
-    if *CODED { limits::CODED_GRACE } else { limits::PROPOSAL_GRACE }
-}
 
 /// Unordered transfers, beside what a block can take.
 #[derive(Clone, Copy, Debug)]
@@ -108,13 +102,7 @@ impl Spread {
             forgers: Mutex::default(),
         }));
         host.spawn("cut_batches", spread.clone().cut_batches());
-        if *CODED {
-            host.spawn("follow_leaders", spread.clone().follow_leaders());
-            host.spawn("take_bulk", spread.clone().take_bulk());
-        } else {
-            let inbox = spread.peers.take_inbox(Channel::Batches);
-            host.spawn("take_batches", spread.clone().take_batches(inbox));
-        }
+        host.spawn("take_batches", spread.clone().take_batches());
         host.spawn("take_proposals", spread.clone().take_proposals());
         host.spawn("take_holdings", spread.clone().take_holdings());
         if spread.peers.is_validator(spread.peers.me()) {
@@ -161,8 +149,7 @@ impl Spread {
             batches: rules.block_batches_max.into(),
         };
         let select = |reports: &Reports| {
-            let is_eligible =
-                |name| !named.contains(&name) && (*CODED || reports.holders(name) + 1 >= quorum);
+            let is_eligible = |name| !named.contains(&name) && reports.holders(name) + 1 >= quorum;
             self.pool.read(|pool| pool.select(room(reports.budget(view, own, quorum)), is_eligible))
         };
         let started = self.host.clock();
@@ -185,11 +172,8 @@ impl Spread {
     }
 
     /// Sends out a block that this node proposes.
-    pub fn announce(&self, block: &Arc<Block>) {
+    pub fn announce(&self, block: &Block) {
         self.peers.send(To::All, Channel::Proposals, encode(&Proposal::from(block.outline())));
-        if *CODED {
-            self.host.spawn("send_shards", self.clone().send_shards(block.clone()));
-        }
     }
 
     /// For each of a block's batches, its [`Pooled::checked_below`].

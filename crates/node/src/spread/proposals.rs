@@ -104,7 +104,7 @@ impl Spread {
         let proposals = inbox.filter_map(|message| ready(first_of_its_view(message)));
         let take = async |(leader, proposal): (PeerId, Proposal)| {
             let expanded = self.pool.find(|pool| proposal.expand(pool));
-            if let Some(outline) = self.host.timeout(super::proposal_grace(), expanded).await
+            if let Some(outline) = self.host.timeout(limits::PROPOSAL_GRACE, expanded).await
                 && outline.is_whole()
             {
                 self.proposals.update(|proposals| proposals.insert(leader, outline));
