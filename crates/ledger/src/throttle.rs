@@ -13,6 +13,9 @@ use crate::limits::{BUDGET_TRANSFERS_MIN, PACE_DURATION_MIN, PACE_SAMPLES};
 /// The part of the time for execution that a budget fills. The rest absorbs slow blocks.
 const LOAD: f64 = 0.9;
 
+/// The same from k = 3 up, where a slow block has a whole interval more to finish in.
+const LOAD_WITH_SLACK: f64 = 0.98;
+
 /// The part of the excess backlog that one block makes up for. Budgets reach the proposer late, so
 /// asking for all of it at once would have it made up for twice.
 const REPAYMENT: f64 = 0.5;
@@ -67,7 +70,8 @@ impl Pace {
         let supposed = self.supposed_speed(rules);
         let capacity = self.speed().unwrap_or(supposed) * execution_time(rules).as_secs_f64();
         let excess = (backlog_transfers as f64 - capacity).max(0.0);
-        let budget = (LOAD * capacity - REPAYMENT * excess) as u32;
+        let load = if rules.k >= 3 { LOAD_WITH_SLACK } else { LOAD };
+        let budget = (load * capacity - REPAYMENT * excess) as u32;
         budget.max(self.least_budget(rules)).min(rules.block_transfers_max)
     }
 

@@ -238,6 +238,9 @@ pub const PROPOSALS_A_LEADER: usize = 2;
 /// How long the parts of a proposal get to arrive unasked.
 pub const PROPOSAL_GRACE: Duration = Duration::from_millis(40);
 
+/// How long a voter tries to get them before it gives up on the view.
+pub const PROPOSAL_WAIT: Duration = Duration::from_millis(500);
+
 /// How long one peer has to supply something before a second is asked too.
 pub const PROPOSAL_PATIENCE: Duration = Duration::from_millis(80);
 pub const HISTORY_PATIENCE: Duration = Duration::from_millis(800);

@@ -48,6 +48,7 @@ pub struct Node {
     pub stages: Stages,
     ordering: Ordering,
     has_joined: Watch<bool>,
+    is_behind: Watch<bool>,
     commits: Arc<Mutex<Option<mpsc::Receiver<Commit>>>>,
 }
 
@@ -104,6 +105,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         stages: ordering.metrics.stages.clone(),
         commits: Arc::new(Mutex::new(Some(commits))),
         has_joined: has_joined.clone(),
+        is_behind: catch_up.is_behind(),
         ordering: ordering.clone(),
         host: host.clone(),
         network,
@@ -200,7 +202,7 @@ impl Node {
     fn is_voting(&self) -> bool {
         let k = self.network.rules().k;
         let keeps_up = |chain: &Chain| chain.is_current() && chain.lag() <= k.max(1);
-        self.has_joined.get() && self.ordering.execution.read(keeps_up)
+        self.has_joined.get() && !self.is_behind.get() && self.ordering.execution.read(keeps_up)
     }
 
     async fn show_voting(self) {

@@ -67,10 +67,11 @@ fn a_quiet_spell_does_not_throttle_the_first_blocks_of_a_peak() {
 #[test]
 fn a_budget_follows_speed_k_and_backlog_between_its_bounds() {
     let table = [
-        (3, 100_000, 0, 90_000),
-        (3, 100_000, 100_000, 90_000),
-        (3, 100_000, 140_000, 70_000),
+        (3, 100_000, 0, 98_000),
+        (3, 100_000, 100_000, 98_000),
+        (3, 100_000, 140_000, 78_000),
         (3, 100_000, u64::MAX, 1024),
+        (2, 100_000, 0, 90_000),
         (1, 100_000, 0, 68_400),
         (0, 100_000, 0, 34_200),
         (3, 600, 0, 1024),
@@ -85,9 +86,9 @@ fn a_budget_follows_speed_k_and_backlog_between_its_bounds() {
 #[test]
 fn under_a_heavy_burn_the_budget_fits_the_threads_and_is_learned_from_small_blocks() {
     let (rules, mut pace) = (Rules { burn_us: 1998, ..Rules::default() }, Pace::on(2));
-    assert_eq!(pace.budget(&rules, 0), 450);
+    assert_eq!(pace.budget(&rules, 0), 490);
     pace.record(&rules, 100, Duration::from_millis(500));
-    assert_eq!(pace.budget(&rules, 0), 90);
+    assert_eq!(pace.budget(&rules, 0), 98);
 }
 
 #[test]
@@ -95,13 +96,13 @@ fn quick_blocks_of_the_smallest_budget_lift_it_again() {
     let stalled = [(1024, 5000); 5];
     assert_eq!(pace(&stalled).budget(&Rules::default(), 0), 1024);
     let recovered = [&stalled[..], &[(1024, 2); 3]].concat();
-    assert_eq!(pace(&recovered).budget(&Rules::default(), 0), 230_400);
+    assert_eq!(pace(&recovered).budget(&Rules::default(), 0), 250_880);
 }
 
 #[test]
 fn empty_tiny_and_untimed_blocks_leave_the_estimate_alone() {
     let odd = [[(100_000, 500)], [(0, 0)], [(0, 900)], [(10, 900)], [(5000, 0)]];
-    assert_eq!(pace(&odd.concat()).budget(&Rules::default(), 0), 90_000);
+    assert_eq!(pace(&odd.concat()).budget(&Rules::default(), 0), 98_000);
 }
 
 #[test]

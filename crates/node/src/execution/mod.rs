@@ -96,6 +96,12 @@ impl Execution {
         self.pace.lock().budget(&self.rules, backlog)
     }
 
+    /// The budget if nothing were waiting. Queues are sized by it, since the budget itself dips
+    /// whenever one block ends a little late.
+    pub fn capacity(&self) -> u32 {
+        self.pace.lock().budget(&self.rules, 0)
+    }
+
     /// Executes the transfers that `transfers` finds in `source`. `None` if that shows the state
     /// to be damaged, in which case the node is now diverged.
     pub async fn execute<S: Send + 'static>(

@@ -82,10 +82,7 @@ impl Gateway {
     /// The tip, unless this node should take nothing: it is recovering, cut off or too far behind.
     fn open_tip(&self) -> Result<Arc<Tip>, Code> {
         let tip = self.current_tip().ok_or(Code::NotReady)?;
-        // One more block would take the lag past k. But a lag of one is only the block that is
-        // being executed, and passes wherever k allows any.
-        let (lag, k) = (tip.ordered.height.above(tip.executed.height()), self.rules().k);
-        if lag > k || lag >= k.max(2) {
+        if tip.ordered.height.above(tip.executed.height()) > self.rules().k {
             return Err(Code::Overloaded);
         }
         Ok(tip)

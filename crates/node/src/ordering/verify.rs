@@ -1,10 +1,10 @@
 //! A voter's verdict on a proposal.
 //!
 //! *Invalid* is only for what every honest node would say at any time. Missing data, an unexecuted
-//! base and a time in the future are waited out. A root that differs may be this node's own fault,
-//! so it abstains.
+//! base and a time in the future are waited for. Where waiting does not help, or the fault may be
+//! this node's own, as with a root that differs, it abstains.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::SystemTime};
 
 use rayon::prelude::*;
 use tollway_ledger::{Reserve, Summary};
@@ -28,6 +28,8 @@ pub enum Objection {
     Transfer(Code),
     #[error("it carries a root that this node did not compute")]
     Root,
+    #[error("no peer supplied it in time")]
+    Withheld,
     #[error("its time will not come, by this node's clock, before the view ends")]
     Early,
     #[error("this node is not current, or the chain has moved on")]
@@ -51,7 +53,7 @@ impl Ordering {
         let (rules, need) = (*self.network.rules(), Need::Proposal { leader });
         self.execution.read(Chain::is_current).then_some(()).ok_or(Objection::Stale)?;
         let started = self.host.clock();
-        let outline = self.persist(|| self.spread.outline(hash, need)).await;
+        let outline = self.persist(started, || self.spread.outline(hash, need)).await?;
         check_outline(&rules, view, &self.adopt(parent).await.block, &outline)?;
         let header = outline.header.clone();
         self.metrics.stages.observe("proposal_arrives", self.host.now().since(header.time));
@@ -60,7 +62,7 @@ impl Ordering {
             return Err(Objection::Early);
         }
 
-        let block = self.persist(|| self.spread.assemble(outline.clone(), need)).await;
+        let block = self.persist(started, || self.spread.assemble(outline.clone(), need)).await?;
         self.metrics.stages.observe("assemble", self.host.since(started));
 
         let started = self.host.clock();
@@ -106,17 +108,23 @@ impl Ordering {
         are_sound.then_some(admission.summary).ok_or(Objection::Transfer(Code::BadSignature))
     }
 
-    /// Tries until it works. The engine withdraws its question when the view ends.
+    /// Tries to get part of a proposal that came at `started`. An honest leader names only what a
+    /// quorum holds, so waiting long would mostly be waiting for a liar.
     async fn persist<T, Attempt: Future<Output = Option<T>>>(
         &self,
+        started: SystemTime,
         attempt: impl Fn() -> Attempt,
-    ) -> T {
-        loop {
-            if let Some(found) = attempt().await {
-                return found;
+    ) -> Result<T, Objection> {
+        let found = async {
+            loop {
+                if let Some(found) = attempt().await {
+                    return found;
+                }
+                self.host.sleep(limits::FETCH_RETRY).await;
             }
-            self.host.sleep(limits::FETCH_RETRY).await;
-        }
+        };
+        let left = limits::PROPOSAL_WAIT.saturating_sub(self.host.since(started));
+        self.host.timeout(left, found).await.ok_or(Objection::Withheld)
     }
 }
 

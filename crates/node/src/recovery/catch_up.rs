@@ -27,6 +27,7 @@ pub struct CatchUp {
     view: u64,
     /// After a fetched snapshot, what remains is replayed: chasing newer ones might never end.
     has_just_fetched: bool,
+    is_behind: Watch<bool>,
     /// How far the chain had got when it last diverged.
     diverged_at: Option<Height>,
 }
@@ -47,8 +48,14 @@ impl CatchUp {
             snapshot_interval: setup.snapshot_interval,
             view: 0,
             has_just_fetched: false,
+            is_behind: Watch::default(),
             diverged_at: None,
         }
+    }
+
+    /// Whether the node knows of a committed block that is more than a few above its own.
+    pub fn is_behind(&self) -> Watch<bool> {
+        self.is_behind.clone()
     }
 
     pub async fn run(mut self, is_informed: Watch<bool>) {
@@ -79,6 +86,7 @@ impl CatchUp {
         let view = target.view;
         let mut lineage = self.committer.top(target).await?;
         let (from, top) = (self.committer.height(), lineage[0].0.height);
+        self.is_behind.set(top.above(from) > limits::CATCH_UP_BLOCKS_AHEAD as u64);
         let may_fetch = !self.has_just_fetched && top.above(from) > self.snapshot_interval;
         let worthwhile = from.plus(self.snapshot_interval / 2);
         let is_far = top.above(from) > limits::REPLAY_BLOCKS_MAX;
@@ -96,6 +104,9 @@ impl CatchUp {
             self.committer.commit(lineage).await?;
         }
         (self.view, self.has_just_fetched) = (view, false);
+        if self.ordering.finalized_view() == view {
+            self.is_behind.set(false);
+        }
         Ok(())
     }
 

@@ -24,7 +24,7 @@ impl Spread {
             self.host.timeout(self.patience(limits::CUT_HASTE) + restraint, full).await;
 
             let transfers = self.uncut.update(std::mem::take);
-            let length_max = (self.execution.budget() / limits::BATCHES_A_BUDGET_MIN) as usize;
+            let length_max = (self.execution.capacity() / limits::BATCHES_A_BUDGET_MIN) as usize;
             let length_max = length_max.clamp(1, BATCH_TRANSFERS_MAX);
             let cut = move || -> Vec<_> {
                 let count = transfers.len().div_ceil(length_max);

@@ -48,7 +48,7 @@ impl Spread {
         if self.forgers.lock().get(&lane).is_some_and(|&until| self.host.now() < until) {
             return false;
         }
-        let budget = u64::from(self.execution.budget()).max(limits::POOL_BUDGET_MIN);
+        let budget = u64::from(self.execution.capacity()).max(limits::POOL_BUDGET_MIN);
         let transfers = limits::POOL_BLOCKS * budget;
         let batches = limits::POOL_BLOCKS * u64::from(self.network.rules().block_batches_max);
         let lanes = self.network.validators().len() as u64;

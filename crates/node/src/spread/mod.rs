@@ -122,7 +122,7 @@ impl Spread {
         Backlog {
             own: own.transfers + uncut,
             all: all.transfers + uncut,
-            budget: self.execution.budget().into(),
+            budget: self.execution.capacity().into(),
         }
     }
 
