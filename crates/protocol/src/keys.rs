@@ -3,12 +3,10 @@
 use std::fmt;
 
 use commonware_codec::{DecodeExt, Encode};
-use commonware_cryptography::{BatchEntry, BatchVerifier};
-use commonware_cryptography_curve25519::signing::{self, SigningKey, VerifyingKey};
-use commonware_parallel::Sequential;
+use commonware_cryptography_curve25519::signing::{SigningKey, VerifyingKey};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 
-use crate::hash::hex_bytes;
+use crate::{Verifier, hash::hex_bytes};
 
 hex_bytes! {
     /// The public key of an account or a node.
@@ -59,31 +57,11 @@ impl PublicKey {
     }
 
     /// Whether every signature holds, at a fraction of the cost of checking each.
-    pub fn verify_all<M: AsRef<[u8]> + Sync>(
+    pub fn verify_all<M: AsRef<[u8]>>(
         namespace: &[u8],
         claims: impl IntoIterator<Item = (PublicKey, M, Signature)>,
     ) -> bool {
-        let claims: Vec<(VerifyingKey, M, signing::Signature)> = claims
-            .into_iter()
-            .map(|(key, message, signature)| {
-                (from_array(&key.0), message, from_array(&signature.0))
-            })
-            .collect();
-        match claims.as_slice() {
-            [] => true,
-            [(key, message, signature)] => key.verify(namespace, message.as_ref(), signature),
-            claims => VerifyingKey::verify_batch(
-                &mut rand::rng(),
-                claims,
-                |_, (public_key, message, signature)| BatchEntry {
-                    namespace,
-                    message: message.as_ref(),
-                    public_key,
-                    signature,
-                },
-                &Sequential,
-            ),
-        }
+        Verifier::fastest().verify_all(namespace, claims)
     }
 
     /// Whether anyone could sign for this key (it has small order) or no one (it is no point).
@@ -93,7 +71,7 @@ impl PublicKey {
     }
 }
 
-fn from_array<T: commonware_codec::Read<Cfg = ()>>(bytes: &[u8]) -> T {
+pub(crate) fn from_array<T: commonware_codec::Read<Cfg = ()>>(bytes: &[u8]) -> T {
     T::decode(commonware_codec::Copying(bytes)).expect("any bytes of the right length decode")
 }
 

@@ -19,6 +19,7 @@ pub mod stream;
 pub mod test_seed;
 mod transfer;
 mod units;
+mod verifier;
 
 pub use batch::Batch;
 pub use block::{Block, Entry, Header, Outline};
@@ -31,6 +32,7 @@ pub use network::{EngineFinalization, Network, VoteScheme};
 pub use state::{BalanceProof, Receipt, ReceiptProof, StateSummary};
 pub use transfer::{Payee, SignedTransfer, Transfer, TransferId};
 pub use units::{AccountId, Amount, Height, Position, Timestamp};
+pub use verifier::Verifier;
 
 /// Bytes that are not the one encoding of the value they were taken for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,4 +1,4 @@
-//! Every verdict, alone and in batches of several sizes, against a second ZIP-215 library. One
+//! Every verdict, alone and in batches of several sizes, from both ZIP-215 libraries. One
 //! signature with two verdicts would split the validators.
 
 use curve25519_dalek::{
@@ -10,7 +10,7 @@ use proptest::prelude::*;
 use sha2::{Digest, Sha512};
 use tollway_protocol::{
     AccountId, Amount, Payee, PublicKey, SecretKey, Signature, SignedTransfer, Timestamp, Transfer,
-    TransferId,
+    TransferId, Verifier,
 };
 
 use crate::committee::Committee;
@@ -25,7 +25,7 @@ struct Crowd(Vec<(PublicKey, &'static [u8], Signature)>);
 
 impl Crowd {
     fn new() -> Self {
-        let keys = (0..40).map(|seed| SecretKey::from_seed([seed; 32]));
+        let keys = (0..130).map(|seed| SecretKey::from_seed([seed; 32]));
         Self(keys.map(|key| (key.public(), MESSAGE, key.sign(NAMESPACE, MESSAGE))).collect())
     }
 
@@ -36,10 +36,13 @@ impl Crowd {
             .is_ok();
         let (key, signature) = (PublicKey(key), Signature(signature));
         assert_eq!(key.verify(NAMESPACE, MESSAGE, &signature), expected, "{key} {signature}");
-        for others in [0, 1, 8, 40] {
+        for others in [0, 1, 8, 40, 130] {
             let mut batch = self.0[..others].to_vec();
             batch.insert(others / 2, (key, MESSAGE, signature));
-            assert_eq!(PublicKey::verify_all(NAMESPACE, batch), expected, "{key} {signature}");
+            for verifier in Verifier::ALL {
+                let verdict = verifier.verify_all(NAMESPACE, batch.clone());
+                assert_eq!(verdict, expected, "{verifier:?} {key} {signature}");
+            }
         }
         expected
     }
@@ -133,7 +136,9 @@ fn two_forgeries_whose_errors_cancel_do_not_pass_together() {
         let response: &mut [u8; 32] = batch[at].2.0.last_chunk_mut().unwrap();
         *response = (Scalar::from_bytes_mod_order(*response) + error).to_bytes();
     }
-    assert!(!PublicKey::verify_all(NAMESPACE, batch));
+    for verifier in Verifier::ALL {
+        assert!(!verifier.verify_all(NAMESPACE, batch.clone()));
+    }
 }
 
 #[test]

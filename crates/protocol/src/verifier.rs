@@ -1,0 +1,79 @@
+//! Checks many signatures at once, which is most of a validator's work.
+
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing::{self, VerifyingKey};
+use commonware_parallel::Sequential;
+use commonware_utils::union_unique;
+
+use crate::{PublicKey, Signature, keys::from_array};
+
+type Claim<'a> = (PublicKey, &'a [u8], Signature);
+
+/// A library that checks batches. Both follow ZIP-215, so they differ in speed and never in verdict.
+#[derive(Clone, Copy, Debug)]
+pub enum Verifier {
+    /// Uses AVX-512 IFMA or NEON, and otherwise no vectors at all.
+    Commonware,
+    /// Uses AVX2.
+    Zebra,
+}
+
+impl Verifier {
+    pub const ALL: [Self; 2] = [Self::Commonware, Self::Zebra];
+
+    /// The one that suits this processor.
+    pub fn fastest() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") && !is_x86_feature_detected!("avx512ifma") {
+            return Self::Zebra;
+        }
+        Self::Commonware
+    }
+
+    /// Whether every signature holds.
+    pub fn verify_all<M: AsRef<[u8]>>(
+        self,
+        namespace: &[u8],
+        claims: impl IntoIterator<Item = (PublicKey, M, Signature)>,
+    ) -> bool {
+        let owned: Vec<_> = claims.into_iter().collect();
+        let claims: Vec<Claim> = owned
+            .iter()
+            .map(|(key, message, signature)| (*key, message.as_ref(), *signature))
+            .collect();
+        match (self, claims.as_slice()) {
+            (_, []) => true,
+            (_, [(key, message, signature)]) => key.verify(namespace, message, signature),
+            (Self::Commonware, claims) => with_commonware(namespace, claims),
+            (Self::Zebra, claims) => with_zebra(namespace, claims),
+        }
+    }
+}
+
+// Neither of these is generic, so the libraries' arithmetic is compiled once, with this crate.
+
+fn with_commonware(namespace: &[u8], claims: &[Claim]) -> bool {
+    let claims: Vec<(VerifyingKey, &[u8], signing::Signature)> = claims
+        .iter()
+        .map(|(key, message, signature)| (from_array(&key.0), *message, from_array(&signature.0)))
+        .collect();
+    VerifyingKey::verify_batch(
+        &mut rand::rng(),
+        &claims,
+        |_, (public_key, message, signature)| BatchEntry {
+            namespace,
+            message,
+            public_key,
+            signature,
+        },
+        &Sequential,
+    )
+}
+
+fn with_zebra(namespace: &[u8], claims: &[Claim]) -> bool {
+    let mut batch = ed25519_zebra::batch::Verifier::new();
+    for (key, message, signature) in claims {
+        batch.queue((key.0.into(), signature.0.into(), &union_unique(namespace, message)));
+    }
+    batch.verify(rand::rng()).is_ok()
+}
