@@ -1,12 +1,14 @@
 //! Changes many leaves at once. It goes a level at a time rather than a path at a time, so that the
 //! processor can hash sixteen nodes together.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, hint::black_box, sync::Arc};
 
 use tollway_protocol::{Hash, limits::BRANCH_CHILDREN};
 
 use super::{Branch, Leaf, Node, Page, Row, Tree, depth, turn};
 use crate::limits::TASK_ITEMS_MIN;
+
+const CACHE_LINE_BYTES: usize = 64;
 
 impl Tree {
     /// A tree of this many leaves, each written by `fill` from its place.
@@ -77,6 +79,7 @@ impl<Place: Sync, Apply: Sync> Editor<Place, Apply> {
             return Ok([halves.0?, halves.1?].concat());
         }
 
+        front.iter().for_each(|(node, _)| node.warm());
         let mut rows: Vec<&mut Row> = Vec::with_capacity(front.len());
         // For each child that changes, its parent's row and its place in that row.
         let mut stale: Vec<(usize, usize)> = Vec::with_capacity(2 * front.len());
@@ -129,6 +132,19 @@ impl<Place: Sync, Apply: Sync> Editor<Place, Apply> {
 }
 
 impl Node {
+    /// Reads all that copying this node will touch. Plain reads wait for memory together, whereas
+    /// each change to a reference count would wait alone.
+    fn warm(&self) {
+        match self {
+            Self::Empty => {}
+            Self::Page(page) => {
+                let lines = page.leaves.as_flattened().iter().step_by(CACHE_LINE_BYTES);
+                lines.for_each(|&byte| _ = black_box(byte));
+            }
+            Self::Branch(branch) => branch.warm_children(),
+        }
+    }
+
     fn own_page(&mut self) -> &mut Page {
         if let Self::Empty = self {
             let leaves = [[0; size_of::<Leaf>()]; BRANCH_CHILDREN];

@@ -6,7 +6,7 @@
 mod edit;
 mod excerpt;
 
-use std::sync::Arc;
+use std::{hint::black_box, sync::Arc};
 
 use tollway_protocol::{Hash, limits::BRANCH_CHILDREN};
 
@@ -43,6 +43,25 @@ struct Page {
 struct Branch {
     hashes: Row,
     children: [Node; BRANCH_CHILDREN],
+}
+
+impl Branch {
+    /// Brings the children's reference counts into the cache, all at once.
+    fn warm_children(&self) {
+        for child in &self.children {
+            black_box(match child {
+                Node::Empty => 0,
+                Node::Page(page) => Arc::strong_count(page),
+                Node::Branch(branch) => Arc::strong_count(branch),
+            });
+        }
+    }
+}
+
+impl Drop for Branch {
+    fn drop(&mut self) {
+        self.warm_children();
+    }
 }
 
 impl Tree {
