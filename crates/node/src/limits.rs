@@ -105,6 +105,9 @@ pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// Threads that serve sockets and timers. Computing is done elsewhere, and more would only spin.
 pub const SOCKET_THREADS_MAX: usize = 8;
 
+/// A node with no more cores than this is taken to be short of memory too.
+pub const SMALL_NODE_THREADS: usize = 2;
+
 // The block log
 
 /// A segment is sealed at this size. Opening the log scans one, and pruning frees them whole.

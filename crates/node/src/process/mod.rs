@@ -80,6 +80,9 @@ pub fn run(
     let identity = setup.secret.identity.public();
     let threads = options.threads.or(config.threads).map(NonZeroUsize::get);
     let threads = threads.unwrap_or_else(|| workers::default_threads(&config, identity));
+    if threads <= limits::SMALL_NODE_THREADS {
+        forgo_huge_pages();
+    }
     let workers = workers::start(threads)?;
     let runtime = runtime::Config::new()
         .with_storage_directory(&data)
@@ -148,6 +151,14 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
             .div_ceil(network.rules().block_interval_ms),
         network,
     })
+}
+
+/// They save a busy node some time, and cost any node about 80 MB.
+fn forgo_huge_pages() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::warn!(%error, "could not turn off huge pages");
+    }
 }
 
 /// The usual soft limit of 1,024 is fewer than the clients that a gateway serves.
