@@ -87,6 +87,8 @@ impl SignedTransfer {
         network: &Network,
         claims: impl IntoIterator<Item = (&'a SignedTransfer, PublicKey)>,
     ) -> bool {
+        // Most keys are in no cache. Read one right after another, they are fetched together.
+        let claims: Vec<_> = claims.into_iter().collect();
         let claims = claims
             .into_iter()
             .map(|(signed, key)| (key, Terms::of(&signed.transfer), signed.signature));
