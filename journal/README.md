@@ -1,0 +1,49 @@
+# Journal
+
+One file for each decision: the problem, what was tried and measured, what was chosen, and the wrong
+guesses. A figure here is of the code as it then was. [docs/](../docs) describes the code as it is.
+
+| The ledger | |
+|---|---|
+| [deferred-execution.md](deferred-execution.md) | What ordering before executing buys, against k = 0 |
+| [reserve.md](reserve.md) | Admission as one pure rule, derived afresh on every fork |
+| [replay-protection.md](replay-protection.md) | Millions of live ids, in place of sequence numbers |
+| [state-tree.md](state-tree.md) | A copy-on-write tree, and what having no rollback code costs |
+| [throttle.md](throttle.md) | Five laws for shrinking blocks when execution lags |
+| [calibrating-the-burn.md](calibrating-the-burn.md) | Turning microseconds into a fixed computation |
+
+| Ordering and storage | |
+|---|---|
+| [engine.md](engine.md) | Why Commonware's `simplex`, and why not its marshal |
+| [data-path.md](data-path.md) | Lanes against coded blocks |
+| [block-log.md](block-log.md) | Writing batches ahead of the vote, and finding an old transfer |
+| [connections.md](connections.md) | Who dials, and how a dead connection is noticed |
+| [two-clocks.md](two-clocks.md) | Why timers do not read the time of day |
+
+| Recovery | |
+|---|---|
+| [vote-fence.md](vote-fence.md) | Keeping a validator that lost its disk from voting twice |
+| [fresh-reads.md](fresh-reads.md) | Refusing stale reads without trusting a clock |
+| [snapshots.md](snapshots.md) | Which state to save, and whose to fetch |
+
+| Clients | |
+|---|---|
+| [backpressure-and-fairness.md](backpressure-and-fairness.md) | What a gateway takes in under overload, and from whom |
+| [junk.md](junk.md) | Forgeries, and senders that race many gateways |
+| [client-retries.md](client-retries.md) | When to try another node, and what counts as a no |
+| [statements-and-feed.md](statements-and-feed.md) | A feed that cannot skip, and an index by account |
+| [dashboard.md](dashboard.md) | Showing hot senders without tracking them |
+
+| Testing | |
+|---|---|
+| [checker.md](checker.md) | Judging a recorded history by the promises alone |
+| [simulation.md](simulation.md) | The real node on simulated machines, one schedule of faults for each seed |
+| [liars.md](liars.md) | Lying validators, and fuzzing |
+| [load-tool.md](load-tool.md) | A load that stays out of its own figures |
+| [bugs.md](bugs.md) | What went wrong, and what found it |
+
+| Speed | |
+|---|---|
+| [baseline.md](baseline.md) | The first version's figures, and its commit |
+| [one-box.md](one-box.md) | Where a validator's CPU goes, on one machine |
+| [hundred-validators.md](hundred-validators.md) | The full network on separate machines |
