@@ -1,0 +1,127 @@
+//! Questions about one transfer, account or block, and their answers.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{Hex, Transfer};
+use crate::{
+    AccountId, Amount, BalanceProof, Certificate, Finality, Hash, Height, Position, PublicKey,
+    Receipt, ReceiptProof, Timestamp,
+};
+
+/// The most transfers in one [`Page`].
+pub const PAGE_TRANSFERS_MAX: u32 = 1000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct TransferQuery {
+    /// The transfer's expiry, which says where in history to look. Without it, only a transfer
+    /// that is unexpired, or was ordered within the longest lifetime, is found.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<Timestamp>,
+}
+
+/// How far a transfer has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// This node has not seen it. It may be on its way through another.
+    Unknown,
+    /// Accepted here, and not yet ordered.
+    Pending,
+    /// This node says that it expired unordered. `/v1/certificates` gives that word signed.
+    Expired,
+    Ordered,
+    Executed,
+    /// Executed, with the resulting root in a committed block.
+    Settled,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TransferReport {
+    pub status: Stage,
+    /// The executed height that the report is from.
+    pub height: Height,
+    /// From `pending` on.
+    pub transfer: Option<Transfer>,
+    /// From `ordered` on.
+    pub position: Option<Position>,
+    /// From `ordered` on.
+    #[schema(value_type = Option<String>)]
+    pub certificate: Option<Hex<Certificate>>,
+    /// From `executed` on.
+    pub receipt: Option<Receipt>,
+    /// Once `settled`.
+    #[schema(value_type = Option<String>)]
+    pub receipt_proof: Option<Hex<ReceiptProof>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct AccountQuery {
+    /// Answer from this height or a later one, after a short wait if need be, or not at all.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_height: Option<Height>,
+    /// Answer from the highest settled state, with a proof, instead of the highest executed one.
+    #[serde(default)]
+    pub proof: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Account {
+    pub account: AccountId,
+    pub key: PublicKey,
+    pub balance: Amount,
+    /// The block after which the account held `balance`.
+    pub height: Height,
+    /// Whether the root of the state at `height` is in a committed block.
+    pub settled: bool,
+    /// The most, in amounts and fee limits, that this node would accept from the account now.
+    pub spendable: Amount,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub proof: Option<Hex<BalanceProof>>,
+}
+
+/// A committed block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Block {
+    pub height: Height,
+    pub hash: Hash,
+    pub parent: Hash,
+    pub view: u64,
+    pub time_ms: Timestamp,
+    /// How many it holds.
+    pub transfers: u32,
+    pub carried_height: Height,
+    /// The root of the state after block `carried_height`.
+    pub carried_root: Hash,
+    /// The root of the state after this block, or null while the node has not executed it.
+    pub state_root: Option<Hash>,
+    /// Whether `state_root` is in a committed block.
+    pub settled: bool,
+    /// Proof that the block is committed. Block 0 needs none.
+    #[schema(value_type = Option<String>)]
+    pub finality: Option<Hex<Finality>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Page {
+    /// The index of the first transfer wanted.
+    #[serde(default)]
+    pub start: u32,
+    /// How many are wanted: 1,000 by default, and at most.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BlockTransfers {
+    pub height: Height,
+    /// The index of the first of `transfers`.
+    pub start: u32,
+    pub transfers: Vec<Transfer>,
+    /// The `start` of the next page, if there is one.
+    pub next: Option<u32>,
+}
