@@ -223,7 +223,7 @@ async fn become_current(ordering: Ordering, is_informed: Watch<bool>) {
         execution.change(|chain| {
             if is_ready(chain) {
                 chain.standing = Standing::Current;
-                tracing::info!(height = ?chain.ordered().map(|top| top.height.0), "caught up");
+                tracing::info!(height = chain.ordered().map(|top| top.height.0), "caught up");
             }
         });
     }
