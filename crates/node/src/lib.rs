@@ -17,6 +17,8 @@ pub mod process;
 pub mod recovery;
 pub mod spread;
 pub mod store;
+#[cfg(test)]
+mod testbed;
 mod watch;
 
 pub use chain::Tip;

@@ -10,8 +10,9 @@ use tollway_protocol::{Batch, Block, Entry, Hash, Height, Outline, VoteScheme, e
 use super::{Samples, decode_exactly, fuzz};
 use crate::{
     peers::{Numbered, Request, Response},
-    recovery::{SnapshotRequest, Testimony, testbed::Testbed},
+    recovery::{SnapshotRequest, Testimony},
     spread::Holdings,
+    testbed::Testbed,
 };
 
 #[test]

@@ -8,7 +8,7 @@ use tollway_protocol::{
     Network, Outline, Payee, SecretKey, SignedTransfer, Timestamp, Transfer, TransferId,
 };
 
-use crate::recovery::testbed::Testbed;
+use crate::testbed::Testbed;
 
 const ACCOUNTS: u64 = 20;
 

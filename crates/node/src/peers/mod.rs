@@ -216,7 +216,7 @@ mod tests {
     use tollway_protocol::Height;
 
     use super::*;
-    use crate::recovery::testbed::Testbed;
+    use crate::testbed::Testbed;
 
     #[test]
     fn peers_that_stall_hold_a_fetch_up_for_less_than_a_timeout_and_only_once() {

@@ -149,7 +149,7 @@ mod tests {
     use super::*;
     use crate::{
         peers::PeerId,
-        recovery::testbed::{ME, Testbed},
+        testbed::{ME, Testbed},
     };
 
     /// A validator's height, and how many milliseconds it takes to name it.

@@ -6,8 +6,6 @@ mod freshness;
 mod join;
 mod serve;
 mod snapshots;
-#[cfg(test)]
-pub(crate) mod testbed;
 mod upkeep;
 
 pub(crate) use catch_up::CatchUp;

@@ -5,7 +5,7 @@ use commonware_codec::Encode;
 use super::evidence::{Artifact, Evidence};
 use crate::{
     fuzz::{fuzz, is_one_in},
-    recovery::testbed::{Testbed, block_in},
+    testbed::{Testbed, block_in},
 };
 
 #[test]

@@ -10,7 +10,7 @@ use super::{
     evidence::{Activity, Artifact},
     *,
 };
-use crate::recovery::testbed::{ME, Testbed, block_in, round};
+use crate::testbed::{ME, Testbed, block_in, round};
 
 const OTHERS: &[usize] = &[1, 2, 3];
 const WITH_ME: &[usize] = &[0, 1, 2];

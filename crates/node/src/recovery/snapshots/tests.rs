@@ -9,7 +9,7 @@ use tollway_protocol::{AccountId, Amount, Header, Rules};
 use super::*;
 use crate::{
     peers::{PeerId, Peers, Request},
-    recovery::testbed::Testbed,
+    testbed::Testbed,
 };
 
 /// Enough for five chunks.
