@@ -38,6 +38,8 @@ needed a hook in the shipped program.
 - **Statuses 200 ms apart fell in different lives of one node** (3239 and four more), which made it seem to
   have admitted while behind. A status is now taken just before and just after each submission, which
   makes the check sharper too.
+- **A validator's status was noted only as it voted** (14540). One whose first vote was still being synced
+  when it was told of damage seemed never to have been voting. The status is now watched throughout.
 - **Blocks were pruned before the observer had copied them** (4317). They had committed 28 s after their
   time, and retention goes by a block's time. The observer now looks every 10 ms.
 

@@ -16,7 +16,7 @@ const ONCE_FAILED: &[u64] = &[
     4486, 5561,
     // Data was lost before some validator had first voted, which makes more than f faulty.
     723, 1165, 1351, 2417, 2656, // The simulation's own clients and observers were too slow.
-    3239, 3730, 4170, 4317, 5154, 5222, 5476,
+    3239, 3730, 4170, 4317, 5154, 5222, 5476, 14540,
 ];
 
 #[test]

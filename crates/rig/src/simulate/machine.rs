@@ -148,10 +148,9 @@ async fn run_node(
     }
     let serve = async {
         let node = tollway_node::start(context.child("parts"), host.clone(), link, setup).await;
-        let store = node.store.clone();
-        gateway.get_or_init(|| Gateway::start(node));
+        gateway.get_or_init(|| Gateway::start(node.clone()));
         if world.plan.is_honest(peer) {
-            world.copy_ledger(&store).await;
+            world.shadow(context.process.machine, &node).await;
         }
     };
     let watch = async {

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tollway_node::{
+    Node,
     gateway::{Gateway, Rejection},
     store::Store,
 };
@@ -15,12 +16,12 @@ use super::{
     payers::HOT_SENDER,
     world::{Record, World},
 };
-use crate::check::{Heard, LedgerBlock, Ticket, balances_root, contents_hash};
+use crate::check::{Act, Heard, LedgerBlock, Ticket, balances_root, contents_hash};
 
 const STATUS_POLL: Duration = Duration::from_millis(200);
 
 /// A block that commits long after its time can be pruned as soon as a snapshot is saved.
-const LEDGER_POLL: Duration = Duration::from_millis(10);
+const SHADOW_POLL: Duration = Duration::from_millis(10);
 
 /// What the observer remembers of a node that is recovering.
 #[derive(Clone, Copy, Default)]
@@ -99,23 +100,32 @@ impl World {
         Height(self.record.lock().history.ledger.len() as u64)
     }
 
-    /// Copies the blocks that a node commits, unless another's copy came first.
-    pub async fn copy_ledger(&self, store: &Store) {
+    /// Notes each time that a node begins to say that it votes, and copies what it commits.
+    pub async fn shadow(&self, machine: usize, node: &Node) {
         loop {
-            let height = self.ledger_height().next();
-            let is_kept = store.history().is_some_and(|kept| height <= *kept.end());
-            let block = if is_kept { store.block_at(height).await } else { None };
-            let Some(block) = block else {
-                self.sleep(LEDGER_POLL).await;
-                continue;
-            };
-            let Record { history, blocks, .. } = &mut *self.record.lock();
-            if blocks.len() as u64 + 1 == height.0 {
-                let transfers = block.transfers().copied().collect();
-                history.ledger.push(LedgerBlock { header: block.header().clone(), transfers });
-                blocks.push(block);
+            if node.status().voting {
+                let acts = &mut self.record.lock().history.vote_logs[machine].acts;
+                if acts.last().is_none_or(|(_, act)| *act != Act::Voting(true)) {
+                    acts.push((self.moment(), Act::Voting(true)));
+                }
             }
+            while self.copy_next_block(&node.store).await.is_some() {}
+            self.sleep(SHADOW_POLL).await;
         }
+    }
+
+    async fn copy_next_block(&self, store: &Store) -> Option<()> {
+        let height = self.ledger_height().next();
+        store.history().filter(|kept| height <= *kept.end())?;
+        let block = store.block_at(height).await?;
+        let Record { history, blocks, .. } = &mut *self.record.lock();
+        // Another node's copy may have come first.
+        if blocks.len() as u64 + 1 == height.0 {
+            let transfers = block.transfers().copied().collect();
+            history.ledger.push(LedgerBlock { header: block.header().clone(), transfers });
+            blocks.push(block);
+        }
+        Some(())
     }
 
     /// Notes every node's status, and counts the recoveries that took a snapshot while peers pruned.
