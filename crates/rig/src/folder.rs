@@ -6,7 +6,6 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use serde::de::DeserializeOwned;
 use tollway_node::process::{self, ClusterNode};
 use tollway_protocol::{Network, test_seed::TestSeed};
 
@@ -54,11 +53,6 @@ impl Folder {
     pub fn seed(&self) -> Result<TestSeed> {
         self.files.test_seed()
     }
-}
-
-pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let read = || Ok::<_, anyhow::Error>(serde_json::from_slice(&fs::read(path)?)?);
-    read().with_context(|| format!("reading {}", path.display()))
 }
 
 pub fn write_json(path: &Path, value: &impl serde::Serialize) -> Result<()> {

@@ -7,11 +7,9 @@ use std::{
 
 use anyhow::Result;
 use plotters::{coord::Shift, prelude::*};
+use tollway_node::process::read_json;
 
-use crate::{
-    folder::read_json,
-    report::{Report, Second, Wait},
-};
+use crate::report::{Report, Second, Wait};
 
 const WIDTH: u32 = 800;
 const COLOURS: [RGBColor; 2] = [RGBColor(0, 114, 178), RGBColor(213, 94, 0)];

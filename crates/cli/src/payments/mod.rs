@@ -4,16 +4,13 @@ mod look;
 mod pay;
 mod record;
 
-use std::{
-    fmt, fs,
-    path::{Path, PathBuf},
-};
+use std::{fmt, path::PathBuf};
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use tollway_client::Client;
-use tollway_node::process::{Folder, secret_file};
+use tollway_node::process::{Folder, read_json, secret_file};
 use tollway_protocol::{AccountId, Amount, Network, Payee, PublicKey, SecretKey};
 
 use crate::output::Output;
@@ -154,9 +151,4 @@ impl fmt::Display for NewKey {
             "The secret key is in {file}. A sponsor opens its account with:\n  open --owner {key}"
         )
     }
-}
-
-fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> Result<T> {
-    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
-    read().with_context(|| format!("cannot read {}", path.display()))
 }

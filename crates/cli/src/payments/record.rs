@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
+use tollway_node::process::read_json;
 use tollway_protocol::{
     Certificate, Hash, Network, Position, SignedTransfer,
     api::{self, Hex},
@@ -32,7 +33,7 @@ impl Record {
     }
 
     pub fn read(path: &Path, network: &Network) -> Result<Self> {
-        let record: Self = super::read_json(path)?;
+        let record: Self = read_json(path)?;
         ensure!(record.network == network.id(), "{} is for another network", path.display());
         Ok(record)
     }

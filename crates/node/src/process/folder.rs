@@ -60,13 +60,13 @@ impl Folder {
             version: u16,
         }
         // The version comes first, since another one may have other fields.
-        let Versioned { version } = self.read_json(GENESIS)?;
+        let Versioned { version } = read_json(&self.0.join(GENESIS))?;
         ensure!(version == PROTOCOL_VERSION, GenesisError::Version(version));
-        Ok(Network::new(self.read_json(GENESIS)?)?)
+        Ok(Network::new(read_json(&self.0.join(GENESIS))?)?)
     }
 
     pub fn cluster(&self) -> Result<Cluster> {
-        self.read_json(CLUSTER)
+        read_json(&self.0.join(CLUSTER))
     }
 
     pub fn test_seed(&self) -> Result<TestSeed> {
@@ -118,12 +118,6 @@ impl Folder {
         Ok(Bytes::from_owner(map.with_context(|| format!("cannot read {}", path.display()))?))
     }
 
-    fn read_json<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
-        let path = self.0.join(name);
-        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
-        read().with_context(|| format!("cannot read {}", path.display()))
-    }
-
     fn write_json(&self, name: &str, value: &impl Serialize) -> Result<()> {
         let text = serde_json::to_string_pretty(value)?;
         self.write(name, |file| writeln!(file, "{text}"))
@@ -142,4 +136,9 @@ impl Folder {
         };
         write().with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
+    read().with_context(|| format!("cannot read {}", path.display()))
 }

@@ -29,7 +29,7 @@ use tollway_protocol::ValidatorSecret;
 
 pub use address::Address;
 pub use config::{Api, Config, Follower, History, Peer, Retention, TlsFiles};
-pub use folder::{Cluster, ClusterNode, Folder};
+pub use folder::{Cluster, ClusterNode, Folder, read_json};
 pub use stop::StopSignals;
 
 use crate::{

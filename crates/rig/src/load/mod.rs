@@ -29,6 +29,7 @@ use tokio::{
     task::{JoinHandle, spawn_blocking},
 };
 use tollway_client::Client;
+use tollway_node::process::read_json;
 use tollway_protocol::Height;
 
 use self::{
@@ -40,7 +41,7 @@ use self::{
     tally::Tally,
 };
 use crate::{
-    folder::{Folder, read_json, write_json},
+    folder::{Folder, write_json},
     limits::{QUIET, SIGNING_ROWS, WIND_DOWN},
     local::Usage,
     outcomes::{self, Answer},

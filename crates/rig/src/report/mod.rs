@@ -9,16 +9,14 @@ use std::{collections::BTreeMap, ops::Range, path::Path};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use tollway_node::process::read_json;
 
 pub use self::{
     nodes::{NodeCost, StageTime},
     record::{Class, Gauges, Group, Record, Sample, Stage},
     waits::{Wait, Waits},
 };
-use crate::{
-    folder::read_json,
-    limits::{LATENESS_MAX_MS, UNREAD_MAX_MS},
-};
+use crate::limits::{LATENESS_MAX_MS, UNREAD_MAX_MS};
 
 pub const RECORD_FILE: &str = "record.json";
 pub const REPORT_FILE: &str = "report.json";

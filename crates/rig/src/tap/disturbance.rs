@@ -20,11 +20,12 @@ use tokio::{
 use tollway_node::{
     Host,
     peers::{Inbox, Link, PeerId},
+    process::read_json,
 };
 
 use super::clock;
 use crate::{
-    folder::{read_json, write_json},
+    folder::write_json,
     limits::{CONTROL_POLL, DELAYED_MESSAGES_MAX},
 };
 
