@@ -8,7 +8,7 @@
 //!
 //! The same signed bytes are ordered at most once, however often they are sent. So sign, save,
 //! and only then deliver. After a crash, deliver the saved bytes again, or [`Client::resolve`]
-//! them. Sign the payment anew only after [`Outcome::Expired`].
+//! them. Sign the payment anew only after [`Outcome::Expired`] or [`Outcome::Refused`].
 //!
 //! ```no_run
 //! # use std::time::Duration;
