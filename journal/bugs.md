@@ -50,3 +50,9 @@ What went wrong, and what found it.
   leader proposed as soon as a quorum had reported, and that quorum took in the liars, who said that they
   held nothing. It now waits up to 100 ms for the rest if the block would be less than half full. Found by
   the simulation, seed 8217: for 60 s no honest gateway got a payment certified within its client's 1.2 s.
+- **A validator with a corrupted balance served a wrong state root for up to k blocks.** Executing a
+  transfer from that balance hashed the damage into a new leaf, which then looked sound until a committed
+  root said otherwise. A leaf is now checked against its hash before it is changed, so the node stops at
+  the first use. Found by the checker on 16 machines at 90,000/s.
+- **A validator resumed after a pause said that it was voting** while it was 60 blocks behind. It voted for
+  nothing wrong. Found by timing recoveries on 100 validators, where the paused ones took 0.0 s.

@@ -253,3 +253,59 @@ impl Chain {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tollway_protocol::{Amount, Outline, StateSummary, Timestamp};
+
+    use super::*;
+
+    fn empty_block(height: u64, parent: Hash, carried: StateSummary) -> Arc<Held> {
+        let header = Header {
+            height: Height(height),
+            view: height,
+            parent,
+            time: Timestamp(height),
+            transfers: 0,
+            entries: 0,
+            entries_root: Hash::ZERO,
+            carried,
+        };
+        let block = Block::new(Outline { header, entries: Vec::new() }, Vec::new()).unwrap();
+        Held::vouched(&Rules::default(), Arc::new(block))
+    }
+
+    /// With k = 1: executes block 1, and commits a block 2 that carries what `carry` makes of it.
+    fn chain_carrying(carry: impl Fn(StateSummary) -> StateSummary) -> Chain {
+        let rules = Rules { k: 1, ..Rules::default() };
+        let genesis = State::genesis(&[Amount(7)], vec![0; 32].into());
+        let executed = genesis.execute(&rules, &[]).unwrap();
+        let first = empty_block(0, Hash::ZERO, *genesis.summary());
+        let second = empty_block(1, first.block.hash(), *genesis.summary());
+        let third = empty_block(2, second.block.hash(), carry(*executed.summary()));
+        first.state.set(genesis).unwrap();
+        second.state.set(executed).unwrap();
+
+        let mut chain = Chain::new(rules, Arc::default());
+        chain.standing = Standing::Current;
+        for held in [first, second, third] {
+            chain.commit(held, None);
+        }
+        chain
+    }
+
+    #[test]
+    fn a_block_settles_once_its_root_is_committed() {
+        let mut chain = chain_carrying(|ours| ours);
+        assert!(chain.settle().is_some());
+        assert_eq!(chain.tip().unwrap().recent[0].height(), Height(1));
+    }
+
+    #[test]
+    fn a_committed_root_that_differs_is_a_divergence_and_leaves_nothing_to_answer_from() {
+        let mut chain = chain_carrying(|ours| StateSummary { burn: Hash::of(&[b"other"]), ..ours });
+        assert!(chain.settle().is_none());
+        assert!(matches!(chain.standing, Standing::Diverged(_)));
+        assert!(chain.tip().is_none());
+    }
+}

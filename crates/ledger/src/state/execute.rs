@@ -1,14 +1,14 @@
 //! Executes a block. Admission made sure that every transfer pays without any credit, so they all
 //! commute: the block becomes a list of changes, sorted by account and applied in parallel.
 
-use std::{convert::Infallible, sync::Arc};
+use std::sync::Arc;
 
 use rayon::prelude::*;
 use tollway_protocol::{
     AccountId, Amount, Payee, PublicKey, Rules, StateSummary, Transfer, limits::LEAF_BALANCES,
 };
 
-use super::{KEY_BYTES, LEAF_KEYS, Parts, State, balance_in};
+use super::{Damaged, KEY_BYTES, LEAF_KEYS, Parts, State, balance_in};
 use crate::{
     burn,
     limits::TASK_ITEMS_MIN,
@@ -27,6 +27,8 @@ pub enum Breach {
     Overflow(AccountId),
     #[error("account numbers have run out")]
     AccountsFull,
+    #[error(transparent)]
+    Damaged(#[from] Damaged),
 }
 
 #[derive(Clone, Copy)]
@@ -58,7 +60,7 @@ impl State {
         }
         let place = |change: &Change| change.account.index() / LEAF_BALANCES;
         let balances = self.0.balances.edit(&changes, place, Change::apply)?;
-        let opened_keys = self.with_keys(&keys);
+        let opened_keys = self.with_keys(&keys)?;
         let summary = StateSummary {
             height: self.height().next(),
             accounts: self.accounts() + keys.len() as u32,
@@ -102,15 +104,13 @@ impl State {
         Ok(effects)
     }
 
-    fn with_keys(&self, keys: &[(AccountId, PublicKey)]) -> Tree {
+    fn with_keys(&self, keys: &[(AccountId, PublicKey)]) -> Result<Tree, Damaged> {
         let rank = |account: &AccountId| account.index() - self.0.genesis_keys.len() / KEY_BYTES;
         let write = |(account, key): &(AccountId, PublicKey), leaf: &mut Leaf| {
             leaf.as_chunks_mut().0[rank(account) % LEAF_KEYS] = key.0;
-            Ok::<_, Infallible>(())
+            Ok(())
         };
-        let Ok(tree) =
-            self.0.opened_keys.edit(keys, |(account, _)| rank(account) / LEAF_KEYS, write);
-        tree
+        self.0.opened_keys.edit(keys, |(account, _)| rank(account) / LEAF_KEYS, write)
     }
 }
 

@@ -163,7 +163,7 @@ mod tests {
     }
 
     #[test]
-    fn using_a_corrupted_balance_changes_the_root_or_is_a_breach() {
+    fn a_corrupted_balance_is_noticed_before_any_root_is_computed_from_it() {
         let root = |state: State, from, to| {
             let (amount, fee_limit) = (Amount(50), Amount(1));
             let (to, id, expires_at) = (Payee::Account(to), TransferId([0; 16]), Timestamp(0));
@@ -171,8 +171,10 @@ mod tests {
             state.execute(&Rules::default(), &[&transfer]).map(|state| state.summary().root())
         };
         for (from, to) in [(VICTIM, AccountId(1)), (AccountId(1), VICTIM)] {
-            assert_ne!(root(corrupted(101), from, to).unwrap(), root(healthy(), from, to).unwrap());
+            assert!(root(healthy(), from, to).is_ok());
+            for balance in [50, 101] {
+                assert_eq!(root(corrupted(balance), from, to), Err(Breach::Damaged(Damaged)));
+            }
         }
-        assert_eq!(root(corrupted(50), VICTIM, AccountId(1)), Err(Breach::Overdrawn(VICTIM)));
     }
 }

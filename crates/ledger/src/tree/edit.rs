@@ -1,12 +1,12 @@
 //! Changes many leaves at once. It goes a level at a time rather than a path at a time, so that the
 //! processor can hash sixteen nodes together.
 
-use std::{convert::Infallible, hint::black_box, sync::Arc};
+use std::{hint::black_box, sync::Arc};
 
 use tollway_protocol::{Hash, limits::BRANCH_CHILDREN};
 
 use super::{Branch, Leaf, Node, Page, Row, Tree, depth, turn};
-use crate::limits::TASK_ITEMS_MIN;
+use crate::{Damaged, limits::TASK_ITEMS_MIN};
 
 const CACHE_LINE_BYTES: usize = 64;
 
@@ -16,17 +16,19 @@ impl Tree {
         let places: Vec<usize> = (0..leaves).collect();
         let write = |&place: &usize, leaf: &mut Leaf| {
             fill(place, leaf);
-            Ok::<_, Infallible>(())
+            Ok::<_, Damaged>(())
         };
-        let Ok(tree) = Self::EMPTY.edit(&places, |&place| place, write);
-        tree
+        Self::EMPTY
+            .edit(&places, |&place| place, write)
+            .expect("an empty tree has no leaf to damage")
     }
 
     /// The tree after `apply` has made each change, in order, to the leaf that `place` names.
     ///
     /// Places must not descend. The tree grows to hold them, and no new leaf may be skipped. The
-    /// error is that of the first change to fail.
-    pub fn edit<C: Sync, E: Send>(
+    /// error is that of the first change to fail. A leaf is checked against its hash before it is
+    /// changed, or its new hash would vouch for the damage.
+    pub fn edit<C: Sync, E: Send + From<Damaged>>(
         &self,
         changes: &[C],
         place: impl Fn(&C) -> usize + Sync,
@@ -67,7 +69,11 @@ type Front<'a, C> = Vec<(&'a mut Node, &'a [C])>;
 
 impl<Place: Sync, Apply: Sync> Editor<Place, Apply> {
     /// Replaces each node by a changed copy, and returns their hashes.
-    fn rewrite<C: Sync, E: Send>(&self, level: usize, mut front: Front<C>) -> Result<Vec<Hash>, E>
+    fn rewrite<C: Sync, E: Send + From<Damaged>>(
+        &self,
+        level: usize,
+        mut front: Front<C>,
+    ) -> Result<Vec<Hash>, E>
     where
         Place: Fn(&C) -> usize,
         Apply: Fn(&C, &mut Leaf) -> Result<(), E>,
@@ -84,15 +90,24 @@ impl<Place: Sync, Apply: Sync> Editor<Place, Apply> {
         // For each child that changes, its parent's row and its place in that row.
         let mut stale: Vec<(usize, usize)> = Vec::with_capacity(2 * front.len());
         let hashes = if level == 1 {
-            let mut changed: Vec<&Leaf> = Vec::with_capacity(2 * front.len());
+            let mut changed: Vec<&mut Leaf> = Vec::with_capacity(2 * front.len());
+            let mut shares: Vec<&[C]> = Vec::with_capacity(2 * front.len());
             for (node, changes) in front {
                 let Page { hashes, leaves } = node.own_page();
                 for (turn, leaf, changes) in self.deal(level, leaves, changes) {
-                    changes.iter().try_for_each(|change| (self.apply)(change, leaf))?;
                     stale.push((rows.len(), turn));
                     changed.push(leaf);
+                    shares.push(changes);
                 }
                 rows.push(hashes);
+            }
+            let recorded = stale.iter().map(|&(row, turn)| Hash(rows[row][turn]));
+            let is_sound = |(recorded, found)| recorded == found || recorded == Hash::ZERO;
+            if !recorded.zip(Hash::of_each(&changed)).all(is_sound) {
+                return Err(Damaged.into());
+            }
+            for (leaf, changes) in changed.iter_mut().zip(shares) {
+                changes.iter().try_for_each(|change| (self.apply)(change, leaf))?;
             }
             Hash::of_each(&changed)
         } else {
