@@ -29,7 +29,8 @@ over a second.
   them out when it leads. Judging each transfer alone as it arrives cannot be framed that way, but is
   dodged by sending one good transfer a thousand times.
 - **Giving up on a withheld block sooner.** It would beat `withhold`, but a leader that shows its block to
-  just under a quorum costs the whole timeout all the same.
+  just under a quorum was expected to cost the whole timeout all the same. It was done later: a voter now
+  asks for 0.5 s.
 
 ## Fuzzing
 

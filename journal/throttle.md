@@ -34,6 +34,10 @@ standard deviation of block sizes over their mean.
 beyond one block. A small or quick block counts only if it shows the node to be faster than thought.
 The proposer takes the largest budget that a quorum can meet.
 
+The fill was later raised to 98% for k of 3 or more, where a slow block has time to spare. The table and
+the picture are from before. In the same model the last column now uses 96%, 96%, 95%, 83%, 94% and 90% of
+capacity. Two longest gaps grew: to 1.30 s under a heavy burn, and to 1.52 s when cores are lost.
+
 **Left as it is.** A node that has timed nothing supposes that it has all its threads, up to eight, so
 that a peak straight after a start is not held back. If it has not, or when cores are suddenly lost, the
 first blocks are too large and the cadence slips briefly, under every law tried.
