@@ -280,9 +280,6 @@ pub const LATENESS_DIVISOR: u32 = 5;
 pub const HALVING_AFTER: Duration = Duration::from_secs(3);
 pub const HALVINGS_MAX: u128 = 5;
 
-/// The fewest votes worth a thread to decode.
-pub const VOTES_A_THREAD: usize = 16;
-
 /// Views below the latest finalized one that the engine still tracks.
 pub const VIEWS_RETAINED: u64 = 8;
 

@@ -1,7 +1,5 @@
 //! Starts the consensus engine, and turns its questions into ours. Its generics stop here.
 
-use std::num::NonZeroUsize;
-
 use commonware_actor::Feedback;
 use commonware_consensus::{
     Automaton, CertifiableAutomaton, Relay, Reporter, Viewable,
@@ -13,7 +11,7 @@ use commonware_consensus::{
 };
 use commonware_cryptography::{ed25519::PublicKey, sha256::Digest};
 use commonware_macros::select;
-use commonware_parallel::{Rayon, Sequential, Strategy};
+use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_utils::NonZeroDuration;
 use tokio::sync::oneshot;
@@ -24,7 +22,7 @@ use super::{
     transport::{Complaints, channel},
 };
 use crate::{
-    Priority, Runtime,
+    Runtime,
     leaders::elector,
     limits,
     peers::{Channel, Inbox},
@@ -35,23 +33,6 @@ impl Ordering {
     /// Starts voting, in views after the latest finalization that this node knows.
     pub fn start_engine(
         &self,
-        context: impl Runtime,
-        signer: VoteScheme,
-        certificates: Inbox,
-    ) -> Handle<()> {
-        // A quorum's votes are decoded together, twice for each block, while every client waits.
-        let worthwhile = self.network.quorum() / limits::VOTES_A_THREAD;
-        let threads = worthwhile.min(self.host.parallelism(Priority::Vote) / 2);
-        let threads = NonZeroUsize::new(threads).filter(|threads| threads.get() > 1);
-        match threads.and_then(|threads| Rayon::new(threads).ok()) {
-            Some(pool) => self.start_on(pool, context, signer, certificates),
-            None => self.start_on(Sequential, context, signer, certificates),
-        }
-    }
-
-    fn start_on(
-        &self,
-        strategy: impl Strategy,
         context: impl Runtime,
         signer: VoteScheme,
         certificates: Inbox,
@@ -74,7 +55,7 @@ impl Ordering {
             relay: self.clone(),
             reporter: self.clone(),
             track_historical_votes: false,
-            strategy,
+            strategy: Sequential,
             partition: Journal::PARTITION.into(),
             mailbox_size: limits::ENGINE_MAILBOX,
             epoch: Epoch::zero(),
