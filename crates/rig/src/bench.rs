@@ -30,8 +30,11 @@ const HELD_WITHIN: Wait = Wait::Ms(1000);
 const SEARCH_PRECISION: f64 = 0.05;
 const SEARCH_RUNS_MAX: usize = 10;
 
-/// Often enough to stay ahead of pruning, and so seldom that a short run is never disturbed.
-const COPY_INTERVAL: Duration = Duration::from_secs(120);
+/// Copying starts so late that a short run is never disturbed. Retention must be longer.
+const COPY_AFTER: Duration = Duration::from_secs(120);
+
+/// A rest after each block, so that the copying makes no spike of its own.
+const COPY_REST: Duration = Duration::from_millis(100);
 
 const SIGNATURE_TRIALS: usize = 41;
 
@@ -168,13 +171,11 @@ impl Bench {
 
 /// Copies blocks during a long run, before the node prunes them.
 async fn keep_copying(node: &Probe, ledger: &mut Ledger) -> Result<()> {
+    tokio::time::sleep(COPY_AFTER).await;
     loop {
-        tokio::time::sleep(COPY_INTERVAL).await;
-        for height in ledger.end().0..=node.status().await?.executed_height.0 {
-            ledger.extend(node, Height(height)).await?;
-            // One block at a time, with a rest, so that the copying makes no spike of its own.
-            tokio::time::sleep(COPY_INTERVAL / 1000).await;
-        }
+        let next = ledger.end().min(node.status().await?.executed_height);
+        ledger.extend(node, next).await.with_context(|| format!("copying block {next}"))?;
+        tokio::time::sleep(COPY_REST).await;
     }
 }
 

@@ -153,7 +153,7 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
     })
 }
 
-/// They save a busy node some time, and cost any node about 80 MB.
+/// They save a busy node some time, and cost even a quiet one 40 to 70 MB.
 fn forgo_huge_pages() {
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
