@@ -56,3 +56,8 @@ What went wrong, and what found it.
   the first use. Found by the checker on 16 machines at 90,000/s.
 - **A validator resumed after a pause said that it was voting** while it was 60 blocks behind. It voted for
   nothing wrong. Found by timing recoveries on 100 validators, where the paused ones took 0.0 s.
+- **Not fixed: after a long outage at peak, a backlog crowds out single fares.** Two power cuts of the whole
+  network stop it for 23 s. While two million retries drain, about a tenth of the checker's transfers, which
+  fit their reserves, expire unordered. That breaks P6. Gateways share their room between hot senders and
+  riders, but among riders it goes to whoever asks most, and we suspect that. Found by the checker on 16
+  machines, twice.
