@@ -5,16 +5,19 @@ they buy over executing before each vote (`--k 0`, the same executor)?
 
 **Method.** 16 validators of 8 cores in 5 sites, 1 Gbit/s, 12 million accounts, 500 ms blocks. The load
 ramps up over 30 s. The figure is the rate committing in the last second sampled with a p99 under 1 s. One run
-each, every answer checked. The burn was calibrated on these machines when idle.
+each. The burn was calibrated on these machines when idle.
 
 | Burn | k = 0 | k = 1 | k = 2 | k = 3 | k = 5 |
 |---|---|---|---|---|---|
+| None | about 400,000/s | | | about 650,000/s | |
 | 25 µs | 88,000/s | 160,000/s | 193,000/s | 180,000/s or more* | 196,000/s |
 | 100 µs | 24,000/s | | | 59,000/s | |
 | Float of the top-up service, in debits | 4,000 | 4,000 | 8,000 | 12,000 | 20,000 |
 
-At commit `de37e0d`. *Held for 30 s at `a82546e`; the ramp for it, and those with no burn, were not completed.
-Blocks stayed 500 ms apart in every run. With the heavy burn, k = 3 gives **2.4 times** what k = 0 does.
+At commit `de37e0d`. *Held for 30 s at `a82546e`; its ramp was not completed. The two with no burn are from
+`b5a76da` and are rough: their ramps were steep, blocks were up to 0.9 s apart, the p99 over each whole ramp
+was 1.0 s, and their audits ran out of time. In the other runs blocks stayed 500 ms apart.
+With the heavy burn, k = 3 gives **2.4 times** what k = 0 does.
 
 **Why.** At k = 0 the leader executes and then the voters do, and the votes must fit in too: each execution
 gets 190 ms of the 500. At k = 1 a block is executed once, between its votes and the next proposal: 380 ms.
