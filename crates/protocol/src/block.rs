@@ -76,6 +76,11 @@ impl Entry {
         (0..self.length).filter(|place| self.omitted.binary_search(place).is_err())
     }
 
+    /// The transfers of `batch`, which must be the one named, that are in the ledger.
+    pub fn kept<'a>(&'a self, batch: &'a Batch) -> impl Iterator<Item = &'a SignedTransfer> {
+        self.places().map(|place| &batch.transfers()[usize::from(place)])
+    }
+
     fn is_well_formed(&self) -> bool {
         self.length > 0
             && self.omitted.is_sorted_by(|earlier, later| earlier < later)
@@ -168,9 +173,7 @@ impl Block {
 
     /// The transfers that the block puts in the ledger, by index.
     pub fn transfers(&self) -> impl Iterator<Item = &SignedTransfer> {
-        self.parts().flat_map(|(entry, batch)| {
-            entry.places().map(|place| &batch.transfers()[usize::from(place)])
-        })
+        self.parts().flat_map(|(entry, batch)| entry.kept(batch))
     }
 
     /// The number of the entry that holds the transfer at `index`, and its place in that batch.

@@ -119,9 +119,7 @@ impl Ordering {
 
 impl Body {
     fn terms(&self) -> Vec<&Transfer> {
-        let kept = self.entries.iter().zip(&self.batches).flat_map(|(entry, batch)| {
-            entry.places().map(|place| &batch.transfers()[usize::from(place)].transfer)
-        });
-        kept.collect()
+        let parts = self.entries.iter().zip(&self.batches);
+        parts.flat_map(|(entry, batch)| entry.kept(batch)).map(|signed| &signed.transfer).collect()
     }
 }

@@ -98,8 +98,7 @@ impl Ordering {
         let parts = block.parts().zip(self.spread.checked_below(block));
         let parts = parts.filter(|&(_, checked_below)| checked_below < u32::MAX);
         let unchecked = parts.flat_map(|((entry, batch), checked_below)| {
-            let kept = entry.places().map(|place| &batch.transfers()[usize::from(place)]);
-            kept.filter(move |signed| signed.transfer.from.0 >= checked_below)
+            entry.kept(batch).filter(move |signed| signed.transfer.from.0 >= checked_below)
         });
         let unchecked: Vec<_> = unchecked.collect();
         let are_sound = unchecked
