@@ -93,7 +93,7 @@ fn live_ids() -> LiveIds {
 }
 
 fn summary(height: u64, size: u32) -> Summary {
-    Summary::of(&Rules::default(), Height(height), &block(height, size).iter().collect::<Vec<_>>())
+    Summary::of(Height(height), &block(height, size).iter().collect::<Vec<_>>())
 }
 
 fn block(height: u64, size: u32) -> Vec<Transfer> {

@@ -199,7 +199,7 @@ impl fmt::Debug for LiveIds {
 impl Blocks {
     /// Returns the block's number.
     fn push(&mut self, block: Held) -> u64 {
-        // The longest lifetime that genesis allows is 600,000 blocks of a millisecond.
+        // The longest lifetime that genesis allows is 60,000 blocks of the shortest interval.
         assert!((self.held.len() as u64) < Slot::FIELD, "too many blocks are unexpired");
         self.held.push_back(block);
         self.first + self.held.len() as u64 - 1

@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc};
 
 use foldhash::{HashMap, HashMapExt};
 use rayon::prelude::*;
-use tollway_protocol::{AccountId, Amount, Height, Rules, Timestamp, Transfer, TransferId};
+use tollway_protocol::{AccountId, Amount, Height, Timestamp, Transfer, TransferId};
 
 use crate::limits::{SENDER_SHARDS_MAX, TASK_ITEMS_MIN};
 
@@ -32,9 +32,8 @@ pub(crate) struct Shard {
 }
 
 impl Summary {
-    /// The summary of a block that is known to be valid. Admission goes by each transfer's own fee
-    /// limit, so no rule bears on it.
-    pub fn of(_: &Rules, height: Height, transfers: &[&Transfer]) -> Self {
+    /// The summary of a block that is known to be valid.
+    pub fn of(height: Height, transfers: &[&Transfer]) -> Self {
         let (shards, _) = by_sender(transfers, |shard, indexes| {
             indexes.iter().for_each(|&index| shard.add(transfers[index as usize]));
         });

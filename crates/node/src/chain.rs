@@ -30,8 +30,8 @@ impl Held {
     }
 
     /// Holds a block that a quorum vouched for, without judging it again.
-    pub fn vouched(rules: &Rules, block: Arc<Block>) -> Arc<Self> {
-        let summary = Summary::of(rules, block.height(), &terms(&block));
+    pub fn vouched(block: Arc<Block>) -> Arc<Self> {
+        let summary = Summary::of(block.height(), &terms(&block));
         Self::new(block, summary)
     }
 
@@ -272,7 +272,7 @@ mod tests {
             carried,
         };
         let block = Block::new(Outline { header, entries: Vec::new() }, Vec::new()).unwrap();
-        Held::vouched(&Rules::default(), Arc::new(block))
+        Held::vouched(Arc::new(block))
     }
 
     /// With k = 1: executes block 1, and commits a block 2 that carries what `carry` makes of it.

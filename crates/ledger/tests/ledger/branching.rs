@@ -42,7 +42,7 @@ impl Forest {
             parent: None,
             time: NOW,
             transfers: Vec::new(),
-            summary: Arc::new(Summary::of(&rules, Height::GENESIS, &[])),
+            summary: Arc::new(Summary::of(Height::GENESIS, &[])),
             state: genesis(&balances),
             is_committed: true,
         };
@@ -93,7 +93,7 @@ impl Forest {
         // A node that was not there for the vote summarizes the block without judging it.
         let summary = Arc::new(match self.random.random() {
             true => admission.summary,
-            false => Summary::of(&self.rules, reserve.height(), &refs(&transfers)),
+            false => Summary::of(reserve.height(), &refs(&transfers)),
         });
         let state = self.blocks[parent].state.execute(&self.rules, &refs(&transfers)).unwrap();
         let parent = Some(parent);

@@ -24,7 +24,7 @@ pub struct Chain {
 impl Chain {
     pub fn new(k: u64, balances: &[u64]) -> Self {
         let rules = Rules { k, ..Rules::default() };
-        let summaries = vec![Arc::new(Summary::of(&rules, Height::GENESIS, &[]))];
+        let summaries = vec![Arc::new(Summary::of(Height::GENESIS, &[]))];
         Self { rules, states: vec![genesis(balances)], summaries, live: Arc::default() }
     }
 

@@ -4,7 +4,7 @@ use std::{
 };
 
 use tollway_ledger::{LiveIds, Ordered, Summary};
-use tollway_protocol::{AccountId, Height, Position, Rules, Timestamp, Transfer};
+use tollway_protocol::{AccountId, Height, Position, Timestamp, Transfer};
 
 use crate::chain::{Chain, NOW, id, pay, refs};
 
@@ -18,7 +18,7 @@ fn transfer(height: u64, index: u32) -> Transfer {
 
 fn commit(live: &LiveIds, height: u64, count: u32) {
     let block: Vec<Transfer> = (0..count).map(|index| transfer(height, index)).collect();
-    let summary = Summary::of(&Rules::default(), Height(height), &refs(&block));
+    let summary = Summary::of(Height(height), &refs(&block));
     live.commit(&summary, Timestamp(height * 1000));
 }
 
@@ -59,7 +59,7 @@ fn an_id_that_is_used_again_is_found_at_its_later_place() {
     let live = LiveIds::default();
     for (height, time) in [(1, 1000), (2, 1501)] {
         let transfer = Transfer { id: id(1), expires_at: Timestamp(time + 500), ..pay(1, 2, 1) };
-        live.commit(&Summary::of(&Rules::default(), Height(height), &[&transfer]), Timestamp(time));
+        live.commit(&Summary::of(Height(height), &[&transfer]), Timestamp(time));
         assert_eq!(live.find(AccountId(1), id(1)).unwrap().position.height, Height(height));
     }
 }

@@ -64,7 +64,7 @@ fn uncommitted_blocks_at_or_below_the_base_are_not_debited_twice_but_keep_their_
 fn repeated_shuffled_and_later_ancestors_change_nothing() {
     let mut chain = Chain::new(3, &[0, 100, 0]);
     (0..4).for_each(|_| chain.push(&[pay(1, 2, 9)]));
-    let later = Arc::new(Summary::of(&chain.rules, Height(5), &[&pay(1, 2, 30)]));
+    let later = Arc::new(Summary::of(Height(5), &[&pay(1, 2, 30)]));
     let mut ancestors = [3, 1, 4, 3, 4].map(|height| chain.summaries[height].clone()).to_vec();
     ancestors.push(later);
     let everything = pay(1, 2, 59);
@@ -122,7 +122,7 @@ fn a_restarted_node_derives_the_same_reserve_from_the_blocks_alone() {
     blocks.iter().for_each(|&transfer| chain.push(&[transfer]));
 
     chain.live = Arc::new(LiveIds::default());
-    let summarize = |(height, transfer)| Summary::of(&chain.rules, Height(height), &[transfer]);
+    let summarize = |(height, transfer)| Summary::of(Height(height), &[transfer]);
     let summaries: Vec<_> = (1..).zip(&blocks).map(summarize).map(Arc::new).collect();
     summaries.iter().for_each(|summary| chain.live.commit(summary, NOW));
     let reserve = chain.reserve_from(&summaries[4..]);
@@ -149,6 +149,6 @@ fn a_reserve_whose_ids_were_forgotten_gives_no_verdict() {
     chain.live.commit(&chain.summaries[1], NOW);
     let reserve = chain.reserve_from(&[]);
     assert_eq!(reserve.judge(&transfer, NOW, Amount::ZERO), Err(Code::Duplicate));
-    chain.live.commit(&Summary::of(&chain.rules, Height(2), &[]), Timestamp(NOW.0 + 60_000));
+    chain.live.commit(&Summary::of(Height(2), &[]), Timestamp(NOW.0 + 60_000));
     assert_eq!(reserve.judge(&transfer, NOW, Amount::ZERO), Err(Code::NotReady));
 }

@@ -55,7 +55,7 @@ impl Committer {
         }
         let outline = Outline { header: network.genesis_header(), entries: Vec::new() };
         let block = Block::new(outline, Vec::new()).expect("genesis names no batch");
-        let held = Held::vouched(network.rules(), Arc::new(block));
+        let held = Held::vouched(Arc::new(block));
         held.state.get_or_init(|| state);
         execution.change(|chain| chain.commit(held, None));
     }
@@ -217,9 +217,7 @@ impl Ordering {
         let (ordering, (done, obtained)) = (self.clone(), oneshot::channel());
         self.host.spawn("obtain_block", async move {
             let Some(block) = ordering.spread.block(hash, need).await else { return };
-            let rules = *ordering.network.rules();
-            let vouched = move || Held::vouched(&rules, block);
-            let held = ordering.host.compute(Priority::Intake, vouched).await;
+            let held = ordering.host.compute(Priority::Intake, || Held::vouched(block)).await;
             if done.send(held.clone()).is_ok() {
                 held.save(&ordering.store).await;
             }

@@ -115,11 +115,8 @@ impl Ordering {
             missing.push(outline);
         }
         while let Some(outline) = missing.pop() {
-            let (rules, block) =
-                (*self.network.rules(), self.spread.assemble(outline, need).await?);
-            let held =
-                self.host.compute(Priority::Vote, move || Held::vouched(&rules, block)).await;
-            self.hold(held)?;
+            let block = self.spread.assemble(outline, need).await?;
+            self.hold(self.host.compute(Priority::Vote, || Held::vouched(block)).await)?;
         }
         Some(())
     }

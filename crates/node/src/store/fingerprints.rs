@@ -109,8 +109,8 @@ pub fn build(block: &Block, seed: u32) -> Vec<Vec<u8>> {
     let mut pages = vec![vec![0; slots * SLOT_BYTES]; usize::div_ceil(transfers, PAGE_TRANSFERS)];
     let key = Key::new(seed);
     for (number, (entry, batch)) in (0..).zip(block.parts()) {
-        for place in entry.places() {
-            let probe = key.probe(&batch.transfers()[usize::from(place)].transfer, pages.len());
+        for signed in entry.kept(batch) {
+            let probe = key.probe(&signed.transfer, pages.len());
             let (page, _) = pages[probe.page].as_chunks_mut();
             let is_free = |&place: &usize| u32::from_le_bytes(page[place]) == EMPTY;
             if let Some(free) = probe.path(slots).find(is_free) {

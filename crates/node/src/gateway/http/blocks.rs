@@ -78,9 +78,8 @@ fn binary(block: Option<Arc<tollway_protocol::Block>>, share: Share) -> Body {
             && let Some(number) = numbers.next()
         {
             let (entry, batch) = (&block.outline().entries[number], &block.batches()[number]);
-            for place in entry.places() {
-                let transfer = &batch.transfers()[usize::from(place)];
-                transfer.serialize(&mut bytes).expect("writing to memory cannot fail");
+            for signed in entry.kept(batch) {
+                signed.serialize(&mut bytes).expect("writing to memory cannot fail");
             }
         }
         (!bytes.is_empty()).then(|| std::mem::take(&mut bytes))
