@@ -1,4 +1,6 @@
 //! Every bound that a node sets for itself. None of them affects which blocks are valid.
+//!
+//! Each heading names the module whose bounds follow.
 
 use std::{
     num::{NonZeroU32, NonZeroUsize},
@@ -25,46 +27,7 @@ pub const STALLER_MEMORY: Duration = Duration::from_secs(30);
 /// The pause after a peer says that it lacks the data, which may still be on its way there.
 pub const FETCH_PAUSE: Duration = Duration::from_millis(5);
 
-// Recovery
-
-/// How often a starting validator asks again for the testimony that it lacks.
-pub const FENCE_ROUND: Duration = Duration::from_millis(200);
-
-/// How many more rounds it listens once it has heard enough, but not everyone.
-pub const FENCE_SPARE_ROUNDS: u32 = 2;
-
-/// How many rounds pass between two log lines that say it is still waiting.
-pub const FENCE_ROUNDS_A_LOG: u64 = 25;
-
-/// The least time between two checks of freshness, for each validator that a check asks. It holds
-/// a node to 1,000 such requests a second, however many reads it serves.
-pub const FRESHNESS_GAP_A_VALIDATOR: Duration = Duration::from_millis(1);
-
-/// How long a read waits for a quorum to confirm that it can be fresh.
-pub const FRESHNESS_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// Snapshots on disk. The older one stays for peers that are fetching it, and in case of damage.
-pub const SNAPSHOTS_KEPT: usize = 2;
-
-/// The pause after each chunk of a snapshot is written, on top of as long again as the write took.
-pub const SNAPSHOT_REST: Duration = Duration::from_millis(15);
-
-/// How long peers have to say which snapshots they hold.
-pub const OFFERS_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// How much longer the last f of them have.
-pub const OFFERS_GRACE: Duration = Duration::from_millis(100);
-
-/// Snapshots tried in one attempt, so that false offers cost a bounded time.
-pub const OFFERS_TRIED: usize = 3;
-
-/// Chunks of a snapshot being read or fetched at once, in all and from one peer.
-pub const CHUNKS_IN_FLIGHT: usize = 16;
-pub const CHUNKS_A_PEER: usize = 3;
-
-/// Chunks fetched between two log lines.
-pub const CHUNKS_A_LOG: u32 = 32;
-// Connections
+// The process: connections to peers
 
 /// Followers that one node serves.
 pub const FOLLOWERS_MAX: usize = 64;
@@ -94,7 +57,7 @@ pub const CONNECTION_SILENCE: Duration = Duration::from_secs(4);
 /// How long a peer that broke a rule is kept out. It may be an honest one with a damaged disk.
 pub const PEER_BAN: Duration = Duration::from_secs(5);
 
-// The process
+// The process: starting and stopping
 
 /// How long a starting node waits for a dying one to let go of its folder and ports.
 pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -108,7 +71,7 @@ pub const SOCKET_THREADS_MAX: usize = 8;
 /// A node with no more cores than this is taken to be short of memory too.
 pub const SMALL_NODE_THREADS: usize = 2;
 
-// The block log
+// The store
 
 /// A segment is sealed at this size. Opening the log scans one, and pruning frees them whole.
 pub const STORE_SEGMENT_BYTES: u32 = 32 << 20;
@@ -176,7 +139,7 @@ pub const STORE_SEARCHED_BLOCKS_MAX: usize = 8;
 /// The headers between a block and the finalization that proves it.
 pub const STORE_DESCENDANTS_MAX: usize = 4096;
 
-// Spreading
+// Spreading: lanes, the pool and proposals
 
 /// The least time between two batches, or two reports to a leader. Each is a message to or from
 /// every validator, so the tick grows with the network, within these bounds.
@@ -238,6 +201,8 @@ pub const HOLDINGS_WAIT: Duration = Duration::from_millis(100);
 /// Outlines kept from one leader.
 pub const PROPOSALS_A_LEADER: usize = 2;
 
+// Spreading: fetching what a block names
+
 /// How long the parts of a proposal get to arrive unasked.
 pub const PROPOSAL_GRACE: Duration = Duration::from_millis(40);
 
@@ -259,7 +224,7 @@ pub const FETCH_HEADERS_MAX: u16 = 128;
 /// Requests under way for one block.
 pub const FETCHES_A_BLOCK: usize = 6;
 
-// Ordering
+// Ordering: the engine and its blocks
 
 /// How much longer than the block interval a leader has to propose. A dead one costs this much.
 pub const LEADER_GRACE: Duration = Duration::from_millis(300);
@@ -292,7 +257,25 @@ pub const DEAD_ENDS_MAX: usize = 3;
 /// Committed blocks waiting for the gateway.
 pub const COMMITS_QUEUED: usize = 16;
 
-// Catching up
+// Ordering: the vote fence and fresh reads
+
+/// How often a starting validator asks again for the testimony that it lacks.
+pub const FENCE_ROUND: Duration = Duration::from_millis(200);
+
+/// How many more rounds it listens once it has heard enough, but not everyone.
+pub const FENCE_SPARE_ROUNDS: u32 = 2;
+
+/// How many rounds pass between two log lines that say it is still waiting.
+pub const FENCE_ROUNDS_A_LOG: u64 = 25;
+
+/// The least time between two checks of freshness, for each validator that a check asks. It holds
+/// a node to 1,000 such requests a second, however many reads it serves.
+pub const FRESHNESS_GAP_A_VALIDATOR: Duration = Duration::from_millis(1);
+
+/// How long a read waits for a quorum to confirm that it can be fresh.
+pub const FRESHNESS_TIMEOUT: Duration = Duration::from_secs(1);
+
+// Recovery: catching up
 
 /// How long a starting node waits to hear where the chain is before it replays its own blocks.
 pub const INFORMED_WAIT: Duration = Duration::from_secs(3);
@@ -305,6 +288,30 @@ pub const CATCH_UP_RETRY: Duration = Duration::from_millis(250);
 
 /// Further behind than this, a node looks for a snapshot however small the blocks are.
 pub const REPLAY_BLOCKS_MAX: u64 = 2048;
+
+// Recovery: snapshots and upkeep
+
+/// Snapshots on disk. The older one stays for peers that are fetching it, and in case of damage.
+pub const SNAPSHOTS_KEPT: usize = 2;
+
+/// The pause after each chunk of a snapshot is written, on top of as long again as the write took.
+pub const SNAPSHOT_REST: Duration = Duration::from_millis(15);
+
+/// How long peers have to say which snapshots they hold.
+pub const OFFERS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How much longer the last f of them have.
+pub const OFFERS_GRACE: Duration = Duration::from_millis(100);
+
+/// Snapshots tried in one attempt, so that false offers cost a bounded time.
+pub const OFFERS_TRIED: usize = 3;
+
+/// Chunks of a snapshot being read or fetched at once, in all and from one peer.
+pub const CHUNKS_IN_FLIGHT: usize = 16;
+pub const CHUNKS_A_PEER: usize = 3;
+
+/// Chunks fetched between two log lines.
+pub const CHUNKS_A_LOG: u32 = 32;
 
 /// Settled states waiting to be considered for a snapshot.
 pub const SETTLEMENTS_QUEUED: usize = 16;
@@ -319,6 +326,8 @@ pub const RETENTION_SLACK: Duration = Duration::from_secs(20);
 pub const BACKFILL_BYTES_A_SECOND: f64 = 40e6;
 pub const BACKFILL_CHECK: Duration = Duration::from_secs(1);
 pub const BACKFILL_RETRY: Duration = Duration::from_secs(10);
+
+// Recovery: serving peers
 
 /// The longest honest request: one for the most batches, each a number and a name.
 pub const REQUEST_BYTES_MAX: usize = 64 + FETCH_BATCHES_MAX * 36;
@@ -336,7 +345,7 @@ pub const SERVED_BURST_BYTES: usize = 4 << 20;
 /// The least that a request is charged as, since even a refusal costs a look at the disk.
 pub const REQUEST_COST_BYTES: usize = 16 << 10;
 
-// The gateway
+// The gateway: submissions
 
 /// The network's queue of unordered transfers, in blocks. One is the block being filled, and the
 /// other rides out bursts.
@@ -388,6 +397,8 @@ pub const CHAIN_SILENCE_MAX: Duration = Duration::from_secs(5);
 /// The least that hints to retry average, however short the blocks.
 pub const RETRY_HINT_MIN: Duration = Duration::from_millis(100);
 
+// The gateway: reads
+
 /// How long a read waits for the node to execute as far as it must.
 pub const READ_WAIT_MAX: Duration = Duration::from_secs(2);
 
@@ -414,7 +425,7 @@ pub const DOWNLOAD_PIECE_BALANCES: u32 = 1 << 16;
 /// The least in one piece of a block's download, but for the last.
 pub const DOWNLOAD_PIECE_BYTES: usize = 64 << 10;
 
-// HTTP. One source may hold no more of a bound than it leaves free.
+// The gateway: HTTP, where one source may hold no more of a bound than it leaves free
 
 pub const CONNECTIONS_MAX: usize = 16_384;
 
@@ -466,7 +477,7 @@ pub const UNSENT_BYTES_MAX: usize = 256 << 20;
 /// The explanation in a problem document.
 pub const DETAIL_CHARACTERS_MAX: usize = 300;
 
-// Statements
+// The gateway: statements
 
 /// Lines gathered in memory before they are written out. More means less rewriting on disk.
 pub const STATEMENT_BUFFER_BYTES: u64 = 128 << 20;
