@@ -14,7 +14,7 @@ mod node;
 mod ordering;
 pub mod peers;
 pub mod process;
-pub mod recovery;
+mod recovery;
 pub mod spread;
 pub mod store;
 #[cfg(test)]
@@ -26,6 +26,6 @@ pub use host::{Host, Priority, Runtime, Workers};
 pub use leaders::Leaders;
 pub use metrics::Stages;
 pub use node::{Node, Setup, start};
-pub use ordering::Commit;
+pub use ordering::{Commit, Journal};
 pub use spread::Backlog;
 pub use watch::Watch;

@@ -9,8 +9,7 @@ use tollway_protocol::{Batch, Block, Entry, Hash, Height, Outline, VoteScheme, e
 
 use super::{Samples, decode_exactly, fuzz};
 use crate::{
-    peers::{Numbered, Request, Response},
-    recovery::{SnapshotRequest, Testimony},
+    peers::{Numbered, Request, Response, SnapshotRequest, Testimony},
     spread::Holdings,
     testbed::Testbed,
 };

@@ -7,12 +7,14 @@ use tokio::sync::{mpsc, oneshot};
 use tollway_ledger::{LiveIds, State};
 use tollway_protocol::{Block, Finality, Finalization, Hash, Header, Height, Outline};
 
-use super::{Finalized, Ordering};
+use super::{
+    Finalized, Ordering,
+    lineage::{Lineage, Missing, finality},
+};
 use crate::{
     Priority,
     chain::{Held, Standing},
     limits,
-    peers::{Request, Response},
     spread::Need,
 };
 
@@ -22,12 +24,6 @@ pub struct Commit {
     pub block: Arc<Block>,
     pub finality: Finality,
 }
-
-/// No peer could supply something, perhaps because all have pruned it.
-pub struct Missing;
-
-/// Consecutive committed headers, the highest first, each with its own finalization if it is known.
-pub type Lineage = Vec<(Header, Option<Finalization>)>;
 
 pub struct Committer {
     ordering: Ordering,
@@ -92,7 +88,8 @@ impl Committer {
                 return Ok(());
             }
             let (child, _) = lineage.last().expect("it starts with a header");
-            lineage.extend(self.ordering.ancestors(&child.clone()).await?);
+            let ancestors = self.ordering.ancestors(child).await?;
+            lineage.extend(ancestors);
         }
     }
 
@@ -170,45 +167,6 @@ impl Committer {
 }
 
 impl Ordering {
-    /// Some ancestors of a committed block, from its parent down.
-    ///
-    /// A block commits with its descendant, so after a crash it may be on a quorum's disks with
-    /// none of them knowing it as committed. It can then be found only by its hash.
-    pub async fn ancestors(&self, child: &Header) -> Result<Lineage, Missing> {
-        let stored = self.store.header(child.height.minus(1)).await;
-        if let Some(parent) = stored.filter(|(header, _)| header.hash() == child.parent) {
-            return Ok(vec![parent]);
-        }
-        if let Some(parent) = self.spread.own_outline(child.parent).await {
-            return Ok(vec![(parent.header, None)]);
-        }
-        if let Some(committed) = self.fetch_committed_ancestors(child).await {
-            return Ok(committed);
-        }
-        let parent = self.spread.outline(child.parent, Need::History).await.ok_or(Missing)?;
-        Ok(vec![(parent.header, None)])
-    }
-
-    async fn fetch_committed_ancestors(&self, child: &Header) -> Option<Lineage> {
-        let top = child.height.minus(1);
-        let accept = async |response| {
-            let Response::Headers(mut headers) = response else { return None };
-            headers.truncate(limits::FETCH_HEADERS_MAX.into());
-            let (network, mut hash) = (self.network.clone(), child.parent);
-            let check = move || {
-                let is_sound = headers.iter().all(|(header, finalization)| {
-                    let own = std::mem::replace(&mut hash, header.parent);
-                    header.hash() == own
-                        && finalization.as_ref().is_none_or(|f| network.finalized(f) == Ok(own))
-                });
-                (is_sound && !headers.is_empty()).then_some(headers)
-            };
-            self.host.compute(Priority::Intake, check).await
-        };
-        let request = Request::Headers { top, count: limits::FETCH_HEADERS_MAX };
-        self.peers.fetch(&request, None, limits::HISTORY_PATIENCE, accept).await
-    }
-
     /// Starts getting a committed block at once, so that several can be on their way.
     fn obtain(&self, hash: Hash, need: Need) -> impl Future<Output = Option<Arc<Held>>> + use<> {
         if let Some(held) = self.execution.read(|chain| chain.get(hash).cloned()) {
@@ -224,14 +182,4 @@ impl Ordering {
         });
         Either::Right(async { obtained.await.ok() })
     }
-}
-
-/// Proves the lowest block of a lineage whose highest has a finalization.
-fn finality(lineage: &[(Header, Option<Finalization>)]) -> Finality {
-    let finalized = |(place, (_, own)): (usize, &(_, Option<_>))| Some((place, own.clone()?));
-    let (place, finalization) =
-        lineage.iter().enumerate().rev().find_map(finalized).expect("the highest has one");
-    let mut headers = lineage[place..].iter().rev().map(|(header, _)| header.clone());
-    let header = headers.next().expect("the range holds `place`");
-    Finality { header, descendants: headers.collect(), finalization }
 }

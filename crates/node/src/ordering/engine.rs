@@ -1,4 +1,4 @@
-//! Starts the consensus engine, and turns its questions into ours. Its generics stop here.
+//! Starts the consensus engine, and turns its questions into ours.
 
 use commonware_actor::Feedback;
 use commonware_consensus::{
@@ -19,6 +19,7 @@ use tollway_protocol::VoteScheme;
 
 use super::{
     Ordering,
+    fence::{BLANK_VIEWS, Journal},
     transport::{Complaints, channel},
 };
 use crate::{
@@ -26,7 +27,6 @@ use crate::{
     leaders::elector,
     limits,
     peers::{Channel, Inbox},
-    recovery::{BLANK_VIEWS, Journal},
 };
 
 impl Ordering {

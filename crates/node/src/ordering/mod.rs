@@ -10,19 +10,30 @@
 //!
 //! A node that is not current says yes to nothing. Whatever a quorum finalizes is then committed,
 //! by validators and followers alike.
+//!
+//! Two things rest on the votes themselves: the `fence`, which keeps a validator that has lost some
+//! from signing twice, and `freshness`, which tells a read how far the chain can have got.
 
 mod commit;
 mod engine;
+pub mod fence;
+mod freshness;
+mod lineage;
 mod propose;
 mod transport;
 mod verify;
 
 use std::sync::Arc;
 
-pub use commit::{Commit, Committer, Missing};
 use tollway_protocol::{EngineFinalization, Finalization, Hash, Network};
-pub use transport::overhear;
 
+pub use self::{
+    commit::{Commit, Committer},
+    fence::{Journal, Witness},
+    freshness::Freshness,
+    lineage::Missing,
+    transport::overhear,
+};
 use crate::{
     Host, Priority, Watch,
     chain::{Chain, Held},
@@ -30,7 +41,6 @@ use crate::{
     limits,
     metrics::Metrics,
     peers::Peers,
-    recovery::{Freshness, Witness},
     spread::{Need, Spread},
     store::Store,
 };

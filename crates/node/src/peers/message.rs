@@ -4,8 +4,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tollway_protocol::{Finality, Finalization, Hash, Header, Height, Outline};
 
-use crate::recovery::{SnapshotRequest, Testimony};
-
 /// A request or its response, with the number that pairs them.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Numbered<T> {
@@ -46,4 +44,23 @@ pub enum Response {
     /// For each snapshot that the peer has, oldest first, the block that carries its state.
     Offers(Vec<Finality>),
     Chunk(Bytes),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SnapshotRequest {
+    /// Which snapshots the peer has.
+    Offers,
+    /// A chunk of the state at `height`.
+    Chunk { height: Height, number: u32 },
+}
+
+/// What a validator knows of the votes so far, for one that may have forgotten its own.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Testimony {
+    /// The witness lost its own journal, and may once have known more than it shows.
+    pub is_forgetful: bool,
+    /// The highest finalization that it knows.
+    pub tip: Option<Finalization>,
+    /// Votes and certificates, in the encoding of the engine's journal.
+    pub exhibits: Vec<Bytes>,
 }

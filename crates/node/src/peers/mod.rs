@@ -16,7 +16,7 @@ use bytes::Bytes;
 use commonware_macros::select;
 use futures::{StreamExt, stream::FuturesUnordered};
 pub use link::{Channel, Directory, Inbox, Link, Outbox, PeerId, To, bridge};
-pub use message::{Numbered, Request, Response};
+pub use message::{Numbered, Request, Response, SnapshotRequest, Testimony};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;

@@ -4,11 +4,10 @@
 use commonware_macros::select;
 use tollway_protocol::VoteScheme;
 
-use super::{Journal, fence};
 use crate::{
     Runtime, Watch,
     chain::Chain,
-    ordering::{Finalized, Ordering, overhear},
+    ordering::{Finalized, Journal, Ordering, fence, overhear},
     peers::Channel,
 };
 

@@ -3,10 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tollway_node::{
-    peers::{Channel, Numbered, Response, To},
-    recovery::Testimony,
-};
+use tollway_node::peers::{Channel, Numbered, Response, Testimony, To};
 use tollway_protocol::{Finalization, Hash, Height, decode, encode};
 
 use super::{

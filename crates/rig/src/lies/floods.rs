@@ -6,8 +6,7 @@ use bytes::Bytes;
 use tollway_node::{
     Priority,
     limits::{FETCH_BATCHES_MAX, FETCH_HEADERS_MAX},
-    peers::{Channel, Numbered, Request, To},
-    recovery::SnapshotRequest,
+    peers::{Channel, Numbered, Request, SnapshotRequest, To},
     spread::Proposal,
 };
 use tollway_protocol::{

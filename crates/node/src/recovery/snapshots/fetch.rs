@@ -10,10 +10,10 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use tollway_ledger::{Chunk, Restore, State};
 use tollway_protocol::{Finality, Hash, Height};
 
-use super::{SnapshotRequest, Snapshots};
+use super::Snapshots;
 use crate::{
     Priority, limits,
-    peers::{PeerId, Peers, Request, Response},
+    peers::{PeerId, Peers, Request, Response, SnapshotRequest},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

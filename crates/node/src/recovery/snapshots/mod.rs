@@ -12,7 +12,6 @@ mod tests;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -25,16 +24,8 @@ use crate::{
     Host, Priority, Runtime,
     disk::{self, Disk, DiskError, is_damage, stop},
     limits,
-    peers::Response,
+    peers::{Response, SnapshotRequest},
 };
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum SnapshotRequest {
-    /// Which snapshots the peer has.
-    Offers,
-    /// A chunk of the state at `height`.
-    Chunk { height: Height, number: u32 },
-}
 
 #[derive(Clone)]
 pub struct Snapshots(Arc<Shared>);

@@ -21,13 +21,10 @@ use rand::{SeedableRng, rngs::ChaCha20Rng};
 use tollway_protocol::Network;
 
 use self::evidence::{Evidence, participant};
-pub use self::{
-    journal::Journal,
-    witness::{Testimony, Witness},
-};
+pub use self::{journal::Journal, witness::Witness};
 use crate::{
     Host, Priority, Runtime, limits,
-    peers::{PeerId, Peers, Request, Response},
+    peers::{PeerId, Peers, Request, Response, Testimony},
 };
 
 /// How far above the highest certificate that its witnesses show a validator may have voted.

@@ -17,6 +17,7 @@ use super::evidence::{Artifact, Evidence, Kind, participant};
 use crate::{
     Host, Runtime,
     disk::{DiskError, is_damage, names, remove, stop},
+    limits::JOURNAL_BUFFER_BYTES,
     peers::PeerId,
 };
 
@@ -25,7 +26,6 @@ pub(super) const CONDEMNED: &str = "votes-condemned";
 
 const PAGE_BYTES: NonZeroU16 = NonZeroU16::new(4084).unwrap();
 const CACHED_PAGES: NonZeroUsize = NonZeroUsize::new(64).unwrap();
-const BUFFER_BYTES: NonZeroUsize = NonZeroUsize::new(16 << 10).unwrap();
 
 #[derive(Default)]
 pub struct Journal {
@@ -129,10 +129,10 @@ impl Journal {
             compression: None,
             codec_config: network.vote_verifier().certificate_codec_config(),
             page_cache: Self::page_cache(),
-            write_buffer: BUFFER_BYTES,
+            write_buffer: JOURNAL_BUFFER_BYTES,
         };
         let log = variable::Journal::<_, Artifact>::init(context.child("votes"), config).await?;
-        let mut replay = log.replay(0, 0, BUFFER_BYTES, ReadOptions::default()).await?;
+        let mut replay = log.replay(0, 0, JOURNAL_BUFFER_BYTES, ReadOptions::default()).await?;
         let mut artifacts = Vec::new();
         while let Some(item) = replay.next().await {
             let (section, _, _, artifact) = item?;

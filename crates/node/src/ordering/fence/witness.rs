@@ -2,8 +2,6 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use parking_lot::Mutex;
 use tollway_protocol::{Finalization, Network};
 
@@ -11,20 +9,10 @@ use super::{
     Journal,
     evidence::{Activity, Evidence, participant},
 };
-use crate::peers::PeerId;
+use crate::peers::{PeerId, Testimony};
 
 /// The highest certificate, the latest that the asker signed, and its latest vote of each kind.
 pub const EXHIBITS_MAX: usize = 5;
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Testimony {
-    /// The witness lost its own journal, and may once have known more than it shows.
-    pub is_forgetful: bool,
-    /// The highest finalization that it knows.
-    pub tip: Option<Finalization>,
-    /// Votes and certificates, in the encoding of the engine's journal.
-    pub exhibits: Vec<Bytes>,
-}
 
 #[derive(Clone)]
 pub struct Witness {

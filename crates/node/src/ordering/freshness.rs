@@ -38,7 +38,7 @@ struct Rounds {
 }
 
 impl Freshness {
-    pub fn start(host: Host, peers: Peers, network: Arc<Network>) -> Self {
+    pub fn new(host: Host, peers: Peers, network: Arc<Network>) -> Self {
         let rounds = Rounds { last_began: SystemTime::UNIX_EPOCH, next: None };
         Self { host, peers, network, vouched: Arc::default(), rounds: Arc::new(Mutex::new(rounds)) }
     }
@@ -165,7 +165,7 @@ mod tests {
                 Some(Response::Vouched(Height(height)))
             }
         });
-        let freshness = Freshness::start(bed.host.clone(), peers, bed.network.clone());
+        let freshness = Freshness::new(bed.host.clone(), peers, bed.network.clone());
         if let Some((height, _)) = says[0] {
             freshness.open(Height(height));
         }
@@ -219,7 +219,7 @@ mod tests {
             let chain = Arc::new(Mutex::new(Height(50)));
             let seen = chain.clone();
             let peers = bed.peers(move |_, _| ready(Some(Response::Vouched(*seen.lock()))));
-            let freshness = Freshness::start(bed.host.clone(), peers, bed.network.clone());
+            let freshness = Freshness::new(bed.host.clone(), peers, bed.network.clone());
             let later = async {
                 while bed.requests_sent() == 0 {
                     bed.host.sleep(Duration::from_millis(1)).await;
