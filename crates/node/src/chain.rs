@@ -54,7 +54,7 @@ pub fn terms(block: &Block) -> Vec<&Transfer> {
 
 /// Whether a node may vote and answer.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum Condition {
     /// With what it is doing, for its operator.
     Recovering(String),
     Current,
@@ -85,7 +85,7 @@ struct Committed {
 pub struct Chain {
     rules: Rules,
     live_ids: Arc<LiveIds>,
-    pub standing: Standing,
+    pub condition: Condition,
     /// Consecutive. The first is settled: it has its state, and that state's root is committed.
     committed: VecDeque<Committed>,
     /// Descendants of the last committed block.
@@ -94,32 +94,32 @@ pub struct Chain {
 
 impl Chain {
     pub fn new(rules: Rules, live_ids: Arc<LiveIds>) -> Self {
-        let standing = Standing::Recovering("starting".into());
-        Self { rules, live_ids, standing, committed: VecDeque::new(), tentative: BTreeMap::new() }
+        let condition = Condition::Recovering("starting".into());
+        Self { rules, live_ids, condition, committed: VecDeque::new(), tentative: BTreeMap::new() }
     }
 
     pub fn is_current(&self) -> bool {
-        self.standing == Standing::Current
+        self.condition == Condition::Current
     }
 
     /// Forgets every block, and with them every state.
     pub fn clear(&mut self, activity: &str) {
-        self.standing = Standing::Recovering(activity.into());
+        self.condition = Condition::Recovering(activity.into());
         self.committed.clear();
         self.tentative.clear();
     }
 
     /// Says what a recovering node is doing.
     pub fn note(&mut self, activity: String) {
-        if let Standing::Recovering(_) = self.standing {
-            self.standing = Standing::Recovering(activity);
+        if let Condition::Recovering(_) = self.condition {
+            self.condition = Condition::Recovering(activity);
         }
     }
 
     /// Keeps the first evidence, since what follows from it proves nothing more.
     pub fn diverge(&mut self, evidence: String) {
-        if !matches!(self.standing, Standing::Diverged(_)) {
-            self.standing = Standing::Diverged(evidence);
+        if !matches!(self.condition, Condition::Diverged(_)) {
+            self.condition = Condition::Diverged(evidence);
         }
     }
 
@@ -287,7 +287,7 @@ mod tests {
         second.state.set(executed).unwrap();
 
         let mut chain = Chain::new(rules, Arc::default());
-        chain.standing = Standing::Current;
+        chain.condition = Condition::Current;
         for held in [first, second, third] {
             chain.commit(held, None);
         }
@@ -305,7 +305,7 @@ mod tests {
     fn a_committed_root_that_differs_is_a_divergence_and_leaves_nothing_to_answer_from() {
         let mut chain = chain_carrying(|ours| StateSummary { burn: Hash::of(&[b"other"]), ..ours });
         assert!(chain.settle().is_none());
-        assert!(matches!(chain.standing, Standing::Diverged(_)));
+        assert!(matches!(chain.condition, Condition::Diverged(_)));
         assert!(chain.tip().is_none());
     }
 }

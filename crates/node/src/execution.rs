@@ -9,7 +9,7 @@ use tollway_protocol::{Finality, Rules, Transfer};
 
 use crate::{
     Host, Priority, Watch,
-    chain::{Chain, Held, Standing, Tip, terms},
+    chain::{Chain, Condition, Held, Tip, terms},
     limits,
     metrics::Metrics,
 };
@@ -167,7 +167,7 @@ impl Execution {
 /// A block that can be executed, and its parent. Committed blocks come first, being the lowest.
 /// Of rivals, the later proposal is the likelier to commit.
 fn next_to_execute(chain: &Chain) -> Option<(Arc<Held>, Arc<Held>)> {
-    if let Standing::Diverged(_) = chain.standing {
+    if let Condition::Diverged(_) = chain.condition {
         return None;
     }
     let unexecuted = chain.blocks().filter(|held| held.state.get().is_none());

@@ -10,7 +10,7 @@ use tollway_protocol::{Height, Network, SecretKey, SignedTransfer, ValidatorSecr
 
 use crate::{
     Host, Runtime, Watch,
-    chain::{Chain, Standing, Tip},
+    chain::{Chain, Condition, Tip},
     execution::Execution,
     limits,
     metrics::{Metrics, Stages},
@@ -153,20 +153,20 @@ impl Node {
     /// `pending` is left at 0: only the gateway knows it.
     pub fn status(&self) -> api::Status {
         let Ordering { execution, peers, spread, .. } = &self.ordering;
-        let (ordered, executed, settled, standing) = execution.read(|chain| {
+        let (ordered, executed, settled, condition) = execution.read(|chain| {
             let ordered = chain.ordered().map(|header| header.height);
             let executed = chain.executed().map(|state| state.height());
             let settled = chain.settled().map(|(held, _)| held.block.height());
-            (ordered, executed, settled, chain.standing.clone())
+            (ordered, executed, settled, chain.condition.clone())
         });
         let (history, backlog, voting) = (self.store.history(), self.backlog(), self.is_voting());
-        let activity = match standing {
-            Standing::Recovering(activity) => activity,
-            Standing::Diverged(_) => "diverged".into(),
-            Standing::Current if voting => "voting".into(),
-            Standing::Current if self.validator.is_none() => "following".into(),
-            Standing::Current if self.has_joined.get() => "behind".into(),
-            Standing::Current => "waiting out the views in which it may have voted".into(),
+        let activity = match condition {
+            Condition::Recovering(activity) => activity,
+            Condition::Diverged(_) => "diverged".into(),
+            Condition::Current if voting => "voting".into(),
+            Condition::Current if self.validator.is_none() => "following".into(),
+            Condition::Current if self.has_joined.get() => "behind".into(),
+            Condition::Current => "waiting out the views in which it may have voted".into(),
         };
         let now = self.host.now();
         let describe = |peer| {

@@ -30,7 +30,7 @@ pub struct Events {
 
 impl Gateway {
     /// Tells what became of `transfers`, and what becomes of them for as long as `wait`.
-    pub async fn lookup(
+    pub async fn look_up(
         &self,
         transfers: Vec<SignedTransfer>,
         wait: Duration,

@@ -34,7 +34,7 @@ impl ExecutedBlock {
 impl Gateway {
     /// Waits a little for `height` to be executed, if it is ordered or is the next to be.
     pub async fn await_execution(&self, height: Height) -> Result<(), Rejection> {
-        self.tip_above(height.minus(1)).await?;
+        self.tip_reaching(height.minus(1)).await?;
         let executed = self
             .node
             .tip

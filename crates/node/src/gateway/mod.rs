@@ -2,7 +2,7 @@
 //!
 //! A transfer comes in through `intake`, which asks `room` and `signatures` about it. It waits in
 //! `pending` until `delivery` finds it in a committed block, and its certificate goes out through
-//! `events`. Whatever misses that way, or is asked about later, is settled by `inquiry` from
+//! `events`. Whatever misses that way, or is asked about later, is answered by `inquiry` from
 //! `history`. Only [`http`] knows of sockets, so a simulation calls [`Gateway`] directly.
 
 mod activity;

@@ -60,7 +60,7 @@ impl Gateway {
     }
 
     pub async fn block(&self, height: Height) -> Result<api::Block, Rejection> {
-        let tip = self.tip_above(height).await?;
+        let tip = self.tip_reaching(height).await?;
         let finality = match height {
             Height::GENESIS => None,
             _ => Some(self.history.finality(height).await.map_err(|code| self.come_back(code))?),
@@ -85,7 +85,7 @@ impl Gateway {
 
     /// The committed block at `height`, or `None` for genesis, which holds no transfers.
     pub async fn block_contents(&self, height: Height) -> Result<Option<Arc<Block>>, Rejection> {
-        self.tip_above(height).await?;
+        self.tip_reaching(height).await?;
         if height == Height::GENESIS {
             return Ok(None);
         }
@@ -155,7 +155,8 @@ impl Gateway {
         tip.flatten().ok_or_else(|| self.come_back(Code::NotReady))
     }
 
-    pub(super) async fn tip_above(&self, height: Height) -> Result<Arc<Tip>, Rejection> {
+    /// The tip, if `height` is committed. The very next block is given a moment.
+    pub(super) async fn tip_reaching(&self, height: Height) -> Result<Arc<Tip>, Rejection> {
         let is_next = |tip: &Arc<Tip>| tip.ordered.height.next() == height;
         let committed = self.node.tip.until(|tip| !tip.as_ref().is_some_and(is_next));
         self.node.host.timeout(NEXT_BLOCK_WAIT, committed).await;

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Priority,
-    chain::{Held, Standing},
+    chain::{Condition, Held},
     limits,
     spread::Need,
 };
@@ -117,8 +117,8 @@ impl Committer {
                 ordering.execution.change(|chain| chain.note(activity));
             }
             let lag_max = ordering.network.rules().k + limits::CATCH_UP_BLOCKS_AHEAD as u64;
-            let has_diverged = ordering.execution.find(|chain| match chain.standing {
-                Standing::Diverged(_) => Some(true),
+            let has_diverged = ordering.execution.find(|chain| match chain.condition {
+                Condition::Diverged(_) => Some(true),
                 _ => (chain.lag() <= lag_max).then_some(false),
             });
             if has_diverged.await {

@@ -11,7 +11,7 @@ use tollway_protocol::{Amount, Finality, Height};
 use super::{FetchProgress, Snapshots};
 use crate::{
     Priority, Setup, Watch,
-    chain::{Chain, Standing},
+    chain::{Chain, Condition},
     limits,
     ordering::{Committer, Finalized, Missing, Ordering},
 };
@@ -198,8 +198,8 @@ impl CatchUp {
 }
 
 fn evidence(chain: &Chain) -> Option<String> {
-    match &chain.standing {
-        Standing::Diverged(evidence) => Some(evidence.clone()),
+    match &chain.condition {
+        Condition::Diverged(evidence) => Some(evidence.clone()),
         _ => None,
     }
 }
@@ -214,7 +214,7 @@ async fn become_current(ordering: Ordering, is_informed: Watch<bool>) {
         let (Some(ordered), Some((settled, _))) = (chain.ordered(), chain.settled()) else {
             return false;
         };
-        matches!(chain.standing, Standing::Recovering(_))
+        matches!(chain.condition, Condition::Recovering(_))
             && ordered.view >= ordering.finalized_view()
             && settled.block.height() == network.rules().carried_height(ordered.height)
     };
@@ -222,7 +222,7 @@ async fn become_current(ordering: Ordering, is_informed: Watch<bool>) {
         execution.until(is_ready).await;
         execution.change(|chain| {
             if is_ready(chain) {
-                chain.standing = Standing::Current;
+                chain.condition = Condition::Current;
                 tracing::info!(height = chain.ordered().map(|top| top.height.0), "caught up");
             }
         });

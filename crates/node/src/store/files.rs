@@ -2,12 +2,11 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use commonware_runtime::Error;
 use parking_lot::Mutex;
 
 use super::segment::SegmentName;
 use crate::{
-    disk::{Disk, File},
+    disk::{Disk, DiskError, File},
     limits::STORE_IDLE_FILES_MAX,
 };
 
@@ -25,7 +24,7 @@ impl Files {
     }
 
     /// Opens or creates a file that is not open yet, and tells its length.
-    pub async fn open(&self, name: SegmentName) -> Result<(Arc<dyn File>, u64), Error> {
+    pub async fn open(&self, name: SegmentName) -> Result<(Arc<dyn File>, u64), DiskError> {
         let _changing = self.changing.lock().await;
         self.open_alone(name).await
     }
@@ -35,7 +34,7 @@ impl Files {
         &self,
         name: SegmentName,
         is_kept: impl FnOnce() -> bool,
-    ) -> Result<Option<Arc<dyn File>>, Error> {
+    ) -> Result<Option<Arc<dyn File>>, DiskError> {
         if let Some(file) = self.already_open(name) {
             return Ok(Some(file));
         }
@@ -47,7 +46,7 @@ impl Files {
     }
 
     /// Whoever is reading the file can finish.
-    pub async fn remove(&self, name: SegmentName) -> Result<(), Error> {
+    pub async fn remove(&self, name: SegmentName) -> Result<(), DiskError> {
         let _changing = self.changing.lock().await;
         // Closed first, so that it is the removal that frees the space, on a thread that may block.
         self.open.lock().retain(|(open, _)| *open != name);
@@ -62,7 +61,7 @@ impl Files {
         Some(file)
     }
 
-    async fn open_alone(&self, name: SegmentName) -> Result<(Arc<dyn File>, u64), Error> {
+    async fn open_alone(&self, name: SegmentName) -> Result<(Arc<dyn File>, u64), DiskError> {
         let (file, length) = self.disk.open(&name.to_bytes()).await?;
         let mut open = self.open.lock();
         let mut excess = open.len().saturating_sub(STORE_IDLE_FILES_MAX);

@@ -33,7 +33,6 @@ mod writer;
 use std::{future::pending, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
-use commonware_runtime::Error;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tollway_protocol::{
@@ -51,7 +50,7 @@ use self::{
 };
 use crate::{
     Host, Runtime,
-    disk::{self, Disk},
+    disk::{self, Disk, DiskError},
     limits::{
         STORE_DESCENDANTS_MAX, STORE_JOBS_MAX, STORE_READS_MAX, STORE_SEARCHES_MAX,
         STORE_SEGMENT_BYTES, STORE_STAGED_WRITE_BYTES, STORE_UNFINGERPRINTED_MAX,
@@ -294,7 +293,7 @@ impl Log {
     fn spawn(
         self: &Arc<Self>,
         label: &'static str,
-        task: impl Future<Output = Result<(), Error>> + Send + 'static,
+        task: impl Future<Output = Result<(), DiskError>> + Send + 'static,
     ) {
         let log = self.clone();
         self.host.spawn(label, async move {
@@ -304,7 +303,7 @@ impl Log {
         });
     }
 
-    fn fail(&self, error: &Error) {
+    fn fail(&self, error: &DiskError) {
         self.host.fail(format_args!(
             "cannot write the block log ({error}); check that the disk is neither full nor failing"
         ));

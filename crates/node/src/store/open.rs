@@ -1,6 +1,5 @@
 //! Rebuilding the index from the segments on disk.
 
-use commonware_runtime::Error;
 use futures::{StreamExt, stream};
 use tollway_protocol::Hash;
 use tracing::warn;
@@ -13,7 +12,7 @@ use super::{
 };
 use crate::{
     Priority,
-    disk::{self, Cache, Disk},
+    disk::{self, Cache, Disk, DiskError},
     limits::STORE_READS_MAX,
 };
 
@@ -24,7 +23,7 @@ pub enum OpenError {
     #[error("it belongs to another network, {0}")]
     Network(Hash),
     #[error(transparent)]
-    Disk(#[from] Error),
+    Disk(#[from] DiskError),
 }
 
 /// The segments on a disk that is fit for this program and network, oldest first.
@@ -40,7 +39,7 @@ pub async fn list(disk: &dyn Disk, network: Hash) -> Result<Vec<SegmentName>, Op
 
 impl Log {
     /// Indexes the segments and leaves them all sealed, so nothing is ever appended to a torn one.
-    pub(super) async fn load(&self, names: Vec<SegmentName>) -> Result<(), Error> {
+    pub(super) async fn load(&self, names: Vec<SegmentName>) -> Result<(), DiskError> {
         let load = |name| async move { (name, self.load_segment(name).await) };
         let mut loaded = stream::iter(names).map(load).buffered(STORE_READS_MAX);
         while let Some((name, outcome)) = loaded.next().await {
@@ -62,19 +61,19 @@ impl Log {
     }
 
     /// The segment's length and notes, or `None` if it was empty and is now removed.
-    async fn load_segment(&self, name: SegmentName) -> Result<Option<(u32, Vec<Note>)>, Error> {
+    async fn load_segment(&self, name: SegmentName) -> Result<Option<(u32, Vec<Note>)>, DiskError> {
         let (file, length) = self.files.open(name).await?;
         if length == 0 {
             return self.files.remove(name).await.map(|()| None);
         }
         // No segment comes near this length, and the room above it is for the seal.
-        let length = i32::try_from(length).map_err(|_| Error::ReadFailed)?.cast_unsigned();
+        let length = i32::try_from(length).map_err(|_| DiskError::ReadFailed)?.cast_unsigned();
         let mut segment = Segment { name, file, length, notes: Vec::new() };
         if let Some(notes) = segment.catalogue().await {
             return Ok(Some((length, notes)));
         }
         let bytes = segment.file.read(0, length as usize, Cache::Bypass).await;
-        let bytes = bytes.map_err(|_| Error::ReadFailed)?;
+        let bytes = bytes.map_err(|_| DiskError::ReadFailed)?;
         let salvage = move || segment::salvage(name, &bytes);
         segment.notes = self.host.compute(Priority::Background, salvage).await;
         segment.seal().await?;

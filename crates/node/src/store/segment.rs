@@ -6,14 +6,13 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use commonware_runtime::Error;
 use tollway_protocol::{decode, encode};
 
 use super::{
     note::{Contents, News, Note},
     record::{self, Address, Append, FRAME_BYTES, Kind, Raw},
 };
-use crate::disk::{Cache, File};
+use crate::disk::{Cache, DiskError, File};
 
 const SEAL_BYTES: u32 = (FRAME_BYTES + size_of::<Address>()) as u32;
 
@@ -48,7 +47,7 @@ impl Segment {
         Append::new(self.name, self.length)
     }
 
-    pub async fn write(&mut self, append: Append, cache: Cache) -> Result<(), Error> {
+    pub async fn write(&mut self, append: Append, cache: Cache) -> Result<(), DiskError> {
         let range = append.range();
         self.file.write(range.start.into(), append.into_parts(), cache).await?;
         self.length = range.end;
@@ -56,7 +55,7 @@ impl Segment {
     }
 
     /// All that was written must be synced first: a catalogue is believed without a scan.
-    pub async fn seal(&mut self) -> Result<(), Error> {
+    pub async fn seal(&mut self) -> Result<(), DiskError> {
         let mut append = self.append();
         let catalogue = append.push(Kind::Catalogue, encode(&self.notes));
         append.push(Kind::Seal, encode(&catalogue));

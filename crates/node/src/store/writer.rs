@@ -5,7 +5,6 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use commonware_runtime::Error;
 use tokio::sync::{mpsc, oneshot};
 use tollway_protocol::{Block, Hash, Height, encode};
 
@@ -17,7 +16,7 @@ use super::{
     segment::{Segment, SegmentName},
 };
 use crate::{
-    disk::Cache,
+    disk::{Cache, DiskError},
     limits::{STORE_SEGMENT_NOTES, STORE_SYNC_DELAY, STORE_UNCACHED_BYTES, STORE_WRITE_BYTES},
 };
 
@@ -63,7 +62,11 @@ impl Round {
 
 impl Writer {
     /// Starts writing at the segment with this number.
-    pub async fn start(log: Arc<Log>, jobs: mpsc::Receiver<Job>, number: u32) -> Result<(), Error> {
+    pub async fn start(
+        log: Arc<Log>,
+        jobs: mpsc::Receiver<Job>,
+        number: u32,
+    ) -> Result<(), DiskError> {
         let segment = create(&log, number).await?;
         let (to_writer, fresh) = mpsc::channel(1);
         let (full, from_writer) = mpsc::channel(1);
@@ -73,7 +76,7 @@ impl Writer {
         Ok(())
     }
 
-    async fn run(mut self) -> Result<(), Error> {
+    async fn run(mut self) -> Result<(), DiskError> {
         loop {
             let is_staging_due = self.log.state.lock().staging.is_due();
             if is_staging_due && self.jobs.is_empty() {
@@ -88,7 +91,7 @@ impl Writer {
     }
 
     /// Commits usually ride on the next block's sync. If none comes, they get their own.
-    async fn next_job(&mut self) -> Result<Option<Job>, Error> {
+    async fn next_job(&mut self) -> Result<Option<Job>, DiskError> {
         if self.synced_length < self.segment.length {
             if let Some(job) = self.log.host.timeout(STORE_SYNC_DELAY, self.jobs.recv()).await {
                 return Ok(job);
@@ -98,7 +101,7 @@ impl Writer {
         Ok(self.jobs.recv().await)
     }
 
-    async fn write_ahead(&mut self) -> Result<(), Error> {
+    async fn write_ahead(&mut self) -> Result<(), DiskError> {
         let mut append = self.segment.append();
         let batches = self.log.state.lock().staging.take();
         for (name, bytes) in batches {
@@ -112,7 +115,7 @@ impl Writer {
     }
 
     /// Does this job and those queued behind it with one write, and at most one sync.
-    async fn carry_out(&mut self, first: Job) -> Result<(), Error> {
+    async fn carry_out(&mut self, first: Job) -> Result<(), DiskError> {
         let append = self.segment.append();
         let mut round = Round { append, notes: vec![], commits: vec![], waiting: vec![] };
         self.add(first, &mut round);
@@ -184,7 +187,7 @@ impl Writer {
         round.note(block.height(), block.hash(), News::Stored { contents, segments });
     }
 
-    async fn write(&mut self, mut append: Append) -> Result<(), Error> {
+    async fn write(&mut self, mut append: Append) -> Result<(), DiskError> {
         let cache = match append.range().len() {
             0 => return Ok(()),
             1..STORE_UNCACHED_BYTES => Cache::Keep,
@@ -201,7 +204,7 @@ impl Writer {
         Ok(())
     }
 
-    async fn sync(&mut self) -> Result<(), Error> {
+    async fn sync(&mut self) -> Result<(), DiskError> {
         if self.synced_length < self.segment.length {
             self.segment.file.sync().await?;
             self.synced_length = self.segment.length;
@@ -210,17 +213,17 @@ impl Writer {
     }
 
     /// A full segment grows on while the next is not ready, up to a point.
-    async fn move_on_if_full(&mut self) -> Result<(), Error> {
+    async fn move_on_if_full(&mut self) -> Result<(), DiskError> {
         let Segment { length, ref notes, .. } = self.segment;
         let full_bytes = self.log.sizes.segment_bytes;
         let is_full = length >= full_bytes || notes.len() >= STORE_SEGMENT_NOTES;
         let must_move = length >= 4 * full_bytes;
         if must_move || is_full && !self.fresh.is_empty() {
             self.sync().await?;
-            let fresh = self.fresh.recv().await.ok_or(Error::Closed)?;
+            let fresh = self.fresh.recv().await.ok_or(DiskError::Closed)?;
             let full = std::mem::replace(&mut self.segment, fresh);
             self.synced_length = 0;
-            self.full.send(full).await.map_err(|_| Error::Closed)?;
+            self.full.send(full).await.map_err(|_| DiskError::Closed)?;
         }
         Ok(())
     }
@@ -232,9 +235,9 @@ async fn turn_over(
     mut number: u32,
     fresh: mpsc::Sender<Segment>,
     mut full: mpsc::Receiver<Segment>,
-) -> Result<(), Error> {
+) -> Result<(), DiskError> {
     loop {
-        number = number.checked_add(1).ok_or(Error::OffsetOverflow)?;
+        number = number.checked_add(1).ok_or(DiskError::OffsetOverflow)?;
         let _ = fresh.send(create(&log, number).await?).await;
         let Some(mut segment) = full.recv().await else { return Ok(()) };
         segment.seal().await?;
@@ -242,7 +245,7 @@ async fn turn_over(
     }
 }
 
-async fn create(log: &Log, number: u32) -> Result<Segment, Error> {
+async fn create(log: &Log, number: u32) -> Result<Segment, DiskError> {
     let name = SegmentName { number, salt: log.host.random() };
     let (file, _) = log.files.open(name).await?;
     log.state.lock().index.set_segment(name, 0, false);

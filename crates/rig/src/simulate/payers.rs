@@ -233,7 +233,7 @@ impl Request {
         self.hear_status(&gateway);
         let events = match call {
             Call::Submit => gateway.submit(Source(self.began % 64), transfers, wait).await,
-            Call::LookUp => gateway.lookup(transfers, wait).await,
+            Call::LookUp => gateway.look_up(transfers, wait).await,
         };
         let mut events = match events {
             Ok(events) => events,

@@ -56,7 +56,7 @@ pub(super) async fn certificates(
     posted: Posted,
 ) -> Result<Response, Rejection> {
     let reply = posted.reply(&api, &api.bounds.looked_up_transfers)?;
-    let events = api.gateway.lookup(posted.transfers, posted.wait).await?;
+    let events = api.gateway.look_up(posted.transfers, posted.wait).await?;
     Ok(reply.tell(&api.gateway, events).await)
 }
 
