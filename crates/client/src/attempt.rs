@@ -49,11 +49,6 @@ impl Attempt {
         }
     }
 
-    /// The request's transfers, by row.
-    pub fn transfers(&self) -> &[SignedTransfer] {
-        &self.transfers
-    }
-
     /// The next answer, or `None` once the node has no more to say. After an error, drop it.
     ///
     /// Of a row that got no answer, nothing is known. Cancelling this call may lose an answer.

@@ -14,11 +14,6 @@ use tollway_protocol::{
 use crate::{Client, Error, Node, courier::Timing};
 
 impl Client {
-    /// Some node's view of itself.
-    pub async fn status(&self, timeout: Duration) -> Result<api::Status, Error> {
-        self.read(timeout, None, |node| async move { node.status().await }).await
-    }
-
     /// A settled balance, verified against genesis. `key` and `spendable` are the node's word.
     ///
     /// A liar can prove an old balance. Give a certificate's height as `min_height` to be sure
@@ -62,11 +57,6 @@ impl Client {
             report.receipt.filter(|_| is_settled).ok_or(Error::TimedOut)
         };
         self.read(timeout, None, read).await
-    }
-
-    /// A committed block, verified as [`Node::block`] says. Waits for one that is yet to come.
-    pub async fn block(&self, height: Height, timeout: Duration) -> Result<api::Block, Error> {
-        self.read(timeout, Some(Code::Pruned), |node| async move { node.block(height).await }).await
     }
 
     /// The highest block that some ready node can prove committed.

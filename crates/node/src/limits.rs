@@ -35,6 +35,12 @@ pub const FOLLOWERS_MAX: usize = 64;
 /// Messages waiting for one peer's socket, for urgent ones and for the rest.
 pub const PEER_QUEUE_MESSAGES_MAX: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
+/// Those that leave in one write.
+pub const PEER_WRITE_MESSAGES_MAX: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+
+/// Handshakes under way at once.
+pub const HANDSHAKES_MAX: NonZeroU32 = NonZeroU32::new(1024).unwrap();
+
 /// Handshakes accepted from one address.
 pub const HANDSHAKES_PER_SECOND: NonZeroU32 = NonZeroU32::new(256).unwrap();
 

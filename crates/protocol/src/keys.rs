@@ -6,7 +6,7 @@ use commonware_codec::{DecodeExt, Encode};
 use commonware_cryptography_curve25519::signing::{SigningKey, VerifyingKey};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 
-use crate::{Verifier, hash::hex_bytes};
+use crate::hash::hex_bytes;
 
 hex_bytes! {
     /// The public key of an account or a node.
@@ -54,14 +54,6 @@ impl fmt::Debug for SecretKey {
 impl PublicKey {
     pub fn verify(&self, namespace: &[u8], message: &[u8], signature: &Signature) -> bool {
         from_array::<VerifyingKey>(&self.0).verify(namespace, message, &from_array(&signature.0))
-    }
-
-    /// Whether every signature holds, at a fraction of the cost of checking each.
-    pub fn verify_all<M: AsRef<[u8]>>(
-        namespace: &[u8],
-        claims: impl IntoIterator<Item = (PublicKey, M, Signature)>,
-    ) -> bool {
-        Verifier::fastest().verify_all(namespace, claims)
     }
 
     /// Whether anyone could sign for this key (it has small order) or no one (it is no point).

@@ -101,7 +101,7 @@ impl Network {
         namespace(self.id, purpose)
     }
 
-    pub fn transfer_namespace(&self) -> &[u8] {
+    pub(crate) fn transfer_namespace(&self) -> &[u8] {
         &self.transfer_namespace
     }
 

@@ -36,7 +36,7 @@ impl StateSummary {
     }
 
     /// The levels of branches above the leaves: the fewest that hold every account.
-    pub fn balances_depth(&self) -> usize {
+    fn balances_depth(&self) -> usize {
         let leaves = (self.accounts as usize).div_ceil(LEAF_BALANCES);
         (0..).take_while(|&depth| BRANCH_CHILDREN.pow(depth) < leaves).count()
     }

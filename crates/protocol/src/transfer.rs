@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountId, Amount, Code, Hash, Network, PublicKey, Rules, SecretKey, Signature, Timestamp,
+    AccountId, Amount, Code, Network, PublicKey, Rules, SecretKey, Signature, Timestamp, Verifier,
     encode, hash::hex_bytes,
 };
 
@@ -73,11 +73,6 @@ pub struct SignedTransfer {
 }
 
 impl SignedTransfer {
-    /// The transfer's leaf in its batch's tree.
-    pub fn hash(&self) -> Hash {
-        Hash::of(&[&encode(self)])
-    }
-
     pub fn is_signed_by(&self, network: &Network, key: &PublicKey) -> bool {
         key.verify(network.transfer_namespace(), &encode(&self.transfer), &self.signature)
     }
@@ -92,7 +87,7 @@ impl SignedTransfer {
         let claims = claims
             .into_iter()
             .map(|(signed, key)| (key, Terms::of(&signed.transfer), signed.signature));
-        PublicKey::verify_all(network.transfer_namespace(), claims)
+        Verifier::fastest().verify_all(network.transfer_namespace(), claims)
     }
 }
 

@@ -22,7 +22,7 @@ impl Verifier {
     pub const ALL: [Self; 2] = [Self::Commonware, Self::Zebra];
 
     /// The one that suits this processor.
-    pub fn fastest() -> Self {
+    pub(crate) fn fastest() -> Self {
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx2") && !is_x86_feature_detected!("avx512ifma") {
             return Self::Zebra;
@@ -30,7 +30,7 @@ impl Verifier {
         Self::Commonware
     }
 
-    /// Whether every signature holds.
+    /// Whether every signature holds, at a fraction of the cost of checking each.
     pub fn verify_all<M: AsRef<[u8]>>(
         self,
         namespace: &[u8],

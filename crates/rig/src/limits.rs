@@ -30,6 +30,9 @@ pub const REPEAT_TURN_US: u64 = 500_000;
 /// Rows signed in one go. The signer runs ahead by a whole number of these.
 pub const SIGNING_ROWS: usize = 8192;
 
+/// Rows kept signed ahead of their time, unless a run says otherwise.
+pub const SIGN_AHEAD_ROWS: usize = 4_000_000;
+
 /// How long after it is due a row expires.
 pub const LIFETIME: Duration = Duration::from_secs(25);
 

@@ -11,7 +11,7 @@ use tollway_protocol::{Code, Height, Position, TransferId};
 
 use crate::table::{self, Fields};
 
-pub const FILE: &str = "outcomes.csv";
+const FILE: &str = "outcomes.csv";
 const COLUMNS: &str = "row,id,outcome,height,index,wait_us";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -13,9 +13,9 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tollway_node::process::{Address, Config, Folder, Peer, secret_file};
-use tollway_protocol::{Amount, Hash, PublicKey, Validator, ValidatorSecret};
+use serde::{Deserialize, Serialize};
+use tollway_node::process::{Address, Config, Folder, Peer, read_json, secret_file};
+use tollway_protocol::{Amount, Hash, Network, PublicKey, Validator, ValidatorSecret};
 
 use super::{Accounts, found, is_vacant, node_folder, rules::RuleOptions};
 use crate::output::progress;
@@ -159,18 +159,13 @@ fn read_accounts(path: &Path) -> Result<Accounts> {
     Ok(Accounts { keys: keys.into_flattened().into(), balances })
 }
 
-fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
-    read().with_context(|| format!("cannot read {}", path.display()))
-}
-
 fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     fs::write(path, serde_json::to_string_pretty(value)? + "\n")
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
 impl Agreement {
-    fn of(network: &tollway_protocol::Network) -> Self {
+    fn of(network: &Network) -> Self {
         Self {
             network: network.id(),
             validators: network.validators().len(),

@@ -30,7 +30,7 @@ impl Samples {
         samples.expect("the testbed ran")
     }
 
-    pub fn of(testbed: &Testbed) -> Self {
+    fn of(testbed: &Testbed) -> Self {
         let (network, key) = (testbed.network.clone(), SecretKey::from_seed([1; 32]));
         let balances: Vec<_> = (0..ACCOUNTS).map(|number| Amount(1000 + number)).collect();
         let before = State::genesis(&balances, key.public().0.repeat(balances.len()).into());

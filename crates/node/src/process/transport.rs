@@ -17,7 +17,7 @@ use commonware_stream::{
     cups::{self, Cups},
     sake::{self, Sake},
 };
-use commonware_utils::{NZU32, NZUsize, ordered::Map};
+use commonware_utils::{NZUsize, ordered::Map};
 use tollway_protocol::{Network, PublicKey, SecretKey};
 
 use super::{Config, steady::Steady};
@@ -107,12 +107,12 @@ fn settings(
         max_peers_per_set: peer_count,
         tracked_peer_sets: NZUsize!(1),
         mailbox_size: limits::PEER_QUEUE_MESSAGES_MAX,
-        send_batch_size: NZUsize!(8),
+        send_batch_size: limits::PEER_WRITE_MESSAGES_MAX,
         handshake_timeout: limits::HANDSHAKE_TIMEOUT,
         dial_timeout: limits::CONNECT_TIMEOUT + limits::HANDSHAKE_TIMEOUT,
         peer_connection_cooldown: limits::REDIAL_PAUSE,
         dial_frequency: limits::DIAL_SPACING,
-        max_concurrent_handshakes: NZU32!(1024),
+        max_concurrent_handshakes: limits::HANDSHAKES_MAX,
         allowed_handshake_rate_per_ip: handshake_rate,
         allowed_handshake_rate_per_subnet: handshake_rate,
         ping_frequency: limits::PING_INTERVAL,

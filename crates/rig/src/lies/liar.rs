@@ -71,16 +71,7 @@ impl Liar {
         }
     }
 
-    /// What this validator was asked to tell, with `Mixed` settled.
-    pub fn lies(&self) -> &[Lie] {
-        &self.lies
-    }
-
-    /// How often it has told `lie`. Also served as `tollway_lies_total`.
-    pub fn told(&self, lie: Lie) -> u64 {
-        self.told.get(&[("lie", lie.to_string())]).map_or(0, |count| count.get())
-    }
-
+    /// Served as `tollway_lies_total`.
     pub(super) fn count(&self, lie: Lie) {
         self.told.get_or_create(&[("lie", lie.to_string())]).inc();
     }

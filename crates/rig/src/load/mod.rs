@@ -42,7 +42,7 @@ use self::{
 };
 use crate::{
     folder::{Folder, write_json},
-    limits::{QUIET, SIGNING_ROWS, WIND_DOWN},
+    limits::{QUIET, SIGN_AHEAD_ROWS, SIGNING_ROWS, WIND_DOWN},
     local::Usage,
     outcomes::{self, Answer},
     probe::Probe,
@@ -70,7 +70,7 @@ pub struct Options {
     #[arg(long, value_name = "SECONDS")]
     pub start_at: Option<f64>,
     /// Rows to keep signed ahead of their time, at 170 bytes each.
-    #[arg(long, value_name = "ROWS", default_value_t = 4_000_000)]
+    #[arg(long, value_name = "ROWS", default_value_t = SIGN_AHEAD_ROWS)]
     pub sign_ahead: usize,
     /// The nodes' process ids, if they are known, to read their usage from the kernel.
     #[arg(skip)]
@@ -95,7 +95,7 @@ impl Options {
             shard: Shard::WHOLE,
             nodes: Vec::new(),
             start_at: None,
-            sign_ahead: 4_000_000,
+            sign_ahead: SIGN_AHEAD_ROWS,
             process_ids: Vec::new(),
         }
     }

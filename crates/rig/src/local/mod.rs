@@ -176,11 +176,6 @@ impl LocalNetwork {
         self.nodes[node].process = None;
     }
 
-    pub fn restart(&mut self, node: usize) -> Result<()> {
-        self.kill(node);
-        self.start(node)
-    }
-
     pub fn pause(&self, node: usize) -> Result<()> {
         self.process(node)?.pause()
     }

@@ -82,10 +82,6 @@ impl Process {
         Ok(self.child.lock().try_wait()?)
     }
 
-    pub fn usage(&self) -> Result<Usage> {
-        Usage::of(self.id())
-    }
-
     fn signal(&self, signal: Signal) -> Result<()> {
         // Once a process is reaped, its id may be another's.
         let mut child = self.child.lock();

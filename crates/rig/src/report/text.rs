@@ -23,7 +23,7 @@ impl Report {
         })
     }
 
-    pub fn last_line(&self) -> String {
+    fn last_line(&self) -> String {
         let Self { p99_ms, rate, offered, longest_gap_ms, lag_max, .. } = self;
         let never: u64 = self.groups.iter().map(|group| group.never_committed).sum();
         let private_mb = self.nodes.iter().map(|node| node.private_mb).max().unwrap_or(0);

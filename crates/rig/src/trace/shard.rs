@@ -20,17 +20,14 @@ pub struct Shard {
 impl Shard {
     pub const WHOLE: Self = Self { index: 0, count: 1 };
 
+    /// Rows are dealt by a hash that is the same on every machine.
     pub fn holds(&self, terms: &Terms) -> bool {
-        let words = [terms.from.0.into(), terms.to.0.into(), terms.amount.0, terms.fee_limit.0];
-        Self::deal(&words, self.count) == self.index
-    }
-
-    /// A number below `count` that looks random, and is the same on every machine.
-    pub fn deal(words: &[u64], count: u64) -> u64 {
         const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+        let words = [terms.from.0.into(), terms.to.0.into(), terms.amount.0, terms.fee_limit.0];
+
         let stir = |mixed: u64| (mixed ^ (mixed >> 29)).wrapping_mul(GOLDEN_RATIO);
         let mixed = words.iter().fold(GOLDEN_RATIO, |mixed, word| stir(mixed ^ word));
-        (stir(mixed) >> 32) % count
+        (stir(mixed) >> 32) % self.count == self.index
     }
 }
 
