@@ -30,6 +30,7 @@ mod attempt;
 mod client;
 mod courier;
 mod error;
+mod http;
 mod limits;
 mod node;
 mod outcome;

@@ -2,8 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use reqwest::{RequestBuilder, Response, Url, header};
-use serde::de::DeserializeOwned;
+use reqwest::{RequestBuilder, header};
 use tollway_protocol::{
     AccountId, Amount, Height, Malformed, Network, Position, SignedTransfer, StateSummary,
     Timestamp, TransferId,
@@ -13,7 +12,12 @@ use tollway_protocol::{
     stream::{self, Submission},
 };
 
-use crate::{Attempt, Error, limits, verifier::Verifier};
+use crate::{
+    Attempt, Error,
+    http::{base_url, body, http_client, json, send},
+    limits,
+    verifier::Verifier,
+};
 
 /// A connection to one node, with no retries and no failing over. Cheap to clone.
 #[derive(Clone)]
@@ -247,53 +251,6 @@ impl Node {
         let request = self.get(path).header(header::ACCEPT, stream::CONTENT_TYPE);
         body(send(request.timeout(limits::DOWNLOAD_TIMEOUT)).await?, bytes_max).await
     }
-}
-
-fn base_url(address: &str) -> Result<Arc<str>, Error> {
-    let url = Url::parse(address).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-    Ok(url.ok_or_else(|| Error::Address(address.into()))?.as_str().trim_end_matches('/').into())
-}
-
-fn http_client(needs_tls: bool) -> reqwest::Result<reqwest::Client> {
-    let builder = reqwest::Client::builder()
-        .http2_prior_knowledge()
-        .http2_initial_stream_window_size(limits::STREAM_WINDOW_BYTES)
-        .http2_initial_connection_window_size(limits::CONNECTION_WINDOW_BYTES)
-        .http2_keep_alive_interval(limits::KEEP_ALIVE)
-        .http2_keep_alive_timeout(limits::KEEP_ALIVE)
-        .connect_timeout(limits::CONNECT_TIMEOUT)
-        .tcp_nodelay(true)
-        .no_proxy()
-        // A liar could otherwise have another node's word counted as its own.
-        .redirect(reqwest::redirect::Policy::none());
-    // The system's roots are slow to load, and a bare machine has none.
-    if needs_tls { builder } else { builder.tls_certs_only([]) }.build()
-}
-
-async fn send(request: RequestBuilder) -> Result<Response, Error> {
-    let response = request.send().await?;
-    let status = response.status();
-    if status.is_success() {
-        return Ok(response);
-    }
-    let problem = serde_json::from_slice(&body(response, limits::JSON_BYTES_MAX).await?);
-    Err(problem.map_or(Error::Status(status.as_u16()), Error::Refused))
-}
-
-async fn json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Error> {
-    let bytes = body(send(request).await?, limits::JSON_BYTES_MAX).await?;
-    Ok(serde_json::from_slice(&bytes).map_err(|_| Malformed("JSON"))?)
-}
-
-async fn body(mut response: Response, bytes_max: usize) -> Result<Vec<u8>, Error> {
-    let mut bytes = Vec::new();
-    while let Some(chunk) = response.chunk().await? {
-        if bytes.len() + chunk.len() > bytes_max {
-            return Err(Malformed("length").into());
-        }
-        bytes.extend_from_slice(&chunk);
-    }
-    Ok(bytes)
 }
 
 fn require(holds: bool, otherwise: &'static str) -> Result<(), Error> {

@@ -3,6 +3,7 @@
 //! Everything here is a plain value with one encoding ([Borsh](https://borsh.io)), and a client
 //! needs nothing else to check what a node tells it. `docs/wire.md` gives the same formats in prose.
 
+mod absence;
 pub mod api;
 mod batch;
 mod block;
@@ -14,24 +15,29 @@ mod keys;
 pub mod limits;
 pub mod merkle;
 mod network;
+mod rules;
 mod state;
 pub mod stream;
 pub mod test_seed;
 mod transfer;
 mod units;
+mod validator;
 mod verifier;
 
+pub use absence::Absence;
 pub use batch::Batch;
 pub use block::{Block, Entry, Header, Outline};
-pub use certificate::{Absence, Certificate, Finality, Finalization, Inclusion, ProofError};
+pub use certificate::{Certificate, Finality, Finalization, Inclusion, ProofError};
 pub use code::Code;
-pub use genesis::{Genesis, GenesisError, Rules, Validator, ValidatorSecret};
+pub use genesis::{Genesis, GenesisError};
 pub use hash::Hash;
 pub use keys::{PublicKey, SecretKey, Signature};
 pub use network::{EngineFinalization, Network, VoteScheme};
+pub use rules::Rules;
 pub use state::{BalanceProof, Receipt, ReceiptProof, StateSummary};
 pub use transfer::{Payee, SignedTransfer, Transfer, TransferId};
 pub use units::{AccountId, Amount, Height, Position, Timestamp};
+pub use validator::{Validator, ValidatorSecret};
 pub use verifier::Verifier;
 
 /// Bytes that are not the one encoding of the value they were taken for.

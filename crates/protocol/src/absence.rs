@@ -1,0 +1,40 @@
+//! The opposite of a certificate: word that transfers will never be in the ledger.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Network, ProofError, SecretKey, Signature, SignedTransfer, encode};
+
+/// One validator's word that some transfers expired without being ordered.
+///
+/// It may be a lie. Signing a payment again is safe once f + 1 validators have given theirs.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Absence {
+    /// The validator's number in genesis.
+    pub validator: u16,
+    pub signature: Signature,
+}
+
+impl Absence {
+    pub fn sign(
+        network: &Network,
+        validator: u16,
+        identity: &SecretKey,
+        transfers: &[SignedTransfer],
+    ) -> Self {
+        let signature = identity.sign(&network.namespace("absence"), &encode(&transfers));
+        Self { validator, signature }
+    }
+
+    pub fn verify(
+        &self,
+        network: &Network,
+        transfers: &[SignedTransfer],
+    ) -> Result<(), ProofError> {
+        let validator = network.validators().get(usize::from(self.validator));
+        let identity = validator.ok_or(ProofError::Signer)?.identity;
+        identity
+            .verify(&network.namespace("absence"), &encode(&transfers), &self.signature)
+            .then_some(())
+            .ok_or(ProofError::Signer)
+    }
+}
