@@ -7,7 +7,7 @@ from contextlib import suppress
 from typing import Any
 
 import pytest
-from conftest import ROOT
+from program import ROOT
 
 from tollway import (
     Absence,

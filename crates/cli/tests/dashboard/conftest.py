@@ -1,18 +1,14 @@
 """A real network with demonstration traffic, and a real browser to watch it in."""
 
-import json
 import os
-import random
 import shutil
-import socket
-import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
+from program import PROGRAM, running_nodes
 from selenium import webdriver
 
-PROGRAM = os.environ.get("TOLLWAY_PROGRAM", Path(__file__).parents[4] / "target/debug/tollway")
 
 BROWSER_FLAGS = [
     "--headless",
@@ -37,15 +33,9 @@ class Devnet:
 @pytest.fixture(scope="session")
 def devnet(tmp_path_factory):
     folder = tmp_path_factory.mktemp("devnet") / "network"
-    options = ["--demo", "--json", "--accounts", "5000", "--base-port", str(free_ports(8))]
-    command = [PROGRAM, "devnet", "--dir", folder, *options]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
-        try:
-            nodes = json.loads(process.stdout.readline())["nodes"]
-            addresses, pids = [node["api"] for node in nodes], [node["pid"] for node in nodes]
-            yield Devnet(PROGRAM, folder, addresses, pids)
-        finally:
-            process.terminate()
+    with running_nodes(folder, "--demo", "--accounts", "5000") as nodes:
+        addresses, pids = [node["api"] for node in nodes], [node["pid"] for node in nodes]
+        yield Devnet(PROGRAM, folder, addresses, pids)
 
 
 @pytest.fixture
@@ -64,15 +54,3 @@ def browser(devnet):
         yield driver
         # A request that fails is the node's doing. Anything else in the log is the page's.
         assert [line for line in driver.get_log("browser") if line["source"] != "network"] == []
-
-
-def free_ports(count):
-    """The first of a run, below the ports that the system hands out by itself."""
-    while True:
-        first = random.randrange(10_000, 32_000)
-        try:
-            for port in range(first, first + count):
-                socket.create_server(("127.0.0.1", port)).close()
-        except OSError:
-            continue
-        return first
