@@ -5,6 +5,7 @@ from .client import Account, Client
 from .codes import Code
 from .errors import MalformedError, NodeError, ProofError, RefusedError, TollwayError
 from .folder import Folder
+from .history import FeedPage, Statement, StatementLine
 from .keys import SecretKey
 from .network import Network, Rules
 from .outcome import Certified, Expired, Outcome, Refused, Unknown
@@ -20,6 +21,7 @@ __all__ = [
     "Client",
     "Code",
     "Expired",
+    "FeedPage",
     "Folder",
     "MalformedError",
     "Network",
@@ -35,6 +37,8 @@ __all__ = [
     "Rules",
     "SecretKey",
     "SignedTransfer",
+    "Statement",
+    "StatementLine",
     "TollwayError",
     "Transfer",
     "Unknown",

@@ -4,14 +4,17 @@ import asyncio
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, Self, TypeVar
 
 import httpx
 
 from . import limits
+from .certificate import Position
 from .codes import Code
 from .delivery import Delivery, Parcel
 from .errors import MalformedError, ProofError, RefusedError, TollwayError
+from .history import FeedPage, Statement
 from .network import Network
 from .node import SHAPE_ERRORS, Node
 from .outcome import Outcome
@@ -93,7 +96,7 @@ class Client:
             return Account(balance, height, int(answer["spendable"]))
 
         query = {"proof": True, "min_height": min_height}
-        return await self._read(f"accounts/{account}", query, check, timeout)
+        return await self._read(f"accounts/{account}", query, check, timeout, Code.UNKNOWN_ACCOUNT)
 
     async def receipt(self, signed: SignedTransfer, timeout: float = 30) -> Receipt:
         """Waits until an ordered transfer is settled, and returns its verified receipt."""
@@ -107,6 +110,33 @@ class Client:
         terms = signed.transfer
         path = f"transfers/{terms.sender}/{terms.id.hex()}"
         return await self._read(path, {"expires_at": terms.expires_at}, check, timeout)
+
+    async def feed(
+        self, cursor: Position, limit: int | None = None, timeout: float = 30
+    ) -> FeedPage:
+        """The page at `cursor`, which is `Position(0, 0)` at first and then each page's `next`.
+
+        Its block is verified, and no position is left out. What is at each is one node's word.
+        Waits for a block that is yet to come, and raises `RefusedError` if no node keeps it.
+        """
+        check = partial(FeedPage.checked, self.network, cursor)
+        return await self._read("feed", _paging(cursor, limit), check, timeout, Code.PRUNED)
+
+    async def statement(
+        self,
+        account: int,
+        start: Position | None = None,
+        newest_first: bool = False,
+        limit: int | None = None,
+        timeout: float = 30,
+    ) -> Statement:
+        """A page of an account's statement, on the word of a follower, which may trail the chain.
+
+        Raises `RefusedError` if no node keeps statements.
+        """
+        path = f"accounts/{account}/statement"
+        query = _paging(start, limit) | {"newest_first": newest_first}
+        return await self._read(path, query, Statement.parse, timeout, Code.NOT_FOUND)
 
     async def _carry(
         self, transfers: Sequence[SignedTransfer], timeout: float, submits: bool
@@ -124,11 +154,22 @@ class Client:
         return [parcel.conclusion() for parcel in parcels]
 
     async def _read(
-        self, path: str, query: Mapping[str, int | bool], check: Callable[[Any], T], timeout: float
+        self,
+        path: str,
+        query: Mapping[str, int | bool],
+        check: Callable[[Any], T],
+        timeout: float,
+        denial: Code | None = None,
     ) -> T:
-        """Asks the next node whenever one fails or is slow, until one proves its answer."""
+        """Asks the next node whenever one fails or is slow, until one proves its answer.
+
+        `denial` ends the read early once enough nodes give it.
+        """
         roster = self._roster
-        witnesses = min(len(roster.nodes), self.network.faults + 1)
+        # Any honest node knows every account, but one alone may keep a block or statements.
+        witnesses = len(roster.nodes)
+        if denial == Code.UNKNOWN_ACCOUNT:
+            witnesses = min(witnesses, self.network.faults + 1)
         deniers: set[Node] = set()
         readings: dict[asyncio.Task[T], Node] = {}
 
@@ -152,7 +193,7 @@ class Client:
                         try:
                             return reading.result()
                         except RefusedError as refusal:
-                            if refusal.code == Code.UNKNOWN_ACCOUNT:
+                            if refusal.code == denial:
                                 deniers.add(node)
                             if len(deniers) >= witnesses:
                                 raise
@@ -164,3 +205,8 @@ class Client:
             for reading in readings:
                 reading.cancel()
             await asyncio.gather(*readings, return_exceptions=True)
+
+
+def _paging(start: Position | None, limit: int | None) -> dict[str, int]:
+    query = {"height": start.height, "index": start.index_in_block} if start else {}
+    return query if limit is None else query | {"limit": limit}

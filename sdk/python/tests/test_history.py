@@ -1,0 +1,107 @@
+"""The feed and statements, from a validator and its follower."""
+
+import asyncio
+from collections.abc import Iterator
+from typing import Any
+
+import httpx
+import pytest
+from program import running_nodes
+from test_network import positions
+
+from tollway import (
+    Client,
+    FeedPage,
+    Folder,
+    NewAccount,
+    Position,
+    ProofError,
+    RefusedError,
+    SecretKey,
+    SignedTransfer,
+    StatementLine,
+    Transfer,
+)
+
+pytestmark = pytest.mark.anyio
+
+Ledger = dict[Position, SignedTransfer]
+
+
+@pytest.fixture
+def folder(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Folder]:
+    path = tmp_path_factory.mktemp("history") / "network"
+    options = "--validators 1 --followers 1 --accounts 9 --burn-us 0 --block-interval-ms 100"
+    with running_nodes(path, *options.split()):
+        yield Folder(path)
+
+
+@pytest.fixture
+async def ledger(folder: Folder) -> Ledger:
+    """Account 1 pays account 2 four times and opens account 9, and is paid once."""
+    terms: list[tuple[int, int | NewAccount, int]] = [(1, 2, amount) for amount in range(1, 5)]
+    terms += [(1, NewAccount(SecretKey.generate().public), 5), (3, 1, 6)]
+    network = folder.network
+    signed = [Transfer.new(network, *it).sign(network, folder.test_key(it[0])) for it in terms]
+    async with folder.client() as client:
+        return dict(sorted(zip(positions(await client.deliver(signed)), signed, strict=True)))
+
+
+async def test_the_feed_gives_each_transfer_once_in_order(folder: Folder, ledger: Ledger) -> None:
+    cursor, entries = Position(0, 0), []
+    async with folder.client() as client:
+        while cursor <= max(ledger):
+            page = await client.feed(cursor, limit=4)
+            assert len(page.entries) <= 4
+            entries += page.entries
+            cursor = page.next
+
+    assert [(receipt.position, signed) for signed, receipt in entries] == list(ledger.items())
+    assert [(it.opened, it.fee) for _, it in entries if it.opened] == [(9, 100)]
+
+
+async def test_a_page_that_skips_repeats_or_stands_still_is_rejected(
+    folder: Folder, ledger: Ledger
+) -> None:
+    cursor = Position(min(ledger).height, 0)
+    async with Client(folder.network, folder.urls[:1]) as client:
+        await client.receipt(ledger[cursor])
+    url = f"{folder.urls[0]}/v1/feed"
+    true, earlier = (
+        httpx.get(url, params={"height": cursor.height - back}, trust_env=False).json()
+        for back in (0, 1)
+    )
+    first, *rest = entries = true["entries"]
+    beyond = first | {"receipt": first["receipt"] | {"position": true["next"]}}
+    lies: list[Any] = [{"entries": it} for it in ([], rest, [first, first], [*entries, beyond])]
+
+    assert FeedPage.checked(folder.network, cursor, true).next == (cursor.height + 1, 0)
+    for lie in [*lies, {"block": earlier["block"], "entries": []}]:
+        with pytest.raises(ProofError):
+            FeedPage.checked(folder.network, cursor, true | lie)
+
+
+async def test_a_statement_comes_from_the_follower_in_pages(folder: Folder, ledger: Ledger) -> None:
+    async with folder.client() as client, asyncio.timeout(120):
+        while (await client.statement(1)).last_height < max(ledger).height:
+            await asyncio.sleep(0.05)
+        lines: list[StatementLine] = []
+        start = None
+        for _ in range(2):
+            page = await client.statement(1, start, limit=4)
+            lines, start = lines + page.lines, page.next
+        assert start is None
+        assert (await client.statement(1, newest_first=True)).lines == lines[::-1]
+        assert sum(line.change for line in (await client.statement(0)).lines) == 105
+
+    assert [(it.position, it.id) for it in lines] == [
+        (position, signed.transfer.id) for position, signed in ledger.items()
+    ]
+    changes = {(line.change, line.other) for line in lines}
+    assert changes == {(-2, 2), (-3, 2), (-4, 2), (-5, 2), (-105, 9), (6, 3)}
+
+
+async def test_with_no_follower_a_statement_is_refused(folder: Folder) -> None:
+    async with Client(folder.network, folder.urls[:1]) as client:
+        with pytest.raises(RefusedError, match="not_found"):
+            await client.statement(1)
