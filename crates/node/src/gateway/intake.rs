@@ -2,6 +2,7 @@
 
 use std::{hint::black_box, sync::Arc, time::Duration};
 
+use foldhash::HashMap;
 use tokio::sync::mpsc;
 use tollway_protocol::{
     Amount, Code, Height, SignedTransfer, Timestamp, Transfer,
@@ -9,7 +10,7 @@ use tollway_protocol::{
     stream::{Event, Refusal, Row},
 };
 
-use super::{Events, Gateway, Rejection, Source, pending::Submitter, room::Room};
+use super::{Caller, Events, Gateway, Rejection, pending::Submitter, room::Room, senders::Party};
 use crate::{Tip, limits::CHAIN_SILENCE_MAX};
 
 /// What has been decided about a submission's rows so far.
@@ -23,8 +24,8 @@ struct Sorting {
 /// A row that nothing but its signature can be held against, yet.
 struct Candidate {
     row: Row,
-    /// Whether it took a free place in the queue, rather than one owed to its sender.
-    has_place: bool,
+    /// Whether it took a free place in the queue, rather than one owed to its party.
+    has_free_place: bool,
     /// The reserve's height and the sender's debits in flight when it was admitted. For most rows
     /// neither has changed once the signature is checked, and then neither has the verdict.
     premises: (Height, Amount),
@@ -37,7 +38,7 @@ impl Gateway {
     /// What was accepted stays accepted if the events are dropped.
     pub async fn submit(
         &self,
-        source: Source,
+        caller: Caller,
         transfers: Vec<SignedTransfer>,
         wait: Duration,
     ) -> Result<Events, Rejection> {
@@ -49,13 +50,13 @@ impl Gateway {
         let arrived_at = self.node.host.clock();
         let tip = self.open_tip().map_err(refused)?;
         let unverified =
-            self.signatures.ahead_of(source).ok_or_else(|| refused(Code::Overloaded))?;
+            self.signatures.ahead_of(caller.source).ok_or_else(|| refused(Code::Overloaded))?;
         let room = Room::new(self.node.backlog(), self.node.network.validators().len(), unverified);
 
         let mut sorting = Sorting::default();
-        let candidates = self.screen(&tip, room, &transfers, &mut sorting);
+        let candidates = self.screen(&tip, caller, room, &transfers, &mut sorting);
         let unchecked: Vec<_> = candidates.iter().map(|c| transfers[c.row as usize]).collect();
-        let verdicts = self.signatures.check(source, tip.reserve.base(), &unchecked).await;
+        let verdicts = self.signatures.check(caller.source, tip.reserve.base(), &unchecked).await;
         let mut verified = Vec::with_capacity(candidates.len());
         for (candidate, is_signed) in candidates.into_iter().zip(verdicts) {
             match is_signed {
@@ -66,7 +67,8 @@ impl Gateway {
 
         let (notices, inbox) = mpsc::channel(transfers.len());
         let accepted_at = self.node.host.clock();
-        let submitter = Arc::new(Submitter { number: self.number_request(), accepted_at, notices });
+        let submitter =
+            Arc::new(Submitter { number: self.number_request(), caller, accepted_at, notices });
         self.accept(room, &transfers, verified, &submitter, &mut sorting);
         self.node.stages.observe("intake", self.node.host.since(arrived_at));
 
@@ -106,6 +108,7 @@ impl Gateway {
     fn screen(
         &self,
         tip: &Tip,
+        caller: Caller,
         mut room: Room,
         transfers: &[SignedTransfer],
         sorting: &mut Sorting,
@@ -114,7 +117,7 @@ impl Gateway {
         let pending = self.pending.lock();
         let is_full = pending.is_full();
         let standings: Vec<_> =
-            transfers.iter().map(|t| pending.standing(t, room.capacity)).collect();
+            transfers.iter().map(|t| pending.standing(t, caller, room.capacity)).collect();
         drop(pending);
 
         // Most senders' balances are in no cache. Asked for together, they are fetched together.
@@ -123,21 +126,27 @@ impl Gateway {
         }
 
         let mut candidates = Vec::with_capacity(transfers.len());
+        let mut claimed = HashMap::<Party, u64>::default();
         for ((row, signed), standing) in (0..).zip(transfers).zip(standings) {
             if standing.is_pending {
                 sorting.repeated.push((row, *signed));
                 continue;
             }
-            let has_place = room.free > 0;
+            let has_free_place = room.free > 0;
+            let has_place = has_free_place
+                || claimed.get(&standing.party).copied().unwrap_or(0) < standing.places_owed;
             let verdict = standing.judge(has_place, |spent| match is_full {
                 true => Err(Code::Overloaded),
                 false => tip.reserve.judge(&signed.transfer, time, spent),
             });
             match verdict {
                 Ok(debit) => {
-                    room.free = room.free.saturating_sub(1);
+                    match has_free_place {
+                        true => room.free -= 1,
+                        false => *claimed.entry(standing.party).or_default() += 1,
+                    }
                     let premises = (tip.reserve.height(), standing.spent);
-                    candidates.push(Candidate { row, has_place, premises, debit });
+                    candidates.push(Candidate { row, has_free_place, premises, debit });
                 }
                 Err(code) => sorting.refused.push((row, code)),
             }
@@ -167,13 +176,14 @@ impl Gateway {
         };
 
         let mut accepted = Vec::with_capacity(verified.len());
-        for Candidate { row, has_place, premises, debit } in verified {
+        for Candidate { row, has_free_place, premises, debit } in verified {
             let signed = transfers[row as usize];
-            let standing = pending.standing(&signed, room.capacity);
+            let standing = pending.standing(&signed, submitter.caller, room.capacity);
             if standing.is_pending {
                 sorting.repeated.push((row, signed));
                 continue;
             }
+            let has_place = has_free_place || standing.places_owed > 0;
             let verdict = standing.judge(has_place, |spent| {
                 if is_in_a_missed_block(&signed.transfer) {
                     Err(Code::Duplicate)

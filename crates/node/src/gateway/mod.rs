@@ -6,6 +6,7 @@
 //! `history`. Only [`http`] knows of sockets, so a simulation calls [`Gateway`] directly.
 
 mod activity;
+mod caller;
 mod delivery;
 mod events;
 mod feed;
@@ -18,6 +19,7 @@ mod pending;
 mod reads;
 mod receipts;
 mod restraint;
+mod riders;
 mod room;
 mod senders;
 mod signatures;
@@ -35,7 +37,10 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tollway_protocol::{Code, Rules};
 
-pub use self::{events::Events, signatures::Source};
+pub use self::{
+    caller::{Caller, Source},
+    events::Events,
+};
 use self::{history::History, metrics::Metrics, pending::Pending, signatures::Signatures};
 use crate::{
     Node,

@@ -14,7 +14,11 @@ use tollway_protocol::{
     stream::{Event, Row},
 };
 
-use super::{restraint::Restraints, senders::Senders};
+use super::{
+    Caller,
+    restraint::Restraints,
+    senders::{Booking, Party, Senders},
+};
 use crate::limits::{
     LOST_AFTER_BLOCKS, LOST_IN_QUEUE_AFTER_BLOCKS, PENDING_TRANSFERS_MAX, RECHECKS_PER_BACKOFF,
 };
@@ -23,6 +27,7 @@ use crate::limits::{
 pub struct Submitter {
     /// Tells submitters apart in an order that a simulation repeats.
     pub number: u64,
+    pub caller: Caller,
     pub accepted_at: SystemTime,
     /// Has room for one notice a row, so sending fails only if the request has gone.
     pub notices: mpsc::Sender<Notice>,
@@ -50,19 +55,21 @@ pub struct Standing {
     pub is_pending: bool,
     /// The sender's debits in flight.
     pub spent: Amount,
-    is_owed_a_place: bool,
+    pub party: Party,
+    /// How many more of its party's transfers get in though the queue is full.
+    pub places_owed: u64,
     is_restrained: bool,
 }
 
 impl Standing {
     /// The transfer's worst-case debit, if this gateway should carry it. `has_place` says whether
-    /// the queue has a free place for it, and `reserve` judges it after so much is spent.
+    /// the queue has a place for it, and `reserve` judges it after so much is spent.
     pub fn judge(
         &self,
         has_place: bool,
         reserve: impl FnOnce(Amount) -> Result<Amount, Code>,
     ) -> Result<Amount, Code> {
-        if !has_place && !self.is_owed_a_place {
+        if !has_place {
             return Err(Code::Overloaded);
         }
         let debit = reserve(self.spent)?;
@@ -103,7 +110,7 @@ struct Carried {
 #[derive(Clone, Copy)]
 enum Whereabouts {
     /// It counts against its sender, and `serial` transfers went into the lane before it.
-    InFlight { debit: Amount, serial: u64 },
+    InFlight { booking: Booking, serial: u64 },
     /// It waits here for its sender to be able to pay, and stands in no other transfer's way.
     Parked,
 }
@@ -134,13 +141,15 @@ impl Pending {
     }
 
     /// `capacity` is that of this gateway's queue.
-    pub fn standing(&self, signed: &SignedTransfer, capacity: u64) -> Standing {
+    pub fn standing(&self, signed: &SignedTransfer, caller: Caller, capacity: u64) -> Standing {
         let Transfer { from, id, .. } = signed.transfer;
         let sender = self.senders.of(from);
+        let party = sender.party(from, caller);
         Standing {
             is_pending: self.get(from, id) == Some(signed),
             spent: sender.debits,
-            is_owed_a_place: self.senders.is_owed_a_place(sender, capacity),
+            party,
+            places_owed: self.senders.places_owed(party, capacity),
             is_restrained: !self.restraints.allow(from, sender.transfers, self.height),
         }
     }
@@ -162,7 +171,8 @@ impl Pending {
             // duplicate yet.
             return Err(Code::Overloaded);
         };
-        let whereabouts = Whereabouts::InFlight { debit, serial: self.offered };
+        let booking = self.senders.add(from, submitter.caller, debit, self.height);
+        let whereabouts = Whereabouts::InFlight { booking, serial: self.offered };
         let submitter = submitter.clone();
         vacancy.insert(Carried {
             signed,
@@ -172,7 +182,6 @@ impl Pending {
             since: self.height,
             setbacks: 0,
         });
-        self.senders.add(from, debit, self.height);
         self.offered += 1;
         Ok(())
     }
@@ -259,9 +268,10 @@ impl Pending {
                     return false;
                 }
                 Ok(debit) if self.restraints.allow(from, sender.transfers, self.height) => {
-                    carried.whereabouts = Whereabouts::InFlight { debit, serial: self.offered };
+                    let booking =
+                        self.senders.add(from, carried.submitter.caller, debit, self.height);
+                    carried.whereabouts = Whereabouts::InFlight { booking, serial: self.offered };
                     carried.setbacks = if was_lost { carried.setbacks + 1 } else { 0 };
-                    self.senders.add(from, debit, self.height);
                     self.offered += 1;
                     revived.push(carried.signed);
                 }
@@ -277,8 +287,8 @@ impl Carried {
     /// Whether it was in flight until now.
     fn park(&mut self, senders: &mut Senders, height: Height) -> bool {
         self.since = height;
-        let Whereabouts::InFlight { debit, .. } = self.whereabouts else { return false };
-        senders.remove(self.signed.transfer.from, debit);
+        let Whereabouts::InFlight { booking, .. } = self.whereabouts else { return false };
+        senders.remove(self.signed.transfer.from, self.submitter.caller, booking);
         self.whereabouts = Whereabouts::Parked;
         true
     }

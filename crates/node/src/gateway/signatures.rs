@@ -3,7 +3,7 @@
 //! Nothing waits for a batch to fill: a batch is whatever arrived while the last was being checked.
 //! One forgery fails a whole batch, so a source that has sent one is checked apart for a while.
 
-use std::{collections::VecDeque, net::IpAddr, sync::Arc, time::SystemTime};
+use std::{collections::VecDeque, sync::Arc, time::SystemTime};
 
 use commonware_macros::select;
 use foldhash::HashSet;
@@ -13,6 +13,7 @@ use tokio::sync::{Notify, oneshot};
 use tollway_ledger::State;
 use tollway_protocol::{Network, PublicKey, SignedTransfer};
 
+use super::Source;
 use crate::{
     Host, Priority,
     limits::{
@@ -20,20 +21,6 @@ use crate::{
         UNVERIFIED_TRANSFERS_MAX,
     },
 };
-
-/// Where a request came from, as far as the sender cannot cheaply change it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Source(pub u64);
-
-impl From<IpAddr> for Source {
-    fn from(address: IpAddr) -> Self {
-        match address.to_canonical() {
-            IpAddr::V4(address) => Self(address.to_bits().into()),
-            // One subscriber holds all of the low half.
-            IpAddr::V6(address) => Self((address.to_bits() >> u64::BITS) as u64),
-        }
-    }
-}
 
 pub struct Signatures {
     host: Host,

@@ -11,17 +11,18 @@ use tollway_protocol::{
 };
 
 use super::{
+    Caller, Source,
     pending::{Notice, Pending, Submitter},
     restraint::Restraints,
-    senders::Senders,
 };
 use crate::limits::{
-    HOT_MEMORY_BLOCKS, HOT_TRANSFERS_MIN, LOST_AFTER_BLOCKS, LOST_IN_QUEUE_AFTER_BLOCKS,
-    RESTRAINT_MEMORY_BLOCKS, RESTRAINT_PAUSE_BLOCKS_MAX,
+    LOST_AFTER_BLOCKS, LOST_IN_QUEUE_AFTER_BLOCKS, RESTRAINT_MEMORY_BLOCKS,
+    RESTRAINT_PAUSE_BLOCKS_MAX,
 };
 
 const PAYER: AccountId = AccountId(1);
 const BANK: AccountId = AccountId(2);
+const TILL: Caller = Caller { source: Source(1), port: 1 };
 const BLOCK_MS: u64 = 500;
 
 /// A chain on which the payer holds 100.
@@ -120,13 +121,17 @@ impl Chain {
 impl Desk {
     fn new() -> Self {
         let (sender, notices) = mpsc::channel(SUBMISSION_TRANSFERS_MAX);
-        let submitter =
-            Submitter { number: 0, accepted_at: SystemTime::UNIX_EPOCH, notices: sender };
+        let submitter = Submitter {
+            number: 0,
+            caller: TILL,
+            accepted_at: SystemTime::UNIX_EPOCH,
+            notices: sender,
+        };
         Self { pending: Pending::default(), submitter: Arc::new(submitter), notices }
     }
 
     fn accept(&mut self, chain: &Chain, signed: SignedTransfer, row: Row) -> Result<(), Code> {
-        let standing = self.pending.standing(&signed, u64::MAX);
+        let standing = self.pending.standing(&signed, TILL, u64::MAX);
         let reserve = |spent| chain.reserve().judge(&signed.transfer, chain.next_time(), spent);
         let debit = standing.judge(true, reserve)?;
         self.pending.accept(signed, debit, &self.submitter, row)
@@ -305,39 +310,4 @@ fn restraint_pauses_grow_to_a_bound_and_are_forgotten() {
     assert!(!restraints.allow(PAYER, 1, height));
     restraints.record(height.plus(RESTRAINT_MEMORY_BLOCKS), &[], &[]);
     assert!(restraints.allow(PAYER, 1_000_000, height));
-}
-
-/// Adds transfers of `sender` for as long as a full queue of `capacity` owes it a place.
-fn places_owed(senders: &mut Senders, sender: impl Fn(u32) -> AccountId, capacity: u64) -> usize {
-    let take = |&number: &u32| {
-        let is_owed = senders.is_owed_a_place(senders.of(sender(number)), capacity);
-        if is_owed {
-            senders.add(sender(number), Amount(1), Height(1));
-        }
-        is_owed
-    };
-    (0..).take_while(take).count()
-}
-
-#[test]
-fn a_hot_sender_that_fills_the_queue_leaves_riders_and_other_hot_senders_their_parts() {
-    let mut senders = Senders::default();
-    (0..1000).for_each(|_| senders.add(PAYER, Amount(1), Height(1)));
-    assert_eq!(places_owed(&mut senders, |_| PAYER, 1000), 0);
-    assert_eq!(places_owed(&mut senders, |_| BANK, 1000), 250);
-    assert_eq!(places_owed(&mut senders, |number| AccountId(10 + number), 1000), 500);
-}
-
-#[test]
-fn riders_that_fill_the_queue_leave_a_hot_sender_its_part_until_it_cools() {
-    let mut senders = Senders::default();
-    (0..HOT_TRANSFERS_MIN).for_each(|_| senders.add(PAYER, Amount(1), Height(1)));
-    (0..HOT_TRANSFERS_MIN).for_each(|_| senders.remove(PAYER, Amount(1)));
-    (10..1010).for_each(|number| senders.add(AccountId(number), Amount(1), Height(1)));
-    senders.cool(Height(2));
-    assert_eq!(places_owed(&mut senders, |_| BANK, 1000), 0);
-    assert_eq!(places_owed(&mut senders, |_| PAYER, 1000), 500);
-    senders.cool(Height(2 + HOT_MEMORY_BLOCKS));
-    (0..500).for_each(|_| senders.remove(PAYER, Amount(1)));
-    assert_eq!(places_owed(&mut senders, |_| PAYER, 1000), 0);
 }

@@ -4,7 +4,7 @@ use std::{future::ready, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::RngExt;
-use tollway_node::gateway::{Gateway, Rejection, Source};
+use tollway_node::gateway::{Caller, Gateway, Rejection, Source};
 use tollway_protocol::{
     AccountId, Amount, Code, Payee, SecretKey, SignedTransfer, Transfer, TransferId,
     stream::{Event, Refusal, Row},
@@ -232,7 +232,10 @@ impl Request {
         let (transfers, wait) = (self.rows.iter().map(|row| row.1).collect(), self.world.wait());
         self.hear_status(&gateway);
         let events = match call {
-            Call::Submit => gateway.submit(Source(self.began % 64), transfers, wait).await,
+            Call::Submit => {
+                let caller = Caller { source: Source(self.began % 64), port: 0 };
+                gateway.submit(caller, transfers, wait).await
+            }
             Call::LookUp => gateway.look_up(transfers, wait).await,
         };
         let mut events = match events {

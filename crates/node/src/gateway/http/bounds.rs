@@ -16,7 +16,7 @@ use super::{
     allowance::{Allowance, Share},
 };
 use crate::{
-    gateway::{Rejection, Source},
+    gateway::{Caller, Rejection, Source},
     limits::{
         BODIES_BYTES_MAX, DOWNLOADS_MAX, LOOKED_UP_TRANSFERS_MAX, READS_MAX, UNSENT_BYTES_MAX,
         WAITING_REQUESTS_MAX, WAITING_TRANSFERS_MAX,
@@ -54,11 +54,17 @@ impl Api {
     }
 }
 
+impl Caller {
+    pub(super) fn of(request: &Parts) -> Self {
+        request.extensions.get().copied().unwrap_or_default()
+    }
+}
+
 impl<S: Sync> FromRequestParts<S> for Source {
     type Rejection = Infallible;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
-        Ok(parts.extensions.get().copied().unwrap_or_default())
+        Ok(Caller::of(parts).source)
     }
 }
 

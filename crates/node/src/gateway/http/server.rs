@@ -24,7 +24,7 @@ use tower_service::Service;
 
 use super::{Tls, allowance::Allowance};
 use crate::{
-    gateway::Source,
+    gateway::Caller,
     limits::{
         ACCEPT_PAUSE, CONNECTION_IDLE_MAX, CONNECTION_WINDOW_BYTES, CONNECTIONS_MAX,
         HEAD_BYTES_MAX, HEAD_TIMEOUT, STREAM_WINDOW_BYTES, STREAMS_MAX, WAIT_GRACE,
@@ -39,10 +39,10 @@ pub async fn serve(router: Router, listener: TcpListener, tls: Option<Tls>) {
         tokio::select! {
             accepted = listener.accept() => match accepted {
                 Ok((socket, address)) => {
-                    let source = address.ip().into();
+                    let caller = Caller::from(address);
                     // One too many is closed at once, so that its client turns to another node.
-                    let Some(place) = places.take(source, 1) else { continue };
-                    let connection = greet(socket, source, router.clone(), tls.clone());
+                    let Some(place) = places.take(caller.source, 1) else { continue };
+                    let connection = greet(socket, caller, router.clone(), tls.clone());
                     connections.spawn(async move { (connection.await, place) });
                 }
                 Err(error) => {
@@ -57,30 +57,30 @@ pub async fn serve(router: Router, listener: TcpListener, tls: Option<Tls>) {
 
 async fn greet(
     socket: TcpStream,
-    source: Source,
+    caller: Caller,
     router: Router,
     tls: Option<Tls>,
 ) -> io::Result<()> {
     socket.set_nodelay(true)?;
     match tls {
         Some(Tls(acceptor)) => {
-            converse(timeout(HEAD_TIMEOUT, acceptor.accept(socket)).await??, source, router).await;
+            converse(timeout(HEAD_TIMEOUT, acceptor.accept(socket)).await??, caller, router).await;
         }
-        None => converse(socket, source, router).await,
+        None => converse(socket, caller, router).await,
     }
     Ok(())
 }
 
 async fn converse(
     socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-    source: Source,
+    caller: Caller,
     router: Router,
 ) {
     let was_asked = Arc::new(AtomicBool::new(false));
     let asked = was_asked.clone();
     let service = service_fn(move |mut request: Request<Incoming>| {
         asked.store(true, Ordering::Relaxed);
-        request.extensions_mut().insert(source);
+        request.extensions_mut().insert(caller);
         router.clone().call(request)
     });
     let builder = protocols();

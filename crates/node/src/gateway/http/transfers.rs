@@ -24,7 +24,7 @@ use super::{
     problem::{Problems, malformed},
 };
 use crate::{
-    gateway::{Events, Gateway, Rejection, Source, intake::check_length},
+    gateway::{Caller, Events, Gateway, Rejection, Source, intake::check_length},
     limits::{BODY_TIMEOUT, JSON_BYTES_MAX},
 };
 
@@ -40,7 +40,7 @@ const BINARY_BYTES_MAX: usize = 64 + SUBMISSION_TRANSFERS_MAX * TRANSFER_BYTES_M
 )]
 pub(super) async fn submit(State(api): State<Api>, posted: Posted) -> Result<Response, Rejection> {
     let reply = posted.reply(&api, &api.bounds.submitted_transfers)?;
-    let events = api.gateway.submit(posted.source, posted.transfers, posted.wait).await?;
+    let events = api.gateway.submit(posted.caller, posted.transfers, posted.wait).await?;
     Ok(reply.tell(&api.gateway, events).await)
 }
 
@@ -61,7 +61,7 @@ pub(super) async fn certificates(
 }
 
 pub(super) struct Posted {
-    source: Source,
+    caller: Caller,
     transfers: Vec<SignedTransfer>,
     wait: Duration,
     is_binary: bool,
@@ -76,8 +76,8 @@ struct Reply {
 impl Posted {
     fn reply(&self, api: &Api, transfers: &Allowance) -> Result<Reply, Rejection> {
         let _shares = [
-            api.take(&api.bounds.waiting_requests, self.source, 1)?,
-            api.take(transfers, self.source, self.transfers.len())?,
+            api.take(&api.bounds.waiting_requests, self.caller.source, 1)?,
+            api.take(transfers, self.caller.source, self.transfers.len())?,
         ];
         Ok(Reply { json: (!self.is_binary).then(|| self.transfers.clone()), _shares })
     }
@@ -89,13 +89,14 @@ impl FromRequest<Api> for Posted {
     async fn from_request(request: Request, api: &Api) -> Result<Self, Rejection> {
         let (mut head, body) = request.into_parts();
         let Parameters(Wait { wait_ms }) = Parameters::from_request_parts(&mut head, api).await?;
-        let Ok(source) = Source::from_request_parts(&mut head, api).await;
+        let caller = Caller::of(&head);
         let content_type = head.headers.get(CONTENT_TYPE).map(|value| value.as_bytes());
         let is_binary =
             content_type.is_some_and(|t| t.starts_with(stream::CONTENT_TYPE.as_bytes()));
 
         let limit = if is_binary { BINARY_BYTES_MAX } else { JSON_BYTES_MAX };
-        let bytes = tokio::time::timeout(BODY_TIMEOUT, receive(api, source, body, limit)).await;
+        let bytes =
+            tokio::time::timeout(BODY_TIMEOUT, receive(api, caller.source, body, limit)).await;
         let bytes = bytes.map_err(|_| malformed("the body came too slowly"))??;
         let stream::Submission { network, transfers } = parse(&bytes, is_binary)?;
         let ours = api.gateway.node.network.id();
@@ -104,7 +105,7 @@ impl FromRequest<Api> for Posted {
         }
         check_length(&transfers)?;
         let wait = Duration::from_millis(wait_ms.unwrap_or(WAIT_DEFAULT_MS).min(WAIT_MAX_MS));
-        Ok(Self { source, transfers, wait, is_binary })
+        Ok(Self { caller, transfers, wait, is_binary })
     }
 }
 

@@ -1,0 +1,25 @@
+//! Who is asking, as far as a node can tell.
+
+use std::net::{IpAddr, SocketAddr};
+
+/// Where a request came from, as far as the sender cannot cheaply change it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Source(pub u64);
+
+/// One connection. Tills behind one router share a source, and differ in this.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Caller {
+    pub source: Source,
+    pub port: u16,
+}
+
+impl From<SocketAddr> for Caller {
+    fn from(address: SocketAddr) -> Self {
+        let source = match address.ip().to_canonical() {
+            IpAddr::V4(address) => address.to_bits().into(),
+            // One subscriber holds all of the low half.
+            IpAddr::V6(address) => (address.to_bits() >> u64::BITS) as u64,
+        };
+        Self { source: Source(source), port: address.port() }
+    }
+}
