@@ -53,7 +53,7 @@ async fn every_kind_of_row_gets_its_answer() {
     for repeat in [3, 13] {
         assert_eq!(answer(repeat).outcome.position(), answer(2).outcome.position());
     }
-    assert!(trial.refusals("self_transfer").await > 0, "invalid rows should be sent for real");
+    assert!(trial.site.refusals("self_transfer").await > 0, "invalid rows should be sent for real");
     assert_eq!(trial.ledger.balances, [1004, 798, 1699, 499, 1000, 1000, 1000, 1000, 0, 0]);
 }
 

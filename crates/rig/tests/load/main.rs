@@ -1,6 +1,7 @@
 //! Loads on networks of real processes, with every answer audited.
 
 mod answers;
+mod fairness;
 mod overload;
 mod reserve;
 mod tampering;

@@ -23,7 +23,7 @@ const SERVICE: u32 = 1;
 async fn overload(funding: &Funding, rows: impl IntoIterator<Item = Row>) -> Trial {
     let setup = Setup { burn_us: BURN_US, ..Setup::default() };
     let trial = Trial::run(&setup, funding, rows).await;
-    assert!(trial.refusals("overloaded").await > 0, "nothing was refused");
+    assert!(trial.site.refusals("overloaded").await > 0, "nothing was refused");
 
     // The middle of the flood: between a quarter and three quarters of all transfers were ordered.
     let ledger = &trial.ledger;

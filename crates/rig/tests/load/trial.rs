@@ -82,6 +82,16 @@ impl Site {
         }
     }
 
+    /// How many transfers the gateways say that they refused for this reason.
+    pub async fn refusals(&self, code: &str) -> u64 {
+        let series = format!("tollway_gateway_refused_total{{code=\"{code}\"}}");
+        let mut total = 0;
+        for node in self.network.started() {
+            total += self.network.probe(node).count(&series).await.unwrap();
+        }
+        total
+    }
+
     pub fn faults_tolerated(&self) -> usize {
         (self.network.started().count() - 1) / 3
     }
@@ -131,16 +141,6 @@ impl Trial {
         audit::pair(&trace, Shard::WHOLE, written, |row, answer| answers.push((row, answer)))
             .unwrap();
         Self { answers, report, ledger, reads, site }
-    }
-
-    /// How many transfers the gateways say that they refused for this reason.
-    pub async fn refusals(&self, code: &str) -> u64 {
-        let series = format!("tollway_gateway_refused_total{{code=\"{code}\"}}");
-        let mut total = 0;
-        for node in self.site.network.started() {
-            total += self.site.network.probe(node).count(&series).await.unwrap();
-        }
-        total
     }
 }
 

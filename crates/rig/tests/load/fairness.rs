@@ -1,0 +1,123 @@
+//! The second half of P6: a client that asks for little gets it, however much others have waiting.
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::{Duration, SystemTime},
+};
+
+use futures::future::join_all;
+use tokio::{task::JoinSet, time::sleep};
+use tollway_client::{Client, Outcome, Policy};
+use tollway_protocol::{AccountId, Amount, Payee, SignedTransfer, Transfer, test_seed::TestSeed};
+use tollway_rig::{funding::Funding, local::Setup};
+
+use crate::trial::Site;
+
+/// Two threads execute about 2,000 a second at most.
+const BURN_US: u64 = 1000;
+const ACCOUNTS: u32 = 100_000;
+
+/// The senders of each bulk client: three crowds of riders, and one hot sender.
+const CROWDS: [Range<u32>; 4] = [10_000..40_000, 40_000..70_000, 70_000..ACCOUNTS, 1..2];
+/// What each keeps waiting. Together it is over 30 s of work.
+const BACKLOG: usize = 16_000;
+const HANDFUL: usize = 250;
+
+const RIDERS: Range<u32> = 100..140;
+const FARE_INTERVAL: Duration = Duration::from_millis(250);
+/// As long as P6 lets a sender be kept out.
+const FARE_LIFE: Duration = Duration::from_secs(10);
+
+/// A client with connections of its own. All come from one address.
+struct Payer {
+    client: Client,
+    seed: TestSeed,
+}
+
+struct Flood {
+    payer: Payer,
+    waiting: AtomicUsize,
+    ordered: AtomicUsize,
+}
+
+impl Payer {
+    fn new(site: &Site) -> Self {
+        let folder = site.network.folder();
+        let client = Client::new(Arc::new(folder.network().unwrap()), folder.apis()).unwrap();
+        Self { client, seed: folder.seed().unwrap() }
+    }
+
+    fn fare(&self, from: u32, life: Duration) -> SignedTransfer {
+        let terms = self.client.terms(AccountId(from), Payee::Account(AccountId(2)), Amount(1));
+        let terms = Transfer { expires_at: (SystemTime::now() + life).into(), ..terms };
+        terms.sign(self.client.network(), &self.seed.account_key(terms.from))
+    }
+}
+
+impl Flood {
+    fn new(site: &Site) -> Arc<Self> {
+        Arc::new(Self { payer: Payer::new(site), waiting: 0.into(), ordered: 0.into() })
+    }
+
+    /// Sends another transfer for each that gets an outcome. They outlive the small client's fares.
+    async fn run(self: Arc<Self>, senders: Range<u32>) {
+        let policy = Policy { capacity: BACKLOG, ..Policy::default() };
+        let (intake, mut outcomes) = self.payer.client.pipeline(policy);
+        let mut fares = senders.cycle().map(|from| (0, self.payer.fare(from, 5 * FARE_LIFE)));
+        let send = async {
+            loop {
+                self.waiting.fetch_add(HANDFUL, Relaxed);
+                intake.send(fares.by_ref().take(HANDFUL)).await;
+            }
+        };
+        let count = async {
+            while let Some(delivered) = outcomes.next().await {
+                let ordered = delivered.iter().filter(|it| it.outcome.position().is_some());
+                self.ordered.fetch_add(ordered.count(), Relaxed);
+                self.waiting.fetch_sub(delivered.len(), Relaxed);
+            }
+        };
+        tokio::join!(send, count);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backlog_from_bulk_clients_does_not_crowd_out_single_fares() {
+    let setup = Setup { burn_us: BURN_US, ..Setup::default() };
+    let site = Site::launch(&setup, &Funding::uniform(ACCOUNTS, 1_000_000_000)).await;
+    let floods = CROWDS.map(|_| Flood::new(&site));
+    let _tasks: JoinSet<_> =
+        floods.iter().zip(CROWDS).map(|(flood, senders)| flood.clone().run(senders)).collect();
+    let waiting = || floods.iter().map(|flood| flood.waiting.load(Relaxed)).sum::<usize>();
+    let ordered = || floods.each_ref().map(|flood| flood.ordered.load(Relaxed));
+    let is_swamped =
+        async || waiting() >= CROWDS.len() * BACKLOG && site.refusals("overloaded").await > 0;
+    site.network.until("the backlog has built up", is_swamped).await.unwrap();
+
+    let till = Payer::new(&site);
+    let pay = async |rider: u32| {
+        sleep(FARE_INTERVAL * (rider - RIDERS.start)).await;
+        let (ahead, fare) = (waiting(), till.fare(rider, FARE_LIFE));
+        (ahead, till.client.deliver(&[fare], 3 * FARE_LIFE).await.remove(0))
+    };
+    let in_one_life = async {
+        let before = ordered();
+        sleep(FARE_LIFE).await;
+        Vec::from_iter(ordered().into_iter().zip(before).map(|(now, before)| now - before))
+    };
+    let (fares, shares) = tokio::join!(join_all(RIDERS.map(pay)), in_one_life);
+    let (aheads, mut outcomes): (Vec<_>, Vec<Outcome>) = fares.into_iter().unzip();
+    site.network.ensure_alive().unwrap();
+
+    // Served in turn, no fare would have lived to reach the head of the line.
+    let ahead = aheads.into_iter().min().unwrap();
+    println!("at least {ahead} waited, and the bulk clients got {shares:?} in a fare's life");
+    assert!(ahead > shares.iter().sum(), "the overload was not real");
+    outcomes.retain(|outcome| outcome.position().is_none());
+    assert!(outcomes.is_empty(), "{} of {} fares: {outcomes:?}", outcomes.len(), RIDERS.len());
+    assert!(!shares.contains(&0), "a bulk client was starved");
+}
