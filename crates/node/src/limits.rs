@@ -136,8 +136,14 @@ pub const STORE_OPEN_ATTEMPTS: usize = 10;
 /// The pause between those attempts.
 pub const STORE_OPEN_PAUSE: Duration = Duration::from_millis(500);
 
-/// Searches for transfers at once.
-pub const STORE_SEARCHES_MAX: usize = 4;
+/// Requests in line for a search.
+pub const STORE_INQUIRIES_MAX: usize = 1024;
+
+/// A search takes in no further request once it is for this many transfers.
+pub const STORE_SEARCHED_TRANSFERS: usize = 16_384;
+
+/// The longest rest after a search. A longer search was waiting for the disk, not using a core.
+pub const STORE_SEARCH_REST_MAX: Duration = Duration::from_millis(100);
 
 /// The blocks that one search looks into at once.
 pub const STORE_SEARCHED_BLOCKS_MAX: usize = 8;

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tollway_protocol::{
-    Batch, Block, Code, Entry, Finality, Height, Inclusion, SignedTransfer, Timestamp, Transfer,
+    Batch, Block, Code, Entry, Finality, Height, Inclusion, SignedTransfer, Transfer,
 };
 
 use crate::{
@@ -104,11 +104,7 @@ impl History {
     /// It is final once the unbroken history reaches a block later than the transfer's expiry.
     pub async fn search(&self, transfers: &[Transfer]) -> Vec<Option<Search>> {
         // Read before the search, so that the search takes in every block up to this one.
-        let top = match self.store.history() {
-            Some(kept) => self.store.header(*kept.end()).await,
-            None => None,
-        };
-        let reach = top.map_or(Timestamp(0), |(header, _)| header.time);
+        let reach = self.store.history_reach().unwrap_or_default();
         let is_final =
             |(transfer, found): (&Transfer, Search)| (transfer.expires_at < reach).then_some(found);
         transfers.iter().zip(self.store.find_all(transfers).await).map(is_final).collect()

@@ -33,36 +33,13 @@ pub enum Search {
 }
 
 impl Store {
-    /// Looks for the transfer's sender and id in the blocks whose time fits its expiry.
-    pub async fn find(&self, transfer: &Transfer) -> Search {
-        self.find_all(&[*transfer]).await[0]
-    }
-
-    /// [`Self::find`] for each transfer. Those that expire close together share their reads.
-    pub async fn find_all(&self, transfers: &[Transfer]) -> Vec<Search> {
-        let mut groups = BTreeMap::<u64, (Vec<usize>, Vec<Transfer>)>::new();
-        let lifetime_ms = self.log.network.rules().lifetime_max_ms.max(1);
-        for (number, transfer) in transfers.iter().enumerate() {
-            let (numbers, group) = groups.entry(transfer.expires_at.0 / lifetime_ms).or_default();
-            numbers.push(number);
-            group.push(*transfer);
-        }
-        let mut answers = vec![Search::Pruned; transfers.len()];
-        for (numbers, group) in groups.into_values() {
-            let _turn = self.log.searches.acquire().await;
-            for (number, answer) in numbers.into_iter().zip(self.find_group(&group).await) {
-                answers[number] = answer;
-            }
-        }
-        answers
-    }
-
     /// The times of the blocks that could hold the transfer.
     fn lifetime(&self, transfer: &Transfer) -> RangeInclusive<Timestamp> {
         transfer.expires_at.minus(self.log.network.rules().lifetime_max())..=transfer.expires_at
     }
 
-    async fn find_group(&self, group: &[Transfer]) -> Vec<Search> {
+    /// The transfers should expire close together, since every block between is looked into.
+    pub(super) async fn find_group(&self, group: &[Transfer]) -> Vec<Search> {
         let times = group.iter().map(|transfer| self.lifetime(transfer));
         let span = |a: RangeInclusive<Timestamp>, b: RangeInclusive<Timestamp>| {
             *a.start().min(b.start())..=*a.end().max(b.end())
@@ -158,7 +135,7 @@ impl Store {
             let entries = entries.iter().map(|&entry| &contents.outline.entries[entry as usize]);
             Some(sightings(entries.zip(&batches), &wanted))
         };
-        self.log.host.compute(Priority::Background, search).await
+        self.log.host.compute(Priority::Intake, search).await
     }
 
     /// For a block whose table is missing or damaged. It gets a new one.

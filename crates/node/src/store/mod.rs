@@ -23,6 +23,7 @@ mod open;
 mod read;
 mod recent;
 mod record;
+mod searches;
 mod segment;
 mod staging;
 mod state;
@@ -45,6 +46,7 @@ use self::{
     metrics::Metrics,
     note::Commit,
     open::OpenError,
+    searches::Inquiry,
     state::State,
     writer::{Job, Writer},
 };
@@ -52,7 +54,7 @@ use crate::{
     Host, Runtime,
     disk::{self, Disk, DiskError},
     limits::{
-        STORE_DESCENDANTS_MAX, STORE_JOBS_MAX, STORE_READS_MAX, STORE_SEARCHES_MAX,
+        STORE_DESCENDANTS_MAX, STORE_INQUIRIES_MAX, STORE_JOBS_MAX, STORE_READS_MAX,
         STORE_SEGMENT_BYTES, STORE_STAGED_WRITE_BYTES, STORE_UNFINGERPRINTED_MAX,
     },
 };
@@ -64,6 +66,7 @@ pub struct Store {
     log: Arc<Log>,
     jobs: mpsc::Sender<Job>,
     unfingerprinted: mpsc::Sender<Arc<Block>>,
+    inquiries: mpsc::Sender<Inquiry>,
 }
 
 /// What the handles share with the store's own tasks.
@@ -76,7 +79,6 @@ struct Log {
     state: Mutex<State>,
     /// Turns at reading batches, which bound the memory that reads take.
     reads: Semaphore,
-    searches: Semaphore,
 }
 
 /// The limits that tests shrink, to reach every path with few bytes.
@@ -123,14 +125,16 @@ impl Store {
             metrics: Metrics::new(&host),
             state: Mutex::new(State::new(sizes.staged_write_bytes)),
             reads: Semaphore::new(STORE_READS_MAX),
-            searches: Semaphore::new(STORE_SEARCHES_MAX),
         });
         log.load(names).await?;
         let (jobs, queue) = mpsc::channel(STORE_JOBS_MAX);
         Writer::start(log.clone(), queue, next_number).await?;
         let (unfingerprinted, blocks) = mpsc::channel(STORE_UNFINGERPRINTED_MAX);
         host.spawn("store_fingerprints", find::fingerprint(host.clone(), blocks, jobs.clone()));
-        Ok(Self { log, jobs, unfingerprinted })
+        let (inquiries, inbox) = mpsc::channel(STORE_INQUIRIES_MAX);
+        let store = Self { log, jobs, unfingerprinted, inquiries };
+        host.spawn("store_searches", store.clone().answer_inquiries(inbox));
+        Ok(store)
     }
 
     /// A hint that the batch will be in a block. Writing it now shortens that [`Self::put`].
@@ -195,6 +199,12 @@ impl Store {
     /// The highest unbroken run of heights whose block and commit are both kept.
     pub fn history(&self) -> Option<RangeInclusive<Height>> {
         self.log.state.lock().index.history()
+    }
+
+    /// The time of the last block of [`Self::history`].
+    pub fn history_reach(&self) -> Option<Timestamp> {
+        let index = &self.log.state.lock().index;
+        Some(index.committed(*index.history()?.end())?.time)
     }
 
     /// The first kept height whose block's time is `time` or later.

@@ -1,0 +1,78 @@
+//! Has searches take turns, and share their reads.
+//!
+//! A search reads the tables of a whole lifetime of blocks, and little more for ten thousand
+//! transfers than for fifty. Anyone may ask for one, and after an outage everyone does. So one task
+//! makes them all, each time for whoever is waiting.
+
+use std::collections::BTreeMap;
+
+use tokio::sync::{mpsc, oneshot};
+use tollway_protocol::Transfer;
+
+use super::{Search, Store};
+use crate::limits::{STORE_SEARCH_REST_MAX, STORE_SEARCHED_TRANSFERS};
+
+/// Transfers that expire in the same period, which is as long as the longest lifetime.
+pub struct Inquiry {
+    period: u64,
+    transfers: Vec<Transfer>,
+    answers: oneshot::Sender<Vec<Search>>,
+}
+
+impl Store {
+    /// Looks for the transfer's sender and id in the blocks whose time fits its expiry.
+    pub async fn find(&self, transfer: &Transfer) -> Search {
+        self.find_all(&[*transfer]).await[0]
+    }
+
+    /// [`Self::find`] for each transfer.
+    pub async fn find_all(&self, transfers: &[Transfer]) -> Vec<Search> {
+        let mut periods = BTreeMap::<u64, (Vec<usize>, Vec<Transfer>)>::new();
+        let lifetime_ms = self.log.network.rules().lifetime_max_ms.max(1);
+        for (number, transfer) in transfers.iter().enumerate() {
+            let (numbers, group) = periods.entry(transfer.expires_at.0 / lifetime_ms).or_default();
+            numbers.push(number);
+            group.push(*transfer);
+        }
+        let mut found = vec![Search::Pruned; transfers.len()];
+        // One period at a time, so that asking about many keeps nobody else waiting.
+        for (period, (numbers, transfers)) in periods {
+            let (answers, answered) = oneshot::channel();
+            let _ = self.inquiries.send(Inquiry { period, transfers, answers }).await;
+            // The node is stopping, and no answer is better than a wrong one.
+            let Ok(answers) = answered.await else { return std::future::pending().await };
+            numbers.into_iter().zip(answers).for_each(|(number, answer)| found[number] = answer);
+        }
+        found
+    }
+
+    pub(super) async fn answer_inquiries(self, mut inbox: mpsc::Receiver<Inquiry>) {
+        while let Some(first) = inbox.recv().await {
+            let (mut periods, mut transfers) = (BTreeMap::<u64, Vec<Inquiry>>::new(), 0);
+            let mut next = Some(first);
+            while let Some(inquiry) = next.take() {
+                if !inquiry.answers.is_closed() {
+                    transfers += inquiry.transfers.len();
+                    periods.entry(inquiry.period).or_default().push(inquiry);
+                }
+                if transfers < STORE_SEARCHED_TRANSFERS {
+                    next = inbox.try_recv().ok();
+                }
+            }
+            for inquiries in periods.into_values() {
+                self.answer_together(inquiries).await;
+            }
+        }
+    }
+
+    /// Rests for as long again, which gathers the next ones and leaves the core to the chain.
+    async fn answer_together(&self, inquiries: Vec<Inquiry>) {
+        let started = self.log.host.clock();
+        let all: Vec<_> = inquiries.iter().flat_map(|it| &it.transfers).copied().collect();
+        let mut found = self.find_group(&all).await.into_iter();
+        for Inquiry { transfers, answers, .. } in inquiries {
+            let _ = answers.send(found.by_ref().take(transfers.len()).collect());
+        }
+        self.log.host.sleep(self.log.host.since(started).min(STORE_SEARCH_REST_MAX)).await;
+    }
+}
