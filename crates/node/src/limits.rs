@@ -74,6 +74,9 @@ pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// Threads that serve sockets and timers. Computing is done elsewhere, and more would only spin.
 pub const SOCKET_THREADS_MAX: usize = 8;
 
+/// Threads that wait for the disk. Each keeps some megabytes, and short of cores a node starts more.
+pub const DISK_THREADS_MAX: usize = 64;
+
 /// A node with no more cores than this is taken to be short of memory too.
 pub const SMALL_NODE_THREADS: usize = 2;
 

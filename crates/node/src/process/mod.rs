@@ -87,6 +87,7 @@ pub fn run(
     let runtime = runtime::Config::new()
         .with_storage_directory(&data)
         .with_worker_threads(threads.clamp(2, limits::SOCKET_THREADS_MAX))
+        .with_max_blocking_threads(limits::DISK_THREADS_MAX)
         .with_tcp_nodelay(Some(true))
         .with_connect_timeout(limits::CONNECT_TIMEOUT)
         .with_read_write_timeout(limits::CONNECTION_SILENCE);
