@@ -10,7 +10,7 @@ use tollway_protocol::{
 };
 
 use crate::{
-    Error, Intake, Node, Outcome, Outcomes, Policy, Tag,
+    Error, Intake, Node, Outcome, Outcomes, Policy,
     courier::{Errand, Handle},
     verifier::Verifier,
 };
@@ -90,7 +90,7 @@ impl Client {
     ) -> Vec<Outcome> {
         let courier = self.courier.get_or_init(|| Handle::start(self, Policy::default()));
         let (intake, mut outcomes) = Intake::open(courier.clone(), errand, timeout);
-        let send = async move { intake.send((0 as Tag..).zip(transfers.iter().copied())).await };
+        let send = async move { intake.send((0..).zip(transfers.iter().copied())).await };
         let unknown = Outcome::Unknown { last_refusal: None, always_refused: false };
         let mut results = vec![unknown; transfers.len()];
         let receive = async {

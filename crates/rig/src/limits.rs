@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+// Loads and their audits
+
 /// Rows due within one tick leave together, so a tick is the most that batching adds to a wait.
 pub const TICK_US: u64 = 2000;
 
@@ -57,6 +59,8 @@ pub const UNREAD_MAX_MS: u64 = 100;
 /// Examples that an audit keeps of each kind of wrong answer.
 pub const EXAMPLES_MAX: usize = 5;
 
+// The checker
+
 /// A funded transfer that is offered through this much calm, and never ordered, was starved.
 pub const STARVATION: Duration = Duration::from_secs(10);
 
@@ -65,6 +69,8 @@ pub const STATUS_GAP_MAX: Duration = Duration::from_secs(1);
 
 /// How long after a node says that it has stopped voting a vote decided earlier may still leave.
 pub const VOTE_IN_FLIGHT_MAX: Duration = Duration::from_secs(2);
+
+// Tapped nodes and fault runs
 
 /// How often a tapped node reads its controls and its own status, and a fault run takes a step.
 pub const CONTROL_POLL: Duration = Duration::from_millis(20);
@@ -77,6 +83,8 @@ pub const HEADER_LOOKS_MAX: usize = 100;
 
 /// How long a fault run waits for a recovering node's status before it takes its next step.
 pub const HEALTH_PATIENCE: Duration = Duration::from_millis(50);
+
+// Recordings
 
 /// How often a recording's riders send, its awkward clients try, and an account opens.
 pub const RECORDING_TICK: Duration = Duration::from_millis(10);
@@ -111,6 +119,8 @@ pub const COPIES_COMPARED: usize = 10;
 
 /// How long after the last outcome the nodes have to catch up.
 pub const CONVERGENCE: Duration = Duration::from_secs(120);
+
+// Liars
 
 /// The recent batches that a liar keeps, to make other blocks and batches of.
 pub const LIAR_BATCH_BYTES_MAX: usize = 128 << 20;

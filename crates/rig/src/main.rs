@@ -10,7 +10,7 @@ use tollway_rig::{
     faults::Faults,
     folder::{Folder, write_json},
     load,
-    plot::Plot,
+    plot::Picture,
     probe::Probe,
     record::{Check, Record},
     report::{self, REPORT_FILE, Report, Window},
@@ -61,7 +61,7 @@ enum Command {
     Simulate(Simulate),
     /// Draw reports as SVG.
     #[command(subcommand)]
-    Plot(Plot),
+    Plot(Picture),
     /// Run a fresh local network under load and a seed's faults, and check every promise.
     Faults(Faults),
     /// Drive clients against a running network, and write down all that they send and hear.
@@ -147,7 +147,7 @@ impl Command {
                 println!("{report}");
                 out.map_or(Ok(()), |out| write_json(&out, &report))
             }
-            Self::Plot(plot) => plot.draw(),
+            Self::Plot(picture) => picture.draw(),
             Self::Faults(faults) => faults.run().await,
             Self::Record(record) => record.run().await,
             Self::Check(check) => check.run(),

@@ -18,7 +18,7 @@ const COLOURS: [RGBColor; 2] = [RGBColor(0, 114, 178), RGBColor(213, 94, 0)];
 const LATENCY_SHOWN_MAX_MS: f64 = 2000.0;
 
 #[derive(Debug, clap::Subcommand)]
-pub enum Plot {
+pub enum Picture {
     /// The wait against the rate offered, one point a report.
     Latency {
         #[arg(required = true)]
@@ -36,7 +36,7 @@ pub enum Plot {
 
 type Series = (String, Vec<(f64, f64)>);
 
-impl Plot {
+impl Picture {
     pub fn draw(&self) -> Result<()> {
         match self {
             Self::Latency { reports, out } => {

@@ -4,9 +4,11 @@ use parking_lot::Mutex;
 use tollway_rig::simulate::simulate;
 
 /// `journal/bugs.md` and `journal/simulation.md` say what each showed.
+#[rustfmt::skip]
 const ONCE_FAILED: &[u64] = &[
     // Blocks that were committed by a descendant could not be found after a power cut.
-    286, 618, 742, 1098, 1426, 1736, 2476, // With k = 0, a node that lagged took submissions.
+    286, 618, 742, 1098, 1426, 1736, 2476,
+    // With k = 0, a node that lagged took submissions.
     2675, 4268,
     // Snapshots were dropped while a node waited for silent peers to offer theirs.
     3203,
@@ -15,7 +17,8 @@ const ONCE_FAILED: &[u64] = &[
     // A peer that voted but answered nothing made catching up slower than the chain.
     4486, 5561,
     // Data was lost before some validator had first voted, which makes more than f faulty.
-    723, 1165, 1351, 2417, 2656, // The simulation's own clients and observers were too slow.
+    723, 1165, 1351, 2417, 2656,
+    // The simulation's own clients and observers were too slow.
     3239, 3730, 4170, 4317, 5154, 5222, 5476, 14540,
 ];
 

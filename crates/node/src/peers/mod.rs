@@ -15,13 +15,15 @@ use std::{
 use bytes::Bytes;
 use commonware_macros::select;
 use futures::{StreamExt, stream::FuturesUnordered};
-pub use link::{Channel, Directory, Inbox, Link, Outbox, PeerId, To, bridge};
-pub use message::{Numbered, Request, Response, SnapshotRequest, Testimony};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
 use tollway_protocol::{Timestamp, decode, encode};
 
+pub use self::{
+    link::{Channel, Directory, Inbox, Link, Outbox, PeerId, To, bridge},
+    message::{Numbered, Request, Response, SnapshotRequest, Testimony},
+};
 use crate::{Host, limits};
 
 #[derive(Clone)]
