@@ -29,6 +29,10 @@ waits for a finalization of view 2, and nobody starts. Options, weighed but not 
   cut would fence every validator at once. So flipped bits are caught by what is missing: by the
   witnesses, or by a vote whose certificate is gone. A test flips bits across each file and finds none
   that loses a vote unnoticed while the peers are up.
+- That was not enough. In `faults --seed 1` a muted validator lost the file of its last view, no peer had
+  heard the vote in it, and it signed another. So the last vote sent is also copied to a file of its own,
+  after the journal's sync and with no sync of its own, and a journal that lacks it is condemned. A synced
+  copy would put a second sync before every vote, and still not show a whole disk to be old.
 - Removing a journal takes many unlinks, and half a journal looks like a whole one. A mark is made
   durable first.
 - Considered and dropped: make intact validators wait for c + 2 too, for a few seconds at most. It

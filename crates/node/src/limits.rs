@@ -266,6 +266,9 @@ pub const VIEWS_RETAINED: u64 = 8;
 pub const ENGINE_MAILBOX: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 pub const JOURNAL_BUFFER_BYTES: NonZeroUsize = NonZeroUsize::new(16 << 10).unwrap();
 
+/// How much is read of the copy of the last vote. Any vote is far shorter.
+pub const LAST_VOTE_BYTES_MAX: usize = 1024;
+
 /// Uncommitted blocks without children that stay in memory, besides the newest.
 pub const DEAD_ENDS_MAX: usize = 3;
 

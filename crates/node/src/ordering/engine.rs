@@ -19,7 +19,7 @@ use tollway_protocol::VoteScheme;
 
 use super::{
     Ordering,
-    fence::{BLANK_VIEWS, Journal},
+    fence::{BLANK_VIEWS, Journal, last_vote},
     transport::{Complaints, channel},
 };
 use crate::{
@@ -77,7 +77,10 @@ impl Ordering {
         };
         let own = |name| channel(&self.peers, name, self.peers.take_inbox(name));
         let certificates = channel(&self.peers, Channel::Certificates, certificates);
-        Engine::new(context, config).start(own(Channel::Votes), certificates, own(Channel::Repairs))
+        let votes = own(Channel::Votes);
+        let (storage, sent) = (context.child("last_vote"), votes.0.last_sent.clone());
+        self.host.spawn("last_vote", last_vote::keep(storage, self.host.clone(), sent));
+        Engine::new(context, config).start(votes, certificates, own(Channel::Repairs))
     }
 
     /// Works on an answer for as long as the engine wants one. `None` declines to give any.

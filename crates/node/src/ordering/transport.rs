@@ -18,7 +18,7 @@ use tollway_protocol::{Finalization, VoteScheme};
 
 use super::Ordering;
 use crate::{
-    Priority, limits,
+    Priority, Watch, limits,
     peers::{Channel, Inbox, Peers, To},
 };
 
@@ -44,13 +44,15 @@ pub async fn overhear(ordering: &Ordering, certificates: &mut Inbox) {
 }
 
 pub fn channel(peers: &Peers, channel: Channel, inbox: Inbox) -> (Outgoing, Incoming) {
-    (Outgoing { peers: peers.clone(), channel }, Incoming { peers: peers.clone(), channel, inbox })
+    let outgoing = Outgoing { peers: peers.clone(), channel, last_sent: Watch::default() };
+    (outgoing, Incoming { peers: peers.clone(), channel, inbox })
 }
 
 #[derive(Clone)]
 pub struct Outgoing {
     peers: Peers,
     channel: Channel,
+    pub last_sent: Watch<Option<Bytes>>,
 }
 
 pub struct Addressed<'a> {
@@ -79,13 +81,15 @@ impl CheckedSender for Addressed<'_> {
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, _: bool) -> Unreliable<Feedback> {
-        let Outgoing { peers, channel } = self.outgoing;
+        let Outgoing { peers, channel, last_sent } = self.outgoing;
         let known = |key: &PublicKey| peers.directory().peer(key);
         let to = match self.recipients {
             Recipients::All => To::All,
             _ => To::Some(self.recipients().iter().filter_map(known).collect()),
         };
-        peers.send(to, *channel, Bytes::from(message.into().coalesce()));
+        let bytes = Bytes::from(message.into().coalesce());
+        last_sent.set(Some(bytes.clone()));
+        peers.send(to, *channel, bytes);
         Unreliable::new(Feedback::Ok)
     }
 }

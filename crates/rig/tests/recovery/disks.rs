@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
-use crate::trial::Trial;
+use crate::trial::{Trial, files_under};
 
 /// What a validator logs when it has found that it may have forgotten votes.
 const FENCED: &str = "signing nothing until";
@@ -44,6 +44,20 @@ async fn a_validator_on_an_old_copy_signs_nothing_in_views_that_are_still_open()
         Ok(fs::rename(copy, data)?)
     })
     .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_sees_for_itself_that_its_journal_has_lost_its_end() -> Result<()> {
+    let mut trial = Trial::begin(3, &[]).await?;
+    trial.certifies(15).await?;
+    trial.crash(0).await?;
+    let mut views = files_under(&trial.network.data_path(0).join("votes"))?;
+    views.sort();
+    views.iter().rev().take(4).try_for_each(fs::remove_file)?;
+    trial.network.start(0)?;
+    trial.logs(0, "it lacks the last vote that was sent").await?;
+    trial.is_needed(0).await?;
+    trial.audit().await
 }
 
 /// With validator 3 down, the chain stops where validator 0 last voted, and only a vote that

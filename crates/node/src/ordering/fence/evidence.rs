@@ -1,10 +1,10 @@
 //! The engine's votes and certificates, seen only as proof of who signed what in which view.
 
 use bytes::Bytes;
-use commonware_codec::{Copying, Decode, DecodeExt, Encode};
+use commonware_codec::{Copying, Decode, DecodeExt, Encode, ReadExt};
 use commonware_consensus::{
     Viewable,
-    simplex::types::{self, Attributable},
+    simplex::types::{self, Attributable, Vote},
     types::Participant,
 };
 use commonware_cryptography::{
@@ -64,6 +64,15 @@ impl Evidence {
     pub fn decode(network: &Network, bytes: Bytes) -> Option<Self> {
         let limits = network.vote_verifier().certificate_codec_config();
         Self::new(Artifact::decode_cfg(bytes, &limits).ok()?)
+    }
+
+    /// The vote that `bytes` begin with, as it is sent. Does not check the signature.
+    pub fn leading_vote(mut bytes: Bytes) -> Option<Self> {
+        Self::new(match Vote::read(&mut bytes).ok()? {
+            Vote::Notarize(vote) => Artifact::Notarize(vote),
+            Vote::Nullify(vote) => Artifact::Nullify(vote),
+            Vote::Finalize(vote) => Artifact::Finalize(vote),
+        })
     }
 
     /// Does not check the signature.

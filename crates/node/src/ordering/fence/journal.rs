@@ -13,7 +13,10 @@ use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
 use commonware_storage::journal::{self, segmented::variable};
 use tollway_protocol::{EngineFinalization, Hash, Network};
 
-use super::evidence::{Artifact, Evidence, Kind, participant};
+use super::{
+    evidence::{Artifact, Evidence, Kind, participant},
+    last_vote,
+};
 use crate::{
     Host, Runtime,
     disk::{DiskError, is_damage, names, remove, stop},
@@ -32,6 +35,7 @@ pub struct Journal {
     /// By view.
     artifacts: Vec<Artifact>,
     evidence: Vec<Evidence>,
+    last_vote: Option<Evidence>,
 }
 
 impl Journal {
@@ -112,6 +116,7 @@ impl Journal {
                 context.open(CONDEMNED, b"mark").await?;
             }
             remove(context, Self::PARTITION, None).await?;
+            remove(context, last_vote::PARTITION, None).await?;
             remove(context, CONDEMNED, None).await
         }
         .await;
@@ -144,7 +149,7 @@ impl Journal {
         // A killed process leaves writes that read back but are not yet on the disk.
         replay.finish()?.sync_all().await?;
         let evidence = artifacts.iter().cloned().filter_map(Evidence::new).collect();
-        Ok(Self { artifacts, evidence })
+        Ok(Self { artifacts, evidence, last_vote: last_vote::read(context).await? })
     }
 
     fn finalized_view(&self) -> u64 {
@@ -167,12 +172,16 @@ impl Journal {
             let grounds = if vote.kind == Kind::Finalize { vote.view } else { vote.view - 1 };
             !certified.contains(&grounds)
         };
+        let forgotten =
+            self.last_vote.as_ref().filter(|vote| self.lacks_vote(vote.view, vote.kind));
         if votes.iter().any(|vote| vote.voter() != me) {
             Some("it is another validator's")
         } else if self.evidence.last().is_some_and(|last| !last.is_genuine(network, dice)) {
             Some("it is another network's")
         } else if votes.iter().filter(|vote| vote.view > first_open_view).any(is_groundless) {
             Some("it lacks the certificate behind one of its votes")
+        } else if forgotten.is_some_and(|vote| vote.is_genuine(network, dice)) {
+            Some("it lacks the last vote that was sent")
         } else {
             None
         }

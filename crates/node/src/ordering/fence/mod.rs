@@ -8,6 +8,7 @@ mod evidence;
 #[cfg(test)]
 mod fuzz;
 mod journal;
+pub mod last_vote;
 #[cfg(test)]
 mod tests;
 mod witness;

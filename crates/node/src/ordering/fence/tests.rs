@@ -1,7 +1,7 @@
 use std::{future::ready, num::NonZeroUsize, time::Duration};
 
 use commonware_codec::Encode;
-use commonware_consensus::Viewable;
+use commonware_consensus::{Viewable, simplex::types::Vote};
 use commonware_cryptography::certificate::Verifier;
 use commonware_runtime::{Blob, ReadOptions, Storage, WriteOptions};
 use commonware_storage::journal::segmented::variable;
@@ -156,6 +156,31 @@ fn a_journal_that_this_engine_did_not_write_counts_as_empty() {
         for artifacts in [gapped, borrowed, bed.other_network().history()] {
             bed.write_journal(&artifacts).await;
             assert!(bed.journal().await.is_empty());
+        }
+    });
+}
+
+#[test]
+fn a_journal_that_lost_its_last_file_is_noticed_though_no_peer_heard_that_vote() {
+    Testbed::run(4, 3, async |bed| {
+        let reached = shows(&[Artifact::Notarization(bed.notarization(WITH_ME, 11))]);
+        for (signer, loses_file, floor) in
+            [(&bed, false, 0), (&bed.other_network(), true, 0), (&bed, true, 13)]
+        {
+            bed.context().remove(Journal::PARTITION, None).await.ok();
+            bed.write_journal(&bed.history()).await;
+            let (copy, _) =
+                bed.context().open(last_vote::PARTITION, last_vote::NAME).await.unwrap();
+            let sent = Vote::Notarize(signer.notarize(0, 12)).encode();
+            copy.write_at(0, sent, WriteOptions::SYNC).await.unwrap();
+            drop(copy);
+            if loses_file {
+                bed.context()
+                    .remove(Journal::PARTITION, Some(&12_u64.to_be_bytes()))
+                    .await
+                    .unwrap();
+            }
+            assert_eq!(bed.floor([reached.clone(), reached.clone(), None]).await, Some(floor));
         }
     });
 }
