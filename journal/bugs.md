@@ -61,3 +61,9 @@ What went wrong, and what found it.
   fit their reserves, expire unordered. That breaks P6. Gateways share their room between hot senders and
   riders, but among riders it goes to whoever asks most, and we suspect that. Found by the checker on 16
   machines, twice.
+- **A validator signed twice in a view after its journal lost its last file** while it was muted. That was
+  within what the documents allow one of the f, but it could be seen, and now is
+  ([the vote fence](vote-fence.md)). Found by `tollway-rig faults`, seed 1.
+- **`spendable` counted a transfer twice** for the moment between its block's commit and the gateway's
+  striking it off, as ordered and as pending. The read now waits for that. Found by the first run of
+  the verdict on it: 2 answers of 1,843 were too low.

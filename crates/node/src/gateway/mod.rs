@@ -35,7 +35,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tollway_protocol::{Code, Rules};
+use tollway_protocol::{Code, Height, Rules};
 
 pub use self::{
     caller::{Caller, Source},
@@ -43,7 +43,7 @@ pub use self::{
 };
 use self::{history::History, metrics::Metrics, pending::Pending, signatures::Signatures};
 use crate::{
-    Node,
+    Node, Watch,
     limits::{RETRY_HINT_MIN, WATCHED_TRANSFERS_MAX},
 };
 
@@ -55,6 +55,8 @@ pub struct Shared {
     pub node: Node,
     signatures: Arc<Signatures>,
     pending: Mutex<Pending>,
+    /// The last block whose transfers have left `pending`.
+    delivered: Watch<Height>,
     history: History,
     /// A permit for each transfer that a request is looking out for.
     watchers: Arc<Semaphore>,
@@ -84,6 +86,7 @@ impl Gateway {
         let gateway = Self(Arc::new(Shared {
             signatures: Signatures::start(host.clone(), node.network.clone()),
             pending: Mutex::default(),
+            delivered: Watch::default(),
             history: History::new(host.clone(), node.store.clone()),
             watchers: Arc::new(Semaphore::new(WATCHED_TRANSFERS_MAX)),
             requests: AtomicU64::new(0),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tollway_ledger::State;
 use tollway_protocol::{
-    AccountId, BalanceProof, Block, Code, Finality, Height, StateSummary,
+    AccountId, Amount, BalanceProof, Block, Code, Finality, Height, StateSummary,
     api::{self, AccountQuery, Hex},
 };
 
@@ -35,7 +35,7 @@ impl Gateway {
             return Err(self.come_back(Code::UnknownAccount));
         };
         let available = tip.reserve.available(account).unwrap_or_default();
-        let spent = self.pending.lock().spent(account);
+        let spent = self.pending_debits(account, &tip).await;
         let prove = |finality| BalanceProof { finality, leaf: path.leaf, siblings: path.siblings };
         Ok(api::Account {
             account,
@@ -46,6 +46,16 @@ impl Gateway {
             spendable: available.checked_sub(spent).unwrap_or_default(),
             proof: finality.map(prove).map(Hex),
         })
+    }
+
+    /// Waits for the tip's block to be delivered. Until then its transfers are pending as well as
+    /// in the tip's reserve, and would count twice.
+    async fn pending_debits(&self, account: AccountId, tip: &Tip) -> Amount {
+        if self.pending.lock().spent(account) > Amount::ZERO {
+            let delivered = self.delivered.until(|&height| height >= tip.ordered.height);
+            self.node.host.timeout(READ_WAIT_MAX, delivered).await;
+        }
+        self.pending.lock().spent(account)
     }
 
     /// The state after the highest executed block, hashed afresh to show that it is undamaged.
