@@ -104,6 +104,13 @@ pub const ATTEMPT_WAIT: Duration = Duration::from_secs(5);
 /// Transfers asked about in one look-up.
 pub const LOOKED_UP_ROWS: usize = 8;
 
+/// The pause between reads of one node's feed and statements.
+pub const PAGE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Pages of the feed or of a statement that one read follows, and the most rows asked of each.
+pub const PAGES_A_READ: usize = 3;
+pub const PAGE_ROWS_MAX: u32 = 200;
+
 /// With more accounts than this, every balance is asked for only once, at the end.
 pub const DUMPED_ACCOUNTS_MAX: usize = 1 << 18;
 

@@ -33,7 +33,7 @@ fn a_seed_of_faults_breaks_no_promise() {
 #[test]
 fn correcting_a_clock_that_ran_ahead_breaks_no_promise() {
     let run = Command::new(env!("CARGO_BIN_EXE_tollway-rig"))
-        .args("faults --seed 23 --seconds 60 --rate 500".split(' '))
+        .args("faults --seed 23 --seconds 60 --rate 500 --no-follower".split(' '))
         .env("TOLLWAY_PROGRAM", tollway_rig::local::tollway().unwrap())
         .output()
         .unwrap();

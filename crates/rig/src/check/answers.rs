@@ -50,7 +50,7 @@ impl<'a> Answers<'a> {
             Heard::Absent(ref tickets) => {
                 tickets.iter().for_each(|&ticket| self.absence(exchange, diary.signed(ticket)));
             }
-            Heard::Balance { account, balance, height, is_settled } => {
+            Heard::Balance { account, balance, height, is_settled, .. } => {
                 let actual = model.balance(account, height);
                 let is_true = actual == Some(balance)
                     && (!is_settled
@@ -90,7 +90,11 @@ impl<'a> Answers<'a> {
             Heard::Stopped(ref why) => {
                 self.require(exchange, Convergence, false, || format!("it stopped: {why}"))
             }
-            Heard::Accepted(_) | Heard::Status { .. } | Heard::Declined(_) => {}
+            Heard::Accepted(_)
+            | Heard::Status { .. }
+            | Heard::Declined(_)
+            | Heard::Feed(_)
+            | Heard::Statement(_) => {}
         }
     }
 

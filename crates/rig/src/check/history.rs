@@ -4,9 +4,11 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollway_protocol::{
-    AccountId, Amount, Code, Genesis, Hash, Header, Height, Position, SignedTransfer, StateSummary,
-    api, encode, test_seed::TestSeed,
+    AccountId, Amount, Code, Genesis, Hash, Header, Height, Position, Receipt, SignedTransfer,
+    StateSummary, api, encode, test_seed::TestSeed,
 };
+
+use super::{FeedPage, StatementPage};
 
 /// A validator's number in genesis. Followers come after the validators.
 pub type NodeNumber = u16;
@@ -45,7 +47,8 @@ pub struct Diary {
     pub sent: Vec<Sent>,
     /// In any order.
     pub exchanges: Vec<Exchange>,
-    /// When the network owed progress: no overload, and a quorum of honest validators in touch.
+    /// When the network owed progress: a quorum of honest validators was in touch, and these
+    /// clients asked for no more than their share. What other clients sent is no excuse.
     pub calm: Vec<Range<Moment>>,
     /// When the last fault ended. Each honest validator must be seen to catch up after it.
     pub healed_at: Option<Moment>,
@@ -94,7 +97,10 @@ pub enum Heard {
         balance: Amount,
         height: Height,
         is_settled: bool,
+        spendable: Amount,
     },
+    Feed(FeedPage),
+    Statement(Box<StatementPage>),
     /// How far a transfer had come after block `height`.
     Report {
         ticket: Ticket,
@@ -203,6 +209,16 @@ impl History {
     }
 }
 
+impl VoteLog {
+    /// Notes what the validator's status says, if the log has it saying otherwise.
+    pub fn note_standing(&mut self, at: Moment, is_voting: bool) {
+        let said = self.acts.iter().rfind(|(_, act)| matches!(act, Act::Started | Act::Voting(_)));
+        if said.is_some_and(|(_, act)| *act == Act::Voting(true)) != is_voting {
+            self.acts.push((at, Act::Voting(is_voting)));
+        }
+    }
+}
+
 impl Diary {
     pub fn send(&mut self, sent: Sent) -> Ticket {
         self.sent.push(sent);
@@ -226,19 +242,22 @@ impl From<&api::Status> for Heard {
 }
 
 impl From<&api::Account> for Heard {
-    fn from(&api::Account { account, balance, height, settled, .. }: &api::Account) -> Self {
-        Self::Balance { account, balance, height, is_settled: settled }
+    fn from(answer: &api::Account) -> Self {
+        let api::Account { account, balance, height, settled, spendable, .. } = *answer;
+        Self::Balance { account, balance, height, is_settled: settled, spendable }
+    }
+}
+
+impl From<Receipt> for Progress {
+    fn from(Receipt { position, fee, opened }: Receipt) -> Self {
+        Self::Executed { position, fee, opened }
     }
 }
 
 impl From<&api::TransferReport> for Progress {
     fn from(report: &api::TransferReport) -> Self {
         match (report.receipt, report.position) {
-            (Some(receipt), _) => Self::Executed {
-                position: receipt.position,
-                fee: receipt.fee,
-                opened: receipt.opened,
-            },
+            (Some(receipt), _) => receipt.into(),
             (None, Some(position)) => Self::Ordered(position),
             (None, None) if report.status == api::Stage::Expired => Self::Expired,
             (None, None) => Self::Unordered,

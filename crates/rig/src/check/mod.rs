@@ -7,6 +7,8 @@ mod answers;
 mod blocks;
 mod history;
 mod model;
+mod pages;
+mod spendable;
 mod timing;
 mod tree;
 mod verdict;
@@ -19,6 +21,7 @@ pub use self::{
         Act, Diary, Exchange, Heard, History, LedgerBlock, Moment, NodeNumber, Progress, Sent,
         Ticket, VoteLog, contents_hash, moment,
     },
+    pages::{FeedPage, Line, StatementPage},
     tree::balances_root,
     verdict::{Findings, Promise, Verdict},
 };
@@ -31,7 +34,11 @@ pub fn check(history: &History) -> Result<Findings, GenesisError> {
     for diary in &history.diaries {
         diary.exchanges.iter().for_each(|exchange| answers.check(diary, exchange));
     }
-    history.diaries.iter().for_each(|diary| timing::check(&model, diary, &mut findings));
+    for diary in &history.diaries {
+        timing::check(&model, diary, &mut findings);
+        spendable::check(&model, diary, &mut findings);
+    }
+    pages::check(&model, &mut findings);
     votes::check(&model, &mut findings);
     Ok(findings)
 }

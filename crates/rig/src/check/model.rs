@@ -207,10 +207,14 @@ impl<'a> Model<'a> {
 
     /// What a report on the transfer at `position` says once it is executed.
     pub fn receipt(&self, transfer: &Transfer, position: Position) -> Progress {
+        Progress::Executed { position, fee: self.fee(transfer), opened: self.opened(position) }
+    }
+
+    /// The account that the transfer at `position` opened.
+    pub fn opened(&self, position: Position) -> Option<AccountId> {
         let before = self.states[position.height.0 as usize - 1].accounts;
         let rank = self.states[position.height.0 as usize].openings.binary_search(&position.index);
-        let opened = rank.ok().map(|rank| AccountId(before + rank as u32));
-        Progress::Executed { position, fee: self.fee(transfer), opened }
+        rank.ok().map(|rank| AccountId(before + rank as u32))
     }
 
     /// An account's changes up to block `height`, and those after it.

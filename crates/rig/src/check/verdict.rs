@@ -19,12 +19,15 @@ pub enum Promise {
     Conservation,
     Certainty,
     Truth,
+    Spendable,
+    Feed,
+    Statements,
     Votes,
     Convergence,
 }
 
 impl Promise {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 15] = [
         Self::Saved,
         Self::Payable,
         Self::Roots,
@@ -35,6 +38,9 @@ impl Promise {
         Self::Conservation,
         Self::Certainty,
         Self::Truth,
+        Self::Spendable,
+        Self::Feed,
+        Self::Statements,
         Self::Votes,
         Self::Convergence,
     ];
@@ -51,6 +57,9 @@ impl Promise {
             Self::Conservation => "money is conserved",
             Self::Certainty => "what is certainly refused or expired is absent",
             Self::Truth => "balances and receipts are the ledger's",
+            Self::Spendable => "what is spendable is the reserve, less pending",
+            Self::Feed => "the feed is the ledger, with nothing left out",
+            Self::Statements => "a statement is complete for its blocks",
             Self::Votes => "no honest validator's votes conflict",
             Self::Convergence => "nodes stay up, and converge after healing",
         }

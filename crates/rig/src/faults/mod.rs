@@ -34,6 +34,9 @@ pub struct Faults {
     setup: Setup,
     #[arg(long, default_value_t = 100_000)]
     accounts: u32,
+    /// Add no follower. It shares each fault of validator 0, and only it has statements to check.
+    #[arg(long)]
+    no_follower: bool,
     /// How often the nodes save their state.
     #[arg(long, default_value_t = 5)]
     snapshot_interval_s: u64,
@@ -99,11 +102,12 @@ impl Faults {
         setup.init_arguments.extend([
             format!("--retention={}s", self.workload.retention_s),
             format!("--snapshot-interval={}s", self.snapshot_interval_s),
+            format!("--followers={}", u8::from(!self.no_follower)),
         ]);
         let funding = Funding::uniform(self.accounts, OPENING_BALANCE);
         let mut network = LocalNetwork::init(root, &setup, &funding)?;
         let allies = liars.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
-        for node in 0..setup.validators {
+        for node in 0..network.folder().nodes() {
             let mut arguments = vec!["node"];
             if let Some(lie) = self.lie.as_deref().filter(|_| liars.contains(&node)) {
                 arguments.extend(["--lie", lie, "--allies", &allies]);

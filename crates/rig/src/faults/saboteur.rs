@@ -38,6 +38,7 @@ pub struct Saboteur<'a> {
     network: &'a mut LocalNetwork,
     recorder: &'a Recorder,
     leaders: Leaders,
+    validators: usize,
     tolerated: usize,
     liars: BTreeSet<usize>,
     conditions: Vec<Condition>,
@@ -66,8 +67,9 @@ impl<'a> Saboteur<'a> {
         let genesis = network.folder().network()?;
         Ok(Self {
             leaders: Leaders::new(&genesis),
+            validators: genesis.validators().len(),
             tolerated: genesis.faults(),
-            conditions: vec![Condition::default(); genesis.validators().len()],
+            conditions: vec![Condition::default(); network.folder().nodes()],
             network,
             recorder,
             liars,
@@ -138,6 +140,9 @@ impl<'a> Saboteur<'a> {
                 spare => victims = spare,
             }
         }
+        if victims.contains(&0) {
+            victims.extend(self.validators..self.conditions.len());
+        }
         let start = self.now();
         for &node in &victims {
             remarks.extend(self.harm(node, kind, seed)?);
@@ -157,7 +162,7 @@ impl<'a> Saboteur<'a> {
     fn may_lose_data(&self, wanted: &BTreeSet<usize>) -> BTreeSet<usize> {
         let is_sound =
             |node: &usize| !self.conditions[*node].has_lost_data && !self.liars.contains(node);
-        let unsound = (0..self.conditions.len()).filter(|node| !is_sound(node)).count();
+        let unsound = (0..self.validators).filter(|node| !is_sound(node)).count();
         wanted
             .iter()
             .copied()
@@ -266,7 +271,7 @@ impl<'a> Saboteur<'a> {
             let status = self.network.probe(node).json::<api::Status>("/v1/status");
             Some((node, timeout(HEALTH_PATIENCE, status).await.ok()?.ok()?))
         };
-        let statuses = join_all((0..self.conditions.len()).filter(is_mending).map(ask)).await;
+        let statuses = join_all((0..self.validators).filter(is_mending).map(ask)).await;
         for (node, status) in statuses.into_iter().flatten().filter(|(_, status)| status.voting) {
             let is_whole =
                 status.earliest_height.is_some_and(|it| it <= self.recorder.oldest_owed());
@@ -278,7 +283,7 @@ impl<'a> Saboteur<'a> {
     fn note_calm(&mut self) {
         let is_faulty =
             |node: &usize| self.conditions[*node].is_impaired || self.liars.contains(node);
-        let is_calm = (0..self.conditions.len()).filter(is_faulty).count() <= self.tolerated;
+        let is_calm = (0..self.validators).filter(is_faulty).count() <= self.tolerated;
         let now = self.now();
         match self.calm.last_mut().filter(|calm| calm.end == Moment::MAX) {
             Some(calm) if !is_calm => calm.end = now,

@@ -24,8 +24,8 @@ pub struct Record {
     /// The numbers of the nodes that may lie.
     #[arg(long, value_delimiter = ',')]
     liars: Vec<NodeNumber>,
-    /// Until this second the network may be overloaded, or have more than f validators faulty, and
-    /// so owes no progress. Every fault must be over by the last second.
+    /// Until this second the network may have more than f validators faulty, and so owes no
+    /// progress. Every fault must be over by the last second.
     #[arg(long, default_value_t = 0)]
     calm_from_s: u64,
 }

@@ -1,10 +1,11 @@
 //! After the faults: waits for each honest node to catch up, and has it show all that it holds.
 
 use futures::future::join_all;
+use rand::{SeedableRng, rngs::ChaCha8Rng};
 use tokio::time::{Instant, sleep};
 use tollway_protocol::Height;
 
-use super::{Recorder, readers};
+use super::{Recorder, pages, readers};
 use crate::{
     check::{Heard, NodeNumber},
     limits::{CONVERGENCE, COPIES_COMPARED, READ_INTERVAL},
@@ -19,9 +20,18 @@ pub async fn inspect(recorder: &Recorder) {
 async fn inspect_node(recorder: &Recorder, node: NodeNumber, top: Height, deadline: Instant) {
     let has_caught_up = || async move {
         let status = readers::status(recorder, node).await?;
-        let is_active = status.voting || status.validator.is_none();
+        let is_active = status.voting || recorder.is_follower(node);
         (is_active && status.executed_height >= top).then_some(())
     };
+    let has_written_up = || async move {
+        let dice = &mut ChaCha8Rng::seed_from_u64(recorder.workload.seed);
+        (pages::statement(recorder, node, dice).await? >= top).then_some(())
+    };
+    let lacks =
+        |height| recorder.notebook.hear(node, recorder.notebook.now(), Heard::Lacks(height));
+    if recorder.is_follower(node) && !eventually(deadline, has_written_up).await {
+        return lacks(top);
+    }
     if !eventually(deadline, has_caught_up).await {
         return;
     }
@@ -35,7 +45,7 @@ async fn inspect_node(recorder: &Recorder, node: NodeNumber, top: Height, deadli
             shown.or((height < recorder.oldest_owed()).then_some(()))
         };
         if !eventually(deadline, shows).await {
-            return recorder.notebook.hear(node, recorder.notebook.now(), Heard::Lacks(height));
+            return lacks(height);
         }
     }
 }

@@ -4,6 +4,7 @@ mod commands;
 mod inspection;
 mod ledger;
 mod notebook;
+mod pages;
 mod readers;
 mod riders;
 mod stunts;
@@ -108,6 +109,9 @@ impl Recording {
         for node in recorder.nodes() {
             readers.spawn(readers::read(recorder.clone(), node, dice()));
         }
+        for node in recorder.nodes() {
+            readers.spawn(pages::read(recorder.clone(), node, dice()));
+        }
         readers.spawn(ledger::follow(recorder.clone()));
         Ok(Self { recorder, senders, deliveries, readers })
     }
@@ -142,6 +146,10 @@ impl Recorder {
 
     fn honest_nodes(&self) -> impl Iterator<Item = NodeNumber> {
         self.nodes().filter(|node| !self.liars.contains(node))
+    }
+
+    fn is_follower(&self, node: NodeNumber) -> bool {
+        usize::from(node) >= self.client.network().validators().len()
     }
 
     fn node(&self, node: NodeNumber) -> &tollway_client::Node {

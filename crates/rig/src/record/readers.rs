@@ -125,7 +125,7 @@ pub async fn state(recorder: &Recorder, node: NodeNumber) -> Option<()> {
     Some(())
 }
 
-async fn ask<T>(
+pub async fn ask<T>(
     recorder: &Recorder,
     node: NodeNumber,
     request: impl Future<Output = Result<T, Error>>,

@@ -150,7 +150,8 @@ async fn run_node(
         let node = tollway_node::start(context.child("parts"), host.clone(), link, setup).await;
         gateway.get_or_init(|| Gateway::start(node.clone()));
         if world.plan.is_honest(peer) {
-            world.shadow(context.process.machine, &node).await;
+            let standing = world.watch_standing(context.process.machine, &node);
+            futures::join!(standing, world.copy_ledger(&node.store));
         }
     };
     let watch = async {

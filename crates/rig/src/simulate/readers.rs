@@ -16,7 +16,7 @@ use super::{
     payers::HOT_SENDER,
     world::{Record, World},
 };
-use crate::check::{Act, Heard, LedgerBlock, Ticket, balances_root, contents_hash};
+use crate::check::{Heard, LedgerBlock, Ticket, balances_root, contents_hash};
 
 const STATUS_POLL: Duration = Duration::from_millis(200);
 
@@ -100,16 +100,19 @@ impl World {
         Height(self.record.lock().history.ledger.len() as u64)
     }
 
-    /// Notes each time that a node begins to say that it votes, and copies what it commits.
-    pub async fn shadow(&self, machine: usize, node: &Node) {
+    /// Notes each time that a node begins or ceases to say that it votes.
+    pub async fn watch_standing(&self, machine: usize, node: &Node) {
         loop {
-            if node.status().voting {
-                let acts = &mut self.record.lock().history.vote_logs[machine].acts;
-                if acts.last().is_none_or(|(_, act)| *act != Act::Voting(true)) {
-                    acts.push((self.moment(), Act::Voting(true)));
-                }
-            }
-            while self.copy_next_block(&node.store).await.is_some() {}
+            let is_voting = node.status().voting;
+            self.record.lock().history.vote_logs[machine].note_standing(self.moment(), is_voting);
+            self.sleep(SHADOW_POLL).await;
+        }
+    }
+
+    /// Copies the blocks that a node commits.
+    pub async fn copy_ledger(&self, store: &Store) {
+        loop {
+            while self.copy_next_block(store).await.is_some() {}
             self.sleep(SHADOW_POLL).await;
         }
     }

@@ -70,7 +70,11 @@ fn run_and_check(plan: Plan) -> Outcome {
         failures.push("a node diverged that no fault had damaged".into());
     }
     let mut events = record.events.clone();
+    let acts = record.history.vote_logs.iter().flat_map(|log| log.acts.array_windows());
+    let withdrawals =
+        acts.filter(|[(at, act), (next_at, _)]| *act == Act::Voting(false) && at < next_at);
     let counts = [
+        ("withdrawal_seen_between_votes", withdrawals.count() as u64),
         ("block_committed", findings.blocks),
         ("transfer_committed", findings.transfers),
         ("transfer_at_its_senders_limit", findings.transfers_at_limit),

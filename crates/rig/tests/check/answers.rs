@@ -17,7 +17,7 @@ fn story() -> (Story, SignedTransfer) {
 
 fn balance(balance: u64, height: u64, is_settled: bool) -> Heard {
     let (balance, height) = (Amount(balance), Height(height));
-    Heard::Balance { account: AccountId(1), balance, height, is_settled }
+    Heard::Balance { account: AccountId(1), balance, height, is_settled, spendable: Amount(69) }
 }
 
 fn status(ordered: u64, executed: u64, is_voting: bool) -> Heard {
@@ -45,7 +45,7 @@ fn each_false_answer_breaks_its_promise_unless_a_liar_gave_it() {
         (balance(69, 5, true), &[]),
         (balance(100, 5, false), &[Truth]),
         (balance(69, 18, true), &[Truth]),
-        (balance(69, 21, false), &[Truth]),
+        (balance(69, 21, false), &[Truth, Spendable]),
         (report(PAID, 5, receipt(1)), &[]),
         (report(PAID, 4, Progress::Unordered), &[]),
         (report(PAID, 5, Progress::Unordered), &[Truth]),

@@ -2,5 +2,7 @@
 
 mod answers;
 mod blocks;
+mod pages;
+mod spendable;
 mod story;
 mod votes;

@@ -1,0 +1,67 @@
+//! Holds `spendable` between the reserve, and the reserve less all that may have been pending.
+
+use foldhash::{HashMap, HashSet};
+use tollway_protocol::{AccountId, Height};
+
+use super::{
+    Diary, Findings, Heard, Moment,
+    Promise::Spendable,
+    Sent,
+    model::{Model, worst_case},
+};
+
+/// A transfer that a node may have been holding room for.
+struct Claim<'a> {
+    sent: &'a Sent,
+    ordered_in: Option<Height>,
+}
+
+pub fn check(model: &Model, diary: &Diary, findings: &mut Findings) {
+    let (claims, strangers) = (claims(model, diary), strangers(model, diary));
+    for exchange in diary.exchanges.iter().filter(|it| model.history.binds(it.node)) {
+        let Heard::Balance { account, height, spendable, .. } = exchange.heard else { continue };
+        let claims = claims.get(&account).map_or(&[][..], Vec::as_slice);
+        let bounds_after = |last: Height| {
+            let reserve = model.available(account, model.base(last.next()), last);
+            let pending = claims.iter().map(|claim| claim.held(model, last, exchange.ended));
+            let least =
+                if strangers.contains(&account) { 0 } else { reserve - pending.sum::<i128>() };
+            least..=reserve
+        };
+        // The answer does not say which block the node had last ordered.
+        let lasts = height.0..=height.plus(model.rules.k).min(model.top()).0;
+        let bounds: Vec<_> = lasts.map(Height).map(bounds_after).collect();
+        let is_right = bounds.iter().any(|bounds| bounds.contains(&spendable.0.into()));
+        findings.require(Spendable, is_right, || {
+            format!("{}: {:?}, which is in none of {bounds:?}", exchange.whence(), exchange.heard)
+        });
+    }
+}
+
+impl Claim<'_> {
+    /// The most that it can have taken by `moment`, at a node whose latest block was `last`.
+    fn held(&self, model: &Model, last: Height, moment: Moment) -> i128 {
+        let transfer = &self.sent.signed.transfer;
+        let is_open = self.sent.at <= moment
+            && self.ordered_in.is_none_or(|height| height > last)
+            && model.state(last).is_some_and(|state| state.time <= transfer.expires_at);
+        if is_open { worst_case(transfer) as i128 } else { 0 }
+    }
+}
+
+fn claims<'a>(model: &Model, diary: &'a Diary) -> HashMap<AccountId, Vec<Claim<'a>>> {
+    let mut claims = HashMap::<_, Vec<_>>::default();
+    for sent in &diary.sent {
+        let ordered_in = model.positions.get(&sent.signed).map(|position| position.height);
+        claims.entry(sent.signed.transfer.from).or_default().push(Claim { sent, ordered_in });
+    }
+    claims
+}
+
+/// The accounts that others spend from too, so that the diary cannot tell what they had pending.
+fn strangers(model: &Model, diary: &Diary) -> HashSet<AccountId> {
+    let own: HashSet<_> = diary.sent.iter().map(|sent| &sent.signed).collect();
+    let sent = model.history.diaries.iter().flat_map(|diary| &diary.sent).map(|sent| &sent.signed);
+    let known = model.positions.keys().copied().chain(sent);
+    known.filter(|signed| !own.contains(signed)).map(|signed| signed.transfer.from).collect()
+}

@@ -1,0 +1,76 @@
+//! Reads of the feed and of statements, a few pages at a time.
+
+use std::sync::Arc;
+
+use rand::{RngExt, rngs::ChaCha8Rng};
+use tokio::time::sleep;
+use tollway_protocol::{AccountId, Height, Position, api};
+
+use super::{FIRST_RIDER, Recorder, readers::ask};
+use crate::{
+    check::{FeedPage, Heard, NodeNumber, StatementPage},
+    limits::{PAGE_INTERVAL, PAGE_ROWS_MAX, PAGES_A_READ},
+};
+
+pub async fn read(recorder: Arc<Recorder>, node: NodeNumber, mut dice: ChaCha8Rng) {
+    loop {
+        feed(&recorder, node, &mut dice).await;
+        if recorder.is_follower(node) {
+            statement(&recorder, node, &mut dice).await;
+        }
+        sleep(PAGE_INTERVAL).await;
+    }
+}
+
+/// Starts at the block that is yet to come, or at one before it, more often a recent one.
+async fn feed(recorder: &Recorder, node: NodeNumber, dice: &mut ChaCha8Rng) -> Option<()> {
+    let mut cursor = Position { height: some_height(recorder, dice), index: 0 };
+    for _ in 0..PAGES_A_READ {
+        let limit = dice.random_range(1..=PAGE_ROWS_MAX);
+        let request = recorder.node(node).feed(cursor, Some(limit));
+        let (began, page) = ask(recorder, node, request).await?;
+        recorder.notebook.hear(node, began, Heard::Feed(FeedPage::new(cursor, limit, &page)));
+        let api::Block { height, hash, state_root, .. } = page.block;
+        let block = Heard::Block { height, hash, state_root, contents: None };
+        recorder.notebook.hear(node, began, block);
+        cursor = page.next;
+    }
+    Some(())
+}
+
+/// Returns the last block that the statement covers.
+pub async fn statement(
+    recorder: &Recorder,
+    node: NodeNumber,
+    dice: &mut ChaCha8Rng,
+) -> Option<Height> {
+    let busy = AccountId(dice.random_range(0..FIRST_RIDER));
+    let rider = recorder.notebook.recall(dice).map(|(_, signed)| signed.transfer.from);
+    let rider = rider.filter(|rider| rider.index() < recorder.first_balances.len());
+    let account = rider.filter(|_| dice.random()).unwrap_or(busy);
+    let (height, index) = (some_height(recorder, dice), dice.random_range(0..PAGE_ROWS_MAX));
+    let mut start = dice.random::<bool>().then_some(Position { height, index });
+    let (newest_first, mut last_height) = (dice.random(), None);
+    for _ in 0..PAGES_A_READ {
+        let query = api::StatementQuery {
+            height: start.map(|start| start.height),
+            index: start.map(|start| start.index),
+            newest_first,
+            limit: Some(dice.random_range(1..=PAGE_ROWS_MAX)),
+        };
+        let request = recorder.node(node).statement(account, query);
+        let (began, page) = ask(recorder, node, request).await?;
+        let heard = Heard::Statement(Box::new(StatementPage::new(query, &page)));
+        recorder.notebook.hear(node, began, heard);
+        (start, last_height) = (page.next, Some(page.last_height));
+        if start.is_none() {
+            break;
+        }
+    }
+    last_height
+}
+
+fn some_height(recorder: &Recorder, dice: &mut ChaCha8Rng) -> Height {
+    let next = recorder.notebook.highest_certified().next();
+    next.minus(((next.0 + 1) as f64 * dice.random::<f64>().powi(3)) as u64)
+}
