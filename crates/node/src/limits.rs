@@ -198,6 +198,10 @@ pub const POOL_LONG_BATCH_TRANSFERS: u64 = 256;
 /// A batch that this many blocks have passed over is dropped. Its gateway offers it again.
 pub const POOL_AGE_BLOCKS: u64 = 16;
 
+/// A spoiled batch counts against its lane for this many more blocks. With the block that passed it
+/// over, that holds the junk which a node checks to about a block's worth for each block.
+pub const POOL_SPOILED_BLOCKS: u64 = POOL_BLOCKS - 1;
+
 /// For this many blocks, the pool remembers which batches were ordered.
 pub const POOL_MEMORY_BLOCKS: usize = 8;
 
@@ -260,6 +264,14 @@ pub const LATENESS_DIVISOR: u32 = 5;
 pub const HALVING_AFTER: Duration = Duration::from_secs(3);
 pub const HALVINGS_MAX: u128 = 5;
 
+/// A leader fills its block a second time if refusals take more than one in so many of its places.
+pub const REFILL_ONE_IN: u64 = 16;
+
+/// The fund for lanes that waste more than they pay for grows by one omission for every so many
+/// transfers ordered. A batch may draw on it if one in so many of its own transfers is ordered.
+pub const FUND_GROWS_ONE_IN: usize = 4;
+pub const FUND_BATCH_PAYS_ONE_IN: usize = 16;
+
 /// Views below the latest finalized one that the engine still tracks.
 pub const VIEWS_RETAINED: u64 = 8;
 
@@ -272,7 +284,7 @@ pub const LAST_VOTE_BYTES_MAX: usize = 1024;
 /// Uncommitted blocks without children that stay in memory, besides the newest.
 pub const DEAD_ENDS_MAX: usize = 3;
 
-/// Committed blocks waiting for the gateway.
+/// Committed blocks waiting for the gateway, and as many lists of what was refused after one.
 pub const COMMITS_QUEUED: usize = 16;
 
 // Ordering: the vote fence and fresh reads
@@ -372,6 +384,10 @@ pub const QUEUE_BLOCKS: u64 = 2;
 /// Accepted transfers that are neither ordered nor expired.
 pub const PENDING_TRANSFERS_MAX: usize = 1 << 19;
 
+/// Those of them that wait for their sender to be paid. They cost their sender nothing, so the rest
+/// are let go.
+pub const PARKED_TRANSFERS_MAX: usize = PENDING_TRANSFERS_MAX / 8;
+
 /// Transfers that requests look out for, but that are not pending on their behalf.
 pub const WATCHED_TRANSFERS_MAX: usize = 1 << 19;
 
@@ -399,6 +415,11 @@ pub const RESTRAINT_PAUSE_BLOCKS_MAX: u64 = 16;
 
 /// How long after its last pause a sender is free of restraint.
 pub const RESTRAINT_MEMORY_BLOCKS: u64 = 64;
+
+/// For how long a source that spoiled a batch has its transfers cut apart, and how many such are
+/// remembered.
+pub const SPOILER_MEMORY_BLOCKS: u64 = 128;
+pub const SPOILERS_MAX: usize = 1 << 12;
 
 /// How long an offered transfer may go unseen before it is offered again: once it has left the
 /// lane, and while it seems to be still there. Both double with each loss.

@@ -28,6 +28,7 @@ pub struct Metrics {
     pub stages: Stages,
     pub ordered_transfers: Counter,
     pub omitted_transfers: Counter,
+    pub spoiled_transfers: Counter,
     pub executed_transfers: Counter,
     pub budget: Gauge,
     pub backlog: Gauge,
@@ -48,6 +49,10 @@ impl Metrics {
             stages: Stages(host.metric("stage_seconds", "Time spent in each stage", stages)),
             ordered_transfers: counter("ordered_transfers", "Transfers in committed blocks"),
             omitted_transfers: counter("omitted_transfers", "Transfers that blocks left out"),
+            spoiled_transfers: counter(
+                "spoiled_transfers",
+                "Transfers refused in batches set aside",
+            ),
             executed_transfers: counter("executed_transfers", "Transfers executed, on any fork"),
             budget: gauge("budget_transfers", "Transfers a block that this node can execute"),
             backlog: gauge("backlog_transfers", "Unordered transfers held, from every gateway"),

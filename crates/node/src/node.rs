@@ -17,7 +17,7 @@ use crate::{
     ordering::{Commit, Committer, Freshness, Journal, Ordering, Witness},
     peers::{Link, Peers},
     recovery::{CatchUp, Snapshots, Upkeep, join, serve},
-    spread::{Backlog, Spread},
+    spread::{Backlog, Company, Spread},
     store::Store,
 };
 
@@ -49,7 +49,15 @@ pub struct Node {
     ordering: Ordering,
     has_joined: Watch<bool>,
     is_behind: Watch<bool>,
-    commits: Arc<Mutex<Option<mpsc::Receiver<Commit>>>>,
+    news: Arc<Mutex<Option<News>>>,
+}
+
+/// What becomes of transfers. Some is skipped in a recovery, or if the reader is slow.
+pub struct News {
+    /// Ascending.
+    pub commits: mpsc::Receiver<Commit>,
+    /// Transfers that were offered, and that the reserve refused in a batch that no block named.
+    pub refused: mpsc::Receiver<Vec<SignedTransfer>>,
 }
 
 /// Starts a node on whatever its storage holds. It catches up, and then votes, by itself.
@@ -73,6 +81,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     let chain = Chain::new(*network.rules(), live_ids.clone());
     let (execution, settlements) =
         Execution::start(host.clone(), *network.rules(), metrics.clone(), chain);
+    let (refusals, refused) = mpsc::channel(limits::COMMITS_QUEUED);
     let ordering = Ordering {
         spread: Spread::start(
             host.clone(),
@@ -81,6 +90,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
             store.clone(),
             execution.clone(),
             metrics.clone(),
+            refusals,
         ),
         freshness: Freshness::new(host.clone(), peers.clone(), network.clone()),
         witness: Witness::new(network.clone(), &journal),
@@ -103,7 +113,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         validator: signer.is_some().then_some(me.0),
         tip: ordering.execution.tip(),
         stages: ordering.metrics.stages.clone(),
-        commits: Arc::new(Mutex::new(Some(commits))),
+        news: Arc::new(Mutex::new(Some(News { commits, refused }))),
         has_joined: has_joined.clone(),
         is_behind: catch_up.is_behind(),
         ordering: ordering.clone(),
@@ -123,17 +133,15 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
 }
 
 impl Node {
-    /// Committed blocks, ascending. Heights are skipped in a recovery, or if the reader is slow.
-    ///
     /// # Panics
     /// If called twice: there is one reader.
-    pub fn commits(&self) -> mpsc::Receiver<Commit> {
-        self.commits.lock().take().expect("commits have one reader")
+    pub fn news(&self) -> News {
+        self.news.lock().take().expect("the news has one reader")
     }
 
     /// Sends on transfers whose signatures have been checked. They may be left out, or lost.
-    pub fn offer(&self, transfers: Vec<SignedTransfer>) {
-        self.ordering.spread.offer(transfers);
+    pub fn offer(&self, transfers: Vec<SignedTransfer>, company: Company) {
+        self.ordering.spread.offer(transfers, company);
     }
 
     pub fn backlog(&self) -> Backlog {

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Batch, Finality, Hash, Height, Inclusion, Malformed, Rules, SignedTransfer, StateSummary,
-    Timestamp, encode, merkle::Tree,
+    Timestamp, encode, limits::BLOCK_OMISSIONS_FREE, merkle::Tree,
 };
 
 /// What validators vote on.
@@ -116,6 +116,16 @@ impl Outline {
         ordered == u64::from(self.header.transfers)
             && carried <= u64::from(rules.block_transfers_max)
             && self.entries.len() <= rules.block_batches_max as usize
+    }
+
+    /// How many transfers every node carries for this block, though they are not in the ledger.
+    pub fn omissions(&self) -> u64 {
+        self.entries.iter().map(|entry| entry.omitted.len() as u64).sum()
+    }
+
+    /// What is left out pays no fee, so beyond an allowance it is at most half of what is carried.
+    pub fn is_paid_for(&self) -> bool {
+        self.omissions() <= u64::from(self.header.transfers) + u64::from(BLOCK_OMISSIONS_FREE)
     }
 }
 

@@ -20,6 +20,9 @@ pub const BLOCK_TRANSFERS_MAX: u32 = 1_000_000;
 /// The ceiling on [`Rules::block_batches_max`](crate::Rules::block_batches_max).
 pub const BLOCK_BATCHES_MAX: u32 = 16_384;
 
+/// How many more transfers a block may leave out than it orders.
+pub const BLOCK_OMISSIONS_FREE: u32 = 1024;
+
 /// The ceiling on [`Rules::k`](crate::Rules::k).
 pub const K_MAX: u64 = 32;
 

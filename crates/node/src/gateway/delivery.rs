@@ -3,15 +3,14 @@
 use std::time::SystemTime;
 
 use commonware_macros::select;
-use tokio::sync::mpsc;
 use tollway_ledger::Reserve;
 use tollway_protocol::{Height, stream::Event};
 
 use super::{Gateway, pending::Notice};
-use crate::{Commit, Priority, Tip};
+use crate::{Commit, Company, News, Priority, Tip};
 
 impl Gateway {
-    pub(super) async fn follow(self, mut commits: mpsc::Receiver<Commit>) {
+    pub(super) async fn follow(self, News { mut commits, mut refused }: News) {
         let mut delivered = Height::GENESIS;
         // The last reserve that pending transfers were judged by.
         let mut reserve: Option<Reserve> = None;
@@ -29,6 +28,13 @@ impl Gateway {
                     let committed_at = self.node.host.clock();
                     let deliver = move || gateway.deliver(commit, reserve.as_ref(), committed_at);
                     self.node.host.compute(Priority::Vote, deliver).await;
+                },
+                transfers = refused.recv() => {
+                    let Some(transfers) = transfers else { return };
+                    let park = move || {
+                        gateway.pending.lock().park_refused(&transfers, &gateway.node.live_ids);
+                    };
+                    self.node.host.compute(Priority::Vote, park).await;
                 },
                 tip = self.node.tip.find(|tip| tip.clone().filter(|tip| is_new(tip))) => {
                     let old = reserve.replace(tip.reserve.clone());
@@ -80,7 +86,7 @@ impl Gateway {
         let revived = self.pending.lock().revive(&tip.reserve, time, queued);
         if !revived.is_empty() {
             self.metrics.offered_again.inc_by(revived.len() as u64);
-            self.node.offer(revived);
+            self.node.offer(revived, Company::Doubtful);
         }
     }
 }

@@ -198,10 +198,11 @@ impl Gateway {
                 Err(code) => sorting.refused.push((row, code)),
             }
         }
+        let company = pending.company(submitter.caller.source);
         drop(pending);
         if !accepted.is_empty() {
             self.metrics.accepted.inc_by(accepted.len() as u64);
-            self.node.offer(accepted);
+            self.node.offer(accepted, company);
         }
     }
 

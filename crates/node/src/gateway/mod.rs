@@ -23,6 +23,7 @@ mod riders;
 mod room;
 mod senders;
 mod signatures;
+mod spoilers;
 pub(crate) mod statements;
 
 use std::{
@@ -82,7 +83,7 @@ impl Rejection {
 
 impl Gateway {
     pub fn start(node: Node) -> Self {
-        let (host, commits) = (node.host.clone(), node.commits());
+        let (host, news) = (node.host.clone(), node.news());
         let gateway = Self(Arc::new(Shared {
             signatures: Signatures::start(host.clone(), node.network.clone()),
             pending: Mutex::default(),
@@ -93,7 +94,7 @@ impl Gateway {
             metrics: Metrics::new(&host),
             node,
         }));
-        host.spawn("delivery", gateway.clone().follow(commits));
+        host.spawn("delivery", gateway.clone().follow(news));
         gateway
     }
 

@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::SystemTime};
 
-use foldhash::{HashMap, fast::RandomState};
+use foldhash::{HashMap, HashSet, fast::RandomState};
 use indexmap::IndexMap;
 use tokio::sync::mpsc;
 use tollway_ledger::{LiveIds, Reserve};
@@ -15,12 +15,17 @@ use tollway_protocol::{
 };
 
 use super::{
-    Caller,
+    Caller, Source,
     restraint::Restraints,
     senders::{Booking, Party, Senders},
+    spoilers::Spoilers,
 };
-use crate::limits::{
-    LOST_AFTER_BLOCKS, LOST_IN_QUEUE_AFTER_BLOCKS, PENDING_TRANSFERS_MAX, RECHECKS_PER_BACKOFF,
+use crate::{
+    Company,
+    limits::{
+        LOST_AFTER_BLOCKS, LOST_IN_QUEUE_AFTER_BLOCKS, PARKED_TRANSFERS_MAX, PENDING_TRANSFERS_MAX,
+        RECHECKS_PER_BACKOFF,
+    },
 };
 
 /// A request that waits for some transfers.
@@ -38,7 +43,8 @@ pub enum Notice {
         event: Event,
         committed_at: SystemTime,
     },
-    /// The transfer has expired, or its id is in the ledger. History says what became of it.
+    /// The transfer has expired, its id is in the ledger, or there is no room for it to wait for its
+    /// sender to be paid. History says what becomes of it.
     Over(Row, SignedTransfer),
 }
 
@@ -86,6 +92,7 @@ pub struct Pending {
     transfers: IndexMap<(AccountId, TransferId), Carried, RandomState>,
     senders: Senders,
     restraints: Restraints,
+    spoilers: Spoilers,
     /// The last block concluded.
     height: Height,
     /// How many transfers have gone into the lane, ever.
@@ -94,6 +101,8 @@ pub struct Pending {
     ordered: Vec<AccountId>,
     /// The transfers that it omitted. Another copy of one may still be further on in it.
     omitted: Vec<(AccountId, TransferId)>,
+    /// The sender of each transfer carried in vain since the last block was concluded.
+    wasted: Vec<AccountId>,
 }
 
 struct Carried {
@@ -126,6 +135,10 @@ impl Pending {
 
     pub fn restrained_senders(&self) -> usize {
         self.restraints.len()
+    }
+
+    pub fn company(&self, source: Source) -> Company {
+        self.spoilers.company(source)
     }
 
     pub fn height(&self) -> Height {
@@ -206,6 +219,7 @@ impl Pending {
             let (_, mut carried) = self.transfers.swap_remove_index(index).expect("just found");
             carried.park(&mut self.senders, block.height());
             self.ordered.push(key.0);
+            self.spoilers.note_ordered(key.0, carried.submitter.caller.source);
             matches.push(Match { place, submitter: carried.submitter, row: carried.row });
         }
         matches
@@ -232,9 +246,11 @@ impl Pending {
                 && live_ids.find(transfer.from, transfer.id).is_none()
         };
         let wasted = omitted.iter().filter(|transfer| !would_have_fitted(transfer));
-        let wasted: Vec<AccountId> = wasted.map(|transfer| transfer.from).collect();
-        self.restraints.record(header.height, &self.ordered, &wasted);
+        self.wasted.extend(wasted.map(|transfer| transfer.from));
+        self.restraints.record(header.height, &self.ordered, &self.wasted);
         self.ordered.clear();
+        self.wasted.clear();
+        self.spoilers.conclude(header.height);
 
         self.transfers.retain(|_, carried| {
             let has_expired = carried.signed.transfer.expires_at < header.time;
@@ -246,6 +262,27 @@ impl Pending {
         self.senders.cool(header.height);
     }
 
+    /// Takes the transfers that the reserve refused in a spoiled batch, as if they were omitted.
+    pub fn park_refused(&mut self, refused: &[SignedTransfer], live_ids: &LiveIds) {
+        let mut copied = HashSet::default();
+        for signed in refused {
+            let Transfer { from, id, .. } = signed.transfer;
+            match self.transfers.get_mut(&(from, id)).filter(|carried| carried.signed == *signed) {
+                Some(carried) => {
+                    self.spoilers.blame(carried.submitter.caller.source, self.height);
+                    // Anyone can get a transfer ordered through another lane.
+                    if carried.park(&mut self.senders, self.height)
+                        && live_ids.find(from, id).is_none()
+                    {
+                        self.wasted.push(from);
+                    }
+                }
+                None => drop(copied.insert(from)),
+            }
+        }
+        self.spoilers.blame_copies(&copied, self.height);
+    }
+
     /// The omitted and lost transfers that `reserve` admits at `time`, to be offered again.
     /// `queued` is how many transfers are still in this node's lane.
     pub fn revive(
@@ -255,9 +292,10 @@ impl Pending {
         queued: u64,
     ) -> Vec<SignedTransfer> {
         let first_queued = self.offered.saturating_sub(queued);
-        let mut revived = Vec::new();
+        let (mut revived, mut parked) = (Vec::new(), 0);
         self.transfers.retain(|&(from, _), carried| {
             if !carried.is_due(reserve.height(), first_queued) {
+                parked += usize::from(matches!(carried.whereabouts, Whereabouts::Parked));
                 return true;
             }
             let was_lost = carried.park(&mut self.senders, self.height);
@@ -275,7 +313,14 @@ impl Pending {
                     self.offered += 1;
                     revived.push(carried.signed);
                 }
-                _ => carried.setbacks += 1,
+                _ if parked >= PARKED_TRANSFERS_MAX => {
+                    carried.hand_back(&mut self.senders);
+                    return false;
+                }
+                _ => {
+                    carried.setbacks += 1;
+                    parked += 1;
+                }
             }
             true
         });

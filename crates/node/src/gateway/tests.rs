@@ -15,9 +15,12 @@ use super::{
     pending::{Notice, Pending, Submitter},
     restraint::Restraints,
 };
-use crate::limits::{
-    LOST_AFTER_BLOCKS, LOST_IN_QUEUE_AFTER_BLOCKS, RESTRAINT_MEMORY_BLOCKS,
-    RESTRAINT_PAUSE_BLOCKS_MAX,
+use crate::{
+    Company,
+    limits::{
+        LOST_AFTER_BLOCKS, LOST_IN_QUEUE_AFTER_BLOCKS, PARKED_TRANSFERS_MAX,
+        RESTRAINT_MEMORY_BLOCKS, RESTRAINT_PAUSE_BLOCKS_MAX, SPOILER_MEMORY_BLOCKS,
+    },
 };
 
 const PAYER: AccountId = AccountId(1);
@@ -226,6 +229,46 @@ fn a_parked_transfer_does_not_hold_up_one_that_fits() {
     desk.accept(&chain, payment(1, 80), 0).unwrap();
     chain.run(&mut desk, &[payment(2, 80), payment(1, 80)], &[]);
     assert_eq!(desk.accept(&chain, payment(3, 20), 1), Ok(()));
+}
+
+#[test]
+fn a_transfer_refused_in_a_spoiled_batch_is_parked_and_held_against_its_sender() {
+    let (mut chain, mut desk) = (Chain::new(), Desk::new());
+    desk.accept(&chain, payment(1, 80), 0).unwrap();
+    chain.run(&mut desk, &[payment(2, 80)], &[]);
+    desk.pending.park_refused(&[payment(1, 80)], &chain.live_ids);
+    assert_eq!(desk.pending.spent(PAYER), Amount::ZERO);
+    chain.run(&mut desk, &[], &[]);
+    assert_eq!((desk.pending.len(), desk.pending.restrained_senders()), (1, 1));
+}
+
+#[test]
+fn a_source_whose_copy_spoiled_a_batch_is_kept_apart_for_a_while_and_refused_nothing() {
+    let (mut chain, mut desk) = (Chain::new(), Desk::new());
+    desk.accept(&chain, payment(1, 10), 0).unwrap();
+    chain.run(&mut desk, &[payment(1, 10)], &[]);
+    assert_eq!(desk.pending.company(TILL.source), Company::Ordinary);
+    desk.pending.park_refused(&[payment(1, 10)], &chain.live_ids);
+    assert_eq!(desk.pending.company(Source(0)), Company::Ordinary);
+    for _ in 0..SPOILER_MEMORY_BLOCKS {
+        assert_eq!(desk.pending.company(TILL.source), Company::Doubtful);
+        chain.run(&mut desk, &[], &[]);
+        assert_eq!(desk.pending.restrained_senders(), 0);
+    }
+    assert_eq!(desk.pending.company(TILL.source), Company::Ordinary);
+}
+
+#[test]
+fn transfers_whose_money_was_moved_away_cannot_fill_the_gateway() {
+    let (chain, mut desk) = (Chain::new(), Desk::new());
+    let ids = 0..2 * PARKED_TRANSFERS_MAX as u32;
+    let unpayable: Vec<_> = ids.map(|id| payment(id, 1000)).collect();
+    for &signed in &unpayable {
+        desk.pending.accept(signed, Amount(1000), &desk.submitter, 0).unwrap();
+    }
+    desk.pending.park_refused(&unpayable, &chain.live_ids);
+    assert_eq!(desk.revive(&chain, 0), []);
+    assert_eq!(desk.pending.len(), PARKED_TRANSFERS_MAX);
 }
 
 #[test]

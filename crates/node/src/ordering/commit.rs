@@ -157,9 +157,8 @@ impl Committer {
 
     fn record(&self, block: &Block) {
         let Ordering { host, execution, metrics, .. } = &self.ordering;
-        let omitted = block.outline().entries.iter().map(|entry| entry.omitted.len() as u64);
         metrics.ordered_transfers.inc_by(block.header().transfers.into());
-        metrics.omitted_transfers.inc_by(omitted.sum());
+        metrics.omitted_transfers.inc_by(block.outline().omissions());
         if execution.read(|chain| chain.is_current()) {
             metrics.stages.observe("block_time_to_commit", host.now().since(block.header().time));
         }

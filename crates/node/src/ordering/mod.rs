@@ -14,9 +14,11 @@
 //! Two things rest on the votes themselves: the `fence`, which keeps a validator that has lost some
 //! from signing twice, and `freshness`, which tells a read how far the chain can have got.
 
+mod allowances;
 mod commit;
 mod engine;
 pub mod fence;
+mod fill;
 mod freshness;
 mod lineage;
 mod propose;

@@ -1,25 +1,20 @@
-//! A leader's turn: wait for the block's time, take the batches that wait, and leave out what the
-//! reserve refuses.
+//! A leader's turn: wait for the block's time, make a block of the batches that wait, and send it.
 
 use std::sync::Arc;
 
-use rayon::prelude::*;
 use tollway_ledger::{Reserve, Summary};
-use tollway_protocol::{Batch, Block, Entry, Hash, Header, Outline, Timestamp, Transfer};
+use tollway_protocol::{Block, Entry, Hash, Header, Outline, Timestamp};
 
-use super::Ordering;
+use super::{
+    Ordering,
+    fill::{Body, Filling},
+};
 use crate::{
     Priority,
     chain::{Chain, Held},
     limits,
-    spread::{Pooled, are_signed},
+    spread::{Candidates, Pooled, are_signed},
 };
-
-/// A block without its header.
-struct Body {
-    entries: Vec<Entry>,
-    batches: Vec<Arc<Batch>>,
-}
 
 impl Ordering {
     /// `None` gives up the turn at once, which costs the network less than keeping it waiting.
@@ -87,7 +82,7 @@ impl Ordering {
         (overdue.as_millis() / limits::HALVING_AFTER.as_millis()).min(limits::HALVINGS_MAX) as u32
     }
 
-    fn fill(&self, reserve: &Reserve, time: Timestamp, candidates: Vec<Pooled>) -> (Body, Summary) {
+    fn fill(&self, reserve: &Reserve, time: Timestamp, candidates: Candidates) -> (Body, Summary) {
         let is_sound = |Pooled { batch, checked_below }: &Pooled| {
             let unchecked =
                 batch.transfers().iter().filter(|t| t.transfer.from.0 >= *checked_below);
@@ -98,28 +93,7 @@ impl Ordering {
             }
             is_sound
         };
-        let batches: Vec<_> =
-            candidates.into_par_iter().filter(is_sound).map(|p| p.batch).collect();
-
-        let offered = batches.iter().flat_map(|batch| batch.transfers());
-        let offered: Vec<&Transfer> = offered.map(|signed| &signed.transfer).collect();
-        let admission = reserve.admit(time, &offered);
-
-        let mut refused = admission.refused.iter().map(|&(number, _)| number).peekable();
-        let mut end = 0;
-        let entries = Entry::list(batches.iter().map(|batch| {
-            let start = end;
-            end += batch.transfers().len();
-            let omitted = std::iter::from_fn(|| refused.next_if(|&number| number < end));
-            (&**batch, omitted.map(|number| (number - start) as u16).collect())
-        }));
-        (Body { entries, batches }, admission.summary)
-    }
-}
-
-impl Body {
-    fn terms(&self) -> Vec<&Transfer> {
-        let parts = self.entries.iter().zip(&self.batches);
-        parts.flat_map(|(entry, batch)| entry.kept(batch)).map(|signed| &signed.transfer).collect()
+        let (rules, lanes) = (self.network.rules(), self.peers.directory().keys().len());
+        Filling { rules, reserve, time, lanes }.fill(candidates, is_sound)
     }
 }

@@ -142,6 +142,7 @@ fn check_outline(
         ("time", time >= parent.header().time.plus(rules.block_interval())),
         ("carried height", carried.height == rules.carried_height(height)),
         ("size or numbering", outline.is_well_formed(rules)),
+        ("share of omissions", outline.is_paid_for()),
     ];
     match checks.into_iter().find(|(_, holds)| !holds) {
         Some((field, _)) => Err(Objection::Header(field)),

@@ -1,6 +1,6 @@
 //! Whatever a leader sends in place of a proposal.
 
-use tollway_protocol::{decode, encode};
+use tollway_protocol::{Timestamp, decode, encode};
 
 use super::{Pool, Pooled, Proposal};
 use crate::{
@@ -12,7 +12,7 @@ use crate::{
 fn proposals() {
     let (Samples { block, .. }, mut pool) = (Samples::new(), Pool::default());
     for batch in block.batches() {
-        pool.insert(PeerId(0), Pooled { batch: batch.clone(), checked_below: 0 });
+        pool.insert(PeerId(0), Pooled { batch: batch.clone(), checked_below: 0 }, Timestamp(0));
     }
     fuzz("proposals", &[encode(&Proposal::from(block.outline()))], |bytes| {
         let outline = decode::<Proposal>(bytes).ok().and_then(|p| p.expand(&pool));

@@ -71,7 +71,8 @@ impl Spread {
         for (_, pooled) in &checked {
             self.store.stage(&pooled.batch);
         }
-        self.pool.update(|pool| checked.into_iter().for_each(|(lane, new)| pool.insert(lane, new)));
+        let (checked, now) = (checked.into_iter(), self.host.now());
+        self.pool.update(|pool| checked.for_each(|(lane, new)| pool.insert(lane, new, now)));
     }
 
     fn check(&self, arrivals: Vec<(PeerId, Bytes)>, keys: Option<&State>) -> Vec<(PeerId, Pooled)> {
@@ -86,6 +87,8 @@ impl Spread {
                 let are_known = batch.transfers().iter().all(|t| t.transfer.from.0 < accounts);
                 let checked_below = if are_known { u32::MAX } else { accounts };
                 batches.push((lane, Pooled { batch: Arc::new(batch), checked_below }));
+            } else {
+                self.pool.update(|pool| pool.renew(lane, batch.name(), self.host.now()));
             }
         }
         let Some(keys) = keys else { return batches };

@@ -2,7 +2,8 @@
 //!
 //! Each gateway has a lane: it cuts batches (`cutter`) and sends them to all, who check them
 //! (`intake`), keep them (`pool`) and tell the next leader so (`holdings`). A proposal then only
-//! has to name them (`proposals`), and a node that lacks one asks for it (`fetch`).
+//! has to name them (`proposals`), and a node that lacks one asks for it (`fetch`). A batch that
+//! is not worth naming is set aside (`sweep`).
 
 mod cutter;
 mod fetch;
@@ -12,6 +13,7 @@ mod holdings;
 mod intake;
 mod pool;
 mod proposals;
+mod sweep;
 
 use std::{ops::Deref, sync::Arc, time::Duration};
 
@@ -22,10 +24,11 @@ use holdings::Reports;
 pub use holdings::{Holdings, half_name};
 pub use intake::are_signed;
 use parking_lot::Mutex;
-pub use pool::Pooled;
+pub use pool::{Candidates, Pooled};
 use pool::{Load, Pool};
 pub use proposals::Proposal;
 use proposals::Proposals;
+use tokio::sync::mpsc;
 use tollway_protocol::{Block, Hash, Height, Network, SignedTransfer, Timestamp, encode};
 
 use crate::{
@@ -48,6 +51,14 @@ pub struct Backlog {
     pub budget: u64,
 }
 
+/// Which other transfers one may share a batch with. A batch that is mostly refused holds the rest
+/// of it back by a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Company {
+    Ordinary,
+    Doubtful,
+}
+
 #[derive(Clone)]
 pub struct Spread(Arc<Shared>);
 
@@ -61,7 +72,8 @@ pub struct Shared {
     metrics: Metrics,
     /// The view that ordering is in.
     view: Watch<u64>,
-    uncut: Watch<Vec<SignedTransfer>>,
+    /// By [`Company`].
+    uncut: [Watch<Vec<SignedTransfer>>; 2],
     pool: Watch<Pool>,
     proposals: Watch<Proposals>,
     reports: Watch<Reports>,
@@ -85,6 +97,7 @@ impl Spread {
         store: Store,
         execution: Execution,
         metrics: Metrics,
+        refused: mpsc::Sender<Vec<SignedTransfer>>,
     ) -> Self {
         let spread = Self(Arc::new(Shared {
             leaders: Leaders::new(&network),
@@ -95,13 +108,16 @@ impl Spread {
             execution,
             metrics,
             view: Watch::default(),
-            uncut: Watch::default(),
+            uncut: Default::default(),
             pool: Watch::default(),
             proposals: Watch::default(),
             reports: Watch::default(),
             forgers: Mutex::default(),
         }));
-        host.spawn("cut_batches", spread.clone().cut_batches());
+        for uncut in &spread.uncut {
+            host.spawn("cut_batches", spread.clone().cut_batches(uncut.clone()));
+        }
+        host.spawn("sweep", spread.clone().sweep(refused));
         host.spawn("take_batches", spread.clone().take_batches());
         host.spawn("take_proposals", spread.clone().take_proposals());
         host.spawn("take_holdings", spread.clone().take_holdings());
@@ -112,18 +128,16 @@ impl Spread {
     }
 
     /// Sends on transfers whose signatures this node has checked.
-    pub fn offer(&self, mut transfers: Vec<SignedTransfer>) {
-        self.uncut.update(|uncut| uncut.append(&mut transfers));
+    pub fn offer(&self, mut transfers: Vec<SignedTransfer>, company: Company) {
+        self.uncut[company as usize].update(|uncut| uncut.append(&mut transfers));
     }
 
     pub fn backlog(&self) -> Backlog {
-        let uncut = self.uncut.read(Vec::len) as u64;
+        let uncut = self.uncut.iter().map(|uncut| uncut.read(Vec::len) as u64).sum::<u64>();
         let (own, all) = self.pool.read(|pool| (pool.lane(self.peers.me()), pool.total()));
-        Backlog {
-            own: own.transfers + uncut,
-            all: all.transfers + uncut,
-            budget: self.execution.capacity().into(),
-        }
+        // Spoiled batches wait for nothing, but they fill peers' pools, which hold two queues.
+        let count = |load: Load| load.transfers - load.spoiled / 2 + uncut;
+        Backlog { own: count(own), all: count(all), budget: self.execution.capacity().into() }
     }
 
     /// Notes that ordering has reached `view`.
@@ -135,7 +149,7 @@ impl Spread {
 
     /// The batches for the block of `view`, leaving out those in its ancestors. The block is at
     /// most the size that a quorum can execute, halved `halvings` times.
-    pub async fn candidates(&self, view: u64, parent: Hash, halvings: u32) -> Vec<Pooled> {
+    pub async fn candidates(&self, view: u64, parent: Hash, halvings: u32) -> Candidates {
         let rules = self.network.rules();
         let named: HashSet<Hash> = self.execution.read(|chain| {
             let ordered = chain.ordered().map(|header| header.height);
@@ -144,13 +158,12 @@ impl Spread {
             unordered.flat_map(|held| held.block.batches()).map(|batch| batch.name()).collect()
         });
         let (own, quorum) = (self.execution.budget(), self.network.quorum());
-        let room = |budget: u32| Load {
-            transfers: budget.min(rules.block_transfers_max).unbounded_shr(halvings).into(),
-            batches: rules.block_batches_max.into(),
-        };
+        let room =
+            |budget: u32| u64::from(budget.min(rules.block_transfers_max).unbounded_shr(halvings));
         let select = |reports: &Reports| {
             let is_eligible = |name| !named.contains(&name) && reports.holders(name) + 1 >= quorum;
-            self.pool.read(|pool| pool.select(room(reports.budget(view, own, quorum)), is_eligible))
+            let room = room(reports.budget(view, own, quorum));
+            self.pool.read(|pool| pool.select(room, rules.block_batches_max as usize, is_eligible))
         };
         let started = self.host.clock();
         let hear = async |validators| {
@@ -161,9 +174,9 @@ impl Spread {
 
         hear(quorum).await;
         let selected = self.reports.read(select);
-        let transfers: usize = selected.iter().map(|pooled| pooled.batch.transfers().len()).sum();
-        let waiting = self.pool.read(Pool::total).transfers;
-        if 2 * transfers as u64 >= waiting.min(room(own).transfers) {
+        let lengths = selected.fitting.iter().map(|(_, pooled)| pooled.batch.transfers().len());
+        let Load { transfers, spoiled, .. } = self.pool.read(Pool::total);
+        if 2 * lengths.sum::<usize>() as u64 >= (transfers - spoiled).min(room(own)) {
             return selected;
         }
         // The first quorum to report may take in f liars, who say that they hold nothing.
@@ -191,7 +204,7 @@ impl Spread {
             pool.commit(block);
             pool.total()
         });
-        self.metrics.backlog.set(total.transfers as i64);
+        self.metrics.backlog.set((total.transfers - total.spoiled) as i64);
     }
 
     /// Each of the batches with these names, if it waits for a block.

@@ -10,6 +10,7 @@ use tollway_protocol::{
     Absence, AccountId, Amount, Batch, Block, Certificate, Entry, Finalization, GenesisError, Hash,
     Header, Height, Network, Outline, Payee, Position, ProofError, PublicKey, ReceiptProof,
     Signature, SignedTransfer, StateSummary, Timestamp, Transfer, TransferId, decode, encode,
+    limits::BLOCK_OMISSIONS_FREE,
 };
 
 use crate::committee::Committee;
@@ -188,6 +189,17 @@ fn an_outline_whose_header_and_entries_disagree_is_refused() {
     assert_eq!(check(|outline| outline.header.entries_root = Hash::ZERO), (false, true));
     assert_eq!(check(|outline| outline.entries[1].first_index += 1), (false, false));
     assert_eq!(check(|outline| outline.entries[1].omitted = vec![5]), (false, false));
+}
+
+#[test]
+fn a_block_may_leave_out_as_many_as_it_orders_and_an_allowance() {
+    let mut outline = block(&Committee::new(0, 4).network).outline().clone();
+    outline.entries.truncate(1);
+    let allowed = (outline.header.transfers + BLOCK_OMISSIONS_FREE) as u16;
+    for (omitted, is_paid_for) in [(allowed, true), (allowed + 1, false)] {
+        outline.entries[0].omitted = (0..omitted).collect();
+        assert_eq!(outline.is_paid_for(), is_paid_for);
+    }
 }
 
 #[test]

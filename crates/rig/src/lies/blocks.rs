@@ -9,7 +9,7 @@ use tollway_node::{
 };
 use tollway_protocol::{
     Batch, Block, Entry, Hash, Header, Outline, SignedTransfer, Transfer,
-    limits::BATCH_TRANSFERS_MAX,
+    limits::{BATCH_TRANSFERS_MAX, BLOCK_OMISSIONS_FREE},
 };
 
 use super::{Liar, Lie, leader::Supply, liar::is_victim};
@@ -76,7 +76,11 @@ impl Draft {
             Lie::Oversized => {
                 self.pad(liar, rules.block_transfers_max as usize + BATCH_TRANSFERS_MAX)
             }
-            Lie::Bloated => self.pad(liar, rules.block_transfers_max as usize),
+            Lie::Bloated => {
+                let valid = 2 * self.header.transfers + BLOCK_OMISSIONS_FREE;
+                let size = if liar.roll(2) == 0 { u32::MAX } else { valid };
+                self.pad(liar, size.min(rules.block_transfers_max) as usize)
+            }
             _ => unreachable!("{lie} is not a leader's lie"),
         }
         let audience = [liar.honest.as_slice(), &liar.allies].concat();

@@ -39,7 +39,7 @@ pub enum Lie {
     HastyTime,
     /// Proposes a block over the limit.
     Oversized,
-    /// Pads its block to the limit with junk that it leaves out, and so pays nothing for.
+    /// Pads its block with junk that it leaves out: now to the limit, now as far as is valid.
     Bloated,
 
     /// Shows its batches to the next leaders alone.

@@ -52,7 +52,9 @@ async fn each_invalid_block_is_refused_for_its_own_reason_though_allies_vote_for
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_leader_that_stalls_censors_or_equivocates_starves_no_one() -> Result<()> {
-    Trial::start(4, 1, &UNFAIR_BLOCKS).await?.judge().await
+    let trial = Trial::start(4, 1, &UNFAIR_BLOCKS).await?;
+    trial.until_logged("its share of omissions").await?;
+    trial.judge().await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -65,7 +67,7 @@ async fn three_equivocators_of_ten_cannot_fork_the_chain() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn floods_of_junk_replays_and_requests_are_left_out_of_the_ledger() -> Result<()> {
     let trial = Trial::start(4, 1, &FLOODS).await?;
-    trial.until_counted("tollway_omitted_transfers_total", 5000).await?;
+    trial.until_counted("tollway_spoiled_transfers_total", 5000).await?;
     trial.judge().await
 }
 

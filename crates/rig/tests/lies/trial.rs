@@ -4,6 +4,7 @@ use std::{fs, ops::Range};
 
 use anyhow::{Result, ensure};
 use tempfile::TempDir;
+use tollway_protocol::limits::BLOCK_OMISSIONS_FREE;
 use tollway_rig::{
     check::{Heard, Moment, NodeNumber, Promise, check},
     funding::Funding,
@@ -95,6 +96,7 @@ impl Trial {
         for node in self.honest.clone() {
             self.network.wait_for(node, |status| status.executed_height >= goal).await?;
         }
+        self.ensure_space_was_paid_for().await?;
         let mut history = self.recording.finish().await?;
         self.network.ensure_alive()?;
         history.diaries[0].calm.push(0..Moment::MAX);
@@ -107,6 +109,20 @@ impl Trial {
         let can_be_caught = self.lies.contains(&Lie::FalseCertificates);
         ensure!(was_caught || !can_be_caught, "no client noticed a false proof");
         self.root.disable_cleanup(false);
+        Ok(())
+    }
+
+    async fn ensure_space_was_paid_for(&self) -> Result<()> {
+        // Read in this order, a block that commits meanwhile only adds to what is allowed.
+        let probe = self.network.probe(0);
+        let omitted = probe.count("tollway_omitted_transfers_total").await?;
+        let ordered = probe.count("tollway_ordered_transfers_total").await?;
+        let blocks = probe.status().await?.ordered_height.0;
+        println!("{blocks} blocks ordered {ordered} transfers and left out {omitted}");
+        // Each lane has its part of a block's allowance, and each leader all of it in its turn.
+        let free = 2 * blocks * u64::from(BLOCK_OMISSIONS_FREE) * self.liars.len() as u64
+            / self.liars.end as u64;
+        ensure!(omitted <= ordered + free, "blocks carried {omitted} transfers for nothing");
         Ok(())
     }
 

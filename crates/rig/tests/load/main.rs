@@ -6,3 +6,4 @@ mod overload;
 mod reserve;
 mod tampering;
 mod trial;
+mod waste;
