@@ -29,7 +29,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | Clients | |
 |---|---|
 | [backpressure-and-fairness.md](backpressure-and-fairness.md) | What a gateway takes in under overload, and from whom |
-| [junk.md](junk.md) | Forgeries, and senders that race many gateways |
+| [junk.md](junk.md) | Forgeries, senders that race many gateways, and block space for free |
 | [client-retries.md](client-retries.md) | When to try another node, and what counts as a no |
 | [statements-and-feed.md](statements-and-feed.md) | A feed that cannot skip, and an index by account |
 | [dashboard.md](dashboard.md) | Showing hot senders without tracking them |

@@ -67,3 +67,10 @@ What went wrong, and what found it.
 - **`spendable` counted a transfer twice** for the moment between its block's commit and the gateway's
   striking it off, as ordered and as pending. The read now waits for that. Found by the first run of
   the verdict on it: 2 answers of 1,843 were too low.
+- **Block space was free** to lying validators, and to a client that sent the same bytes to every gateway.
+  Found by reading. [junk.md](junk.md) has the figures.
+- **A client with a little money could close a gateway to everyone.** It has transfers accepted while one
+  more, elsewhere, moves the money to its next account. They then wait out their minute, counting against
+  nobody, and 524,288 of them fill the gateway. Now only an eighth of that may wait. Found by reading.
+- **A censored transfer could wait 16 blocks, not one.** If a leader left out a whole batch, its gateway cut
+  the same bytes again, and peers ignored them as lately ordered. Found by reading.

@@ -1,4 +1,4 @@
-# Junk at the gateway
+# Junk
 
 ## Forgeries
 
@@ -36,8 +36,40 @@ and income for 25 transfers a block. The first block carries 500. Over blocks 31
 I expected either to settle near twice what is ordered. Gateways that just won a block overshoot
 together in the next, so it is 2.4 to 3.2 times. The sender spends all its income in both.
 
+## Block space for free
+
+That still left every copy, and every liar's junk, named in a block and stored by all. Now a valid block
+leaves out at most 1,024 more than it orders, and a leader passes over batches that are mostly refused.
+Four validators on one busy machine, one run each:
+
+| Attack | Before: blocks, ordered, left out | After |
+|---|---|---|
+| One liar floods 5,000/s of junk and replays, 250 ms blocks | 37, 2,158, 44,809 | 35, 2,012, 6,205 |
+| One leader pads its block, among other lies | 52, 3,456, 39,740 | 72, 4,723, 2,954 |
+| A client sends waves of the same 1,000 to every gateway | 9, 12,320, 21,000 | 17, 28,320, 0 |
+| A client spends one balance through every gateway, 1,000 at each | 9, 9,320, 27,000 | 17, 23,320, 0 |
+
+The flooding liar still gets most of its lane's 256 a block. The last two runs lasted while a rider paid
+eight times through every gateway, from the attacker's own address. So they also show the price: two
+blocks for each payment, where it was one.
+
+Simpler designs that were dropped on paper:
+
+- **Judge all the candidates once, and drop the bad batches.** A liar puts copies of an honest batch in a
+  batch of junk. The originals are refused as repeats, both batches are dropped, and nothing is ordered:
+  censorship for free. So each batch is judged only against those kept, oldest first.
+- **Drop a spoiled batch from the pool at once.** That frees its lane for more, and a liar could have four
+  blocks' worth of signatures checked in every block. It now counts for three blocks more.
+- **Offer the payable rest again in the ordinary way.** It would be cut with the attacker's next copies,
+  for ever. Alone, it more than halves each time.
+- **Keep wasteful senders apart.** A fresh account for each block costs less than the attack's own fees.
+  Addresses are dearer.
+- **Let each lane waste only what it pays for.** The load tool sends its repeats to one node at a time, as
+  clients do when they fail over, and that node's other clients would wait a block. Hence the common fund.
+- **Judge batches as they arrive.** Every node would judge every transfer a second time when all is well.
+
 ## What is not stopped
 
-- The same bytes sent to every gateway at once are carried by each, for one fee. Anyone who has
-  seen a transfer can do that, so its sender cannot be blamed.
+- Copies and junk are still sent to every node, which checks their signatures. Anyone who has seen a
+  transfer can copy it, so its sender cannot be blamed.
 - Each funded account gets one burst at each gateway before it is held back.
