@@ -174,6 +174,14 @@ pub const PROPOSALS_EXPANDING: usize = 16;
 /// For this long before a block is due, batches are cut as often as they ever are.
 pub const CUT_HASTE: Duration = Duration::from_millis(65);
 
+/// While a block is overdue, they are cut a tick and the block interval over this apart.
+pub const OVERDUE_DIVISOR: u32 = 16;
+
+/// A batch waits for others to be checked with for the time between cuts over this, unless that is
+/// shorter than a timer can tell.
+pub const GATHER_DIVISOR: u32 = 8;
+pub const GATHER_MIN: Duration = Duration::from_millis(1);
+
 /// A block takes batches whole, so they must be small beside its budget if it is to be filled.
 pub const BATCHES_A_BUDGET_MIN: u32 = 16;
 

@@ -50,6 +50,17 @@ struct Effects {
 impl State {
     /// The state after the next block, which holds `transfers`.
     pub fn execute(&self, rules: &Rules, transfers: &[&Transfer]) -> Result<Self, Breach> {
+        // Side by side, the burns keep every core busy through the steps that only one can take.
+        let (parts, burn) = rayon::join(
+            || self.pay(rules, transfers),
+            || burn::chain(self.summary().burn, rules.burn_rounds, transfers),
+        );
+        let parts = parts?;
+        Ok(Self(Arc::new(Parts { summary: StateSummary { burn, ..parts.summary }, ..parts })))
+    }
+
+    /// All of the next state but its burn.
+    fn pay(&self, rules: &Rules, transfers: &[&Transfer]) -> Result<Parts, Breach> {
         let Effects { mut changes, openings, keys } = self.effects(rules, transfers)?;
         // An account's debits go first, so that no credit can cover for a breach of the reserve.
         let order = |change: &Change| u64::from(change.account.0) << 1 | change.is_credit as u64;
@@ -67,10 +78,10 @@ impl State {
             balances_root: balances.root(),
             keys_root: opened_keys.root(),
             openings: StateSummary::hash_openings(&openings),
-            burn: burn::chain(self.summary().burn, rules.burn_rounds, transfers),
+            burn: self.summary().burn,
         };
         let genesis_keys = self.0.genesis_keys.clone();
-        Ok(Self(Arc::new(Parts { summary, balances, genesis_keys, opened_keys })))
+        Ok(Parts { summary, balances, genesis_keys, opened_keys })
     }
 
     fn effects(&self, rules: &Rules, transfers: &[&Transfer]) -> Result<Effects, Breach> {

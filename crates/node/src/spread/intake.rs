@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt};
+use commonware_macros::select;
+use futures::{StreamExt, future::OptionFuture};
 use tokio::sync::Semaphore;
 use tollway_ledger::State;
 use tollway_protocol::{Batch, Network, SignedTransfer, limits::TRANSFER_BYTES_MAX};
@@ -11,7 +12,7 @@ use tollway_protocol::{Batch, Network, SignedTransfer, limits::TRANSFER_BYTES_MA
 use super::{Pooled, Spread};
 use crate::{
     Priority, limits,
-    peers::{Channel, PeerId},
+    peers::{Channel, Inbox, PeerId},
 };
 
 impl Spread {
@@ -20,27 +21,36 @@ impl Spread {
         let workers = Arc::new(Semaphore::new(self.host.parallelism(Priority::Intake)));
         while let Some(first) = inbox.next().await {
             let worker = workers.clone().acquire_owned().await.expect("it is never closed");
-            // Signatures are cheaper by the thousand, so take all that came meanwhile.
-            let mut bytes = 0;
-            let mut arrivals = Vec::new();
-            let mut next = Some(first);
-            while let Some((lane, batch)) = next.take() {
-                if self.has_room_for(lane) {
-                    bytes += batch.len();
-                    arrivals.push((lane, batch));
-                } else {
-                    self.metrics.event("batch_refused");
-                }
-                if bytes < limits::CHECK_TOGETHER_TRANSFERS * TRANSFER_BYTES_MAX {
-                    next = inbox.next().now_or_never().flatten();
-                }
-            }
+            let arrivals = self.gather(first, &mut inbox).await;
             let spread = self.clone();
             self.host.spawn("check_batches", async move {
                 spread.check_and_pool(arrivals).await;
                 drop(worker);
             });
         }
+    }
+
+    /// Signatures are cheaper by the thousand, so short batches wait a little for company.
+    async fn gather(&self, first: (PeerId, Bytes), inbox: &mut Inbox) -> Vec<(PeerId, Bytes)> {
+        let wait = self.patience(limits::CUT_HASTE) / limits::GATHER_DIVISOR;
+        let mut timer =
+            OptionFuture::from((wait >= limits::GATHER_MIN).then(|| self.host.sleep(wait)));
+        let (mut arrivals, mut bytes, mut next) = (Vec::new(), 0, Some(first));
+        while let Some((lane, batch)) = next.take() {
+            if self.has_room_for(lane) {
+                bytes += batch.len();
+                arrivals.push((lane, batch));
+            } else {
+                self.metrics.event("batch_refused");
+            }
+            if bytes < limits::CHECK_TOGETHER_TRANSFERS * TRANSFER_BYTES_MAX {
+                next = select! {
+                    next = inbox.next() => next,
+                    _ = &mut timer => None,
+                };
+            }
+        }
+        arrivals
     }
 
     /// A lane may always fill its equal part of the pool, and the rest while there is room.

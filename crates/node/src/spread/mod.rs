@@ -220,11 +220,17 @@ impl Spread {
 
     /// How long to gather before sending. Only what is sent in the last moments before a block has
     /// to be quick: within `haste` of it this is one tick, and until then most of the time to spare.
+    /// Once the block is due it is too late for haste, which would only get in the votes' way.
     fn patience(&self, haste: Duration) -> Duration {
         let validators = self.network.validators().len() as u32;
         let tick =
             (limits::TICK_A_VALIDATOR * validators).clamp(limits::TICK_MIN, limits::TICK_MAX);
-        self.next_block_in().saturating_sub(haste) * 2 / 3 + tick
+        match self.next_block_in() {
+            Duration::ZERO => {
+                self.network.rules().block_interval() / limits::OVERDUE_DIVISOR + tick
+            }
+            left => left.saturating_sub(haste) * 2 / 3 + tick,
+        }
     }
 
     /// The time until the next block is due, by this node's clock.
