@@ -11,7 +11,7 @@ use std::{
 };
 
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
-use tollway_node::{Host, Workers, store::Store};
+use tollway_node::{Host, Pools, Workers, store::Store};
 use tollway_protocol::{Block, Header, Height, Network};
 
 #[allow(dead_code)]
@@ -51,8 +51,7 @@ fn main() {
 }
 
 fn with_store<T>(folder: &Path, network: &Arc<Network>, work: impl AsyncFnOnce(Store) -> T) -> T {
-    let pool = |_| rayon::ThreadPoolBuilder::new().num_threads(2).build().expect("threads");
-    let workers = Workers::Pools(Arc::new(std::array::from_fn(pool)));
+    let workers = Workers::Pools(Arc::new(Pools::start(2).expect("threads")));
     let runner = runtime::Runner::new(runtime::Config::new().with_storage_directory(folder));
     runner.start(|context| async move {
         let (host, start) = (Host::new(context.child("host"), workers), Instant::now());

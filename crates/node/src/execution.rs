@@ -43,7 +43,7 @@ impl Execution {
     ) -> (Self, mpsc::Receiver<Settled>) {
         let (settled, settlements) = mpsc::channel(limits::SETTLEMENTS_QUEUED);
         let (chain, tip) = (Watch::new(chain), Watch::default());
-        let pace = Arc::new(Mutex::new(Pace::on(host.parallelism(Priority::Background))));
+        let pace = Arc::new(Mutex::new(Pace::on(host.parallelism())));
         let execution = Self { host, rules, metrics, chain, tip, settled, pace };
         execution.host.spawn("execution", execution.clone().run());
         (execution, settlements)

@@ -22,7 +22,7 @@ use rand::{CryptoRng, Rng, SeedableRng, rngs::ChaCha8Rng};
 use tokio::sync::oneshot;
 use tollway_protocol::Timestamp;
 
-use crate::Watch;
+use crate::{Pools, Watch};
 
 /// A Commonware runtime's context.
 pub trait Runtime: Clock + Spawner + Storage + Metrics + CryptoRng {}
@@ -34,7 +34,7 @@ impl<T: Clock + Spawner + Storage + Metrics + CryptoRng> Runtime for T {}
 pub enum Priority {
     /// A vote or a certificate is waiting for it.
     Vote,
-    /// Checking what clients and peers send.
+    /// Checking what clients and peers send. Each job gets one thread.
     Intake,
     /// Execution, restoring snapshots, and history.
     Background,
@@ -43,8 +43,7 @@ pub enum Priority {
 /// Where [`Host::compute`] runs its work.
 #[derive(Clone)]
 pub enum Workers {
-    /// A pool for each [`Priority`], in that order.
-    Pools(Arc<[rayon::ThreadPool; 3]>),
+    Pools(Arc<Pools>),
     /// On the calling task, after the time that the function says it takes. For simulations.
     Simulated(Arc<dyn Fn(Priority) -> Duration + Send + Sync>),
 }
@@ -118,7 +117,8 @@ impl Host {
         self.0.context.start(label, task.boxed());
     }
 
-    /// Runs `work` off the threads that serve sockets. Rayon calls inside it use the same pool.
+    /// Runs `work` off the threads that serve sockets. Rayon calls inside it use the same pool,
+    /// and are not for [`Priority::Intake`].
     pub async fn compute<T: Send + 'static>(
         &self,
         priority: Priority,
@@ -127,7 +127,7 @@ impl Host {
         match &self.0.workers {
             Workers::Pools(pools) => {
                 let (done, result) = oneshot::channel();
-                pools[priority as usize].spawn_fifo(move || drop(done.send(work())));
+                pools.run(priority, move || drop(done.send(work())));
                 result.await.expect("a panic in a pool ends the process")
             }
             Workers::Simulated(cost) => {
@@ -138,9 +138,9 @@ impl Host {
     }
 
     /// How many pieces of work of one priority run at once.
-    pub fn parallelism(&self, priority: Priority) -> usize {
+    pub fn parallelism(&self) -> usize {
         match &self.0.workers {
-            Workers::Pools(pools) => pools[priority as usize].current_num_threads(),
+            Workers::Pools(pools) => pools.threads(),
             Workers::Simulated(_) => 2,
         }
     }

@@ -74,6 +74,13 @@ pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// Threads that serve sockets and timers. Computing is done elsewhere, and more would only spin.
 pub const SOCKET_THREADS_MAX: usize = 8;
 
+/// How much the background pool yields. Against a busy thread of another pool it gets a quarter of
+/// a core, so a flood of submissions slows execution without stopping it.
+pub const BACKGROUND_NICENESS: i32 = 5;
+
+/// The turn on a core that every other thread asks for. The kernel's own is up to 3 ms.
+pub const SHORT_TURN: Duration = Duration::from_micros(500);
+
 /// Threads that wait for the disk. Each keeps some megabytes, and short of cores a node starts more.
 pub const DISK_THREADS_MAX: usize = 64;
 

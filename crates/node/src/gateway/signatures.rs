@@ -110,7 +110,7 @@ impl Signatures {
     }
 
     async fn run(self: Arc<Self>) {
-        let cores = self.host.parallelism(Priority::Intake);
+        let cores = self.host.parallelism();
         let mut running = FuturesUnordered::new();
         loop {
             while let Some(job) = self.next_job(cores) {

@@ -174,7 +174,7 @@ impl Ordering {
         let (ordering, (done, obtained)) = (self.clone(), oneshot::channel());
         self.host.spawn("obtain_block", async move {
             let Some(block) = ordering.spread.block(hash, need).await else { return };
-            let held = ordering.host.compute(Priority::Intake, || Held::vouched(block)).await;
+            let held = ordering.host.compute(Priority::Vote, || Held::vouched(block)).await;
             if done.send(held.clone()).is_ok() {
                 held.save(&ordering.store).await;
             }

@@ -10,9 +10,9 @@ mod logs;
 pub mod secret_file;
 mod steady;
 mod stop;
+mod threads;
 mod transport;
 mod vitals;
-mod workers;
 
 use std::{
     num::NonZeroUsize,
@@ -33,7 +33,7 @@ pub use folder::{Cluster, ClusterNode, Folder, read_json};
 pub use stop::StopSignals;
 
 use crate::{
-    Host, Node, Setup,
+    Host, Node, Pools, Setup, Workers,
     gateway::{Gateway, http, statements::Statements},
     limits,
     peers::Link,
@@ -79,11 +79,11 @@ pub fn run(
 
     let identity = setup.secret.identity.public();
     let threads = options.threads.or(config.threads).map(NonZeroUsize::get);
-    let threads = threads.unwrap_or_else(|| workers::default_threads(&config, identity));
+    let threads = threads.unwrap_or_else(|| threads::default_threads(&config, identity));
     if threads <= limits::SMALL_NODE_THREADS {
         forgo_huge_pages();
     }
-    let workers = workers::start(threads)?;
+    let workers = Workers::Pools(Arc::new(Pools::start(threads)?));
     let runtime = runtime::Config::new()
         .with_storage_directory(&data)
         .with_worker_threads(threads.clamp(2, limits::SOCKET_THREADS_MAX))

@@ -18,7 +18,7 @@ use crate::{
 impl Spread {
     pub(super) async fn take_batches(self) {
         let mut inbox = self.peers.take_inbox(Channel::Batches);
-        let workers = Arc::new(Semaphore::new(self.host.parallelism(Priority::Intake)));
+        let workers = Arc::new(Semaphore::new(self.host.parallelism()));
         while let Some(first) = inbox.next().await {
             let worker = workers.clone().acquire_owned().await.expect("it is never closed");
             let arrivals = self.gather(first, &mut inbox).await;

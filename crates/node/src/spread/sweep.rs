@@ -43,7 +43,7 @@ impl Spread {
                 passed_over.par_iter().filter_map(judge).collect()
             };
             let mut own = Vec::new();
-            for spoiled in self.host.compute(Priority::Intake, judge).await {
+            for spoiled in self.host.compute(Priority::Vote, judge).await {
                 own.extend(self.spoil(spoiled));
             }
             if !own.is_empty() {

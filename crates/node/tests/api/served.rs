@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
 use tollway_ledger::State;
 use tollway_node::{
-    Host, Setup, Workers,
+    Host, Pools, Setup, Workers,
     gateway::{Gateway, http},
     peers::{Channel, Directory, Link, Outbox, PeerId, To},
 };
@@ -67,9 +67,8 @@ pub fn serve_with(rules: Rules, validators: u16, test: impl AsyncFnOnce(Served))
     let folder = tempfile::tempdir().unwrap();
     let config = runtime::Config::new().with_storage_directory(folder.path());
     runtime::Runner::new(config.with_worker_threads(2)).start(async |context| {
-        let pool = || rayon::ThreadPoolBuilder::new().num_threads(2).build().unwrap();
         let host =
-            Host::new(context.child("host"), Workers::Pools(Arc::new([pool(), pool(), pool()])));
+            Host::new(context.child("host"), Workers::Pools(Arc::new(Pools::start(2).unwrap())));
         let link = Link {
             directory: Directory::new(&network, &[]).unwrap(),
             outbox: Arc::new(Nobody),

@@ -1,0 +1,76 @@
+//! The threads that compute: a pool for each [`Priority`].
+//!
+//! Each pool may use every core, and the operating system decides among them.
+
+use anyhow::Result;
+
+use crate::{Priority, limits::BACKGROUND_NICENESS};
+
+pub struct Pools {
+    threads: usize,
+    vote: rayon::ThreadPool,
+    /// A thousand short jobs a second, none of them parallel. Rayon's threads would spin after each.
+    intake: futures::executor::ThreadPool,
+    background: rayon::ThreadPool,
+}
+
+impl Pools {
+    /// Threads that the caller starts afterwards go ahead of the background's too.
+    pub fn start(threads: usize) -> Result<Self> {
+        let rayon = |name| {
+            let name = move |number| format!("{name}-{number}");
+            rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(name)
+        };
+        let background = rayon("background").start_handler(|_| give_way()).build()?;
+        #[cfg(target_os = "linux")]
+        if let Err(error) = take_short_turns() {
+            tracing::warn!(%error, "could not ask for short turns on the cores");
+        }
+        let mut intake = futures::executor::ThreadPool::builder();
+        let intake = intake.pool_size(threads).name_prefix("intake-").create()?;
+        Ok(Self { threads, vote: rayon("vote").build()?, intake, background })
+    }
+
+    pub(crate) fn threads(&self) -> usize {
+        self.threads
+    }
+
+    pub(crate) fn run(&self, priority: Priority, job: impl FnOnce() + Send + 'static) {
+        match priority {
+            Priority::Vote => self.vote.spawn_fifo(job),
+            Priority::Intake => self.intake.spawn_ok(async { job() }),
+            Priority::Background => self.background.spawn_fifo(job),
+        }
+    }
+}
+
+fn give_way() {
+    // Only Linux gives each thread a niceness of its own.
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(BACKGROUND_NICENESS)
+    {
+        tracing::warn!(%error, "could not lower a thread's priority");
+    }
+}
+
+/// For this thread and all that it starts from now on. From Linux 6.12, a thread that wakes takes
+/// the core at once from one with longer turns, which an executor would keep for milliseconds.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "no crate in use wraps this call")]
+fn take_short_turns() -> std::io::Result<()> {
+    let request = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: 0,
+        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+        sched_nice: rustix::process::getpriority_process(None)?,
+        sched_priority: 0,
+        sched_runtime: crate::limits::SHORT_TURN.as_nanos() as u64,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel reads `size` bytes of `request`, which outlives the call.
+    match unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const request, 0) } {
+        0 => Ok(()),
+        _ => Err(std::io::Error::last_os_error()),
+    }
+}
