@@ -19,6 +19,11 @@ hear while nodes fail, so they had to be checked from there, by code that has no
 - *Link faults act on messages, inside the process.* That gives one-way partitions and loss with no
   proxies and no privileges. The price is that connections never break.
 
+**`spendable` is judged between bounds.** An answer says neither which block its reserve is for nor what
+was pending at the node. So it may be the reserve of any of k + 1 blocks, less anything that clients had
+sent and not yet had ordered. That is exact for a rider with nothing on its way, and loose for a hot sender.
+It was still tight enough to show a transfer counted twice in its first run.
+
 **Wrong guesses.**
 
 - The checker's first runs failed on a `duplicate` whose rival was only pending. The API's document
