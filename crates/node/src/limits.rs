@@ -396,6 +396,12 @@ pub const REQUEST_COST_BYTES: usize = 16 << 10;
 /// other rides out bursts.
 pub const QUEUE_BLOCKS: u64 = 2;
 
+/// For this long after a batch is sent, a gateway supposes that the others have not seen it.
+pub const UNSEEN_FOR: Duration = Duration::from_millis(100);
+
+/// What they have not seen may take the queue over this, or an equal part if that is more.
+pub const UNSEEN_DIVISOR: u64 = 16;
+
 /// Accepted transfers that are neither ordered nor expired.
 pub const PENDING_TRANSFERS_MAX: usize = 1 << 19;
 
@@ -424,6 +430,10 @@ pub const SUSPECTS_MAX: usize = 1 << 16;
 /// A sender with this many transfers in flight is hot, for so many blocks.
 pub const HOT_TRANSFERS_MIN: u64 = 8;
 pub const HOT_MEMORY_BLOCKS: u64 = 16;
+
+/// A caller's share of a full queue is so many times smaller while its source holds more than all
+/// the free places and its own part. It is not nothing, or a back end could shut out the till next door.
+pub const SWAMPED_SOURCE_DIVISOR: u64 = 4;
 
 /// The longest that a sender which keeps overspending is kept waiting between tries.
 pub const RESTRAINT_PAUSE_BLOCKS_MAX: u64 = 16;

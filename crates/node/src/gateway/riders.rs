@@ -6,6 +6,7 @@
 use foldhash::HashMap;
 
 use super::{Caller, Source};
+use crate::limits::SWAMPED_SOURCE_DIVISOR;
 
 #[derive(Default)]
 pub struct Riders(HashMap<Source, Neighbours>);
@@ -28,9 +29,12 @@ impl Riders {
         let part = half.div_ceil(sources);
         let own = neighbours.by_port.get(&caller.port).copied();
         let callers = neighbours.by_port.len() as u64 + u64::from(own.is_none());
-        // Connections cost nothing, so each new one must not add to its source's places for ever.
-        let left = capacity.saturating_add(part).saturating_sub(neighbours.transfers);
-        part.div_ceil(callers).saturating_sub(own.unwrap_or_default()).min(left)
+        // Connections cost nothing, so a source that holds too much gets less for each new one.
+        let share = match neighbours.transfers < capacity.saturating_add(part) {
+            true => part.div_ceil(callers),
+            false => part / (callers * SWAMPED_SOURCE_DIVISOR),
+        };
+        share.saturating_sub(own.unwrap_or_default())
     }
 
     pub fn add(&mut self, caller: Caller) {

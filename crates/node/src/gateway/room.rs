@@ -1,6 +1,9 @@
 //! How much more this gateway may add to the network's queue.
 
-use crate::{Backlog, limits::QUEUE_BLOCKS};
+use crate::{
+    Backlog,
+    limits::{QUEUE_BLOCKS, UNSEEN_DIVISOR},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Room {
@@ -13,10 +16,16 @@ pub struct Room {
 impl Room {
     /// A gateway may use all of the queue that others leave. It is sure of an equal part, so that a
     /// lying gateway which fills the queue throttles nobody else.
+    ///
+    /// It takes more in steps that the others have time to see. Otherwise a flood would find every
+    /// gateway sure that the whole queue was free.
     pub fn new(backlog: Backlog, validators: usize, unverified: u64) -> Self {
         let queue = QUEUE_BLOCKS * backlog.budget;
-        let others = backlog.all.saturating_sub(backlog.own);
-        let capacity = queue.saturating_sub(others).max(queue.div_ceil(validators as u64));
+        let part = queue.div_ceil(validators as u64);
+        let left = queue.saturating_sub(backlog.all.saturating_sub(backlog.own));
+        let next_step =
+            backlog.own.saturating_sub(backlog.unseen) + part.max(queue / UNSEEN_DIVISOR);
+        let capacity = left.min(next_step).max(part);
         Self { capacity, free: capacity.saturating_sub(backlog.own + unverified) }
     }
 }
@@ -26,19 +35,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_gateway_gets_what_others_leave_and_never_less_than_its_part() {
+    fn a_gateway_gets_what_others_leave_in_steps_and_never_less_than_its_part() {
         let cases = [
-            // own, all, unverified, free
-            (0, 0, 0, 2000),
-            (1500, 1500, 100, 400),
-            (600, 2000, 0, 0),
-            (100, 50_000, 0, 400),
-            (100, 50_000, 400, 0),
-            (5000, 5000, 0, 0),
+            // own, unseen, all, unverified, free
+            (0, 0, 0, 0, 500),
+            (500, 500, 500, 0, 0),
+            (500, 0, 500, 0, 500),
+            (1600, 0, 1600, 100, 300),
+            (600, 0, 2000, 0, 0),
+            (100, 100, 50_000, 0, 400),
+            (100, 0, 50_000, 400, 0),
+            (5000, 0, 5000, 0, 0),
         ];
-        for (own, all, unverified, free) in cases {
-            let room = Room::new(Backlog { own, all, budget: 1000 }, 4, unverified);
-            assert_eq!(room.free, free, "own {own}, all {all}, unverified {unverified}");
+        for case @ (own, unseen, all, unverified, free) in cases {
+            let room = Room::new(Backlog { own, unseen, all, budget: 1000 }, 4, unverified);
+            assert_eq!(room.free, free, "{case:?}");
         }
     }
 }

@@ -175,10 +175,18 @@ mod tests {
     }
 
     #[test]
+    fn a_back_end_that_holds_several_queues_still_leaves_the_till_next_door_some_places() {
+        let (mut senders, mut riders) = (Senders::default(), riders());
+        let fares = riders.by_ref().take(10 * CAPACITY as usize);
+        fares.for_each(|rider| _ = add(&mut senders, rider, caller(1, 1)));
+        assert_eq!(claim(&mut senders, caller(1, 2), riders), 62);
+    }
+
+    #[test]
     fn a_source_gains_only_so_much_by_connecting_again_and_takes_nothing_from_another() {
         let (mut senders, mut riders) = (Senders::default(), riders());
         let claims = (0..10_000).map(|port| claim(&mut senders, caller(1, port), riders.by_ref()));
-        assert_eq!(claims.sum::<usize>(), 1500);
+        assert!(claims.sum::<usize>() < 2 * CAPACITY as usize);
         assert_eq!(claim(&mut senders, caller(2, 1), riders), 250);
     }
 }

@@ -18,14 +18,15 @@ impl Spread {
         loop {
             uncut.until(|uncut| !uncut.is_empty()).await;
             let started = self.host.clock();
-            let full = uncut.until(|uncut| uncut.len() >= BATCH_TRANSFERS_MAX);
+            let length_max = (self.execution.capacity() / limits::BATCHES_A_BUDGET_MIN) as usize;
+            let length_max = length_max.clamp(1, BATCH_TRANSFERS_MAX);
+            // A full batch goes at once: until the others see it, they take its room for free.
+            let full = uncut.until(|uncut| uncut.len() >= length_max);
             let waiting = self.pool.read(|pool| pool.lane(self.peers.me()).batches);
             let restraint = limits::TICK_MAX * (waiting / limits::CUT_BATCHES_A_TICK) as u32;
             self.host.timeout(self.patience(limits::CUT_HASTE) + restraint, full).await;
 
             let transfers = uncut.update(std::mem::take);
-            let length_max = (self.execution.capacity() / limits::BATCHES_A_BUDGET_MIN) as usize;
-            let length_max = length_max.clamp(1, BATCH_TRANSFERS_MAX);
             let cut = move || -> Vec<_> {
                 let count = transfers.len().div_ceil(length_max);
                 transfers.chunks(transfers.len().div_ceil(count)).map(Batch::new).collect()

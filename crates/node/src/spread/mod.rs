@@ -46,6 +46,8 @@ use crate::{
 pub struct Backlog {
     /// From this gateway.
     pub own: u64,
+    /// Those of them that the other gateways may not have seen yet.
+    pub unseen: u64,
     /// From every gateway, as far as this node has them.
     pub all: u64,
     pub budget: u64,
@@ -137,7 +139,14 @@ impl Spread {
         let (own, all) = self.pool.read(|pool| (pool.lane(self.peers.me()), pool.total()));
         // Spoiled batches wait for nothing, but they fill peers' pools, which hold two queues.
         let count = |load: Load| load.transfers - load.spoiled / 2 + uncut;
-        Backlog { own: count(own), all: count(all), budget: self.execution.capacity().into() }
+        let lately = self.host.now().minus(limits::UNSEEN_FOR);
+        let unseen = uncut + self.pool.read(|pool| pool.arrived_since(self.peers.me(), lately));
+        Backlog {
+            own: count(own),
+            unseen,
+            all: count(all),
+            budget: self.execution.capacity().into(),
+        }
     }
 
     /// Notes that ordering has reached `view`.

@@ -100,6 +100,13 @@ impl Pool {
         Some(slot.lane)
     }
 
+    /// How many of a lane's transfers arrived after `time`.
+    pub fn arrived_since(&self, lane: PeerId, time: Timestamp) -> u64 {
+        let recent = self.slots.values().rev().take_while(|slot| slot.arrived_at > time);
+        let own = recent.filter(|slot| slot.lane == lane);
+        own.map(|slot| slot.pooled.batch.transfers().len() as u64).sum()
+    }
+
     /// The unspoiled batches that arrived before `time`.
     pub fn waiting_since(&self, time: Timestamp) -> Vec<Arc<Batch>> {
         let slots = self.slots.values();
