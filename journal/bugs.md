@@ -74,3 +74,6 @@ What went wrong, and what found it.
   nobody, and 524,288 of them fill the gateway. Now only an eighth of that may wait. Found by reading.
 - **A censored transfer could wait 16 blocks, not one.** If a leader left out a whole batch, its gateway cut
   the same bytes again, and peers ignored them as lately ordered. Found by reading.
+- **A client with no money could slow execution.** Each download of the state hashed all of it, and each page
+  of the feed was written, on the cores that execute, as many at once as were asked for. They now take turns
+  on a quarter of those cores. Found by reading.

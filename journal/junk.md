@@ -53,6 +53,9 @@ The flooding liar still gets most of its lane's 256 a block. The last two runs l
 eight times through every gateway, from the attacker's own address. So they also show the price: two
 blocks for each payment, where it was one.
 
+When nothing is refused, the leader still judges its block once. At 20,000/s with no burn, on the same busy
+machine and not a release build, two runs each gave a p99 of 532 and 569 ms before, and 543 and 570 ms after.
+
 Simpler designs that were dropped on paper:
 
 - **Judge all the candidates once, and drop the bad batches.** A liar puts copies of an honest batch in a

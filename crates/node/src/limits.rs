@@ -483,6 +483,9 @@ pub const HOT_SENDER_SHARE_MIN_PER_MILLE: u32 = 10;
 /// Clients' reads of the store at once.
 pub const HISTORY_READS_MAX: usize = 2;
 
+/// Of the cores that execute, one in so many may be computing for clients' reads.
+pub const READ_CORES_ONE_IN: usize = 4;
+
 /// Balances in one piece of a download.
 pub const DOWNLOAD_PIECE_BALANCES: u32 = 1 << 16;
 

@@ -11,7 +11,7 @@ use tollway_protocol::{
 
 use super::{Gateway, Rejection};
 use crate::{
-    Priority, Tip,
+    Tip,
     limits::{HOT_SENDER_SAMPLE_MAX, HOT_SENDER_SHARE_MIN_PER_MILLE, HOT_SENDERS_MAX},
 };
 
@@ -28,8 +28,7 @@ impl Gateway {
             transfers: block.header().transfers,
         });
         let outlines = outlines.collect();
-        let hottest =
-            self.node.host.compute(Priority::Background, move || busiest(sample(&blocks)));
+        let hottest = self.favours.compute(move || busiest(sample(&blocks)));
         let hottest = hottest.await;
 
         // Taken after the wait, so that the reserve and the pending debits are of one moment.

@@ -9,6 +9,7 @@ mod activity;
 mod caller;
 mod delivery;
 mod events;
+mod favours;
 mod feed;
 mod history;
 pub mod http;
@@ -42,7 +43,9 @@ pub use self::{
     caller::{Caller, Source},
     events::Events,
 };
-use self::{history::History, metrics::Metrics, pending::Pending, signatures::Signatures};
+use self::{
+    favours::Favours, history::History, metrics::Metrics, pending::Pending, signatures::Signatures,
+};
 use crate::{
     Node, Watch,
     limits::{RETRY_HINT_MIN, WATCHED_TRANSFERS_MAX},
@@ -59,6 +62,7 @@ pub struct Shared {
     /// The last block whose transfers have left `pending`.
     delivered: Watch<Height>,
     history: History,
+    favours: Favours,
     /// A permit for each transfer that a request is looking out for.
     watchers: Arc<Semaphore>,
     requests: AtomicU64,
@@ -89,6 +93,7 @@ impl Gateway {
             pending: Mutex::default(),
             delivered: Watch::default(),
             history: History::new(host.clone(), node.store.clone()),
+            favours: Favours::new(host.clone()),
             watchers: Arc::new(Semaphore::new(WATCHED_TRANSFERS_MAX)),
             requests: AtomicU64::new(0),
             metrics: Metrics::new(&host),

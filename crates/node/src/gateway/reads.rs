@@ -10,7 +10,7 @@ use tollway_protocol::{
 
 use super::{Gateway, Rejection};
 use crate::{
-    Priority, Tip,
+    Tip,
     limits::{NEXT_BLOCK_WAIT, READ_WAIT_MAX},
 };
 
@@ -63,7 +63,7 @@ impl Gateway {
         let state = self.executed_tip().await?.executed.clone();
         for number in 0..state.chunks() {
             let state = state.clone();
-            let chunk = self.node.host.compute(Priority::Background, move || state.chunk(number));
+            let chunk = self.favours.compute(move || state.chunk(number));
             chunk.await.map_err(|damage| self.damaged(damage))?;
         }
         Ok(state)

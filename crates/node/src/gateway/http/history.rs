@@ -11,10 +11,7 @@ use tollway_protocol::{
 };
 
 use super::{Api, Parameters, Segments, problem::Problems};
-use crate::{
-    Priority,
-    gateway::{Gateway, Rejection, Source, statements::Statements},
-};
+use crate::gateway::{Gateway, Rejection, Source, statements::Statements};
 
 /// Executed blocks and their receipts, from a cursor
 ///
@@ -35,7 +32,7 @@ pub(super) async fn feed(
     let page = api.gateway.feed(query).await?;
     // Megabytes of JSON would hold up the sockets that carry votes.
     let write = move || Json(page).into_response();
-    Ok(api.gateway.node.host.compute(Priority::Background, write).await)
+    Ok(api.gateway.favours.compute(write).await)
 }
 
 /// An account's statement, a page at a time

@@ -18,7 +18,6 @@ use tollway_protocol::{
 
 use super::{Api, Parameters, Segments, problem::Problems};
 use crate::{
-    Priority,
     gateway::{Gateway, Rejection, Source},
     limits::DOWNLOAD_PIECE_BALANCES,
 };
@@ -73,11 +72,11 @@ pub(super) async fn balances(
     let starts = (0..state.accounts()).step_by(DOWNLOAD_PIECE_BALANCES as usize);
     let pieces = iter(starts).then(move |start| {
         let _held_until_the_end = &share;
-        let (host, state) = (api.gateway.node.host.clone(), state.clone());
+        let (gateway, state) = (api.gateway.clone(), state.clone());
         let accounts = (start..start + DOWNLOAD_PIECE_BALANCES).map(AccountId);
         let balances = accounts.map_while(move |account| state.balance(account));
         let encode = move || balances.flat_map(|balance| balance.0.to_le_bytes()).collect();
-        async move { host.compute(Priority::Background, encode).await }
+        async move { gateway.favours.compute(encode).await }
     });
     let body = Body::from_stream(iter([summary]).chain(pieces).map(Ok::<_, Infallible>));
     Ok(([(CONTENT_TYPE, stream::CONTENT_TYPE)], body).into_response())
