@@ -40,6 +40,8 @@ What went wrong, and what found it.
   without a sync. If every validator lost that note, each had the block on disk and the finalization above
   it, but looked for ancestors only by height, among committed blocks. They are now found by hash too.
   Found by the simulation: seven of its first 2,500 seeds, from 286 on.
+- **A transfer was called a `duplicate` of one that was only pending.** That is now `overloaded`. Found by
+  `tollway-rig faults`, seeds 2, 3, 22, 101 and 102.
 - **With k = 0, a node one block behind admitted transfers.** Found by `tollway-rig faults`, seed 52, and
   by the simulation, seed 2675.
 - **One silent peer could make every fetch of a snapshot fail** where blocks were short. The node waited a
