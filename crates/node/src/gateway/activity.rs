@@ -28,8 +28,7 @@ impl Gateway {
             transfers: block.header().transfers,
         });
         let outlines = outlines.collect();
-        let hottest = self.favours.compute(move || busiest(sample(&blocks)));
-        let hottest = hottest.await;
+        let hottest = self.favours.compute(move || busiest(sample(&blocks))).await;
 
         // Taken after the wait, so that the reserve and the pending debits are of one moment.
         let tip = self.tip()?;

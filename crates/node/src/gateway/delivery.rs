@@ -77,7 +77,6 @@ impl Gateway {
         self.metrics.pending.set(pending.len() as i64);
         self.metrics.restrained.set(pending.restrained_senders() as i64);
         drop(pending);
-        self.delivered.set(block.height());
         self.history.remember(commit);
     }
 

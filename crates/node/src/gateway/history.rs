@@ -38,7 +38,7 @@ impl History {
         Self { host, store, recent: Mutex::default(), delivered: Watch::default(), reads }
     }
 
-    /// The height of the last block remembered.
+    /// The height of the last block remembered. Its transfers are no longer pending.
     pub fn delivered(&self) -> &Watch<Height> {
         &self.delivered
     }

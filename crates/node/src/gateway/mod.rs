@@ -37,7 +37,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tollway_protocol::{Code, Height, Rules};
+use tollway_protocol::{Code, Rules};
 
 pub use self::{
     caller::{Caller, Source},
@@ -47,7 +47,7 @@ use self::{
     favours::Favours, history::History, metrics::Metrics, pending::Pending, signatures::Signatures,
 };
 use crate::{
-    Node, Watch,
+    Node,
     limits::{RETRY_HINT_MIN, WATCHED_TRANSFERS_MAX},
 };
 
@@ -59,8 +59,6 @@ pub struct Shared {
     pub node: Node,
     signatures: Arc<Signatures>,
     pending: Mutex<Pending>,
-    /// The last block whose transfers have left `pending`.
-    delivered: Watch<Height>,
     history: History,
     favours: Favours,
     /// A permit for each transfer that a request is looking out for.
@@ -91,7 +89,6 @@ impl Gateway {
         let gateway = Self(Arc::new(Shared {
             signatures: Signatures::start(host.clone(), node.network.clone()),
             pending: Mutex::default(),
-            delivered: Watch::default(),
             history: History::new(host.clone(), node.store.clone()),
             favours: Favours::new(host.clone()),
             watchers: Arc::new(Semaphore::new(WATCHED_TRANSFERS_MAX)),

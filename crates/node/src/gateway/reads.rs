@@ -52,7 +52,7 @@ impl Gateway {
     /// in the tip's reserve, and would count twice.
     async fn pending_debits(&self, account: AccountId, tip: &Tip) -> Amount {
         if self.pending.lock().spent(account) > Amount::ZERO {
-            let delivered = self.delivered.until(|&height| height >= tip.ordered.height);
+            let delivered = self.history.delivered().until(|&height| height >= tip.ordered.height);
             self.node.host.timeout(READ_WAIT_MAX, delivered).await;
         }
         self.pending.lock().spent(account)

@@ -76,7 +76,8 @@ impl Ordering {
     }
 
     /// Timeouts are fixed, so blocks too large for them could fail forever. The longer the chain
-    /// has stood still, the smaller the block that tries to move it.
+    /// has stood still, the smaller the block that tries to move it. Block 1 is always overdue,
+    /// which costs nothing: gateways take no transfer before it.
     fn halvings(&self, due: Timestamp) -> u32 {
         let overdue = self.host.now().since(due);
         (overdue.as_millis() / limits::HALVING_AFTER.as_millis()).min(limits::HALVINGS_MAX) as u32

@@ -18,19 +18,23 @@ mod sweep;
 use std::{ops::Deref, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-pub use fetch::Need;
 use foldhash::{HashMap, HashSet};
-use holdings::Reports;
-pub use holdings::{Holdings, half_name};
-pub use intake::are_signed;
 use parking_lot::Mutex;
-pub use pool::{Candidates, Pooled};
-use pool::{Load, Pool};
-pub use proposals::Proposal;
-use proposals::Proposals;
 use tokio::sync::mpsc;
 use tollway_protocol::{Block, Hash, Height, Network, SignedTransfer, Timestamp, encode};
 
+pub use self::{
+    fetch::Need,
+    holdings::{Holdings, half_name},
+    intake::are_signed,
+    pool::{Candidates, Pooled},
+    proposals::Proposal,
+};
+use self::{
+    holdings::Reports,
+    pool::{Load, Pool},
+    proposals::Proposals,
+};
 use crate::{
     Host, Watch,
     execution::Execution,
