@@ -15,6 +15,36 @@ verified transfers count. A sender stays hot for 16 blocks, because a commit can
 it would then be refused as one more rider. Many funded accounts can dilute either half: the ledger
 has no notion of an owner to be fair to.
 
+**Among riders.** At first their half went to whoever asked when a place was free. That is a lottery with a
+ticket for each try, and four back ends with two million fares to settle held nearly all the tickets. On 16
+machines, 11% of a fifth client's fares expired unordered. The options, all but the last on paper:
+
+| | |
+|---|---|
+| Earliest expiry first | The sender chooses its expiry, so everyone would choose the shortest |
+| Longest waiting first | A client's tries go to different gateways, and none sees how long it has waited |
+| A share for each rider | Each has one transfer, so that is the same lottery |
+| **A share for each caller** | Equal parts by address, and within an address by connection |
+
+A one-box test was written first, from the promise alone: four bulk clients keep 30 s of work waiting while a
+till sends 40 fares that live 10 s. Before the shares, 22 of the 40 expired. With them it passed, and then failed
+about one run in five. Four copies at once, on four cores each, made it fail every time, and showed two faults:
+
+| Four runs at once | Fares that expired, of 40 | Blocks' worth in the queue |
+|---|---|---|
+| Shares alone | 4, 23, 26, 26 | 12 |
+| An address that holds too much leaves its other connections a quarter share, not none | 0, 0, 5, 14 | 14 |
+| And a gateway takes the queue in steps | 0, 0, 0, 0 | 3 |
+
+The second fault was older than the shares. "Whatever other lanes leave" is the whole queue at every gateway
+until their batches arrive, and a fare that does get in then waits behind all of it. I first guessed that
+cutting full batches sooner would show the others in time. It is in the middle row, and did nothing: the flood
+came in requests of a thousand. Now only an equal part may be unseen, taken to mean under 100 ms old. That also
+evened out the bulk clients, of which the first to arrive used to get 90%.
+
+One caller's refused transfers still take their chances among themselves. The client could send its oldest
+first, but after an outage as long as their lives those have expired anyway.
+
 **Offering again.** A transfer not seen for three blocks is offered again, but under overload three
 blocks is an ordinary wait, and a second copy would feed the overload. The lane is first in, first
 out, so its length shows whether a transfer has left it. Those still inside get 16 blocks.

@@ -58,11 +58,14 @@ What went wrong, and what found it.
   the first use. Found by the checker on 16 machines at 90,000/s.
 - **A validator resumed after a pause said that it was voting** while it was 60 blocks behind. It voted for
   nothing wrong. Found by timing recoveries on 100 validators, where the paused ones took 0.0 s.
-- **Not fixed: after a long outage at peak, a backlog crowds out single fares.** Two power cuts of the whole
-  network stop it for 23 s. While two million retries drain, about a tenth of the checker's transfers, which
-  fit their reserves, expire unordered. That breaks P6. Gateways share their room between hot senders and
-  riders, but among riders it goes to whoever asks most, and we suspect that. Found by the checker on 16
-  machines, twice.
+- **After a long outage at peak, a backlog crowded out single fares** until they expired, which breaks P6.
+  Among riders a full queue was a lottery. Found by the checker on 16 machines, twice.
+  [backpressure-and-fairness.md](backpressure-and-fairness.md) has the fix, and two faults in its first version.
+- **That backlog could also keep itself alive.** Clients asked after what had expired, the searches took the
+  cores, and so more expired. A client with no money could ask for the same searches. Found by profiling a
+  long run that other work had overloaded by accident ([after-an-outage.md](after-an-outage.md)).
+- **A sudden flood filled the queue many times over**, since every gateway saw it empty at the same moment.
+  Found by the one-box test of fair shares, on a busy machine.
 - **A validator signed twice in a view after its journal lost its last file** while it was muted. That was
   within what the documents allow one of the f, but it could be seen, and now is
   ([the vote fence](vote-fence.md)). Found by `tollway-rig faults`, seed 1.
