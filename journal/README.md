@@ -46,4 +46,6 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 |---|---|
 | [baseline.md](baseline.md) | The first version's figures, and its commit |
 | [one-box.md](one-box.md) | Where a validator's CPU goes, on one machine |
+| [sharing-the-cores.md](sharing-the-cores.md) | Keeping executors out of the votes' way, and what small jobs cost |
+| [after-an-outage.md](after-an-outage.md) | Why a backlog kept itself alive |
 | [hundred-validators.md](hundred-validators.md) | The full network on separate machines |
