@@ -3,9 +3,9 @@
 **Problem.** After a 23 s outage at 90,000/s, 16 validators that could execute 190,000/s drained their backlog
 at about 135,000/s. We blamed the storm of retries. That was wrong: a refusal costs almost nothing.
 
-**How we knew.** A long run on one box was overloaded by accident, and never recovered. Half of each validator's
-CPU was on the threads that serve sockets, it had 190 of them, and its memory had doubled. They were searching
-the block log. A transfer that waits out its life is safe to sign again only once f + 1 validators say that it is
+**How we knew.** A long run on one box was overloaded by accident, and stayed so. A quarter to a half of a
+validator's CPU was on the threads for sockets and disks, it had 190 of those, and its memory had doubled. They were
+searching the block log. A transfer that waits out its life is safe to sign again only once f + 1 validators say that it is
 in no block, and each such request read the tables of a whole minute of blocks, about 29 MB, whether it asked
 after fifty transfers or a thousand. Four ran at once. So expiries took the cores, and that made more expiries.
 

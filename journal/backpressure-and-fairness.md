@@ -40,7 +40,7 @@ The second fault was older than the shares. "Whatever other lanes leave" is the 
 until their batches arrive, and a fare that does get in then waits behind all of it. I first guessed that
 cutting full batches sooner would show the others in time. It is in the middle row, and did nothing: the flood
 came in requests of a thousand. Now only an equal part may be unseen, taken to mean under 100 ms old. That also
-evened out the bulk clients, of which the first to arrive used to get 90%.
+evened out the bulk clients, one of which used to get up to 97% of all that was ordered.
 
 One caller's refused transfers still take their chances among themselves. The client could send its oldest
 first, but after an outage as long as their lives those have expired anyway.

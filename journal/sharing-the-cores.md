@@ -35,7 +35,7 @@ commit came sooner (137 and 136 ms, then 109 and 124) but the p99 did not: 832 a
 kept it, since real validators do not share cores, and there are four times the lanes to gather from.
 
 **The profile showed something else:** 15% of the samples were the signature threads being switched in. After each
-job, rayon's threads yield the core some thirty times before they sleep, and with executors waiting each yield is a
+job, rayon's threads yield the core some thirty times before they sleep, and with other threads waiting each yield is a
 real switch. Those jobs never run in parallel inside, so they now go to plain threads. With 16 validators at
 12,000/s and the burn, a transfer cost 58.7, 54.8 and 53.3 µs before, and 54.7, 50.2 and 50.2 after.
 
