@@ -26,7 +26,7 @@ measure the two apart.
 
 At full size the first run then gave 681 ms at 90,000/s.
 
-## 180,000/s just missed
+## 180,000/s
 
 The p99 was 1,073 ms, with 6.7 of 8 cores busy. 16 machines had given 698 ms.
 
@@ -45,10 +45,27 @@ of transfers were refused, which is exactly the p99. Three changes:
 - Queues are sized by what a node can execute, and not by its budget of the moment.
 - A gateway refuses for lag only above k, where it used to at k.
 
-**It is still missed.** We could try the changes only on another 100 machines, where the burn took 28 µs and
-not 25. They committed about 165,000/s, and at 160,000/s the p99 was 3.1 s. So we do not know what the changes
-are worth: the right experiment, both commits on the same machines, was not run. What is clear is the wall.
-A transfer costs 37 µs, 26 of them the burn, and the quorum runs at the pace of its slowest third.
+**It was missed again.** We could try the changes only on another 100 machines, and kept the burn's rounds as they
+were, so that it took 28 µs there and not 25. They committed about 165,000/s, and at 160,000/s the p99 was 3.1 s.
+That run told us nothing about the changes. The lesson was to calibrate on the machines at hand: from one set to the
+next, 25 µs has been anything from 12,200 to 14,500 rounds.
+
+**Then it was met.** That second run showed where a validator near its limit loses its time, and
+[sharing-the-cores.md](sharing-the-cores.md) is what we did about it. On a third 100 machines, with the burn set to
+25 µs on the median one, 180,000/s held for 60 s with a p99 of 869 ms.
+
+| 100 validators, one run each | `de37e0d` | `b5a76da` | `a53e1bd` |
+|---|---|---|---|
+| The median burn | 25 µs | 28 µs | 25 µs |
+| p99 at 90,000/s | 681 ms | 765 ms | 696 ms |
+| The busiest validator's cores then | 3.8 | | 3.5 |
+| Checks of signatures, a second on each | 790 | 910 | 135 |
+| p99 at 180,000/s | 1,073 ms | not held | 869 ms |
+| The busiest validator's cores then | 6.7 | | 6.6 |
+
+No two columns share machines, so we cannot say how much of the gain is the throttle's, how much the cores', and how
+much luck. The wall is where it was: a transfer costs 37 µs, 26 of them the burn, and the quorum runs at the pace of
+its slowest third. On a set of 16 slower machines, with the burn again at 25 µs, 180,000/s was all that they could do.
 
 ## Decoding votes in parallel gained nothing
 

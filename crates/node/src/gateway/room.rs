@@ -52,4 +52,10 @@ mod tests {
             assert_eq!(room.free, free, "{case:?}");
         }
     }
+
+    #[test]
+    fn one_of_many_idle_gateways_takes_more_than_its_part_at_once() {
+        let idle = Backlog { own: 0, unseen: 0, all: 0, budget: 100_000 };
+        assert_eq!(Room::new(idle, 100, 0).free, 12_500);
+    }
 }

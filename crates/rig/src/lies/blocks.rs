@@ -78,7 +78,7 @@ impl Draft {
             }
             Lie::Bloated => {
                 let valid = 2 * self.header.transfers + BLOCK_OMISSIONS_FREE;
-                let size = if liar.roll(2) == 0 { u32::MAX } else { valid };
+                let size = if liar.times_told(lie).is_multiple_of(2) { valid } else { u32::MAX };
                 self.pad(liar, size.min(rules.block_transfers_max) as usize)
             }
             _ => unreachable!("{lie} is not a leader's lie"),
@@ -134,12 +134,13 @@ impl Draft {
         self.parts.push((Arc::new(Batch::new(&[signed])), Vec::new()));
     }
 
-    /// Adds full batches, wholly left out, while the block carries no more than `transfers`.
+    /// Adds batches, wholly left out, until the block carries `transfers`.
     fn pad(&mut self, liar: &Liar, transfers: usize) {
         let carried: usize = self.parts.iter().map(|(batch, _)| batch.transfers().len()).sum();
         let mut junk = vec![liar.unpayable(); BATCH_TRANSFERS_MAX];
-        for _ in 0..transfers.saturating_sub(carried) / BATCH_TRANSFERS_MAX {
+        for start in (carried..transfers).step_by(BATCH_TRANSFERS_MAX) {
             junk[0].transfer = liar.payment();
+            junk.truncate(transfers - start);
             self.parts.push((Arc::new(Batch::new(&junk)), Vec::new()));
             self.omit_last();
         }

@@ -76,6 +76,10 @@ impl Liar {
         self.told.get_or_create(&[("lie", lie.to_string())]).inc();
     }
 
+    pub(super) fn times_told(&self, lie: Lie) -> u64 {
+        self.told.get_or_create(&[("lie", lie.to_string())]).get()
+    }
+
     /// Whether this liar tells `lie`. If so, that counts as telling it.
     pub(super) fn tells(&self, lie: Lie) -> bool {
         self.lies.contains(&lie).then(|| self.count(lie)).is_some()

@@ -39,7 +39,7 @@ pub enum Lie {
     HastyTime,
     /// Proposes a block over the limit.
     Oversized,
-    /// Pads its block with junk that it leaves out: now to the limit, now as far as is valid.
+    /// Pads its block with junk that it leaves out: as far as is valid, and next time to the limit.
     Bloated,
 
     /// Shows its batches to the next leaders alone.

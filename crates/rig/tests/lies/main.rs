@@ -53,6 +53,7 @@ async fn each_invalid_block_is_refused_for_its_own_reason_though_allies_vote_for
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_leader_that_stalls_censors_or_equivocates_starves_no_one() -> Result<()> {
     let trial = Trial::start(4, 1, &UNFAIR_BLOCKS).await?;
+    trial.until_told(Bloated, 2).await?;
     trial.until_logged("its share of omissions").await?;
     trial.judge().await
 }
