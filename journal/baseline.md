@@ -30,3 +30,6 @@ is between a block's time and its commit, which fell from 248 to 68 ms on averag
 | `15098f5` | 4.6, 4.6, 4.9 | 40, 40, 40 | 565, 585, 566 | 1,081, 1,137, 998 | 349, 350, 349 |
 
 The CPU a transfer is no lower there: 97 µs before, and 96 to 98 after.
+
+**Again at `a53e1bd`**, alternately as above, with four validators: p99s of 818, 806 and 805 ms for the baseline, and 582,
+583 and 587. CPU a transfer was 67.5, 68.2 and 65.7 µs, against 53.6, 54.1 and 54.2.

@@ -31,7 +31,7 @@ Two libraries could split the validators if they ever disagreed. Both follow ZIP
 
 **Result.** 240,000/s for a minute, and 280,000/s for 12 s, where the validators take 29 cores. So 400,000/s
 is missed without IFMA. What is left is to write vector arithmetic of our own, or to have each validator
-check only some signatures, which would change what a vote vouches for. With IFMA it holds on a quiet machine.
+check only some signatures, which would change what a vote vouches for. With IFMA it held in two runs of five, and on a later day in none of four.
 
 **A wrong guess.** The load tool called itself the bottleneck at 400,000/s, and its single courier task was
 the suspect. It was only short of cores. It carries that rate on 0.6 of one, and was not changed.
@@ -68,4 +68,7 @@ was not tried: zebra's cost rises little on small ones (22 µs at 128, 26 at 16)
 A run of twelve minutes with three minutes' retention ended in the ninth, with an error in the tool. Only the
 end of its backtrace was kept, which fits the task that copies blocks for the audit. That task rested two
 minutes between rounds, so a round of over a minute would find its first block pruned. It now copies without
-a break. The long run has not been repeated, so that cause is likely and not proven.
+a break. That cause is likely and not proven.
+
+At `a53e1bd` the full 30 minutes ran, with a clean audit of 162 million transfers. A first try that day was spoiled by
+builds on the same machine, and found the bug in [after-an-outage.md](after-an-outage.md).
