@@ -6,7 +6,7 @@ they catch up. That is safe, but blocks then come seconds apart. Proposers shoul
 **Method.** Five laws ran in a deterministic model of four executors, with k = 3 and budgets that reach
 the proposer 300 ms late. These are a model's figures, not a network's:
 
-    cargo run -p tollway-ledger --example control_laws journal/throttle.svg
+    cargo run -p tollway-ledger --example control_laws /tmp/throttle.svg
 
 Each cell is the worst of 20 seeds: the share of capacity used / the longest gap between blocks / the
 standard deviation of block sizes over their mean.
