@@ -82,3 +82,7 @@ What went wrong, and what found it.
 - **A client with no money could slow execution.** Each download of the state hashed all of it, and each page
   of the feed was written, on the cores that execute, as many at once as were asked for. They now take turns
   on a quarter of those cores. Found by reading.
+- **After an outage, one liar could keep a transfer out for 10 s.** Both clients doubted a transfer's first four
+  hints to retry and then followed them for up to 10 s, and any outage uses up four. No hint is now followed for
+  longer than an honest node would ask. Found by `tollway-rig faults` on 100 validators, seed 9950: 7 fares expired,
+  and other stragglers were certified in bursts 10 s after the nodes came back.

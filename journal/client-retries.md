@@ -60,6 +60,11 @@ lie. That would cost a validator a signature for junk, so they are not.
   silence into slowness, to which the limit of a third applies.
 - Giving up while a retry was in the air turned a transfer that every node had refused into a doubt,
   which the load tool could not report as refused. Such a retry now gets a moment to be answered.
+- A long hint was believed once a transfer had been refused four times, on the thought that so many nodes could not
+  all be lying. Only the last one has to be.
+
+Still so: a request counts as overtaken only by a transfer on its first trip. A client that has stopped sending new
+ones rescues its retries from nodes that drop them at one request in each 2.5 intervals.
 
 ## Python
 

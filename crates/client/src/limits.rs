@@ -57,10 +57,13 @@ pub const TRAIL_INTERVALS: f32 = 1.5;
 pub const BACKOFF_MIN_INTERVALS: f32 = 0.25;
 pub const BACKOFF_MAX_INTERVALS: f32 = 4.0;
 
-/// A hint may be a liar's, so a transfer's first few are followed only this far.
-pub const DOUBTED_HINTS: u8 = 4;
-pub const DOUBTED_HINT_MAX: Duration = Duration::from_secs(1);
-pub const HINT_MAX: Duration = Duration::from_secs(10);
+/// Any hint may be a liar's, so it holds a transfer back only for the longer of these. No honest
+/// node asks for more.
+pub const HINT_FOLLOWED: Duration = Duration::from_secs(1);
+pub const HINT_FOLLOWED_INTERVALS: u32 = 2;
+
+/// The longest that a node's hint spares that node new transfers.
+pub const REST_MAX: Duration = Duration::from_secs(10);
 
 /// The first time that a node is shunned for. It doubles with each fault.
 pub const SHUN_MIN: Duration = Duration::from_secs(1);

@@ -66,7 +66,7 @@ impl Courier {
                 self.roster.strike(node, Fault::Down, flight.sent_at, now);
             } else if is_wholesale || code == Code::Overloaded {
                 let hint = Duration::from_millis(retry_after_ms.into());
-                self.roster.rest(node, hint.clamp(self.timing.interval, limits::HINT_MAX), now);
+                self.roster.rest(node, hint.clamp(self.timing.interval, limits::REST_MAX), now);
             }
         }
         // A node that is not ready speaks for itself alone, so its hint need not hold the rest up.

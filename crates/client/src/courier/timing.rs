@@ -33,8 +33,21 @@ impl Timing {
 
     /// As [`Self::backoff`], but no shorter than a hint that is within reason.
     pub fn pause(&self, earlier: u8, hint: Duration) -> Duration {
-        let is_doubted = earlier < limits::DOUBTED_HINTS;
-        let hint_max = if is_doubted { limits::DOUBTED_HINT_MAX } else { limits::HINT_MAX };
+        let hint_max = limits::HINT_FOLLOWED.max(self.interval * limits::HINT_FOLLOWED_INTERVALS);
         self.backoff(earlier).max(hint.min(hint_max))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_hint_holds_a_transfer_back_longer_than_backing_off_could() {
+        let timing = Timing::new(&Rules::default());
+        let longest = timing.interval.mul_f32(limits::BACKOFF_MAX_INTERVALS);
+        for setbacks in 0..=u8::MAX {
+            assert!(timing.pause(setbacks, Duration::MAX) <= longest, "after {setbacks} setbacks");
+        }
     }
 }

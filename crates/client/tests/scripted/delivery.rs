@@ -201,7 +201,7 @@ async fn giving_up_says_whether_any_node_may_still_hold_the_transfer() {
         let (intake, mut outcomes) = stage.client().pipeline(Policy::default());
         intake.send([(0, stage.payment(1, PLENTY))]).await;
         stage.until(|world| world.submitted.iter().filter(|row| row.0 == 1).count() >= 5).await;
-        // A long hint keeps the transfer at rest, so that no request is under way at the end.
+        // With every node refusing, a request that is under way at the end changes nothing.
         let asked = {
             let mut world = stage.world();
             world.scripts.fill(Refuse(Code::InsufficientReserve, u32::MAX));

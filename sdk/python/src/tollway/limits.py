@@ -32,10 +32,9 @@ PATIENCE_GROWTH = 1.5
 BACKOFF_MIN_INTERVALS = 0.25
 BACKOFF_MAX_INTERVALS = 4.0
 
-#: A hint may be a liar's, so the first few are followed only this far.
-DOUBTED_HINTS = 4
-DOUBTED_HINT_MAX = 1.0
-HINT_MAX = 10.0
+#: Any hint may be a liar's, so it is followed only for the longer of these.
+HINT_FOLLOWED = 1.0
+HINT_FOLLOWED_INTERVALS = 2
 
 #: How long a node that failed is passed over.
 SHUN = 10.0

@@ -37,5 +37,5 @@ class Roster:
         """Jittered, so that clients refused together do not come back together."""
         intervals = limits.BACKOFF_MIN_INTERVALS * (1 << min(setbacks, 32))
         backoff = self.interval * min(intervals, limits.BACKOFF_MAX_INTERVALS)
-        hint_max = limits.DOUBTED_HINT_MAX if setbacks < limits.DOUBTED_HINTS else limits.HINT_MAX
+        hint_max = max(limits.HINT_FOLLOWED, self.interval * limits.HINT_FOLLOWED_INTERVALS)
         return max(backoff * random.uniform(0.75, 1), min(hint, hint_max))
