@@ -51,7 +51,7 @@ pub(super) struct News {
 pub(super) struct Frontier {
     /// When the latest flight that any node answered at all was sent.
     pub heard: Option<Instant>,
-    /// When the latest flight to bring a certificate for new transfers was sent.
+    /// When the latest flight to bring a certificate for a transfer that no other carried was sent.
     pub certified: Option<Instant>,
     /// When a flight was last relieved on suspicion alone.
     scouted: Option<Instant>,

@@ -10,7 +10,7 @@ use tollway_protocol::{
 use super::{
     Courier, Errand,
     flight::{FlightKey, News, State},
-    parcel::{Claim, ParcelKey, Step},
+    parcel::{Claim, Parcel, ParcelKey, Step},
     roster::Fault,
 };
 use crate::{Answer, Error, Outcome, limits};
@@ -32,8 +32,10 @@ impl Courier {
         match answer {
             Answer::Refused(refusals) => self.hear_refusals(key, &refusals, at),
             Answer::Certified { rows, positions, certificate } => {
-                // A transfer that was sent before may have been ordered from that earlier copy.
-                if flight.is_fresh && flight.errand == Errand::Submit {
+                // A transfer that another node took may have been ordered from that earlier copy.
+                let parcel = |&row: &Row| self.parcels.get((*flight.parcels.get(row as usize)?)?);
+                let has_sole_copy = rows.iter().filter_map(parcel).any(Parcel::has_one_copy);
+                if flight.errand == Errand::Submit && (flight.is_fresh || has_sole_copy) {
                     self.frontier.certified = self.frontier.certified.max(Some(sent_at));
                 }
                 self.roster.clear(node, sent_at);

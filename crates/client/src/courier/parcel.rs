@@ -98,6 +98,10 @@ impl Parcel {
         self.copies_at_large += u32::from(errand == Errand::Submit);
     }
 
+    pub fn has_one_copy(&self) -> bool {
+        self.copies_at_large == 1
+    }
+
     /// A submission never arrived, or its node says that it will not pass it on.
     pub fn disown_copy(&mut self) {
         self.copies_at_large = self.copies_at_large.saturating_sub(1);
