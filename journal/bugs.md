@@ -84,5 +84,10 @@ What went wrong, and what found it.
   on a quarter of those cores. Found by reading.
 - **After an outage, one liar could keep a transfer out for 10 s.** Both clients doubted a transfer's first four
   hints to retry and then followed them for up to 10 s, and any outage uses up four. No hint is now followed for
-  longer than an honest node would ask. Found by `tollway-rig faults` on 100 validators, seed 9950: 7 fares expired,
-  and other stragglers were certified in bursts 10 s after the nodes came back.
+  longer than an honest node would ask. Found by reading, after `tollway-rig faults` failed on 100
+  validators, seed 9950. We took it for the cause, but the run failed as badly once it was fixed.
+- **Retries that a liar accepted and dropped were rescued one request at a time,** since only a transfer on its first
+  trip showed that a request had been overtaken, and after an outage there may be none. Now any transfer does that
+  has no other copy at large. With that the stragglers of seed 9950 were gone. It has no test of its own.
+- **Not fixed: seeds 9950 and 9966 still break P6,** by five fares and four.
+  [docs/testing.md](../docs/testing.md#failures-that-are-still-open) says what is suspected.

@@ -62,9 +62,8 @@ lie. That would cost a validator a signature for junk, so they are not.
   which the load tool could not report as refused. Such a retry now gets a moment to be answered.
 - A long hint was believed once a transfer had been refused four times, on the thought that so many nodes could not
   all be lying. Only the last one has to be.
-
-Still so: a request counts as overtaken only by a transfer on its first trip. A client that has stopped sending new
-ones rescues its retries from nodes that drop them at one request in each 2.5 intervals.
+- Only a transfer on its first trip could show that a request was overtaken. What matters is that it has no other
+  copy, which is also true of one that has only been refused.
 
 ## Python
 
