@@ -40,7 +40,10 @@ impl Courier {
             self.recorder.notebook.send(Sent { signed, at, pursued_until })
         };
         let tickets: Vec<_> = transfers.iter().map(send).collect();
-        self.intake.send(tickets.clone().into_iter().map(Tag::from).zip(transfers)).await;
+        // What is noted must reach the client, even if the recording stops this task meanwhile.
+        let (intake, tags) = (self.intake.clone(), tickets.clone().into_iter().map(Tag::from));
+        let handing_over = tokio::spawn(async move { intake.send(tags.zip(transfers)).await });
+        handing_over.await.expect("sending does not panic");
         tickets
     }
 }
