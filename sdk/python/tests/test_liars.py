@@ -4,7 +4,7 @@ import asyncio
 import json
 import time
 from collections.abc import AsyncIterator
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from functools import partial
 
 import pytest
@@ -48,7 +48,9 @@ async def client_of(
         if body is not None:
             head = f"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {len(body)}\r\n\r\n"
             writer.write(head.encode() + body)
-        await reader.read()
+        # A client that has had its answer elsewhere hangs up without reading this one.
+        with suppress(ConnectionResetError):
+            await reader.read()
         writer.close()
 
     async with AsyncExitStack() as stack:
