@@ -89,5 +89,7 @@ What went wrong, and what found it.
 - **Retries that a liar accepted and dropped were rescued one request at a time,** since only a transfer on its first
   trip showed that a request had been overtaken, and after an outage there may be none. Now any transfer does that
   has no other copy at large. With that the stragglers of seed 9950 were gone. It has no test of its own.
-- **Not fixed: seeds 9950 and 9966 still break P6,** by five fares and four.
-  [docs/testing.md](../docs/testing.md#failures-that-are-still-open) says what is suspected.
+- **The recording could call a transfer starved that it had never sent,** if it was stopped between noting and sending.
+  Found in seeds 9950 and 9970, each of which lost exactly its last tick.
+- **Not fixed: seed 9966 breaks P6,** by four fares.
+  [docs/testing.md](../docs/testing.md#a-failure-that-is-still-open) says what is suspected.
