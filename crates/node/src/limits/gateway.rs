@@ -1,0 +1,170 @@
+//! Bounds on what clients can ask of a node.
+
+use std::time::Duration;
+
+// Submissions
+
+/// The network's queue of unordered transfers, in blocks. One is the block being filled, and the
+/// other rides out bursts.
+pub const QUEUE_BLOCKS: u64 = 2;
+
+/// For this long after a batch is sent, a gateway supposes that the others have not seen it.
+pub const UNSEEN_FOR: Duration = Duration::from_millis(100);
+
+/// What they have not seen may take the queue over this, or an equal part if that is more.
+pub const UNSEEN_DIVISOR: u64 = 16;
+
+/// Accepted transfers that are neither ordered nor expired.
+pub const PENDING_TRANSFERS_MAX: usize = 1 << 19;
+
+/// Those of them that wait for their sender to be paid. They cost their sender nothing, so the rest
+/// are let go.
+pub const PARKED_TRANSFERS_MAX: usize = PENDING_TRANSFERS_MAX / 8;
+
+/// Transfers that requests look out for, but that are not pending on their behalf.
+pub const WATCHED_TRANSFERS_MAX: usize = 1 << 19;
+
+/// Transfers awaiting a signature check: from sources in good standing, and as many from the rest.
+pub const UNVERIFIED_TRANSFERS_MAX: usize = 1 << 15;
+
+/// Signatures in one batch. A larger one would be little cheaper, and keep its first request waiting.
+pub const SIGNATURE_BATCH_MAX: usize = 512;
+
+/// Fewer signatures than this wait for the batch being checked, rather than take another core.
+pub const SIGNATURE_BATCH_WORTH_A_CORE: usize = 128;
+
+/// A source that sent a forgery is checked apart for between one and two such periods.
+pub const SUSPECT_MEMORY: Duration = Duration::from_secs(10);
+
+/// Forgers remembered in one period.
+pub const SUSPECTS_MAX: usize = 1 << 16;
+
+/// A sender with this many transfers in flight is hot, for so many blocks.
+pub const HOT_TRANSFERS_MIN: u64 = 8;
+pub const HOT_MEMORY_BLOCKS: u64 = 16;
+
+/// A caller's share of a full queue is so many times smaller while its source holds more than all
+/// the free places and its own part. It is not nothing, or a back end could shut out the till next door.
+pub const SWAMPED_SOURCE_DIVISOR: u64 = 4;
+
+/// The longest that a sender which keeps overspending is kept waiting between tries.
+pub const RESTRAINT_PAUSE_BLOCKS_MAX: u64 = 16;
+
+/// How long after its last pause a sender is free of restraint.
+pub const RESTRAINT_MEMORY_BLOCKS: u64 = 64;
+
+/// For how long a source that spoiled a batch has its transfers cut apart, and how many such are
+/// remembered.
+pub const SPOILER_MEMORY_BLOCKS: u64 = 128;
+pub const SPOILERS_MAX: usize = 1 << 12;
+
+/// How long an offered transfer may go unseen before it is offered again: once it has left the
+/// lane, and while it seems to be still there. Both double with each loss.
+pub const LOST_AFTER_BLOCKS: u64 = 3;
+pub const LOST_IN_QUEUE_AFTER_BLOCKS: u64 = 16;
+
+/// An omitted transfer is judged again after every block, then every second one, and so on: this
+/// many times at each pace.
+pub const RECHECKS_PER_BACKOFF: u32 = 16;
+
+/// A node takes no submissions while its last block is this much older than its clock expects.
+pub const CHAIN_SILENCE_MAX: Duration = Duration::from_secs(5);
+
+/// The least that hints to retry average, however short the blocks.
+pub const RETRY_HINT_MIN: Duration = Duration::from_millis(100);
+
+// Reads
+
+/// How long a read waits for the node to execute as far as it must.
+pub const READ_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// How long a read of the next block waits for it. Its certificates may be out already.
+pub const NEXT_BLOCK_WAIT: Duration = Duration::from_millis(100);
+
+/// Committed blocks that the gateway keeps for late certificates, and the transfers in them.
+pub const RECENT_BLOCKS_MAX: usize = 16;
+pub const RECENT_TRANSFERS_MAX: usize = 200_000;
+
+/// How many of those transfers are looked at to find the hot senders.
+pub const HOT_SENDER_SAMPLE_MAX: usize = 4096;
+
+/// How many hot senders are named, and the part of the transfers that makes a sender hot.
+pub const HOT_SENDERS_MAX: usize = 5;
+pub const HOT_SENDER_SHARE_MIN_PER_MILLE: u32 = 10;
+
+/// Clients' reads of the store at once.
+pub const HISTORY_READS_MAX: usize = 2;
+
+/// Of the cores that execute, one in so many may be computing for clients' reads.
+pub const READ_CORES_ONE_IN: usize = 4;
+
+/// Balances in one piece of a download.
+pub const DOWNLOAD_PIECE_BALANCES: u32 = 1 << 16;
+
+/// The least in one piece of a block's download, but for the last.
+pub const DOWNLOAD_PIECE_BYTES: usize = 64 << 10;
+
+// HTTP, where one source may hold no more of a bound than it leaves free
+
+pub const CONNECTIONS_MAX: usize = 16_384;
+
+/// The pause after a connection could not be accepted, most likely for want of descriptors.
+pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// How long a new connection has for its TLS handshake, and then for its first request's head.
+pub const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub const HEAD_BYTES_MAX: u32 = 64 << 10;
+
+/// A connection that starts no request for this long is asked to close.
+pub const CONNECTION_IDLE_MAX: Duration = Duration::from_secs(120);
+
+/// How long it then has to finish what it started.
+pub const WAIT_GRACE: Duration = Duration::from_secs(60);
+
+/// Requests at once on one HTTP/2 connection.
+pub const STREAMS_MAX: u32 = 32_768;
+
+/// What an HTTP/2 client may send ahead, on one stream and on all.
+pub const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+pub const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+
+pub const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// One JSON body, which is room for the most transfers that a request may hold.
+pub const JSON_BYTES_MAX: usize = 4 << 20;
+
+/// All the bodies being received.
+pub const BODIES_BYTES_MAX: usize = 256 << 20;
+
+/// Requests whose answer is not all sent yet, and the transfers in them.
+pub const WAITING_REQUESTS_MAX: usize = 1 << 17;
+pub const WAITING_TRANSFERS_MAX: usize = 1 << 21;
+
+/// Transfers that requests only ask after. They leave room to watch those submitted twice.
+pub const LOOKED_UP_TRANSFERS_MAX: usize = WATCHED_TRANSFERS_MAX / 2;
+
+/// Reads being answered.
+pub const READS_MAX: usize = 4096;
+
+/// Whole blocks and states being sent, each of which stays in memory until its client has it all.
+pub const DOWNLOADS_MAX: usize = 32;
+
+/// Answers that their clients have not read yet.
+pub const UNSENT_BYTES_MAX: usize = 256 << 20;
+
+/// The explanation in a problem document.
+pub const DETAIL_CHARACTERS_MAX: usize = 300;
+
+// Statements
+
+/// Lines gathered in memory before they are written out. More means less rewriting on disk.
+pub const STATEMENT_BUFFER_BYTES: u64 = 128 << 20;
+
+pub const STATEMENT_CACHE_BYTES: u64 = 64 << 20;
+
+/// How often to look for a new block once the statements have caught up.
+pub const STATEMENT_PAUSE: Duration = Duration::from_millis(50);
+
+/// The pause before damaged statements are written afresh.
+pub const STATEMENT_REBUILD_PAUSE: Duration = Duration::from_secs(2);

@@ -1,0 +1,65 @@
+//! Bounds on proposing and voting.
+
+use std::{num::NonZeroUsize, time::Duration};
+
+// The engine and its blocks
+
+/// How much longer than the block interval a leader has to propose. A dead one costs this much.
+pub const LEADER_GRACE: Duration = Duration::from_millis(300);
+
+/// How much longer than that its block has to be notarized and saved.
+pub const VOTING_GRACE: Duration = Duration::from_millis(700);
+
+/// A validator silent for a whole view and this much more loses its turns without any wait.
+pub const SKIP_GRACE: Duration = Duration::from_millis(100);
+
+/// How often a validator repeats its vote to give up a view.
+pub const NULLIFY_RETRY: Duration = Duration::from_secs(1);
+
+/// A proposal late by less than the block interval over this is stamped as if on time.
+pub const LATENESS_DIVISOR: u32 = 5;
+
+/// A leader halves its block for each such span that the block is overdue, up to a point.
+pub const HALVING_AFTER: Duration = Duration::from_secs(3);
+pub const HALVINGS_MAX: u128 = 5;
+
+/// A leader fills its block a second time if refusals take more than one in so many of its places.
+pub const REFILL_ONE_IN: u64 = 16;
+
+/// The fund for lanes that waste more than they pay for grows by one omission for every so many
+/// transfers ordered. A batch may draw on it if one in so many of its own transfers is ordered.
+pub const FUND_GROWS_ONE_IN: usize = 4;
+pub const FUND_BATCH_PAYS_ONE_IN: usize = 16;
+
+/// Views below the latest finalized one that the engine still tracks.
+pub const VIEWS_RETAINED: u64 = 8;
+
+pub const ENGINE_MAILBOX: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+pub const JOURNAL_BUFFER_BYTES: NonZeroUsize = NonZeroUsize::new(16 << 10).unwrap();
+
+/// How much is read of the copy of the last vote. Any vote is far shorter.
+pub const LAST_VOTE_BYTES_MAX: usize = 1024;
+
+/// Uncommitted blocks without children that stay in memory, besides the newest.
+pub const DEAD_ENDS_MAX: usize = 3;
+
+/// Committed blocks waiting for the gateway, and as many lists of what was refused after one.
+pub const COMMITS_QUEUED: usize = 16;
+
+// The vote fence and fresh reads
+
+/// How often a starting validator asks again for the testimony that it lacks.
+pub const FENCE_ROUND: Duration = Duration::from_millis(200);
+
+/// How many more rounds it listens once it has heard enough, but not everyone.
+pub const FENCE_SPARE_ROUNDS: u32 = 2;
+
+/// How many rounds pass between two log lines that say it is still waiting.
+pub const FENCE_ROUNDS_A_LOG: u64 = 25;
+
+/// The least time between two checks of freshness, for each validator that a check asks. It holds
+/// a node to 1,000 such requests a second, however many reads it serves.
+pub const FRESHNESS_GAP_A_VALIDATOR: Duration = Duration::from_millis(1);
+
+/// How long a read waits for a quorum to confirm that it can be fresh.
+pub const FRESHNESS_TIMEOUT: Duration = Duration::from_secs(1);

@@ -1,0 +1,66 @@
+//! Bounds on the process's connections to peers, and on its threads.
+
+use std::{
+    num::{NonZeroU32, NonZeroUsize},
+    time::Duration,
+};
+
+// Connections to peers
+
+/// Followers that one node serves.
+pub const FOLLOWERS_MAX: usize = 64;
+
+/// Messages waiting for one peer's socket, for urgent ones and for the rest.
+pub const PEER_QUEUE_MESSAGES_MAX: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+
+/// Those that leave in one write.
+pub const PEER_WRITE_MESSAGES_MAX: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+
+/// Handshakes under way at once.
+pub const HANDSHAKES_MAX: NonZeroU32 = NonZeroU32::new(1024).unwrap();
+
+/// Handshakes accepted from one address.
+pub const HANDSHAKES_PER_SECOND: NonZeroU32 = NonZeroU32::new(256).unwrap();
+
+/// The kernel would wait ever longer between tries. A fresh dial finds a healed link sooner.
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The least time between two calls to the same peer. Up to as much again is added at random.
+pub const REDIAL_PAUSE: Duration = Duration::from_millis(250);
+
+/// The least time between any two calls.
+pub const DIAL_SPACING: Duration = Duration::from_millis(10);
+
+pub const PING_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A connection is dead once one message takes this long to arrive or to leave.
+pub const CONNECTION_SILENCE: Duration = Duration::from_secs(4);
+
+/// How long a peer that broke a rule is kept out. It may be an honest one with a damaged disk.
+pub const PEER_BAN: Duration = Duration::from_secs(5);
+
+// Starting and stopping
+
+/// How long a starting node waits for a dying one to let go of its folder and ports.
+pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How long tasks have to wind down once the node is told to stop.
+pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Threads that serve sockets and timers. Computing is done elsewhere, and more would only spin.
+pub const SOCKET_THREADS_MAX: usize = 8;
+
+/// How much the background pool yields. Against a busy thread of another pool it gets a quarter of
+/// a core, so a flood of submissions slows execution without stopping it.
+pub const BACKGROUND_NICENESS: i32 = 5;
+
+/// The turn on a core that every other thread asks for. The kernel's own is up to 3 ms.
+pub const SHORT_TURN: Duration = Duration::from_micros(500);
+
+/// Threads that wait for the disk. Each keeps some megabytes, and short of cores a node starts more.
+pub const DISK_THREADS_MAX: usize = 64;
+
+/// A node with no more cores than this is taken to be short of memory too.
+pub const SMALL_NODE_THREADS: usize = 2;

@@ -1,0 +1,75 @@
+//! Bounds on catching up, and on helping others to.
+
+use std::time::Duration;
+
+use super::FETCH_BATCHES_MAX;
+
+// Catching up
+
+/// How long a starting node waits to hear where the chain is before it replays its own blocks.
+pub const INFORMED_WAIT: Duration = Duration::from_secs(3);
+
+/// Blocks being fetched at once, and committed beyond k ahead of execution.
+pub const CATCH_UP_BLOCKS_AHEAD: usize = 4;
+
+/// The pause after catching up has failed.
+pub const CATCH_UP_RETRY: Duration = Duration::from_millis(250);
+
+/// Further behind than this, a node looks for a snapshot however small the blocks are.
+pub const REPLAY_BLOCKS_MAX: u64 = 2048;
+
+// Snapshots and upkeep
+
+/// Snapshots on disk. The older one stays for peers that are fetching it, and in case of damage.
+pub const SNAPSHOTS_KEPT: usize = 2;
+
+/// The pause after each chunk of a snapshot is written, on top of as long again as the write took.
+pub const SNAPSHOT_REST: Duration = Duration::from_millis(15);
+
+/// How long peers have to say which snapshots they hold.
+pub const OFFERS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How much longer the last f of them have.
+pub const OFFERS_GRACE: Duration = Duration::from_millis(100);
+
+/// Snapshots tried in one attempt, so that false offers cost a bounded time.
+pub const OFFERS_TRIED: usize = 3;
+
+/// Chunks of a snapshot being read or fetched at once, in all and from one peer.
+pub const CHUNKS_IN_FLIGHT: usize = 16;
+pub const CHUNKS_A_PEER: usize = 3;
+
+/// Chunks fetched between two log lines.
+pub const CHUNKS_A_LOG: u32 = 32;
+
+/// Settled states waiting to be considered for a snapshot.
+pub const SETTLEMENTS_QUEUED: usize = 16;
+
+/// An idle chain doubles the interval between snapshots this many times.
+pub const SNAPSHOT_DOUBLINGS_MAX: u32 = 5;
+
+/// Blocks are kept this much longer than a transfer lives, for peers that are catching up.
+pub const RETENTION_SLACK: Duration = Duration::from_secs(20);
+
+/// The pace of filling in old history, and the pauses when there is none to fill or none to be had.
+pub const BACKFILL_BYTES_A_SECOND: f64 = 40e6;
+pub const BACKFILL_CHECK: Duration = Duration::from_secs(1);
+pub const BACKFILL_RETRY: Duration = Duration::from_secs(10);
+
+// Serving peers
+
+/// The longest honest request: one for the most batches, each a number and a name.
+pub const REQUEST_BYTES_MAX: usize = 64 + FETCH_BATCHES_MAX * 36;
+
+/// The least time between two testimonies to one peer, each a hundred times its request's length.
+pub const TESTIMONY_GAP: Duration = Duration::from_millis(50);
+
+/// Requests from one peer that wait to be answered.
+pub const REQUESTS_A_PEER: usize = 64;
+
+/// Shared equally among the validators, who may each go over by the burst.
+pub const SERVED_BYTES_A_SECOND: f64 = 200e6;
+pub const SERVED_BURST_BYTES: usize = 4 << 20;
+
+/// The least that a request is charged as, since even a refusal costs a look at the disk.
+pub const REQUEST_COST_BYTES: usize = 16 << 10;

@@ -1,0 +1,100 @@
+//! Bounds on spreading transfers before they are ordered.
+
+use std::time::Duration;
+
+// Lanes, the pool and proposals
+
+/// The least time between two batches, or two reports to a leader. Each is a message to or from
+/// every validator, so the tick grows with the network, within these bounds.
+pub const TICK_A_VALIDATOR: Duration = Duration::from_micros(80);
+pub const TICK_MIN: Duration = Duration::from_millis(2);
+pub const TICK_MAX: Duration = Duration::from_millis(10);
+
+/// Batches that one validator reports in one view.
+pub const REPORTED_BATCHES_MAX: usize = 16_384;
+
+/// A proposal for a view further than this from ours is dropped. If it matters, it is fetched.
+pub const PROPOSAL_VIEWS_AWAY_MAX: u64 = 4;
+
+/// Proposals that wait at once for their batches to arrive.
+pub const PROPOSALS_EXPANDING: usize = 16;
+
+/// For this long before a block is due, batches are cut as often as they ever are.
+pub const CUT_HASTE: Duration = Duration::from_millis(65);
+
+/// While a block is overdue, they are cut a tick and the block interval over this apart.
+pub const OVERDUE_DIVISOR: u32 = 16;
+
+/// A batch waits for others to be checked with for the time between cuts over this, unless that is
+/// shorter than a timer can tell.
+pub const GATHER_DIVISOR: u32 = 8;
+pub const GATHER_MIN: Duration = Duration::from_millis(1);
+
+/// A block takes batches whole, so they must be small beside its budget if it is to be filled.
+pub const BATCHES_A_BUDGET_MIN: u32 = 16;
+
+/// A batch gathers a tick longer for every so many that its lane has waiting, so that a pause of
+/// the chain does not take an honest lane over its limit of short batches.
+pub const CUT_BATCHES_A_TICK: u64 = 64;
+
+/// Signatures checked in one go. More gain little, and keep the first waiting.
+pub const CHECK_TOGETHER_TRANSFERS: usize = 1024;
+
+/// The pool holds this many blocks' worth, and each lane its equal part of as much again.
+pub const POOL_BLOCKS: u64 = 4;
+
+/// A block's worth, at least, so that a node which executes slowly still holds what others order.
+pub const POOL_BUDGET_MIN: u64 = 100_000;
+
+/// Beyond its equal part of the pool's batches, and this many at most, a lane's must be this long
+/// on average. Every batch costs each validator's report a name, however little is in it.
+pub const POOL_SHORT_BATCHES_A_LANE: u64 = 1024;
+pub const POOL_LONG_BATCH_TRANSFERS: u64 = 256;
+
+/// A batch that this many blocks have passed over is dropped. Its gateway offers it again.
+pub const POOL_AGE_BLOCKS: u64 = 16;
+
+/// A spoiled batch counts against its lane for this many more blocks. With the block that passed it
+/// over, that holds the junk which a node checks to about a block's worth for each block.
+pub const POOL_SPOILED_BLOCKS: u64 = POOL_BLOCKS - 1;
+
+/// For this many blocks, the pool remembers which batches were ordered.
+pub const POOL_MEMORY_BLOCKS: usize = 8;
+
+/// How long a gateway that sent a forgery is ignored.
+pub const FORGER_SHUNNED: Duration = Duration::from_secs(30);
+
+/// How long before its block is due a leader starts hearing from the others.
+pub const HOLDINGS_LEAD: Duration = Duration::from_millis(150);
+
+/// For this long before a block is due, its leader hears from each validator every tick.
+pub const HOLDINGS_HASTE: Duration = Duration::from_millis(25);
+
+/// How long a leader whose block is due waits for the others to report.
+pub const HOLDINGS_WAIT: Duration = Duration::from_millis(100);
+
+/// Outlines kept from one leader.
+pub const PROPOSALS_A_LEADER: usize = 2;
+
+// Fetching what a block names
+
+/// How long the parts of a proposal get to arrive unasked.
+pub const PROPOSAL_GRACE: Duration = Duration::from_millis(40);
+
+/// How long a voter tries to get them before it gives up on the view.
+pub const PROPOSAL_WAIT: Duration = Duration::from_millis(500);
+
+/// How long one peer has to supply something before a second is asked too.
+pub const PROPOSAL_PATIENCE: Duration = Duration::from_millis(80);
+pub const HISTORY_PATIENCE: Duration = Duration::from_millis(800);
+
+/// The pause after every peer was asked in vain.
+pub const FETCH_RETRY: Duration = Duration::from_millis(50);
+
+/// The most in one response.
+pub const FETCH_BYTES: usize = 1 << 20;
+pub const FETCH_BATCHES_MAX: usize = 512;
+pub const FETCH_HEADERS_MAX: u16 = 128;
+
+/// Requests under way for one block.
+pub const FETCHES_A_BLOCK: usize = 6;

@@ -1,0 +1,75 @@
+//! Bounds on writing, keeping and searching blocks.
+
+use std::time::Duration;
+
+/// A segment is sealed at this size. Opening the log scans one, and pruning frees them whole.
+pub const STORE_SEGMENT_BYTES: u32 = 32 << 20;
+
+/// Or at this many notes, so that a quiet network's history can be pruned too.
+pub const STORE_SEGMENT_NOTES: usize = 8192;
+
+/// Blocks, commits and tables waiting for the writer.
+pub const STORE_JOBS_MAX: usize = 64;
+
+/// A write takes in no further job once it is this long.
+pub const STORE_WRITE_BYTES: usize = 4 << 20;
+
+/// How long an idle writer leaves commits unsynced, in the hope that a block's sync covers them.
+pub const STORE_SYNC_DELAY: Duration = Duration::from_secs(1);
+
+/// Reads and writes of this size and more stay out of the page cache.
+pub const STORE_UNCACHED_BYTES: usize = 128 << 10;
+
+/// Staged batches are written and synced once this much is waiting. Less is left for the block.
+pub const STORE_STAGED_WRITE_BYTES: usize = 512 << 10;
+
+/// Staged batches waiting for the disk. Further ones are written with their block.
+pub const STORE_STAGED_BYTES_MAX: usize = 32 << 20;
+
+/// Staged batches, waiting or written, that no block has claimed.
+pub const STORE_STAGING_CREDIT_BYTES: usize = 128 << 20;
+
+/// Beyond that credit, one byte may be staged in vain for every so many stored in blocks.
+pub const STORE_WASTE_ONE_IN: usize = 16;
+
+/// How many of the batches written last a block can refer to, rather than write again.
+pub const STORE_REMEMBERED_BATCHES_MAX: usize = 32_768;
+
+/// Blocks kept decoded in memory.
+pub const STORE_RECENT_BLOCKS_MAX: usize = 64;
+
+/// The bytes of their batches. Decoded and hashed, they take nearly three times as much.
+pub const STORE_RECENT_BYTES_MAX: usize = 16 << 20;
+
+/// Blocks waiting for their table of fingerprints.
+pub const STORE_UNFINGERPRINTED_MAX: usize = 16;
+
+/// Reads of whole blocks or of batches at once.
+pub const STORE_READS_MAX: usize = 4;
+
+/// Records this close together are fetched with one read.
+pub const STORE_READ_GAP_BYTES: usize = 64 << 10;
+
+/// Segments kept open while nothing reads or writes them.
+pub const STORE_IDLE_FILES_MAX: usize = 32;
+
+/// How often a read tries to open a segment before it counts as damaged.
+pub const STORE_OPEN_ATTEMPTS: usize = 10;
+
+/// The pause between those attempts.
+pub const STORE_OPEN_PAUSE: Duration = Duration::from_millis(500);
+
+/// Requests in line for a search.
+pub const STORE_INQUIRIES_MAX: usize = 1024;
+
+/// A search takes in no further request once it is for this many transfers.
+pub const STORE_SEARCHED_TRANSFERS: usize = 16_384;
+
+/// The longest rest after a search. A longer search was waiting for the disk, not using a core.
+pub const STORE_SEARCH_REST_MAX: Duration = Duration::from_millis(100);
+
+/// The blocks that one search looks into at once.
+pub const STORE_SEARCHED_BLOCKS_MAX: usize = 8;
+
+/// The headers between a block and the finalization that proves it.
+pub const STORE_DESCENDANTS_MAX: usize = 4096;
