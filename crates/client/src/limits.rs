@@ -57,13 +57,14 @@ pub const TRAIL_INTERVALS: f32 = 1.5;
 pub const BACKOFF_MIN_INTERVALS: f32 = 0.25;
 pub const BACKOFF_MAX_INTERVALS: f32 = 4.0;
 
-/// Any hint may be a liar's, so it holds a transfer back only for the longer of these. No honest
+/// Any hint may be a liar's, so it holds a transfer back, or spares its node, only for the longer of these. No honest
 /// node asks for more.
 pub const HINT_FOLLOWED: Duration = Duration::from_secs(1);
 pub const HINT_FOLLOWED_INTERVALS: u32 = 2;
 
-/// The longest that a node's hint spares that node new transfers.
-pub const REST_MAX: Duration = Duration::from_secs(10);
+/// A transfer with less life than this is not put before others: it might expire in the queue, and
+/// under lasting overload most of the queue would be such.
+pub const CALL_LIFE_MIN_INTERVALS: u32 = 4;
 
 /// The first time that a node is shunned for. It doubles with each fault.
 pub const SHUN_MIN: Duration = Duration::from_secs(1);

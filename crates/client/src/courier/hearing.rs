@@ -35,10 +35,11 @@ impl Courier {
                 // A transfer that another node took may have been ordered from that earlier copy.
                 let parcel = |&row: &Row| self.parcels.get((*flight.parcels.get(row as usize)?)?);
                 let has_sole_copy = rows.iter().filter_map(parcel).any(Parcel::has_one_copy);
-                if flight.errand == Errand::Submit && (flight.is_fresh || has_sole_copy) {
+                if flight.errand == Errand::Submit && has_sole_copy {
                     self.frontier.certified = self.frontier.certified.max(Some(sent_at));
                 }
                 self.roster.clear(node, sent_at);
+                self.vacated += rows.len();
                 for (row, position) in rows.into_iter().zip(positions) {
                     let Some(parcel) = self.unload(key, row) else { continue };
                     let certificate = certificate.clone();
@@ -68,7 +69,7 @@ impl Courier {
                 self.roster.strike(node, Fault::Down, flight.sent_at, now);
             } else if is_wholesale || code == Code::Overloaded {
                 let hint = Duration::from_millis(retry_after_ms.into());
-                self.roster.rest(node, hint.clamp(self.timing.interval, limits::REST_MAX), now);
+                self.roster.rest(node, self.timing.follow(hint).max(self.timing.interval), now);
             }
         }
         // A node that is not ready speaks for itself alone, so its hint need not hold the rest up.
@@ -106,8 +107,8 @@ impl Courier {
         if let Some(outcome) = claim.and_then(|claim| parcel.testify(node, claim, faults)) {
             self.conclude(key, outcome, now);
         } else if parcel.carrier == Some(flight) {
-            let step =
-                if is_news { Step::SendNow } else { parcel.back_off(Duration::ZERO, &self.timing) };
+            let errand = self.flights[flight].errand;
+            let step = if is_news { Step::SendNow } else { parcel.thwarted(errand, &self.timing) };
             self.take_step(key, step, now);
         }
     }
@@ -142,7 +143,7 @@ impl Courier {
                 let step = if is_worth_hurrying {
                     Step::SendNow
                 } else {
-                    parcel.back_off(Duration::ZERO, &self.timing)
+                    parcel.thwarted(flight.errand, &self.timing)
                 };
                 self.take_step(parcel_key, step, now);
             }

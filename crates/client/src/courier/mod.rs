@@ -11,13 +11,12 @@ mod dispatch;
 mod flight;
 mod hearing;
 mod parcel;
+mod pauses;
 mod roster;
 mod rounds;
 mod timing;
 
 use std::{
-    cmp::Reverse,
-    collections::BinaryHeap,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -33,6 +32,7 @@ pub(crate) use self::timing::Timing;
 use self::{
     flight::{Flight, FlightKey, Frontier, News},
     parcel::{Parcel, ParcelKey, Step},
+    pauses::Pauses,
     roster::{NodeNumber, Roster},
 };
 use crate::{Client, Delivered, Node, Outcome, Policy, Tag, limits, pipeline::Report};
@@ -82,7 +82,8 @@ impl Handle {
             flights: DenseSlotMap::default(),
             fresh: Vec::new(),
             again: Vec::new(),
-            paused: BinaryHeap::new(),
+            pauses: Pauses::default(),
+            vacated: 0,
             retries_per_tick: policy
                 .retries_per_second
                 .div_ceil(1000 / limits::TICK.as_millis() as usize),
@@ -118,7 +119,9 @@ struct Courier {
     fresh: Vec<ParcelKey>,
     /// Ready for another. They travel apart from the fresh, so that they never hold those up.
     again: Vec<ParcelKey>,
-    paused: BinaryHeap<Reverse<(Instant, ParcelKey)>>,
+    pauses: Pauses,
+    /// The places in the nodes' queues that certificates have shown free since the last rounds.
+    vacated: usize,
     retries_per_tick: usize,
     /// Outcomes not yet reported, in runs for one customer.
     concluded: Vec<(Arc<Customer>, Vec<Delivered>)>,
@@ -187,7 +190,7 @@ impl Courier {
         self.parcels.values_mut().for_each(|parcel| parcel.deadline = now);
         let grounded = self.parcels.iter().filter(|(_, parcel)| parcel.carrier.is_none());
         let keys: Vec<_> = grounded.map(|(key, _)| key).collect();
-        self.paused.clear();
+        self.pauses = Pauses::default();
         keys.into_iter().for_each(|key| self.give_up(key, now));
     }
 
@@ -197,8 +200,9 @@ impl Courier {
         parcel.carrier = None;
         match step {
             Step::SendNow => self.again.push(key),
-            Step::SendAfter(pause) => {
-                self.paused.push(Reverse((parcel.deadline.min(now + pause), key)));
+            Step::SendAfter { least, most } => {
+                let span = now + least..parcel.deadline.min(now + most);
+                self.pauses.add(key, parcel.signed.transfer.expires_at, span);
             }
         }
     }

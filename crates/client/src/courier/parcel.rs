@@ -51,7 +51,11 @@ pub(super) enum Claim {
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Step {
     SendNow,
-    SendAfter(Duration),
+    /// It goes after the least pause only if it is among the oldest when a block makes room.
+    SendAfter {
+        least: Duration,
+        most: Duration,
+    },
 }
 
 impl Parcel {
@@ -130,7 +134,16 @@ impl Parcel {
             self.is_referred = true;
             return Step::SendNow;
         }
-        self.back_off(hint, timing)
+        let is_crowded_out =
+            errand == Errand::Submit && matches!(code, Code::Overloaded | Code::NotReady);
+        let least = timing.follow(hint);
+        let most = self.back_off(timing).max(least);
+        Step::SendAfter { least: if is_crowded_out { least } else { most }, most }
+    }
+
+    /// What to do after an errand came to nothing, with no word of why.
+    pub fn thwarted(&mut self, errand: Errand, timing: &Timing) -> Step {
+        self.refused(errand, Code::NotReady, Duration::ZERO, timing)
     }
 
     /// A node refused a submission of it.
@@ -144,10 +157,10 @@ impl Parcel {
         }
     }
 
-    pub fn back_off(&mut self, hint: Duration, timing: &Timing) -> Step {
-        let pause = timing.pause(self.setbacks, hint);
+    fn back_off(&mut self, timing: &Timing) -> Duration {
+        let pause = timing.backoff(self.setbacks);
         self.setbacks = self.setbacks.saturating_add(1);
-        Step::SendAfter(pause)
+        pause
     }
 
     /// The outcome if the courier gives up now.

@@ -1,26 +1,31 @@
 //! Acting on the passing of time: deadlines, silent nodes, and pauses that are over.
 
-use std::{cmp::Reverse, time::Instant};
+use std::time::{Instant, SystemTime};
 
 use super::{
     Courier,
     flight::{FlightKey, State},
     parcel::{ParcelKey, Step},
 };
+use crate::limits;
 
 impl Courier {
     pub(super) fn make_rounds(&mut self, now: Instant) {
         let keys: Vec<_> = self.flights.keys().collect();
         keys.into_iter().for_each(|key| self.inspect(key, now));
-        for _ in 0..self.retries_per_tick {
-            match self.paused.peek() {
-                Some(&Reverse((due, key))) if due <= now => self.again.push(key),
-                _ => break,
-            }
-            self.paused.pop();
-        }
+        self.end_pauses(now);
         // Sending these only once a tick gathers the leftovers of many flights into few.
         self.dispatch_again(now);
+    }
+
+    /// For each place that was just vacated, one of the oldest tries before its time.
+    fn end_pauses(&mut self, now: Instant) {
+        let calls = std::mem::take(&mut self.vacated).min(self.retries_per_tick);
+        let soonest = SystemTime::now() + self.timing.interval * limits::CALL_LIFE_MIN_INTERVALS;
+        let before = self.again.len();
+        self.again.extend(self.pauses.call(soonest.into(), now).take(calls));
+        let called = self.again.len() - before;
+        self.again.extend(self.pauses.over(now).take(self.retries_per_tick - called));
     }
 
     fn inspect(&mut self, key: FlightKey, now: Instant) {

@@ -31,10 +31,9 @@ impl Timing {
         self.interval.mul_f32(intervals * rand::random_range(0.75..1.0))
     }
 
-    /// As [`Self::backoff`], but no shorter than a hint that is within reason.
-    pub fn pause(&self, earlier: u8, hint: Duration) -> Duration {
-        let hint_max = limits::HINT_FOLLOWED.max(self.interval * limits::HINT_FOLLOWED_INTERVALS);
-        self.backoff(earlier).max(hint.min(hint_max))
+    /// As much of a node's hint as is within reason.
+    pub fn follow(&self, hint: Duration) -> Duration {
+        hint.min(limits::HINT_FOLLOWED.max(self.interval * limits::HINT_FOLLOWED_INTERVALS))
     }
 }
 
@@ -47,7 +46,8 @@ mod tests {
         let timing = Timing::new(&Rules::default());
         let longest = timing.interval.mul_f32(limits::BACKOFF_MAX_INTERVALS);
         for setbacks in 0..=u8::MAX {
-            assert!(timing.pause(setbacks, Duration::MAX) <= longest, "after {setbacks} setbacks");
+            let pause = timing.backoff(setbacks).max(timing.follow(Duration::MAX));
+            assert!(pause <= longest, "after {setbacks} setbacks");
         }
     }
 }

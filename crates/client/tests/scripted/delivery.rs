@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tollway_client::{Client, Outcome, Policy};
+use tollway_client::{Client, Delivered, Outcome, Policy};
 use tollway_protocol::{AccountId, Amount, Code, SignedTransfer, stream::Event};
 
 use crate::server::{PLENTY, Script, Script::*, Stage};
@@ -125,6 +125,31 @@ async fn a_retry_waits_as_long_as_it_was_asked_to() {
     stage.until(|world| world.submitted.len() >= 3).await;
     let times: Vec<_> = stage.world().submitted.iter().map(|&(.., at)| at).collect();
     assert!(times.windows(2).all(|pair| pair[1] - pair[0] >= Duration::from_millis(900)));
+}
+
+#[tokio::test]
+async fn after_an_outage_the_oldest_transfers_get_the_first_places() {
+    const ALL: u64 = 8000;
+    const OLDEST: u64 = ALL / 20;
+    let stage = Stage::new(&[Honest; 4]).await;
+    stage.world().places = 0;
+    let (intake, mut outcomes) = stage.client().pipeline(Policy::default());
+    for first in (0..ALL).step_by(100) {
+        intake.send((first..).zip(stage.payments(100))).await;
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+
+    stage.world().places = 200;
+    let (mut oldest, mut all) = (0, 0);
+    while oldest < OLDEST {
+        for Delivered { tag, outcome, .. } in outcomes.next().await.unwrap() {
+            assert!(outcome.position().is_some(), "{outcome:?}");
+            oldest += u64::from(tag < OLDEST);
+            all += 1;
+        }
+        // By lot, the last of them would be among the last of all.
+        assert!(all < ALL * 3 / 4, "only {oldest} of the oldest are among the first {all}");
+    }
 }
 
 #[tokio::test]

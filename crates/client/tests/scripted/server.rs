@@ -57,6 +57,8 @@ pub struct World {
     pub chain: Chain,
     pub scripts: Vec<Script>,
     pub is_halted: bool,
+    /// Honest nodes say that they are overloaded once so many transfers wait for a block.
+    pub places: usize,
     /// Honest nodes refuse these senders for want of reserve.
     pub unfunded: HashSet<AccountId>,
     /// Every row submitted: through which node, and when.
@@ -79,6 +81,7 @@ impl Stage {
             chain,
             scripts: scripts.to_vec(),
             is_halted: false,
+            places: usize::MAX,
             unfunded: HashSet::new(),
             submitted: vec![],
             accepted: vec![],
@@ -165,6 +168,8 @@ impl World {
             Some(Code::Duplicate)
         } else if expires_at < self.chain.tip().time {
             Some(Code::Expired)
+        } else if self.accepted.len() >= self.places {
+            Some(Code::Overloaded)
         } else if self.unfunded.contains(&from) {
             Some(Code::InsufficientReserve)
         } else {
