@@ -17,7 +17,7 @@ use crate::{
     audit::{self, Ledger},
     folder::write_json,
     load::{self, Options},
-    local::{LocalNetwork, Setup},
+    local::{Liars, LocalNetwork, Setup},
     probe::Probe,
     report::{REPORT_FILE, Report, Wait, Window},
     trace::{Trace, Traffic},
@@ -46,6 +46,8 @@ pub struct Bench {
     pub traffic: Traffic,
     #[command(flatten)]
     pub window: Window,
+    #[command(flatten)]
+    pub liars: Liars,
     /// Keep the report and the nodes' logs in this folder.
     #[arg(long)]
     pub out: Option<PathBuf>,
@@ -159,6 +161,7 @@ impl Bench {
     }
 
     fn start(&self, network: &mut LocalNetwork) -> Result<()> {
+        self.liars.plant(network)?;
         let Some(share) = self.pin else { return network.start_all() };
         let cores = allowed_cores()?;
         for node in 0..self.setup.validators {

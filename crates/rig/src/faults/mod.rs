@@ -20,7 +20,7 @@ use crate::{
     check::{Findings, History, NodeNumber, check},
     folder::write_json,
     funding::Funding,
-    local::{LocalNetwork, Setup},
+    local::{Liars, LocalNetwork, Setup},
     record::{Recording, Workload, write_history},
 };
 
@@ -46,12 +46,8 @@ pub struct Faults {
     /// Make no fault but the lies.
     #[arg(long, conflicts_with = "only")]
     none: bool,
-    /// How many validators lie. They are the last ones, and count among the f.
-    #[arg(long, default_value_t = 0, requires = "lie")]
-    liars: usize,
-    /// How they lie: the value of `tollway-rig node --lie`.
-    #[arg(long)]
-    lie: Option<String>,
+    #[command(flatten)]
+    liars: Liars,
     /// Keep the network, its logs, the history and the report in this new folder. Without it, they
     /// are kept only if the run fails.
     #[arg(long)]
@@ -77,7 +73,7 @@ impl Faults {
 
     async fn record(&self, root: &Path) -> Result<(History, Timeline)> {
         let validators = self.setup.validators;
-        let liars: BTreeSet<_> = (validators.saturating_sub(self.liars)..validators).collect();
+        let liars: BTreeSet<_> = self.liars.among(validators).collect();
         let mut network = self.launch(root, &liars).await?;
         let numbers = liars.iter().map(|&liar| liar as NodeNumber).collect();
         let recording = Recording::start(network.folder(), &self.workload, numbers)?;
@@ -106,14 +102,10 @@ impl Faults {
         ]);
         let funding = Funding::uniform(self.accounts, OPENING_BALANCE);
         let mut network = LocalNetwork::init(root, &setup, &funding)?;
-        let allies = liars.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
         for node in 0..network.folder().nodes() {
-            let mut arguments = vec!["node"];
-            if let Some(lie) = self.lie.as_deref().filter(|_| liars.contains(&node)) {
-                arguments.extend(["--lie", lie, "--allies", &allies]);
-            }
-            network.set_command(node, env::current_exe()?, &arguments);
+            network.set_command(node, env::current_exe()?, &["node"]);
         }
+        self.liars.plant(&mut network)?;
         network.start_all()?;
         for node in (0..setup.validators).filter(|node| !liars.contains(node)) {
             network.wait_for(node, |status| status.voting).await?;

@@ -1,5 +1,6 @@
 //! A network on this machine: one real process a node, each of which can be killed or paused.
 
+mod liars;
 mod ports;
 mod process;
 mod program;
@@ -15,6 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tollway_protocol::Height;
 
 pub use self::{
+    liars::Liars,
     ports::Ports,
     process::{Process, Usage},
     program::tollway,
