@@ -9,7 +9,7 @@ rate limits and the engine's deadlines are times on it. A limiter that has seen 
 lets nothing through until that time comes again. We had thought of skew only as a matter for
 handshakes and block times, and had loosened only those.
 
-**The choice.** `process/steady.rs` wraps the runtime so that its clock is the time at start plus a
+**The choice.** `reclocked.rs` wraps the runtime so that its clock is the time at start plus a
 monotonic count. The engine, the transport and `Host::clock` use that. `Host::now` alone reads the
 wall, for block times and expiries. Using the steady clock for those too would be simpler, but a node
 started with a wrong clock would then stay wrong until restarted.

@@ -15,6 +15,7 @@ mod ordering;
 pub mod peers;
 mod pools;
 pub mod process;
+mod reclocked;
 mod recovery;
 pub mod spread;
 pub mod store;

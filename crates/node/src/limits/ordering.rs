@@ -10,6 +10,11 @@ pub const LEADER_GRACE: Duration = Duration::from_millis(300);
 /// How much longer than that its block has to be notarized and saved.
 pub const VOTING_GRACE: Duration = Duration::from_millis(700);
 
+/// How many views may be hurried after one that ended on schedule, and the most of its leader's time
+/// that each loses. A network that has suddenly become slow fails that many in vain.
+pub const HURRIED_VIEWS_MAX: u32 = 8;
+pub const HURRIED_SHARE: f32 = 0.6;
+
 /// A validator silent for a whole view and this much more loses its turns without any wait.
 pub const SKIP_GRACE: Duration = Duration::from_millis(100);
 

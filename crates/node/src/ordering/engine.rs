@@ -27,6 +27,7 @@ use crate::{
     leaders::elector,
     limits,
     peers::{Channel, Inbox},
+    reclocked::Reclocked,
 };
 
 impl Ordering {
@@ -80,6 +81,8 @@ impl Ordering {
         let votes = own(Channel::Votes);
         let (storage, sent) = (context.child("last_vote"), votes.0.last_sent.clone());
         self.host.spawn("last_vote", last_vote::keep(storage, self.host.clone(), sent));
+        let (host, haste) = (self.host.clone(), self.haste.clone());
+        let context = Reclocked::new(context, move || host.clock() + haste.saved());
         Engine::new(context, config).start(votes, certificates, own(Channel::Repairs))
     }
 
@@ -159,13 +162,21 @@ impl Reporter for Ordering {
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         self.witness.observe(&activity);
+        let view = activity.view().get();
         match &activity {
-            Activity::Certification(_) => self.spread.enter(activity.view().get() + 1),
+            Activity::Certification(_) => {
+                self.haste.note_block(view, self.host.clock());
+                self.spread.enter(view + 1);
+            }
             Activity::Nullification(_) => {
                 self.metrics.event("view_skipped");
-                self.spread.enter(activity.view().get() + 1);
+                self.haste.note_skip(view, self.host.clock(), self.spread.next_block_in());
+                self.spread.enter(view + 1);
             }
-            Activity::Finalization(finalization) => self.learn(finalization),
+            Activity::Finalization(finalization) => {
+                self.haste.note_block(view, self.host.clock());
+                self.learn(finalization);
+            }
             Activity::ConflictingNotarize(_)
             | Activity::ConflictingFinalize(_)
             | Activity::NullifyFinalize(_) => self.metrics.event("conflicting_votes_seen"),

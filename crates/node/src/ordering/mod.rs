@@ -20,6 +20,7 @@ mod engine;
 pub mod fence;
 mod fill;
 mod freshness;
+mod haste;
 mod lineage;
 mod propose;
 mod transport;
@@ -33,6 +34,7 @@ pub use self::{
     commit::{Commit, Committer},
     fence::{Journal, Witness},
     freshness::Freshness,
+    haste::Haste,
     lineage::Missing,
     transport::overhear,
 };
@@ -64,6 +66,7 @@ pub struct Ordering {
     pub spread: Spread,
     pub execution: Execution,
     pub freshness: Freshness,
+    pub haste: Haste,
     pub witness: Witness,
     pub metrics: Metrics,
     /// The latest that this node knows.

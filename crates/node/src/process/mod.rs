@@ -8,7 +8,6 @@ mod config;
 mod folder;
 mod logs;
 pub mod secret_file;
-mod steady;
 mod stop;
 mod threads;
 mod transport;
@@ -18,7 +17,7 @@ use std::{
     num::NonZeroUsize,
     path::{Path, PathBuf},
     sync::Arc,
-    time::SystemTime,
+    time::{Instant, SystemTime},
 };
 
 use anyhow::{Context, Result, anyhow};
@@ -37,6 +36,7 @@ use crate::{
     gateway::{Gateway, http, statements::Statements},
     limits,
     peers::Link,
+    reclocked::Reclocked,
 };
 
 #[derive(Clone, Debug, clap::Args)]
@@ -92,7 +92,8 @@ pub fn run(
         .with_connect_timeout(limits::CONNECT_TIMEOUT)
         .with_read_write_timeout(limits::CONNECTION_SILENCE);
     runtime::Runner::new(runtime).start(async |context| {
-        let context = steady::Steady(context);
+        let (wall, start) = (SystemTime::now(), Instant::now());
+        let context = Reclocked::new(context, move || wall + start.elapsed());
         let mut signals = StopSignals::listen()?;
         let host = Host::with_wall_clock(context.child("host"), workers, SystemTime::now);
         host.collect(vitals::Vitals { data: data.clone() });

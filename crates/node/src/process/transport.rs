@@ -20,10 +20,11 @@ use commonware_stream::{
 use commonware_utils::{NZUsize, ordered::Map};
 use tollway_protocol::{Network, PublicKey, SecretKey};
 
-use super::{Config, steady::Steady};
+use super::Config;
 use crate::{
     Setup, limits,
     peers::{Channel, Directory, Link, bridge},
+    reclocked::Reclocked,
 };
 
 /// Handshakes are proof against replay without their timestamps, so a node whose clock is wrong
@@ -33,7 +34,11 @@ const CLOCK_SKEW_MAX: Duration = Duration::from_hours(24 * 365);
 /// Stands where the transport wants an address that it will not use.
 const NOWHERE: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
-pub fn connect(context: Steady, config: &Config, setup: &Setup) -> Result<Link> {
+pub fn connect(
+    context: Reclocked<commonware_runtime::tokio::Context>,
+    config: &Config,
+    setup: &Setup,
+) -> Result<Link> {
     let (network, identity) = (&setup.network, &setup.secret.identity);
     let me = identity.public();
     let mut followers: Vec<_> = config.followers.iter().map(|follower| follower.identity).collect();

@@ -247,7 +247,7 @@ impl Spread {
     }
 
     /// The time until the next block is due, by this node's clock.
-    fn next_block_in(&self) -> Duration {
+    pub fn next_block_in(&self) -> Duration {
         let interval = self.network.rules().block_interval();
         let latest = self.execution.read(|chain| chain.blocks().map(|b| b.header().time).max());
         latest.unwrap_or_default().plus(interval).since(self.host.now()).min(interval)

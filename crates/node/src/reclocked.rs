@@ -1,0 +1,176 @@
+//! A runtime that tells the time by another clock.
+//!
+//! Commonware's rate limits and deadlines are times on its runtime's clock, which is the wall's. Set
+//! that back a minute, and a node hears nothing from its peers for a minute. So a process runs on
+//! a clock that nobody can set, and its engine on one that `ordering/haste.rs` puts forward.
+
+use std::{
+    fmt::Display,
+    net::{IpAddr, SocketAddr},
+    ops::RangeInclusive,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use commonware_runtime::{
+    BlobVersion, Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, Storage,
+    StreamOf, Supervisor,
+    signal::Signal,
+    telemetry::metrics::{Metric, Registered},
+};
+use rand::{TryCryptoRng, TryRng};
+
+pub struct Reclocked<R> {
+    runtime: R,
+    clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
+}
+
+impl<R> Reclocked<R> {
+    /// `clock` must run at the runtime's pace. If it jumps, what is already asleep takes no notice.
+    pub fn new(runtime: R, clock: impl Fn() -> SystemTime + Send + Sync + 'static) -> Self {
+        Self { runtime, clock: Arc::new(clock) }
+    }
+}
+
+impl<R: Clock> Clock for Reclocked<R> {
+    fn current(&self) -> SystemTime {
+        (self.clock)()
+    }
+
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<R> {
+        self.runtime.sleep(duration)
+    }
+
+    fn sleep_until(
+        &self,
+        deadline: SystemTime,
+    ) -> impl Future<Output = ()> + Send + 'static + use<R> {
+        self.runtime.sleep(deadline.duration_since(self.current()).unwrap_or_default())
+    }
+}
+
+impl<R: Clock> governor::clock::Clock for Reclocked<R> {
+    type Instant = SystemTime;
+
+    fn now(&self) -> SystemTime {
+        self.current()
+    }
+}
+
+impl<R: Clock> governor::clock::ReasonablyRealtime for Reclocked<R> {}
+
+// All that follows only passes calls on.
+
+impl<R: Supervisor> Supervisor for Reclocked<R> {
+    fn name(&self) -> Name {
+        self.runtime.name()
+    }
+
+    fn child(&self, label: &'static str) -> Self {
+        Self { runtime: self.runtime.child(label), clock: self.clock.clone() }
+    }
+
+    fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
+        Self { runtime: self.runtime.with_attribute(key, value), ..self }
+    }
+}
+
+impl<R: Spawner> Spawner for Reclocked<R> {
+    fn shared(self, blocking: bool) -> Self {
+        Self { runtime: self.runtime.shared(blocking), ..self }
+    }
+
+    fn dedicated(self) -> Self {
+        Self { runtime: self.runtime.dedicated(), ..self }
+    }
+
+    fn spawn<F, Task, T>(self, start: F) -> Handle<T>
+    where
+        F: FnOnce(Self) -> Task + Send + 'static,
+        Task: Future<Output = T> + Send + 'static,
+        T: Send + 'static,
+    {
+        let Self { runtime, clock } = self;
+        runtime.spawn(|runtime| start(Self { runtime, clock }))
+    }
+
+    async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
+        self.runtime.stop(value, timeout).await
+    }
+
+    fn stopped(&self) -> Signal {
+        self.runtime.stopped()
+    }
+}
+
+impl<R: Metrics> Metrics for Reclocked<R> {
+    fn register<N: Into<String>, H: Into<String>, M: Metric>(
+        &self,
+        name: N,
+        help: H,
+        metric: M,
+    ) -> Registered<M> {
+        self.runtime.register(name, help, metric)
+    }
+
+    fn encode(&self) -> String {
+        self.runtime.encode()
+    }
+}
+
+impl<R: Network> Network for Reclocked<R> {
+    type Listener = R::Listener;
+
+    async fn bind(&self, socket: SocketAddr) -> Result<Self::Listener, Error> {
+        self.runtime.bind(socket).await
+    }
+
+    async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
+        self.runtime.dial(socket).await
+    }
+}
+
+impl<R: Resolver> Resolver for Reclocked<R> {
+    async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
+        self.runtime.resolve(host).await
+    }
+}
+
+impl<R: Storage> Storage for Reclocked<R> {
+    type Blob = R::Blob;
+
+    async fn open_versioned(
+        &self,
+        partition: &str,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
+        self.runtime.open_versioned(partition, name, versions).await
+    }
+
+    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.runtime.remove(partition, name).await
+    }
+
+    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        self.runtime.scan(partition).await
+    }
+}
+
+impl<R: TryRng> TryRng for Reclocked<R> {
+    type Error = R::Error;
+
+    fn try_next_u32(&mut self) -> Result<u32, Self::Error> {
+        self.runtime.try_next_u32()
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, Self::Error> {
+        self.runtime.try_next_u64()
+    }
+
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Self::Error> {
+        self.runtime.try_fill_bytes(bytes)
+    }
+}
+
+impl<R: TryCryptoRng> TryCryptoRng for Reclocked<R> {}
