@@ -10,7 +10,12 @@ use tollway_protocol::{
     stream::{Event, Refusal, Row},
 };
 
-use super::{Caller, Events, Gateway, Rejection, pending::Submitter, room::Room, senders::Party};
+use super::{
+    Caller, Events, Gateway, Rejection,
+    pending::{Standing, Submitter},
+    room::Room,
+    senders::Party,
+};
 use crate::{Tip, limits::CHAIN_SILENCE_MAX};
 
 /// What has been decided about a submission's rows so far.
@@ -116,8 +121,12 @@ impl Gateway {
         let time = self.next_block_time(tip);
         let pending = self.pending.lock();
         let is_full = pending.is_full();
-        let standings: Vec<_> =
-            transfers.iter().map(|t| pending.standing(t, caller, room.capacity)).collect();
+        let standings: Vec<_> = transfers.iter().map(|t| pending.standing(t, caller)).collect();
+        // Only the rows beyond the free places can need one that is owed.
+        let mut owed = HashMap::<Party, u64>::default();
+        for &Standing { party, .. } in standings.iter().skip(room.free as usize) {
+            owed.entry(party).or_insert_with(|| pending.places_owed(party, room.capacity));
+        }
         drop(pending);
 
         // Most senders' balances are in no cache. Asked for together, they are fetched together.
@@ -126,25 +135,23 @@ impl Gateway {
         }
 
         let mut candidates = Vec::with_capacity(transfers.len());
-        let mut claimed = HashMap::<Party, u64>::default();
         for ((row, signed), standing) in (0..).zip(transfers).zip(standings) {
             if standing.is_pending {
                 sorting.repeated.push((row, *signed));
                 continue;
             }
             let has_free_place = room.free > 0;
-            let has_place = has_free_place
-                || claimed.get(&standing.party).copied().unwrap_or(0) < standing.places_owed;
-            let verdict = standing.judge(has_place, |spent| match is_full {
+            let places = match has_free_place {
+                true => &mut room.free,
+                false => owed.entry(standing.party).or_default(),
+            };
+            let verdict = standing.judge(*places > 0, |spent| match is_full {
                 true => Err(Code::Overloaded),
                 false => tip.reserve.judge(&signed.transfer, time, spent),
             });
             match verdict {
                 Ok(debit) => {
-                    match has_free_place {
-                        true => room.free -= 1,
-                        false => *claimed.entry(standing.party).or_default() += 1,
-                    }
+                    *places -= 1;
                     let premises = (tip.reserve.height(), standing.spent);
                     candidates.push(Candidate { row, has_free_place, premises, debit });
                 }
@@ -178,12 +185,13 @@ impl Gateway {
         let mut accepted = Vec::with_capacity(verified.len());
         for Candidate { row, has_free_place, premises, debit } in verified {
             let signed = transfers[row as usize];
-            let standing = pending.standing(&signed, submitter.caller, room.capacity);
+            let standing = pending.standing(&signed, submitter.caller);
             if standing.is_pending {
                 sorting.repeated.push((row, signed));
                 continue;
             }
-            let has_place = has_free_place || standing.places_owed > 0;
+            let has_place =
+                has_free_place || pending.places_owed(standing.party, room.capacity) > 0;
             let verdict = standing.judge(has_place, |spent| {
                 if is_in_a_missed_block(&signed.transfer) {
                     Err(Code::Duplicate)

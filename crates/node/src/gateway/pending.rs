@@ -62,8 +62,6 @@ pub struct Standing {
     /// The sender's debits in flight.
     pub spent: Amount,
     pub party: Party,
-    /// How many more of its party's transfers get in though the queue is full.
-    pub places_owed: u64,
     is_restrained: bool,
 }
 
@@ -153,16 +151,18 @@ impl Pending {
         self.senders.of(sender).debits
     }
 
-    /// `capacity` is that of this gateway's queue.
-    pub fn standing(&self, signed: &SignedTransfer, caller: Caller, capacity: u64) -> Standing {
+    /// How many more of a party's transfers get in though a queue of `capacity` is full.
+    pub fn places_owed(&self, party: Party, capacity: u64) -> u64 {
+        self.senders.places_owed(party, capacity)
+    }
+
+    pub fn standing(&self, signed: &SignedTransfer, caller: Caller) -> Standing {
         let Transfer { from, id, .. } = signed.transfer;
         let sender = self.senders.of(from);
-        let party = sender.party(from, caller);
         Standing {
             is_pending: self.get(from, id) == Some(signed),
             spent: sender.debits,
-            party,
-            places_owed: self.senders.places_owed(party, capacity),
+            party: sender.party(from, caller),
             is_restrained: !self.restraints.allow(from, sender.transfers, self.height),
         }
     }

@@ -134,7 +134,7 @@ impl Desk {
     }
 
     fn accept(&mut self, chain: &Chain, signed: SignedTransfer, row: Row) -> Result<(), Code> {
-        let standing = self.pending.standing(&signed, TILL, u64::MAX);
+        let standing = self.pending.standing(&signed, TILL);
         let reserve = |spent| chain.reserve().judge(&signed.transfer, chain.next_time(), spent);
         let debit = standing.judge(true, reserve)?;
         self.pending.accept(signed, debit, &self.submitter, row)
