@@ -27,7 +27,7 @@ pub struct Filling<'a> {
     pub rules: &'a Rules,
     pub reserve: &'a Reserve,
     pub time: Timestamp,
-    /// How many gateways the network has.
+    /// One for each node, since a follower has a gateway too.
     pub lanes: usize,
 }
 

@@ -97,7 +97,7 @@ impl Spread {
                 let are_known = batch.transfers().iter().all(|t| t.transfer.from.0 < accounts);
                 let checked_below = if are_known { u32::MAX } else { accounts };
                 batches.push((lane, Pooled { batch: Arc::new(batch), checked_below }));
-            } else {
+            } else if self.pool.read(|pool| pool.is_spoiled(batch.name())) {
                 self.pool.update(|pool| pool.renew(lane, batch.name(), self.host.now()));
             }
         }

@@ -64,6 +64,10 @@ impl Pool {
         !self.numbers.contains_key(&name) && !self.ordered.iter().any(|names| names.contains(&name))
     }
 
+    pub fn is_spoiled(&self, name: Hash) -> bool {
+        self.numbers.get(&name).is_some_and(|number| self.slots[number].spoiled_after.is_some())
+    }
+
     pub fn insert(&mut self, lane: PeerId, pooled: Pooled, now: Timestamp) {
         if self.numbers.contains_key(&pooled.batch.name()) {
             return self.renew(lane, pooled.batch.name(), now);
@@ -81,8 +85,7 @@ impl Pool {
 
     /// A spoiled batch that is sent again waits again: its senders may have been paid since.
     pub fn renew(&mut self, lane: PeerId, name: Hash, now: Timestamp) {
-        let slot = self.numbers.get(&name).map(|number| &self.slots[number]);
-        if slot.is_some_and(|slot| slot.spoiled_after.is_some())
+        if self.is_spoiled(name)
             && let Some(pooled) = self.remove(name)
         {
             self.insert(lane, pooled, now);
