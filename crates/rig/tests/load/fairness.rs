@@ -11,11 +11,11 @@ use std::{
 
 use futures::future::join_all;
 use tokio::{task::JoinSet, time::sleep};
-use tollway_client::{Client, Outcome, Policy};
-use tollway_protocol::{AccountId, Amount, Payee, SignedTransfer, Transfer, test_seed::TestSeed};
+use tollway_client::{Outcome, Policy};
+use tollway_protocol::{AccountId, Amount, Payee, SignedTransfer, Transfer};
 use tollway_rig::{funding::Funding, local::Setup};
 
-use crate::trial::Site;
+use crate::trial::{Payer, Site};
 
 /// Two threads execute about 2,000 a second at most.
 const BURN_US: u64 = 1000;
@@ -32,30 +32,16 @@ const FARE_INTERVAL: Duration = Duration::from_millis(250);
 /// As long as P6 lets a sender be kept out.
 const FARE_LIFE: Duration = Duration::from_secs(10);
 
-/// A client with connections of its own. All come from one address.
-struct Payer {
-    client: Client,
-    seed: TestSeed,
-}
-
 struct Flood {
     payer: Payer,
     waiting: AtomicUsize,
     ordered: AtomicUsize,
 }
 
-impl Payer {
-    fn new(site: &Site) -> Self {
-        let folder = site.network.folder();
-        let client = Client::new(Arc::new(folder.network().unwrap()), folder.apis()).unwrap();
-        Self { client, seed: folder.seed().unwrap() }
-    }
-
-    fn fare(&self, from: u32, life: Duration) -> SignedTransfer {
-        let terms = self.client.terms(AccountId(from), Payee::Account(AccountId(2)), Amount(1));
-        let terms = Transfer { expires_at: (SystemTime::now() + life).into(), ..terms };
-        terms.sign(self.client.network(), &self.seed.account_key(terms.from))
-    }
+fn fare(payer: &Payer, from: u32, life: Duration) -> SignedTransfer {
+    let terms = payer.client.terms(AccountId(from), Payee::Account(AccountId(2)), Amount(1));
+    let terms = Transfer { expires_at: (SystemTime::now() + life).into(), ..terms };
+    payer.signer(terms.from)(terms)
 }
 
 impl Flood {
@@ -67,7 +53,7 @@ impl Flood {
     async fn run(self: Arc<Self>, senders: Range<u32>) {
         let policy = Policy { capacity: BACKLOG, ..Policy::default() };
         let (intake, mut outcomes) = self.payer.client.pipeline(policy);
-        let mut fares = senders.cycle().map(|from| (0, self.payer.fare(from, 5 * FARE_LIFE)));
+        let mut fares = senders.cycle().map(|from| (0, fare(&self.payer, from, 5 * FARE_LIFE)));
         let send = async {
             loop {
                 self.waiting.fetch_add(HANDFUL, Relaxed);
@@ -101,7 +87,7 @@ async fn a_backlog_from_bulk_clients_does_not_crowd_out_single_fares() {
     let till = Payer::new(&site);
     let pay = async |rider: u32| {
         sleep(FARE_INTERVAL * (rider - RIDERS.start)).await;
-        let (ahead, fare) = (waiting(), till.fare(rider, FARE_LIFE));
+        let (ahead, fare) = (waiting(), fare(&till, rider, FARE_LIFE));
         (ahead, till.client.deliver(&[fare], 3 * FARE_LIFE).await.remove(0))
     };
     let in_one_life = async {

@@ -1,10 +1,11 @@
 //! One network, one trace, and all that came of it.
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use tempfile::TempDir;
 use tokio::sync::{Mutex, MutexGuard};
-use tollway_protocol::{Height, api};
+use tollway_client::Client;
+use tollway_protocol::{AccountId, Height, SignedTransfer, Transfer, api, test_seed::TestSeed};
 use tollway_rig::{
     audit::{self, Ledger},
     funding::Funding,
@@ -24,6 +25,12 @@ pub struct Site {
     pub network: LocalNetwork,
     root: TempDir,
     _turn: MutexGuard<'static, ()>,
+}
+
+/// A client with connections of its own and every account's key. All come from one address.
+pub struct Payer {
+    pub client: Client,
+    seed: TestSeed,
 }
 
 pub struct Trial {
@@ -100,6 +107,20 @@ impl Site {
         let mut rows: Vec<_> = rows.into_iter().collect();
         rows.sort_by_key(|row| row.at_us);
         Trace::write(&self.path("trace.csv"), rows).unwrap()
+    }
+}
+
+impl Payer {
+    pub fn new(site: &Site) -> Self {
+        let folder = site.network.folder();
+        let client = Client::new(Arc::new(folder.network().unwrap()), folder.apis()).unwrap();
+        Self { client, seed: folder.seed().unwrap() }
+    }
+
+    /// Signs for one sender, whose key is worked out only once.
+    pub fn signer(&self, from: AccountId) -> impl Fn(Transfer) -> SignedTransfer {
+        let key = self.seed.account_key(from);
+        move |terms| terms.sign(self.client.network(), &key)
     }
 }
 
