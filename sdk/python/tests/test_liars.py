@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 import time
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
@@ -90,14 +91,23 @@ async def test_a_refusal_takes_more_nodes_than_can_lie() -> None:
         assert await client.deliver(TRANSFERS) == [Refused(Code.BAD_SIGNATURE)]
 
 
-async def test_a_retry_waits_as_long_as_it_was_asked_to() -> None:
+async def pause_after(hint_ms: int) -> float:
+    """The time between the first two requests, if every answer is to come back later."""
     asked: list[float] = []
-    async with client_of(*[refused(Code.OVERLOADED, 900)] * 2, asked=asked) as client:
+    async with client_of(*[refused(Code.OVERLOADED, hint_ms)] * 2, asked=asked) as client:
         delivery = asyncio.create_task(client.deliver(TRANSFERS))
         while len(asked) < 2 and not delivery.done():
             await asyncio.sleep(0.01)
         delivery.cancel()
-    assert asked[1] - asked[0] >= 0.9
+    return asked[1] - asked[0] if len(asked) > 1 else math.inf
+
+
+async def test_a_retry_waits_as_long_as_it_was_asked_to() -> None:
+    assert 0.9 <= await pause_after(900) < math.inf
+
+
+async def test_a_hint_of_many_days_does_not_put_off_the_retry_for_good() -> None:
+    assert await pause_after(2**32 - 1) < math.inf
 
 
 async def test_a_certificate_of_another_transfer_is_no_outcome() -> None:
