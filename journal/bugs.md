@@ -93,3 +93,5 @@ What went wrong, and what found it.
   Found in seeds 9950 and 9970, each of which lost exactly its last tick.
 - **Not fixed: seed 9966 breaks P6,** by four fares.
   [docs/testing.md](../docs/testing.md#a-failure-that-is-still-open) says what is suspected.
+- **The example `top_ups.py` crashed on its second run,** since it asked its treasury for more than was left. It now
+  takes what there is, and stops when that is spent. Found by running it twice.

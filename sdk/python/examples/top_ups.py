@@ -3,7 +3,8 @@
 Money paid to an account can be spent only k blocks later, so an account that is refilled as it
 goes needs k blocks of its outflow in hand. This service keeps a safe estimate of what it has: its
 last proved balance, less all that it has sent which that balance does not take in. When that runs
-low it asks its treasury for more, and it holds debits back rather than have them refused.
+low it asks its treasury for more, and it holds debits back rather than have them refused. It stops
+early if both are empty.
 
 To keep this short, nothing is saved before it is sent. `fares.py` shows how.
 """
@@ -44,16 +45,25 @@ class Service:
         return self.balance - sum(debit.total for debit in self.debits)
 
     async def watch_balance(self) -> None:
+        # A proved balance is k blocks old, so the first may lack what an earlier run sent.
+        account = await self.client.balance(self.account)
+        min_height = account.height + self.folder.network.rules.k + 1
         while True:
-            account = await self.client.balance(self.account, min_height=self.height + 1)
+            account = await self.client.balance(self.account, min_height)
             self.balance, self.height = account.balance, account.height
+            min_height = self.height + 1
 
     async def refill_below(self, target: int) -> None:
+        """Returns once the treasury is empty."""
         network, key = self.folder.network, self.folder.test_key(self.treasury)
         while True:
             if self.height > 0 and self.float_in_hand() < target:
-                print(f"the float is {self.float_in_hand()}: asking for {target} more")
-                refill = Transfer.new(network, self.treasury, self.account, target)
+                treasury = await self.client.balance(self.treasury)
+                amount = min(target, treasury.spendable - network.rules.fee)
+                if amount <= 0:
+                    return
+                print(f"the float is {self.float_in_hand()}: asking for {amount} more")
+                refill = Transfer.new(network, self.treasury, self.account, amount)
                 [outcome] = await self.client.deliver([refill.sign(network, key)])
                 if not isinstance(outcome, Certified):
                     raise RuntimeError(f"the treasury did not pay: {outcome}")
@@ -81,6 +91,9 @@ class Service:
             top_ups: list[asyncio.Task[None]] = []
             while len(top_ups) < blocks:
                 if self.float_in_hand() < outflow:
+                    if refiller.done():
+                        print(f"the money ran out after {len(top_ups)} blocks")
+                        break
                     await asyncio.sleep(self.interval / 10)
                     continue
                 self.debits.append(Debit(outflow))
@@ -97,7 +110,7 @@ async def main(options: argparse.Namespace) -> None:
         start = time.monotonic()
         await service.run(options.blocks, range(FIRST_RIDER, FIRST_RIDER + options.debits))
     counts = ", ".join(f"{count} {name}" for name, count in sorted(service.tally.items()))
-    print(f"{counts} in {time.monotonic() - start:.1f} s")
+    print(f"{counts or 'nothing sent'} in {time.monotonic() - start:.1f} s")
 
 
 if __name__ == "__main__":

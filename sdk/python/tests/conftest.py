@@ -15,7 +15,7 @@ FUNDING = f"""first_account,count,balance
 0,5000,{BALANCE}
 {PAUPER},1,0
 {SERVICE},1,50000
-{TREASURY},1,1000000000
+{TREASURY},1,400000
 """
 
 

@@ -81,8 +81,14 @@ async def test_each_fare_is_charged_once_across_crashes(folder: Folder, tmp_path
         assert Certificate.decode(certificate).verify(folder.network)
 
 
-async def test_the_top_up_service_outspends_its_opening_balance(folder: Folder) -> None:
+async def test_top_ups_outspend_the_opening_balance_until_the_treasury_is_empty(
+    folder: Folder,
+) -> None:
     summary = run("top_ups.py", "--dir", folder.path, "--blocks", 6).splitlines()[-1]
     assert summary.startswith("24000 certified, ") and " refills in " in summary
     for rider in (100, 4099):
         assert await final_balance(folder, rider) == BALANCE + 6 * 10
+
+    # The two accounts opened with enough for ten blocks.
+    *_, reason, summary = run("top_ups.py", "--dir", folder.path, "--blocks", 6).splitlines()
+    assert reason == "the money ran out after 4 blocks" and summary.startswith("16000 certified")
