@@ -57,8 +57,8 @@ pub const TRAIL_INTERVALS: f32 = 1.5;
 pub const BACKOFF_MIN_INTERVALS: f32 = 0.25;
 pub const BACKOFF_MAX_INTERVALS: f32 = 4.0;
 
-/// Any hint may be a liar's, so it holds a transfer back, or spares its node, only for the longer of these. No honest
-/// node asks for more.
+/// Any hint may be a liar's, so it holds a transfer back, or spares its node, only for the longer of
+/// these. No honest node asks for more.
 pub const HINT_FOLLOWED: Duration = Duration::from_secs(1);
 pub const HINT_FOLLOWED_INTERVALS: u32 = 2;
 

@@ -65,9 +65,12 @@ impl Haste {
 impl State {
     /// How long `view` took, if the engine was in it until now.
     fn leave(&mut self, view: u64, now: SystemTime) -> Option<Duration> {
-        (view >= self.view).then_some(())?;
-        let was_in = std::mem::replace(&mut self.view, view + 1) == view;
-        now.duration_since(self.entered_at.replace(now).filter(|_| was_in)?).ok()
+        if view < self.view {
+            return None;
+        }
+        let entered_at = self.entered_at.replace(now).filter(|_| view == self.view);
+        self.view = view + 1;
+        now.duration_since(entered_at?).ok()
     }
 }
 
