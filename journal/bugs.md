@@ -95,3 +95,7 @@ What went wrong, and what found it.
   [docs/testing.md](../docs/testing.md#a-failure-that-is-still-open) says what is suspected.
 - **The example `top_ups.py` crashed on its second run,** since it asked its treasury for more than was left. It now
   takes what there is, and stops when that is spent. Found by running it twice.
+- **Not fixed: the test `a_flooding_service_does_not_crowd_riders_out` can fail on a crowded machine.** It wants the riders'
+  median wait under half the service's, usually 1.2 s against 3.2 s, and a stall adds the same to both. It failed in 3 of 16
+  runs beside other work, on the gateway both before and after 4096d5f. In one, a block took over 2 s to execute, and
+  the waits were 3.7 s and 6.6 s.
