@@ -7,7 +7,7 @@ use tollway_ledger::Reserve;
 use tollway_protocol::{Height, stream::Event};
 
 use super::{Gateway, pending::Notice};
-use crate::{Commit, Company, News, Priority, Tip};
+use crate::{Commit, Company, News, Priority, Tip, limits::READ_WAIT_MAX};
 
 impl Gateway {
     pub(super) async fn follow(self, News { mut commits, mut refused }: News) {
@@ -47,6 +47,13 @@ impl Gateway {
                 },
             }
         }
+    }
+
+    /// Waits for the tip's block to be delivered. Until then its transfers are pending as well as
+    /// in the tip's reserve, and would count twice.
+    pub(super) async fn await_delivery(&self, tip: &Tip) {
+        let delivered = self.history.delivered().until(|&height| height >= tip.ordered.height);
+        self.node.host.timeout(READ_WAIT_MAX, delivered).await;
     }
 
     /// Works entry by entry, so that the first certificates leave while the rest are being found.

@@ -74,7 +74,15 @@ impl Gateway {
         let accepted_at = self.node.host.clock();
         let submitter =
             Arc::new(Submitter { number: self.number_request(), caller, accepted_at, notices });
-        self.accept(room, &transfers, verified, &submitter, &mut sorting);
+        let mut accept = |rows| self.accept(room, &transfers, rows, &submitter, &mut sorting);
+        let mut undecided = accept(verified);
+        if !undecided.is_empty()
+            && let Some(tip) = self.node.tip.get()
+        {
+            self.await_delivery(&tip).await;
+            undecided = accept(undecided);
+        }
+        sorting.refused.extend(undecided.iter().map(|candidate| (candidate.row, Code::Overloaded)));
         self.node.stages.observe("intake", self.node.host.since(arrived_at));
 
         let Sorting { mut refused, repeated } = sorting;
@@ -120,7 +128,7 @@ impl Gateway {
     ) -> Vec<Candidate> {
         let time = self.next_block_time(tip);
         let pending = self.pending.lock();
-        let is_full = pending.is_full();
+        let (is_full, is_behind) = (pending.is_full(), pending.is_behind(&tip.reserve));
         let standings: Vec<_> = transfers.iter().map(|t| pending.standing(t, caller)).collect();
         // Only the rows beyond the free places can need one that is owed.
         let mut owed = HashMap::<Party, u64>::default();
@@ -145,14 +153,16 @@ impl Gateway {
                 true => &mut room.free,
                 false => owed.entry(standing.party).or_default(),
             };
-            let verdict = standing.judge(*places > 0, |spent| match is_full {
+            // Debits in flight that may count twice are left for `accept` to weigh.
+            let spent = if is_behind { Amount::ZERO } else { standing.spent };
+            let verdict = standing.judge(*places > 0, |_| match is_full {
                 true => Err(Code::Overloaded),
                 false => tip.reserve.judge(&signed.transfer, time, spent),
             });
             match verdict {
                 Ok(debit) => {
                     *places -= 1;
-                    let premises = (tip.reserve.height(), standing.spent);
+                    let premises = (tip.reserve.height(), spent);
                     candidates.push(Candidate { row, has_free_place, premises, debit });
                 }
                 Err(code) => sorting.refused.push((row, code)),
@@ -163,6 +173,8 @@ impl Gateway {
 
     /// Judges verified rows again, now that they count against each other, and offers those that
     /// pass. It is all under one lock, so that no commit slips by between a verdict and its effect.
+    ///
+    /// Returns the rows that may fit once the tip's block is delivered.
     fn accept(
         &self,
         room: Room,
@@ -170,10 +182,11 @@ impl Gateway {
         verified: Vec<Candidate>,
         submitter: &Arc<Submitter>,
         sorting: &mut Sorting,
-    ) {
+    ) -> Vec<Candidate> {
         let mut pending = self.pending.lock();
         let Some(tip) = self.node.tip.get() else {
-            return sorting.refused.extend(verified.iter().map(|c| (c.row, Code::NotReady)));
+            sorting.refused.extend(verified.iter().map(|c| (c.row, Code::NotReady)));
+            return Vec::new();
         };
         let time = self.next_block_time(&tip);
         let has_missed_blocks = tip.reserve.height() <= pending.height();
@@ -182,8 +195,10 @@ impl Gateway {
             has_missed_blocks && ordered().is_some_and(|ordered| ordered.expires_at >= time)
         };
 
-        let mut accepted = Vec::with_capacity(verified.len());
-        for Candidate { row, has_free_place, premises, debit } in verified {
+        let is_behind = pending.is_behind(&tip.reserve);
+        let (mut accepted, mut undecided) = (Vec::with_capacity(verified.len()), Vec::new());
+        for candidate in verified {
+            let Candidate { row, has_free_place, premises, debit } = candidate;
             let signed = transfers[row as usize];
             let standing = pending.standing(&signed, submitter.caller);
             if standing.is_pending {
@@ -203,6 +218,7 @@ impl Gateway {
             });
             match verdict.and_then(|debit| pending.accept(signed, debit, submitter, row)) {
                 Ok(()) => accepted.push(signed),
+                Err(Code::InsufficientReserve) if is_behind => undecided.push(candidate),
                 Err(code) => sorting.refused.push((row, code)),
             }
         }
@@ -212,6 +228,7 @@ impl Gateway {
             self.metrics.accepted.inc_by(accepted.len() as u64);
             self.node.offer(accepted, company);
         }
+        undecided
     }
 
     /// The first event of a submission of `rows` rows, unless it is all turned away for now.

@@ -143,6 +143,12 @@ impl Pending {
         self.height
     }
 
+    /// Whether `reserve` knows of a block that is not concluded here. Until it is, the block's
+    /// transfers are in both, and [`Self::spent`] may be too high.
+    pub fn is_behind(&self, reserve: &Reserve) -> bool {
+        self.height.next() < reserve.height()
+    }
+
     pub fn get(&self, from: AccountId, id: TransferId) -> Option<&SignedTransfer> {
         self.transfers.get(&(from, id)).map(|carried| &carried.signed)
     }

@@ -48,12 +48,9 @@ impl Gateway {
         })
     }
 
-    /// Waits for the tip's block to be delivered. Until then its transfers are pending as well as
-    /// in the tip's reserve, and would count twice.
     async fn pending_debits(&self, account: AccountId, tip: &Tip) -> Amount {
         if self.pending.lock().spent(account) > Amount::ZERO {
-            let delivered = self.history.delivered().until(|&height| height >= tip.ordered.height);
-            self.node.host.timeout(READ_WAIT_MAX, delivered).await;
+            self.await_delivery(tip).await;
         }
         self.pending.lock().spent(account)
     }

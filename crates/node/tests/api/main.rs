@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_macros, reason = "never simulated")]
 
 mod bad_input;
+mod commits;
 mod connections;
 mod payments;
 mod reads;

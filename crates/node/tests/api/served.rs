@@ -7,14 +7,14 @@ use std::{
 };
 
 use bytes::{Bytes, BytesMut};
-use commonware_runtime::{Runner, Supervisor, tokio as runtime};
+use commonware_runtime::{Runner, deterministic, tokio as runtime};
 use futures::{StreamExt, stream::pending};
 use reqwest::{RequestBuilder, Response, header::CONTENT_TYPE};
 use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
 use tollway_ledger::State;
 use tollway_node::{
-    Host, Pools, Setup, Workers,
+    Host, Pools, Runtime, Setup, Workers,
     gateway::{Gateway, http},
     peers::{Channel, Directory, Link, Outbox, PeerId, To},
 };
@@ -30,7 +30,7 @@ use tollway_protocol::{
 
 pub const ACCOUNTS: u32 = 100;
 pub const BALANCE: u64 = 1_000_000;
-const SEED: TestSeed = TestSeed([7; 32]);
+pub const SEED: TestSeed = TestSeed([7; 32]);
 const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Served {
@@ -67,15 +67,8 @@ pub fn serve_with(rules: Rules, validators: u16, test: impl AsyncFnOnce(Served))
     let folder = tempfile::tempdir().unwrap();
     let config = runtime::Config::new().with_storage_directory(folder.path());
     runtime::Runner::new(config.with_worker_threads(2)).start(async |context| {
-        let host =
-            Host::new(context.child("host"), Workers::Pools(Arc::new(Pools::start(2).unwrap())));
-        let link = Link {
-            directory: Directory::new(&network, &[]).unwrap(),
-            outbox: Arc::new(Nobody),
-            inboxes: Channel::ALL.map(|_| pending().boxed()),
-        };
-        let gateway =
-            Gateway::start(tollway_node::start(context.child("node"), host, link, setup).await);
+        let workers = Workers::Pools(Arc::new(Pools::start(2).unwrap()));
+        let gateway = start(&context, workers, setup).await;
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         tokio::spawn(http::serve(http::router(gateway.clone()), listener, None));
@@ -83,6 +76,23 @@ pub fn serve_with(rules: Rules, validators: u16, test: impl AsyncFnOnce(Served))
         let test = test(Served { network, gateway, address, client });
         tokio::time::timeout(PATIENCE, test).await.expect("the test is stuck");
     });
+}
+
+/// Runs `test` on a lone validator with no socket, in simulated time.
+pub fn simulate(workers: Workers, test: impl AsyncFnOnce(Gateway)) {
+    deterministic::Runner::timed(PATIENCE).start(async |context| {
+        test(start(&context, workers, setup(Rules::default(), 1)).await).await;
+    });
+}
+
+async fn start(context: &impl Runtime, workers: Workers, setup: Setup) -> Gateway {
+    let host = Host::new(context.child("host"), workers);
+    let link = Link {
+        directory: Directory::new(&setup.network, &[]).unwrap(),
+        outbox: Arc::new(Nobody),
+        inboxes: Channel::ALL.map(|_| pending().boxed()),
+    };
+    Gateway::start(tollway_node::start(context.child("node"), host, link, setup).await)
 }
 
 fn setup(rules: Rules, validators: u16) -> Setup {
