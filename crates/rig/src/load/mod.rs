@@ -38,7 +38,7 @@ use self::{
     script::{Part, Prospect, Script},
     sender::Sender,
     signer::Signer,
-    tally::Tally,
+    tally::{Fates, Tally},
 };
 use crate::{
     folder::{Folder, write_json},
@@ -117,13 +117,14 @@ pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<R
     let client = Client::new(network.clone(), nodes.iter().map(|&node| folder.api(node)))?;
     let signer = Signer::new(network.clone(), folder.seed()?);
 
-    let (script, lines, signing_time) = {
+    let (script, lines, fates, signing_time) = {
         let (trace, signer, opening) = (trace.clone(), signer.clone(), folder.opening_balances()?);
         let (shard, sign_ahead, fee) = (options.shard, options.sign_ahead, network.rules().fee);
         spawn_blocking(move || {
             let script = Script::survey(&trace, shard, fee, opening)?;
             let (lines, rows) = (script.lines()?, script.rows.min(sign_ahead));
-            anyhow::Ok((script, lines, signer.time_for(rows)))
+            let fates = Fates::open(script.rows);
+            anyhow::Ok((script, lines, fates, signer.time_for(rows)))
         })
         .await??
     };
@@ -141,7 +142,7 @@ pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<R
         move || signer.sign_all(lines, wall_zero.into(), ready)
     });
 
-    let tally = Arc::new(Mutex::new(Tally::new(zero, script.rows)));
+    let tally = Arc::new(Mutex::new(Tally::new(zero, fates)));
     let payments = [Prospect::Funded, Prospect::Hopeful, Prospect::Hopeless]
         .map(|prospect| Payments::open(&client, prospect, &signer, &tally));
     let sender = Sender {

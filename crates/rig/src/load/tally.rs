@@ -15,6 +15,10 @@ enum Fate {
     Certified { height: Height, index: u32, at_us: u64 },
 }
 
+/// A fate for each row. For a long run these are gigabytes, which take seconds to write, so they are
+/// made before time zero is chosen.
+pub struct Fates(Vec<Fate>);
+
 pub struct Tally {
     zero: Instant,
     fates: Vec<Fate>,
@@ -30,11 +34,17 @@ pub struct Tally {
     pub read_lateness: Waits,
 }
 
+impl Fates {
+    pub fn open(rows: usize) -> Self {
+        Self(vec![Fate::Open; rows])
+    }
+}
+
 impl Tally {
-    pub fn new(zero: Instant, rows: usize) -> Self {
+    pub fn new(zero: Instant, Fates(fates): Fates) -> Self {
         Self {
             zero,
-            fates: vec![Fate::Open; rows],
+            fates,
             sent: 0,
             concluded: 0,
             certified: 0,

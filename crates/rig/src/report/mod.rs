@@ -69,6 +69,8 @@ pub struct GroupWaits {
 pub struct LoadCost {
     pub cores: f64,
     pub sent_late_p99_ms: Wait,
+    /// A stall of seconds is under 1% of a long run, and would pass for the network's.
+    pub sent_late_worst_ms: Wait,
     pub read_late_p99_ms: Wait,
     pub was_bottleneck: bool,
 }
@@ -184,6 +186,7 @@ fn load_cost(record: &Record) -> LoadCost {
     LoadCost {
         cores: record.load_cores,
         sent_late_p99_ms: sent_late,
+        sent_late_worst_ms: record.send_lateness.percentile(100),
         read_late_p99_ms: read_late,
         was_bottleneck: sent_late > Wait::Ms(LATENESS_MAX_MS)
             || read_late > Wait::Ms(UNREAD_MAX_MS),

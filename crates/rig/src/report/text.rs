@@ -72,13 +72,15 @@ impl Display for Report {
             writeln!(out, "{class} rows: {}", counts.collect::<Vec<_>>().join(", "))?;
         }
 
-        let LoadCost { cores, sent_late_p99_ms, read_late_p99_ms, was_bottleneck } = &self.load;
+        let LoadCost { cores, sent_late_p99_ms, sent_late_worst_ms, read_late_p99_ms, .. } =
+            &self.load;
         write!(
             out,
             "The load tool used {cores:.1} cores. At p99 it sent {sent_late_p99_ms} ms late"
         )?;
-        writeln!(out, " and read {read_late_p99_ms} ms late.")?;
-        if *was_bottleneck {
+        write!(out, " and read {read_late_p99_ms} ms late.")?;
+        writeln!(out, " At worst it sent {sent_late_worst_ms} ms late.")?;
+        if self.load.was_bottleneck {
             writeln!(out, "THE LOAD TOOL WAS A BOTTLENECK: part of these waits is its own.")?;
         }
         write!(out, "{}", self.last_line())
