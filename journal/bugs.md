@@ -99,3 +99,16 @@ What went wrong, and what found it.
   median wait under half the service's, usually 1.2 s against 3.2 s, and a stall adds the same to both. It failed in 3 of 16
   runs beside other work, on the gateway both before and after 4096d5f. In one, a block took over 2 s to execute, and
   the waits were 3.7 s and 6.6 s.
+- **A gateway refused transfers that fitted, as each block committed.** Until the block was delivered, its transfers counted
+  against their senders both in the tip's reserve and as pending. A row that fails for its reserve in that moment now waits
+  for the delivery and is judged again, and no other row waits. Found by reading, then shown by holding delivery back in
+  simulated time. The opposite moment, when a block is delivered before the tip moves, is left as it was: by reading, the
+  gateway can then accept too much, and the leader leaves it out, as when a sender uses two gateways.
+- **The load tool started a long run seconds late, and charged the wait to the network.** It fixed time zero, and only then
+  wrote a blank fate for each row: 3.9 GB for 30 minutes at 90,000/s. That was under 1% of the rows, so the p99 of its
+  own lateness hid it. Found by a gap of 4.8 s at the start of T11. Starting that run again on one box, the tool was 9.6 s late
+  before the fix and 2 ms after (one run each). The report now gives its worst lateness too. The fix has no test, as one
+  would have to assert a speed.
+- **No bug: the test `correcting_a_clock_that_ran_ahead` was once still running after 120 s,** against its usual 65 s. The times
+  of its files showed that it had waited 67 s for `tollway` to be built, and was stopped 49 s into its 60 s of faults,
+  with the chain moving.
