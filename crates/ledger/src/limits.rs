@@ -33,3 +33,7 @@ pub const PACE_SAMPLES: usize = 5;
 
 /// A block that is quicker than this shows its fixed costs, and not the node's speed.
 pub const PACE_DURATION_MIN: Duration = Duration::from_millis(20);
+
+/// The checks of signatures whose median speed a node goes by, and the fewest in one that counts.
+pub const CHECK_SAMPLES: usize = 31;
+pub const CHECK_SIGNATURES_MIN: usize = 512;

@@ -1,4 +1,4 @@
-//! How large a block the executors can keep up with.
+//! How large a block the validators can keep up with.
 //!
 //! The carried root is the hard bound on lag, and a chain that runs into it loses its cadence. So
 //! each node works out a budget from its own speed and backlog, and a proposer keeps to the largest
@@ -8,13 +8,18 @@ use std::{collections::VecDeque, time::Duration};
 
 use tollway_protocol::Rules;
 
-use crate::limits::{BUDGET_TRANSFERS_MIN, PACE_DURATION_MIN, PACE_SAMPLES};
+use crate::limits::{
+    BUDGET_TRANSFERS_MIN, CHECK_SAMPLES, CHECK_SIGNATURES_MIN, PACE_DURATION_MIN, PACE_SAMPLES,
+};
 
 /// The part of the time for execution that a budget fills. The rest absorbs slow blocks.
 const LOAD: f64 = 0.9;
 
 /// The same from k = 3 up, where a slow block has a whole interval more to finish in.
 const LOAD_WITH_SLACK: f64 = 0.98;
+
+/// The part of the cores that signatures may take. Spreading, voting and executing need the rest.
+const CHECKING_LOAD: f64 = 0.8;
 
 /// The part of the excess backlog that one block makes up for. Budgets reach the proposer late, so
 /// asking for all of it at once would have it made up for twice.
@@ -27,12 +32,14 @@ const VOTING: Duration = Duration::from_millis(120);
 const SUPPOSED_CORES_MAX: usize = 8;
 const SUPPOSED_OVERHEAD_US: f64 = 2.0;
 
-/// One node's estimate of how fast it executes.
+/// One node's estimate of how fast it executes, and checks signatures.
 #[derive(Clone, Debug)]
 pub struct Pace {
-    cores: usize,
+    threads: usize,
     /// Of the latest telling blocks, in transfers a second.
     speeds: VecDeque<f64>,
+    /// Of the latest telling checks, in signatures a second on one thread.
+    check_speeds: VecDeque<f64>,
 }
 
 impl Default for Pace {
@@ -44,7 +51,7 @@ impl Default for Pace {
 impl Pace {
     /// For a node that executes on this many threads.
     pub fn on(threads: usize) -> Self {
-        Self { cores: threads.clamp(1, SUPPOSED_CORES_MAX), speeds: VecDeque::new() }
+        Self { threads: threads.max(1), speeds: VecDeque::new(), check_speeds: VecDeque::new() }
     }
 
     /// Notes that executing a block of this many transfers took this long by the wall clock.
@@ -57,10 +64,18 @@ impl Pace {
         // Fixed costs make a small block look slow, but never fast: it can raise the estimate.
         let is_large =
             transfers >= self.least_budget(rules).div_ceil(2) && took >= PACE_DURATION_MIN;
-        let is_faster = self.speed().is_some_and(|known| speed > known);
+        let is_faster = median(&self.speeds).is_some_and(|known| speed > known);
         if is_large || is_faster {
             self.speeds.push_front(speed);
             self.speeds.truncate(PACE_SAMPLES);
+        }
+    }
+
+    /// Notes that one thread took this long by the wall clock to check this many signatures.
+    pub fn record_check(&mut self, signatures: usize, took: Duration) {
+        if signatures >= CHECK_SIGNATURES_MIN && !took.is_zero() {
+            self.check_speeds.push_front(signatures as f64 / took.as_secs_f64());
+            self.check_speeds.truncate(CHECK_SAMPLES);
         }
     }
 
@@ -68,11 +83,19 @@ impl Pace {
     /// handed and not finished executing.
     pub fn budget(&self, rules: &Rules, backlog_transfers: u64) -> u32 {
         let supposed = self.supposed_speed(rules);
-        let capacity = self.speed().unwrap_or(supposed) * execution_time(rules).as_secs_f64();
+        let capacity =
+            median(&self.speeds).unwrap_or(supposed) * execution_time(rules).as_secs_f64();
         let excess = (backlog_transfers as f64 - capacity).max(0.0);
         let load = if rules.k >= 3 { LOAD_WITH_SLACK } else { LOAD };
-        let budget = (load * capacity - REPAYMENT * excess) as u32;
+        let budget = (load * capacity - REPAYMENT * excess).min(self.checkable(rules)) as u32;
         budget.max(self.least_budget(rules)).min(rules.block_transfers_max)
+    }
+
+    /// With a light burn it is signatures that fill the cores. Queues sized by execution alone would
+    /// then hold several seconds of checking, and the blocks made of them would miss their views.
+    fn checkable(&self, rules: &Rules) -> f64 {
+        let thread_seconds = self.threads as f64 * rules.block_interval().as_secs_f64();
+        median(&self.check_speeds).map_or(f64::MAX, |speed| CHECKING_LOAD * thread_seconds * speed)
     }
 
     /// Enough to go on learning from, and little enough to be executed however heavy the burn.
@@ -82,15 +105,16 @@ impl Pace {
     }
 
     fn supposed_speed(&self, rules: &Rules) -> f64 {
-        self.cores as f64 * 1e6 / (rules.burn_us as f64 + SUPPOSED_OVERHEAD_US)
+        self.threads.min(SUPPOSED_CORES_MAX) as f64 * 1e6
+            / (rules.burn_us as f64 + SUPPOSED_OVERHEAD_US)
     }
+}
 
-    /// The median, which a block or two that were paused half way cannot move far.
-    fn speed(&self) -> Option<f64> {
-        let mut speeds = Vec::from(self.speeds.clone());
-        speeds.sort_by(f64::total_cmp);
-        speeds.get(speeds.len() / 2).copied()
-    }
+/// A job or two that were paused half way cannot move it far.
+fn median(speeds: &VecDeque<f64>) -> Option<f64> {
+    let mut speeds = Vec::from(speeds.clone());
+    speeds.sort_by(f64::total_cmp);
+    speeds.get(speeds.len() / 2).copied()
 }
 
 /// How long one execution of a block may take without stretching the interval.

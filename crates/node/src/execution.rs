@@ -102,6 +102,11 @@ impl Execution {
         self.pace.lock().budget(&self.rules, 0)
     }
 
+    /// Notes that this thread has been checking so many signatures since `started`.
+    pub fn record_check(&self, signatures: usize, started: SystemTime) {
+        self.pace.lock().record_check(signatures, self.host.since(started));
+    }
+
     /// Executes the transfers that `transfers` finds in `source`. `None` if that shows the state
     /// to be damaged, in which case the node is now diverged.
     pub async fn execute<S: Send + 'static>(

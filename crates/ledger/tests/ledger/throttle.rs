@@ -113,3 +113,19 @@ fn no_faulty_minority_sets_the_agreed_budget() {
     assert_eq!(agreed(&[90, 80, 70], 3), 70);
     assert_eq!(agreed(&[], 3), 1024);
 }
+
+#[test]
+fn a_block_holds_no_more_than_its_signatures_can_be_checked_in_time() {
+    let rules = Rules { burn_us: 0, ..Rules::default() };
+    let mut pace = Pace::on(2);
+    let unbounded = pace.budget(&rules, 0);
+    pace.record_check(1, Duration::from_secs(1));
+    assert_eq!(pace.budget(&rules, 0), unbounded, "a small check shows only its fixed costs");
+
+    for took_ms in [20, 20, 5000] {
+        pace.record_check(1000, Duration::from_millis(took_ms));
+    }
+    let checked_in_an_interval = 2 * 25_000;
+    let expected = checked_in_an_interval / 2..checked_in_an_interval;
+    assert!(expected.contains(&pace.budget(&rules, 0)) && unbounded > expected.end);
+}

@@ -103,7 +103,10 @@ impl Spread {
         }
         let Some(keys) = keys else { return batches };
         let all = batches.iter().flat_map(|(_, pooled)| pooled.batch.transfers());
-        if !are_signed(&self.network, keys, all) {
+        let (started, signatures) = (self.host.clock(), all.clone().count());
+        if are_signed(&self.network, keys, all) {
+            self.execution.record_check(signatures, started);
+        } else {
             batches.retain(|(lane, pooled)| {
                 let is_sound = are_signed(&self.network, keys, pooled.batch.transfers());
                 if !is_sound {
