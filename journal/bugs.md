@@ -95,10 +95,13 @@ What went wrong, and what found it.
   [docs/testing.md](../docs/testing.md#a-failure-that-is-still-open) says what is suspected.
 - **The example `top_ups.py` crashed on its second run,** since it asked its treasury for more than was left. It now
   takes what there is, and stops when that is spent. Found by running it twice.
-- **Not fixed: the test `a_flooding_service_does_not_crowd_riders_out` can fail on a crowded machine.** It wants the riders'
+- **The test `a_flooding_service_does_not_crowd_riders_out` could fail on a crowded machine.** It wanted the riders'
   median wait under half the service's, usually 1.2 s against 3.2 s, and a stall adds the same to both. It failed in 3 of 16
   runs beside other work, on the gateway both before and after 4096d5f. In one, a block took over 2 s to execute, and
-  the waits were 3.7 s and 6.6 s.
+  the waits were 3.7 s and 6.6 s. The test was wrong, so it and its twin now count a wait in the transfers certified during
+  it, with the same load and factor. On 32 cores with a load average over 100, the modest side waited 0.25 to 0.29 as long as
+  the flood in 6 runs, and 0.27 to 0.38 in 4 with everything stopped for 3 s. With no places owed in a full queue it waited
+  0.87 to 1.00 as long, and all 4 runs failed.
 - **A gateway refused transfers that fitted, as each block committed.** Until the block was delivered, its transfers counted
   against their senders both in the tip's reserve and as pending. A row that fails for its reserve in that moment now waits
   for the delivery and is judged again, and no other row waits. Found by reading, then shown by holding delivery back in

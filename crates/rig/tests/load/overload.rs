@@ -6,7 +6,7 @@ use tollway_protocol::Height;
 use tollway_rig::{
     funding::Funding,
     local::Setup,
-    outcomes::Outcome,
+    outcomes::{Answer, Outcome},
     trace::{Kind, Row, Terms, Traffic},
 };
 
@@ -45,7 +45,10 @@ async fn overload(funding: &Funding, rows: impl IntoIterator<Item = Row>) -> Tri
 }
 
 /// The median waits of the service and of the riders, each sending at its own rate.
-async fn contest(service_rate: u64, riders_rate: u64) -> (u64, u64) {
+///
+/// A wait is counted in the transfers that were certified during it. By the clock, a stall of the
+/// machine would add the same to both sides.
+async fn contest(service_rate: u64, riders_rate: u64) -> (usize, usize) {
     let rows = |rate: u64, terms: fn(u32) -> Terms| {
         (0..rate * FLOOD_SECONDS).map(move |number| Row {
             at_us: number * 1_000_000 / rate,
@@ -57,14 +60,20 @@ async fn contest(service_rate: u64, riders_rate: u64) -> (u64, u64) {
     let fares = rows(riders_rate, |rider| Terms::new(rider, 0, 10, 1));
     let trial = overload(&Funding::uniform(ACCOUNTS, 1_000_000), top_ups.chain(fares)).await;
 
+    let certified_at_us = |(row, answer): &(Row, Answer)| match answer.outcome {
+        Outcome::Certified { wait_us, .. } => row.at_us + wait_us,
+        outcome => panic!("{row:?} ended as {outcome:?}"),
+    };
+    let mut moments_us: Vec<_> = trial.answers.iter().map(certified_at_us).collect();
+    moments_us.sort_unstable();
+    let certified_by = |at_us| moments_us.partition_point(|&moment_us| moment_us <= at_us);
     let median_wait = |is_service: bool| {
         let own =
             trial.answers.iter().filter(|(row, _)| (row.terms.from.0 == SERVICE) == is_service);
-        let wait = |outcome| match outcome {
-            Outcome::Certified { wait_us, .. } => wait_us,
-            _ => u64::MAX,
+        let wait = |pair @ (row, _): &(Row, Answer)| {
+            certified_by(certified_at_us(pair)) - certified_by(row.at_us)
         };
-        let mut waits: Vec<_> = own.map(|(_, answer)| wait(answer.outcome)).collect();
+        let mut waits: Vec<_> = own.map(wait).collect();
         waits.sort_unstable();
         waits[waits.len() / 2]
     };
@@ -87,12 +96,12 @@ async fn a_burst_of_three_times_the_capacity_is_put_off_and_all_commits_in_the_e
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_flooding_service_does_not_crowd_riders_out() {
-    let (service_us, riders_us) = contest(3 * CAPACITY, 100).await;
-    assert!(riders_us < service_us / 2, "riders waited {riders_us} µs, the service {service_us}");
+    let (service, riders) = contest(3 * CAPACITY, 100).await;
+    assert!(riders < service / 2, "riders waited for {riders} transfers, the service {service}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_flood_of_riders_does_not_crowd_a_service_out() {
-    let (service_us, riders_us) = contest(100, 3 * CAPACITY).await;
-    assert!(service_us < riders_us / 2, "the service waited {service_us} µs, riders {riders_us}");
+    let (service, riders) = contest(100, 3 * CAPACITY).await;
+    assert!(service < riders / 2, "the service waited for {service} transfers, riders {riders}");
 }
