@@ -115,3 +115,9 @@ What went wrong, and what found it.
 - **No bug: the test `correcting_a_clock_that_ran_ahead` was once still running after 120 s,** against its usual 65 s. The times
   of its files showed that it had waited 67 s for `tollway` to be built, and was stopped 49 s into its 60 s of faults,
   with the chain moving.
+- **One stalling leader could cost distant honest ones their turns.** Up to 8 views were hurried after a skip, which among 4
+  validators is every honest leader's, twice over. Found by reading. Simulated with delays of 130 to 260 ms each way, the worst
+  gap was 6 views and 5.4 s, against 1 view and 1.9 s without haste. Now no more are hurried than f liars could stall in a row.
+  From 7 validators up, a leader that needs over 320 ms can still lose the turn that follows a staller's.
+- **Not fixed: with delays of 160 to 320 ms each way and 1 of 4 leaders stalling, no payment through an honest gateway was
+  ordered in 60 s,** though blocks were. One simulated run, with haste or without. We suspect the 100 ms that a late leader waits for holdings.

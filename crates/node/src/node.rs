@@ -93,7 +93,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
             refusals,
         ),
         freshness: Freshness::new(host.clone(), peers.clone(), network.clone()),
-        haste: Haste::new(network.rules().block_interval()),
+        haste: Haste::new(network.rules().block_interval(), network.faults()),
         witness: Witness::new(network.clone(), &journal),
         host: host.clone(),
         network: network.clone(),

@@ -6,7 +6,8 @@
 //! forward as such a view begins.
 //!
 //! A slow network needs all of its time. So only a few views are hurried for each that has ended
-//! on schedule, and timeouts decide nothing but whose turn it is.
+//! on schedule, and timeouts decide nothing but whose turn it is. Nor are more hurried than f liars
+//! could stall in a row: in a small network the rest would be every honest leader's turn.
 
 use std::{
     sync::Arc,
@@ -20,6 +21,7 @@ use crate::limits::{HURRIED_SHARE, HURRIED_VIEWS_MAX, LATENESS_DIVISOR, LEADER_G
 #[derive(Clone)]
 pub struct Haste {
     interval: Duration,
+    credit_max: u32,
     state: Arc<Mutex<State>>,
 }
 
@@ -33,8 +35,10 @@ struct State {
 }
 
 impl Haste {
-    pub fn new(interval: Duration) -> Self {
-        Self { interval, state: Arc::default() }
+    pub fn new(interval: Duration, faults: usize) -> Self {
+        // The first of a row follows a block, and has all of its time.
+        let credit_max = (faults as u32).saturating_sub(1).min(HURRIED_VIEWS_MAX);
+        Self { interval, credit_max, state: Arc::default() }
     }
 
     /// How far ahead of the node's clock the engine's is.
@@ -47,7 +51,7 @@ impl Haste {
         let mut state = self.state.lock();
         let on_schedule = self.interval + self.interval / LATENESS_DIVISOR;
         if state.leave(view, now).is_some_and(|took| took <= on_schedule) {
-            state.credit = HURRIED_VIEWS_MAX;
+            state.credit = self.credit_max;
         }
     }
 
@@ -79,10 +83,11 @@ mod tests {
     use super::*;
 
     const INTERVAL: Duration = Duration::from_millis(500);
+    const FAULTS: usize = 33;
 
     /// The milliseconds saved by each skip, after a block whose view took `took`.
     fn savings(took: Duration, due_in: Duration, skipped: impl Iterator<Item = u64>) -> Vec<u64> {
-        let (haste, start) = (Haste::new(INTERVAL), SystemTime::UNIX_EPOCH);
+        let (haste, start) = (Haste::new(INTERVAL, FAULTS), SystemTime::UNIX_EPOCH);
         haste.note_block(1, start);
         haste.note_block(2, start + took);
         let skip = |view| {

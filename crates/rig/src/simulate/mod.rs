@@ -70,7 +70,7 @@ impl Simulate {
         let should_stop = AtomicBool::new(false);
         let seeds = self.seeds.clone().take_while(|_| !should_stop.load(Relaxed));
         let tally = simulate(seeds, self.jobs, |outcome| {
-            let Outcome { seed, digest, events, failures } = outcome;
+            let Outcome { seed, digest, events, failures, .. } = outcome;
             progress.suspend(|| {
                 if self.log.is_some() {
                     println!("{:?}\nseed {seed}: digest {digest}, {events:?}", Plan::draw(*seed));

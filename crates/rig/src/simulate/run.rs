@@ -10,7 +10,7 @@ use std::{
 use commonware_macros::select;
 use commonware_runtime::{Runner, deterministic};
 use futures::future::join_all;
-use tollway_protocol::{Hash, Height, encode};
+use tollway_protocol::{Hash, Header, Height, encode};
 
 use super::{
     disk::Image, faults::Saboteur, hot_sender, machine::Machine, plan::Plan, readers, start_time,
@@ -35,6 +35,8 @@ pub struct Outcome {
     /// Of all that was sent, heard and signed, and of the order in which tasks ran.
     pub digest: Hash,
     pub events: BTreeMap<String, u64>,
+    /// Of the blocks that were committed.
+    pub headers: Vec<Header>,
     /// Empty if every promise was kept.
     pub failures: Vec<String>,
 }
@@ -45,7 +47,7 @@ pub fn run(plan: Plan) -> Outcome {
         let text = panic.downcast_ref::<&str>().copied();
         let text = text.or(panic.downcast_ref::<String>().map(String::as_str));
         let failures = vec![format!("panic: {}", text.unwrap_or("no message"))];
-        Outcome { seed, digest: Hash::ZERO, events: BTreeMap::new(), failures }
+        Outcome { seed, digest: Hash::ZERO, events: BTreeMap::new(), headers: Vec::new(), failures }
     })
 }
 
@@ -83,7 +85,8 @@ fn run_and_check(plan: Plan) -> Outcome {
     ];
     events.extend(counts.into_iter().filter(|count| count.1 > 0).map(|(a, b)| (a.into(), b)));
     let digest = Hash::of(&[&encode(&record.history), schedule.as_bytes()]);
-    Outcome { seed, digest, events, failures }
+    let headers = record.history.ledger.iter().map(|block| block.header.clone()).collect();
+    Outcome { seed, digest, events, headers, failures }
 }
 
 impl World {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use commonware_runtime::{Runner, deterministic};
+use tollway_node::{Leaders, limits::LEADER_GRACE};
 use tollway_protocol::Rules;
 
 use super::{
@@ -9,7 +11,9 @@ use super::{
     plan::{Episode, Fault, Workload},
     run::run,
     wires::{Group, Traffic},
+    world::World,
 };
+use crate::lies::Lie;
 
 fn calm_network(seed: u64, rules: Rules) -> Plan {
     Plan {
@@ -54,4 +58,34 @@ fn with_k_of_0_a_node_that_executes_slowly_admits_nothing_while_it_lags() {
     let episodes = vec![between(1000, 6000, slow)];
     let outcome = run(Plan { episodes, ..calm_network(0, Rules { k: 0, ..Rules::default() }) });
     assert_eq!(outcome.failures, [""; 0]);
+}
+
+/// The time and the skipped views in each gap of the chain, when so many leaders in a row stall.
+fn gaps_with_stallers(plan: Plan, stallers: u64) -> Vec<(Duration, u64)> {
+    let leaders = deterministic::Runner::default()
+        .start(async |context| Leaders::new(&World::new(context, plan.clone()).network));
+    let liars = (0..stallers).map(|view| leaders.of(view).index()).collect();
+    let outcome =
+        run(Plan { liars, lies: vec![Lie::Stall], storm: Duration::from_secs(20), ..plan });
+    assert_eq!(outcome.failures, [""; 0]);
+    let gaps = outcome.headers.array_windows();
+    let gaps = gaps.map(|[one, next]| (next.time.since(one.time), next.view - one.view - 1));
+    let gaps: Vec<_> = gaps.filter(|&(_, skipped)| skipped > 0).collect();
+    assert!(gaps.len() >= 3, "only {gaps:?}");
+    gaps
+}
+
+#[test]
+fn the_second_of_two_stalling_leaders_is_given_less_time() {
+    let rules = Rules::default();
+    let gaps = gaps_with_stallers(Plan { validators: 7, ..calm_network(0, rules) }, 2);
+    let one_wait_for_the_block = rules.block_interval() * 3 / 2 + 2 * LEADER_GRACE;
+    assert!(gaps.iter().all(|&(gap, _)| gap < one_wait_for_the_block), "{gaps:?}");
+}
+
+#[test]
+fn a_stalling_leader_costs_distant_honest_ones_no_turn() {
+    let latency = Duration::from_millis(260);
+    let gaps = gaps_with_stallers(Plan { latency, ..calm_network(0, Rules::default()) }, 1);
+    assert!(gaps.iter().all(|&(_, skipped)| skipped == 1), "{gaps:?}");
 }
