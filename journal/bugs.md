@@ -121,3 +121,6 @@ What went wrong, and what found it.
   From 7 validators up, a leader that needs over 320 ms can still lose the turn that follows a staller's.
 - **Not fixed: with delays of 160 to 320 ms each way and 1 of 4 leaders stalling, no payment through an honest gateway was
   ordered in 60 s,** though blocks were. One simulated run, with haste or without. We suspect the 100 ms that a late leader waits for holdings.
+- **A low estimate of the pace of signature checks could stick.** Only checks of 512 or more counted, and a small budget makes
+  small checks. Now one of any size counts if it is over twice as fast as the estimate. Transfers of unknown senders, which are
+  not checked, also counted, so a liar could raise the estimate. Both were found by reading, and the second has no test.

@@ -21,6 +21,10 @@ const LOAD_WITH_SLACK: f64 = 0.98;
 /// The part of the cores that signatures may take. Spreading, voting and executing need the rest.
 const CHECKING_LOAD: f64 = 0.8;
 
+/// How many times faster than the estimate a small check must be to count. On busy cores it gains
+/// a little just by being too short to be interrupted.
+const CHECK_BELYING: f64 = 2.0;
+
 /// The part of the excess backlog that one block makes up for. Budgets reach the proposer late, so
 /// asking for all of it at once would have it made up for twice.
 const REPAYMENT: f64 = 0.5;
@@ -73,8 +77,14 @@ impl Pace {
 
     /// Notes that one thread took this long by the wall clock to check this many signatures.
     pub fn record_check(&mut self, signatures: usize, took: Duration) {
-        if signatures >= CHECK_SIGNATURES_MIN && !took.is_zero() {
-            self.check_speeds.push_front(signatures as f64 / took.as_secs_f64());
+        if took.is_zero() {
+            return;
+        }
+        let speed = signatures as f64 / took.as_secs_f64();
+        // A low estimate keeps checks small, so small ones must be able to put it right.
+        let belies = |known| speed > CHECK_BELYING * known;
+        if signatures >= CHECK_SIGNATURES_MIN || median(&self.check_speeds).is_some_and(belies) {
+            self.check_speeds.push_front(speed);
             self.check_speeds.truncate(CHECK_SAMPLES);
         }
     }

@@ -129,3 +129,13 @@ fn a_block_holds_no_more_than_its_signatures_can_be_checked_in_time() {
     let expected = checked_in_an_interval / 2..checked_in_an_interval;
     assert!(expected.contains(&pace.budget(&rules, 0)) && unbounded > expected.end);
 }
+
+#[test]
+fn small_checks_undo_an_estimate_that_was_made_during_a_stall() {
+    let rules = Rules { burn_us: 0, ..Rules::default() };
+    let mut pace = Pace::on(2);
+    (0..100).for_each(|_| pace.record_check(1000, Duration::from_secs(1)));
+    let stalled = pace.budget(&rules, 0);
+    (0..100).for_each(|_| pace.record_check(100, Duration::from_millis(4)));
+    assert!(pace.budget(&rules, 0) > 10 * stalled);
+}

@@ -103,7 +103,9 @@ impl Spread {
         }
         let Some(keys) = keys else { return batches };
         let all = batches.iter().flat_map(|(_, pooled)| pooled.batch.transfers());
-        let (started, signatures) = (self.host.clock(), all.clone().count());
+        // Unknown senders are passed over, and a liar could make any speed of them.
+        let signatures = all.clone().filter(|t| t.transfer.from.0 < keys.accounts()).count();
+        let started = self.host.clock();
         if are_signed(&self.network, keys, all) {
             self.execution.record_check(signatures, started);
         } else {
