@@ -114,24 +114,35 @@ impl Spread {
 
     /// Reports the whole pool shortly before the block is due, and then what arrives. Never ends.
     async fn report_in(&self, view: u64) {
-        self.host.sleep(self.next_block_in().saturating_sub(limits::HOLDINGS_LEAD)).await;
+        match self.next_block_in().checked_sub(limits::HOLDINGS_LEAD) {
+            Some(spare) => self.host.sleep(spare).await,
+            // On a slow network every view starts late, and its reports come after its proposal.
+            // Blocks would then be empty, so the next leader gets one to fall back on.
+            None => _ = self.report_to(self.leaders.of(view + 1), view, 0),
+        }
         let leader = self.leaders.of(view);
-        let is_proposed = || self.proposals.read(|proposals| proposals.has(leader, view));
         let mut reported = 0;
-        while leader != self.peers.me() && !is_proposed() {
-            let (batches, arrivals) = self.pool.read(|pool| {
-                let new = pool.since(reported).map(|(_, pooled)| half_name(pooled.batch.name()));
-                (new.take(limits::REPORTED_BATCHES_MAX).collect(), pool.arrivals())
-            });
-            let executed = self.execution.read(|chain| Some(chain.executed()?.height()));
-            let (executed, budget) = (executed.unwrap_or_default(), self.execution.budget());
-            let holdings = Holdings { view, executed, budget, batches };
-            self.peers.send(To::One(leader), Channel::Holdings, encode(&holdings));
-            reported = arrivals;
+        while !self.proposals.read(|proposals| proposals.has(leader, view)) {
+            reported = self.report_to(leader, view, reported);
             self.host.sleep(self.patience(limits::HOLDINGS_HASTE)).await;
             self.pool.until(|pool| pool.arrivals() > reported).await;
         }
         std::future::pending().await
+    }
+
+    /// Names the batches that came after the first `reported`, and returns how many have come.
+    fn report_to(&self, leader: PeerId, view: u64, reported: u64) -> u64 {
+        let (batches, arrivals) = self.pool.read(|pool| {
+            let new = pool.since(reported).map(|(_, pooled)| half_name(pooled.batch.name()));
+            (new.take(limits::REPORTED_BATCHES_MAX).collect(), pool.arrivals())
+        });
+        if leader != self.peers.me() {
+            let executed = self.execution.read(|chain| Some(chain.executed()?.height()));
+            let (executed, budget) = (executed.unwrap_or_default(), self.execution.budget());
+            let holdings = Holdings { view, executed, budget, batches };
+            self.peers.send(To::One(leader), Channel::Holdings, encode(&holdings));
+        }
+        arrivals
     }
 
     pub(super) async fn take_holdings(self) {

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use commonware_runtime::{Runner, deterministic};
 use tollway_node::{Leaders, limits::LEADER_GRACE};
-use tollway_protocol::Rules;
+use tollway_protocol::{Rules, Timestamp};
 
 use super::{
     Plan,
     plan::{Episode, Fault, Workload},
     run::run,
+    start_time,
     wires::{Group, Traffic},
     world::World,
 };
@@ -88,4 +89,20 @@ fn a_stalling_leader_costs_distant_honest_ones_no_turn() {
     let latency = Duration::from_millis(260);
     let gaps = gaps_with_stallers(Plan { latency, ..calm_network(0, Rules::default()) }, 1);
     assert!(gaps.iter().all(|&(_, skipped)| skipped == 1), "{gaps:?}");
+}
+
+#[test]
+fn blocks_do_not_stay_empty_when_reports_reach_their_leaders_late() {
+    let (from, to): (Group, Group) = ((0..10).collect(), (0..10).collect());
+    let (traffic, delay) = (Traffic::All, Duration::from_millis(250));
+    let episodes =
+        vec![between(3000, 12_000, Fault::Hinder { from, to, traffic, loss: 0.0, delay })];
+    let (storm, calm) = (Duration::from_secs(12), calm_network(0, Rules::default()));
+    let outcome = run(Plan { validators: 10, episodes, storm, ..calm });
+    assert_eq!(outcome.failures, [""; 0]);
+
+    let at = |second| Timestamp::from(start_time() + Duration::from_secs(second));
+    let slow = outcome.headers.iter().filter(|header| (at(5)..at(12)).contains(&header.time));
+    let sizes: Vec<_> = slow.map(|header| header.transfers).collect();
+    assert!(sizes.len() >= 5 && !sizes.windows(2).any(|pair| pair == [0, 0]), "{sizes:?}");
 }
