@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use commonware_macros::select;
 use futures::{StreamExt, TryStreamExt, stream};
 use tollway_protocol::{Batch, Block, Hash, Outline, limits::TRANSFER_BYTES_MAX};
 
@@ -39,11 +40,11 @@ impl Need {
 impl Spread {
     /// `None` if no peer has it just now.
     pub async fn outline(&self, hash: Hash, need: Need) -> Option<Outline> {
-        let proposed = self.proposals.find(|proposals| proposals.get(hash).cloned());
+        let proposed = || self.proposals.find(|proposals| proposals.get(hash).cloned());
         if let Some(outline) = self.own_outline(hash).await {
             return Some(outline);
         }
-        if let Some(outline) = self.host.timeout(need.grace(), proposed).await {
+        if let Some(outline) = self.host.timeout(need.grace(), proposed()).await {
             return Some(outline);
         }
         let leader = match need {
@@ -56,7 +57,12 @@ impl Spread {
             }
             _ => None,
         };
-        self.peers.fetch(&Request::Outline(hash), leader, need.patience(), accept).await
+        let request = Request::Outline(hash);
+        // What was only late is still nearer than an answer, which takes a round trip.
+        select! {
+            outline = proposed() => Some(outline),
+            outline = self.peers.fetch(&request, leader, need.patience(), accept) => outline,
+        }
     }
 
     /// The outline, if this node has it anywhere.
@@ -72,7 +78,7 @@ impl Spread {
     pub async fn assemble(&self, outline: Outline, need: Need) -> Option<Arc<Block>> {
         let hash = outline.header.hash();
         let mut batches = vec![None; outline.entries.len()];
-        let mut take_from = |pool: &Pool| {
+        let take_from = |pool: &Pool, batches: &mut [Option<Arc<Batch>>]| {
             for (batch, entry) in batches.iter_mut().zip(&outline.entries) {
                 if batch.is_none() {
                     *batch = pool.get(entry.batch).map(|pooled| pooled.batch.clone());
@@ -80,18 +86,22 @@ impl Spread {
             }
             batches.iter().all(Option::is_some)
         };
-        if !self.pool.read(&mut take_from) {
+        if !self.pool.read(|pool| take_from(pool, &mut batches)) {
             if let Some(block) = self.store.block(hash).await {
                 return Some(block);
             }
-            self.host.timeout(need.grace(), self.pool.until(take_from)).await;
+            let arrived = self.pool.until(|pool| take_from(pool, &mut batches));
+            self.host.timeout(need.grace(), arrived).await;
         }
 
-        let missing = (0..batches.len()).filter(|&number| batches[number].is_none());
-        let fetches = stream::iter(requests(&outline, missing))
+        let missing: Vec<_> = (0..batches.len()).filter(|&n| batches[n].is_none()).collect();
+        let fetches = stream::iter(requests(&outline, missing.into_iter()))
             .map(async |wanted| self.fetch_batches(hash, wanted, need).await.ok_or(()))
             .buffer_unordered(limits::FETCHES_A_BLOCK);
-        let fetched: Vec<Vec<(u32, Batch)>> = fetches.try_collect().await.ok()?;
+        let fetched: Vec<Vec<(u32, Batch)>> = select! {
+            _ = self.pool.until(|pool| take_from(pool, &mut batches)) => Vec::new(),
+            fetched = fetches.try_collect::<Vec<_>>() => fetched.ok()?,
+        };
         if let (Need::Proposal { .. }, [_, ..]) = (need, fetched.as_slice()) {
             self.metrics.event("batches_fetched");
         }
