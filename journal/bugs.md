@@ -127,3 +127,7 @@ What went wrong, and what found it.
 - **A low estimate of the pace of signature checks could stick.** Only checks of 512 or more counted, and a small budget makes
   small checks. Now one of any size counts if it is over twice as fast as the estimate. Transfers of unknown senders, which are
   not checked, also counted, so a liar could raise the estimate. Both were found by reading, and the second has no test.
+- **A voter that had asked for a late proposal or batch no longer took it when it came.** It waited out the round trip of its
+  request instead, and on a slow network gave up on the view. Found by `a_stalling_leader_costs_distant_honest_ones_no_turn`,
+  when the fix for empty blocks changed its dice. At 130 to 260 ms each way, a proposal was refused in 8 of 24 seeds before,
+  and in 3 of 48 after. Each of those 3 still cost an honest leader a turn, and we did not find why the voter lacked a part.
