@@ -121,8 +121,9 @@ What went wrong, and what found it.
   From 7 validators up, a leader that needs over 320 ms can still lose the turn that follows a staller's.
 - **On a slow network, blocks were empty.** A late leader waits 100 ms for holdings, and with longer delays had only the
   reports from its last turn, a whole round of leaders earlier. Simulated with 10 validators and delays of up to 250 ms, five
-  blocks in a row were empty while payments waited. A validator that enters a view late now reports to the next leader as well,
-  and no two in a row were. Found while reviewing haste, by a run that failed for another reason: at 160 to 320 ms each way no
+  blocks in a row were empty while payments waited. A validator that has held a batch for a whole interval now reports to the next
+  leader as well. Over 24 seeds the most was then two in a row, in 3 of them. Doing so only in views entered late, as we first
+  did, left gaps when delays varied. Found while reviewing haste, by a run that failed for another reason: at 160 to 320 ms each way no
   payment is certified within the 1.2 s that the simulation's closing check allows, so that check cannot judge such a network.
 - **A low estimate of the pace of signature checks could stick.** Only checks of 512 or more counted, and a small budget makes
   small checks. Now one of any size counts if it is over twice as fast as the estimate. Transfers of unknown senders, which are

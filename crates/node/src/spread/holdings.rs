@@ -114,11 +114,12 @@ impl Spread {
 
     /// Reports the whole pool shortly before the block is due, and then what arrives. Never ends.
     async fn report_in(&self, view: u64) {
-        match self.next_block_in().checked_sub(limits::HOLDINGS_LEAD) {
-            Some(spare) => self.host.sleep(spare).await,
-            // On a slow network every view starts late, and its reports come after its proposal.
-            // Blocks would then be empty, so the next leader gets one to fall back on.
-            None => _ = self.report_to(self.leaders.of(view + 1), view, 0),
+        self.host.sleep(self.next_block_in().saturating_sub(limits::HOLDINGS_LEAD)).await;
+        // On a slow network a view's reports come after its proposal, and blocks would stay empty.
+        // So while batches are kept waiting, the next leader gets a report to fall back on.
+        let long_ago = self.host.now().minus(self.network.rules().block_interval());
+        if !self.pool.read(|pool| pool.waiting_since(long_ago)).is_empty() {
+            self.report_to(self.leaders.of(view + 1), view, 0);
         }
         let leader = self.leaders.of(view);
         let mut reported = 0;
