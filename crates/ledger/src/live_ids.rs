@@ -140,7 +140,7 @@ impl LiveIds {
     }
 
     /// Whether every id that was live at `time` is still here.
-    pub(crate) fn remembers(&self, time: Timestamp) -> bool {
+    pub fn remembers(&self, time: Timestamp) -> bool {
         time.0 >= self.complete_from.load(Ordering::SeqCst)
     }
 

@@ -30,8 +30,12 @@ impl Gateway {
         if let Some(signed) = pending.filter(|signed| is_meant(signed.transfer.expires_at)) {
             return Ok(TransferReport { transfer: Some(signed.into()), ..report(Stage::Pending) });
         }
-        if expires_at.is_some_and(|expiry| expiry >= tip.ordered.time) {
-            return Ok(report(Stage::Unknown));
+        if let Some(expiry) = expires_at.filter(|&expiry| expiry >= tip.ordered.time) {
+            // The live ids move on before the tip does, and after an outage they move a long way.
+            return match self.node.live_ids.remembers(expiry) {
+                true => Ok(report(Stage::Unknown)),
+                false => Err(self.come_back(Code::NotReady)),
+            };
         }
 
         // The store goes by the sender, the id and the expiry alone.

@@ -44,3 +44,24 @@ fn a_transfer_counts_against_its_sender_exactly_once_as_its_block_commits() {
         assert_eq!(refused(&gateway, &[101, 60, 41, 40, 2]).await, [0, 2, 4].map(too_much));
     });
 }
+
+#[test]
+fn an_ordered_transfer_is_not_called_unknown_as_the_block_that_outlives_it_commits() {
+    simulate(Workers::Simulated(Arc::new(|_| Duration::from_millis(1))), async |gateway| {
+        let node = &gateway.node;
+        node.tip.until(|tip| tip.as_ref().is_some_and(|tip| tip.ordered.height.0 > 1)).await;
+        let expires_at = node.host.now().plus(Duration::from_secs(30));
+        let transfer = Transfer { expires_at, ..terms(PAYER.0, 2, 1) };
+        let signed = transfer.sign(&node.network, &SEED.account_key(PAYER));
+        let caller = Caller { source: Source(1), port: 1 };
+        let mut events =
+            gateway.submit(caller, vec![signed], Duration::from_secs(9)).await.unwrap();
+        while !matches!(events.next().await.unwrap(), Event::Certified { .. }) {}
+
+        // The first step of committing a block that comes after a long outage. The tip moves last.
+        let late = expires_at.plus(Duration::from_secs(30));
+        node.live_ids.commit(&node.tip.get().unwrap().reserve.admit(late, &[]).summary, late);
+        let report = gateway.transfer(PAYER, transfer.id, Some(expires_at)).await;
+        assert_eq!(report.map(|report| report.status).map_err(|no| no.code), Err(Code::NotReady));
+    });
+}
