@@ -18,6 +18,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [data-path.md](data-path.md) | Lanes against coded blocks |
 | [block-log.md](block-log.md) | Writing batches ahead of the vote, and finding an old transfer |
 | [connections.md](connections.md) | Who dials, and how a dead connection is noticed |
+| [stalling-leaders.md](stalling-leaders.md) | Shortening the views that follow a skipped one |
 | [two-clocks.md](two-clocks.md) | Why timers do not read the time of day |
 
 | Recovery | |

@@ -91,8 +91,10 @@ What went wrong, and what found it.
   has no other copy at large. With that the stragglers of seed 9950 were gone. It has no test of its own.
 - **The recording could call a transfer starved that it had never sent,** if it was stopped between noting and sending.
   Found in seeds 9950 and 9970, each of which lost exactly its last tick.
-- **Not fixed: seed 9966 breaks P6,** by four fares.
-  [docs/testing.md](../docs/testing.md#a-failure-that-is-still-open) says what is suspected.
+- **After an outage, a client's oldest transfers were the likeliest to expire.** Found by fault seed 9966, which broke P6 by
+  four fares. [client-retries.md](client-retries.md#who-gets-a-place-after-an-outage) has the cure.
+- **The Rust client would have panicked at its first refusal for overload if blocks were over 10 s apart,** on a clamp whose bounds
+  crossed. Found by reading.
 - **The example `top_ups.py` crashed on its second run,** since it asked its treasury for more than was left. It now
   takes what there is, and stops when that is spent. Found by running it twice.
 - **The test `a_flooding_service_does_not_crowd_riders_out` could fail on a crowded machine.** It wanted the riders'
@@ -132,3 +134,7 @@ What went wrong, and what found it.
   request instead, and on a slow network gave up on the view. Found by `a_stalling_leader_costs_distant_honest_ones_no_turn`,
   when the fix for empty blocks changed its dice. At 130 to 260 ms each way, a proposal was refused in 8 of 24 seeds before,
   and in 3 of 48 after. Each of those 3 still cost an honest leader a turn, and we did not find why the voter lacked a part.
+- **A transfer that was in the ledger could be reported `unknown`,** for a moment as the first block after an outage committed.
+  The live ids take a block before the tip does. They forget an id 2 s after it expires, which is slack enough unless one block
+  moves the time further than that. A node now refuses the question if they have forgotten a time that its tip has not reached.
+  Found by the checker, in one of 6,071 answers, when seed 9966 was repeated after its first fix.

@@ -31,6 +31,28 @@ cores shared with other work (load average over 200, so the figures are poor):
 
 All 199,728 transfers were certified. Seconds with no fault had p99s of up to 1,981 ms in the same run.
 
+## Who gets a place after an outage
+
+**The problem.** In fault seed 9966 the chain stood still for 13 s, and four fares then expired while newer ones on the same
+connection got through. A pause doubles with each refusal, so the oldest transfers tried least often. The seed alone did not
+show it again, since that needs a slow drain. With `--burn-us 5 --init-arg=--block-transfers-max=11000` it did, every time.
+
+| Option | In a scripted outage: how many of 8,000 were certified before the oldest 400 all were |
+|---|---|
+| As it was | Over 6,000, where the test gives up |
+| One line for all, new transfers too | Not built: a hot sender that is being refused would hold up every rider behind it |
+| For each transfer that a node *accepts*, one of the oldest goes at once | 4,300 to 5,000 |
+| **For each that is *certified*** | **1,400 to 2,000** |
+
+**A wrong guess** was that an acceptance shows room. Room comes all at once, as a block commits, and by the time that a node
+has accepted something it is full again. A certificate arrives at the very moment. No transfer tries less often than before,
+and hints are still followed. One with under four intervals to live is not called, or lasting overload would fill the queue
+with transfers that expire in it.
+
+In three pairs of those fault runs, side by side, P6 was broken by 1,408, 617 and 13,237 fares before, and by none after.
+Six runs at once on 20 cores broke it either way, by 57,000 to 82,000: they carried 6,600 to 8,800/s before the outage,
+and 3,300 to 5,400/s after it. We did not look into why it fell.
+
 ## One task, not one for each transfer or request
 
 Retries from a task for each request would go out as thousands of tiny requests. So one task holds every
