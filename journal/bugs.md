@@ -138,3 +138,6 @@ What went wrong, and what found it.
   The live ids take a block before the tip does. They forget an id 2 s after it expires, which is slack enough unless one block
   moves the time further than that. A node now refuses the question if they have forgotten a time that its tip has not reached.
   Found by the checker, in one of 6,071 answers, when seed 9966 was repeated after its first fix.
+- **`tollway-rig node` panicked as it stopped for a full disk,** and so hid the disk's error. The likely cause is that the inboxes
+  which it puts in front of the node could not be read again after their end, as the node's own can. That is mended, and has not been
+  tried again. Found on separate machines.

@@ -47,5 +47,8 @@ at most 1,024: the same share of capacity. Timed alternately, each pair with its
 The model was too hopeful of both, by up to four times. It serves transfers strictly in turn and fills every block, and
 a real queue turns clients away to try again. The host was also busier in the two slowest runs of the old build.
 
+On 16 separate machines of 2 cores at 22,500/s, a quarter of the peak on a quarter of the cores, the p99 was 619 ms with no liar,
+1,271 ms with five that stall, and 1,669 ms with five that show their blocks late (`dadd4b1`, one run each, at most two in a row).
+
 **Left.** A liar that does propose, but so that no quorum forms, still holds a view for 1.5 s, or 1 s if it is hurried. Liars
 who could choose their places in the order could stall 33 turns in a row, of which only eight are hurried.

@@ -46,3 +46,33 @@ first blocks are too large and the cadence slips briefly, under every law tried.
 narrowed to the time after it. The cause was that first guess: the model told executors of six cores
 that they had eight. It now tells them their threads, as a node does, and the test covers every gap
 again. Another test keeps the wrong guess, and shows that only the first blocks pay for it.
+
+## Signatures count too
+
+**Problem.** With no burn the budget counted only execution, a tenth of the work, and allowed blocks of 400,000. Under overload
+the queues then held seconds of signature checks, views timed out, and the rate fell instead of levelling.
+
+**Choice.** A node also times its checks of other lanes' batches, and its budget is at most 80% of what its threads can check in an
+interval. Under the 25 µs burn, execution is still the tighter bound. The first version could not recover from a low estimate
+([bugs.md](bugs.md)).
+
+**Measured,** alternately and with every audit clean. First with validators that have cores of their own, on a Xeon whose speed varied:
+
+    tollway-rig bench --burn-us 0 --pin 3 --threads 3 --accounts 3000000 --plan 3:100000,8:400000
+
+| | `542b5d5` | `dadd4b1` |
+|---|---|---|
+| p99, s | 37, 40, 35 | 17, 23, 20 |
+| Committed while the load lasted, thousands a second | 108, 109, 93 | 129, 107, 127 |
+| Private memory, GB | 1.7, 1.9, 1.7 | 1.0, 0.9, 0.9 |
+
+The old build had whole seconds without a certificate as it drained. Then with four validators sharing 32 cores without IFMA:
+
+| | `d5116db` | `ac22586` |
+|---|---|---|
+| 500,000/s offered: committed, thousands a second | 236, 270, 233 | 255, 222, 229 |
+| 230,000/s: p99, ms | 725, 634, 637 | 650, 645, 646 |
+| 90,000/s with the burn: p99, ms | 617, 585, 584 | 577, 581, 584 |
+
+There it gains nothing, and it raises no limit anywhere. An earlier trial there, of `df75232`, gave 170, 193 and 272 against 218, 210
+and 216. The host took away 740 and 330 core-seconds in its first two runs, and at most 65 in any other, so it settled nothing.

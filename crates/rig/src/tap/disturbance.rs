@@ -107,6 +107,6 @@ impl Controls {
             }
             Some((message, due))
         };
-        stream::unfold(due, next).boxed()
+        stream::unfold(due, next).fuse().boxed()
     }
 }
