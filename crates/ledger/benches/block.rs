@@ -6,7 +6,6 @@
 
 use std::{collections::VecDeque, hint::black_box, sync::Arc};
 
-use bytes::Bytes;
 use criterion::{BatchSize::PerIteration, Criterion, SamplingMode, Throughput};
 use tollway_ledger::{LiveIds, Reserve, State, Summary, burn};
 use tollway_protocol::{AccountId, Amount, Height, Payee, Rules, Timestamp, Transfer, TransferId};
@@ -23,7 +22,7 @@ const HISTORY: u64 = 150;
 fn main() {
     let mut criterion = Criterion::default().sample_size(10).configure_from_args();
     let balances = vec![Amount(1 << 40); ACCOUNTS as usize];
-    let keys = Bytes::from(vec![0; 32 * ACCOUNTS as usize]);
+    let keys = tollway_ledger::GenesisKeys::from(vec![0; 32 * ACCOUNTS as usize]);
     let genesis = || State::genesis(&balances, keys.clone());
     criterion.bench_function("genesis", |bencher| bencher.iter_with_large_drop(genesis));
     criterion

@@ -19,6 +19,8 @@ mod tree;
 
 pub use live_ids::{LiveIds, Ordered};
 pub use reserve::{Admission, Reserve};
-pub use state::{BadChunk, BalancePath, Breach, Chunk, Damaged, Restore, State};
+pub use state::{
+    BadChunk, BalancePath, Breach, Chunk, Damaged, DamagedKey, GenesisKeys, Restore, State,
+};
 pub use summary::Summary;
 pub use throttle::Pace;

@@ -25,6 +25,9 @@ pub const LIVE_GRACE: Duration = Duration::from_secs(2);
 /// A snapshot chunk is a subtree of this many levels: 4,096 leaves, or 512 KiB.
 pub const CHUNK_LEVELS: usize = 6;
 
+/// The keys of genesis under one checksum. Fewer take more memory, and more take longer to confirm.
+pub const CHECKSUMMED_KEYS: usize = 16;
+
 /// No budget is smaller unless the burn is heavy, so a throttled node goes on learning its speed.
 pub const BUDGET_TRANSFERS_MIN: u32 = BATCH_TRANSFERS_MAX as u32;
 

@@ -4,8 +4,8 @@ use std::{cmp::Reverse, sync::Arc, time::SystemTime};
 
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tollway_ledger::{Breach, State, throttle::Pace};
-use tollway_protocol::{Finality, Rules, Transfer};
+use tollway_ledger::{Breach, DamagedKey, State, throttle::Pace};
+use tollway_protocol::{Finality, Network, Rules, SignedTransfer, Transfer};
 
 use crate::{
     Host, Priority, Watch,
@@ -105,6 +105,26 @@ impl Execution {
     /// Notes that this thread has been checking so many signatures since `started`.
     pub fn record_check(&self, signatures: usize, started: SystemTime) {
         self.pace.lock().record_check(signatures, self.host.since(started));
+    }
+
+    /// [`State::are_signed`]. After an error, which this has acted on, blame no one.
+    pub fn are_signed<'a>(
+        &self,
+        network: &Network,
+        keys: &State,
+        transfers: impl IntoIterator<Item = &'a SignedTransfer>,
+    ) -> Result<bool, DamagedKey> {
+        keys.are_signed(network, transfers).inspect_err(|&damage| self.report_damaged_key(damage))
+    }
+
+    /// Has the node rebuild its state, or stop if that would not repair the key.
+    pub fn report_damaged_key(&self, damage: DamagedKey) {
+        match damage {
+            DamagedKey::Opened(_) => self.change(|chain| chain.diverge(damage.to_string())),
+            DamagedKey::Genesis(_) => self
+                .host
+                .fail(format!("{damage}: replace accounts.keys with a copy from another node")),
+        }
     }
 
     /// Executes the transfers that `transfers` finds in `source`. `None` if that shows the state

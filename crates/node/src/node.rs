@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tollway_ledger::LiveIds;
+use tollway_ledger::{DamagedKey, GenesisKeys, LiveIds};
 use tollway_protocol::{Height, Network, SecretKey, SignedTransfer, ValidatorSecret, api};
 
 use crate::{
@@ -24,8 +24,8 @@ use crate::{
 pub struct Setup {
     pub network: Arc<Network>,
     pub secret: ValidatorSecret,
-    /// The first accounts' keys, 32 bytes each.
-    pub genesis_keys: Bytes,
+    /// The first accounts' keys, which have been compared with genesis.
+    pub genesis_keys: GenesisKeys,
     /// Their balances, 8 bytes each, little-endian.
     pub genesis_balances: Bytes,
     /// How long blocks are kept. `None` keeps them all.
@@ -157,6 +157,10 @@ impl Node {
     /// Stops the node voting and answering until it has rebuilt its state.
     pub fn report_damage(&self, evidence: impl ToString) {
         self.ordering.execution.change(|chain| chain.diverge(evidence.to_string()));
+    }
+
+    pub fn report_damaged_key(&self, damage: DamagedKey) {
+        self.ordering.execution.report_damaged_key(damage);
     }
 
     /// `pending` is left at 0: only the gateway knows it.

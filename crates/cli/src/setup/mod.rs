@@ -32,8 +32,10 @@ fn found(
     Accounts { keys, balances }: Accounts,
 ) -> Result<Network> {
     let supply = supply(&balances)?;
-    let (account_keys, state) =
-        rayon::join(|| Hash::of(&[&keys]), || *State::genesis(&balances, keys.clone()).summary());
+    let (account_keys, state) = rayon::join(
+        || Hash::of(&[&keys]),
+        || *State::genesis(&balances, keys.clone().into()).summary(),
+    );
     let (version, name) = (PROTOCOL_VERSION, name.into());
     let genesis = Genesis { version, name, rules, validators, account_keys, supply, state };
     let network = Network::new(genesis)?;

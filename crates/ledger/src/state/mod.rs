@@ -1,11 +1,11 @@
 //! The balances and keys after one block.
 
 mod execute;
+mod keys;
 mod snapshot;
 
 use std::{fmt, sync::Arc};
 
-use bytes::Bytes;
 use tollway_protocol::{
     AccountId, Amount, Hash, Height, PublicKey, StateSummary,
     limits::{BRANCH_CHILDREN, LEAF_BALANCES},
@@ -13,6 +13,7 @@ use tollway_protocol::{
 
 pub use self::{
     execute::Breach,
+    keys::{DamagedKey, GenesisKeys},
     snapshot::{BadChunk, Chunk, Restore},
 };
 use crate::tree::{Leaf, Span, Tree};
@@ -29,8 +30,7 @@ pub struct State(Arc<Parts>);
 struct Parts {
     summary: StateSummary,
     balances: Tree,
-    /// End to end. Genesis vouches for them, and they never change.
-    genesis_keys: Bytes,
+    genesis_keys: GenesisKeys,
     opened_keys: Tree,
 }
 
@@ -48,7 +48,7 @@ pub struct Damaged;
 impl State {
     /// # Panics
     /// Unless `keys` holds one key for each balance.
-    pub fn genesis(balances: &[Amount], keys: Bytes) -> Self {
+    pub fn genesis(balances: &[Amount], keys: GenesisKeys) -> Self {
         assert_eq!(keys.len(), balances.len() * KEY_BYTES, "every account has one key");
         let tree = Tree::build(balances.len().div_ceil(LEAF_BALANCES), |place, leaf| {
             let balances = &balances[place * LEAF_BALANCES..];
@@ -97,15 +97,6 @@ impl State {
             leaf.map_or(Amount::ZERO, |leaf| balance_in(leaf, account.index() % LEAF_BALANCES))
         };
         self.0.balances.each_leaf(&places).zip(accounts).map(balance).collect()
-    }
-
-    pub fn key(&self, account: AccountId) -> Option<PublicKey> {
-        let (genesis_keys, _) = self.0.genesis_keys.as_chunks();
-        let Some(opened) = account.index().checked_sub(genesis_keys.len()) else {
-            return Some(PublicKey(genesis_keys[account.index()]));
-        };
-        let leaf = self.0.opened_keys.leaf(opened / LEAF_KEYS)?;
-        self.has(account).then(|| PublicKey(leaf.as_chunks().0[opened % LEAF_KEYS]))
     }
 
     /// The path is hashed afresh, so a balance that was corrupted in memory is never an answer.

@@ -6,7 +6,7 @@ use std::{fmt, sync::Arc};
 use bytes::Bytes;
 use tollway_protocol::{Hash, StateSummary, limits::LEAF_BALANCES};
 
-use super::{Damaged, KEY_BYTES, LEAF_KEYS, Parts, State};
+use super::{Damaged, GenesisKeys, KEY_BYTES, LEAF_KEYS, Parts, State};
 use crate::{
     limits::CHUNK_LEVELS,
     tree::{Excerpt, Leaf, Span, Tree},
@@ -33,7 +33,7 @@ pub struct Chunk {
 #[derive(Clone)]
 pub struct Restore {
     summary: StateSummary,
-    genesis_keys: Bytes,
+    genesis_keys: GenesisKeys,
 }
 
 /// How a state divides into chunks.
@@ -68,7 +68,7 @@ impl State {
 
 impl Restore {
     /// `genesis_keys` are as for [`State::genesis`].
-    pub fn new(summary: StateSummary, genesis_keys: Bytes) -> Self {
+    pub fn new(summary: StateSummary, genesis_keys: GenesisKeys) -> Self {
         Self { summary, genesis_keys }
     }
 

@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use tollway_ledger::{LiveIds, Reserve, State, Summary};
+use tollway_ledger::{GenesisKeys, LiveIds, Reserve, State, Summary};
 use tollway_protocol::{
     AccountId, Amount, Code, Height, Payee, PublicKey, Rules, SecretKey, Timestamp, Transfer,
     TransferId,
@@ -72,8 +71,9 @@ pub fn genesis(balances: &[u64]) -> State {
 }
 
 /// Different for each account. The ledger never looks inside a genesis key.
-pub fn genesis_keys(accounts: usize) -> Bytes {
-    (0..accounts as u32).flat_map(|account| [account.to_le_bytes(); 8]).flatten().collect()
+pub fn genesis_keys(accounts: usize) -> GenesisKeys {
+    let keys = (0..accounts as u32).flat_map(|account| [account.to_le_bytes(); 8]).flatten();
+    keys.collect::<Vec<u8>>().into()
 }
 
 pub fn balances(state: &State) -> Vec<u64> {

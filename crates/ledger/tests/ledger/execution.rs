@@ -53,9 +53,9 @@ fn accounts_open_in_block_order_with_their_keys_and_amounts() {
     let block = [open(1, key(7), 5), pay(1, 0, 1), open(0, key(8), 0)];
     let state = execute(&genesis(&[100, 200]), &block).unwrap();
     assert_eq!(balances(&state), [202, 93, 5, 0]);
-    let keys = [2, 3, 4].map(|account| state.key(AccountId(account)));
+    let keys = [2, 3, 4].map(|account| state.key(AccountId(account)).unwrap());
     assert_eq!(keys, [Some(key(7)), Some(key(8)), None]);
-    assert_eq!(state.key(AccountId(1)).unwrap().0[..8], [1, 0, 0, 0, 1, 0, 0, 0]);
+    assert_eq!(state.key(AccountId(1)).unwrap().unwrap().0[..8], [1, 0, 0, 0, 1, 0, 0, 0]);
     assert_eq!(state.summary().openings, StateSummary::hash_openings(&[0, 2]));
     assert_eq!(execute(&state, &[]).unwrap().summary().openings, StateSummary::hash_openings(&[]));
 }
@@ -70,7 +70,9 @@ fn both_trees_keep_their_roots_right_as_they_grow_by_any_number_of_levels() {
             let block: Vec<Transfer> = (0..step).map(opening).collect();
             let before = state.accounts();
             state = execute(&state, &block).unwrap();
-            keys.extend((before..before + step).flat_map(|at| state.key(AccountId(at)).unwrap().0));
+            keys.extend(
+                (before..before + step).flat_map(|at| state.key(AccountId(at)).unwrap().unwrap().0),
+            );
             assert_eq!(state.summary().balances_root, model::balances_root(&balances(&state)));
             assert_eq!(state.summary().keys_root, model::root(&keys));
         }

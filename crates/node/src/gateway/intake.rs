@@ -62,6 +62,7 @@ impl Gateway {
         let candidates = self.screen(&tip, caller, room, &transfers, &mut sorting);
         let unchecked: Vec<_> = candidates.iter().map(|c| transfers[c.row as usize]).collect();
         let verdicts = self.signatures.check(caller.source, tip.reserve.base(), &unchecked).await;
+        let verdicts = verdicts.map_err(|damage| self.damaged_key(damage))?;
         let mut verified = Vec::with_capacity(candidates.len());
         for (candidate, is_signed) in candidates.into_iter().zip(verdicts) {
             match is_signed {

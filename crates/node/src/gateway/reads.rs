@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tollway_ledger::State;
+use tollway_ledger::{DamagedKey, State};
 use tollway_protocol::{
     AccountId, Amount, BalanceProof, Block, Code, Finality, Height, StateSummary,
     api::{self, AccountQuery, Hex},
@@ -29,9 +29,8 @@ impl Gateway {
         let (state, finality) = state_of(&tip).expect("the tip was chosen for having it");
 
         let path = state.prove(account).map_err(|damage| self.damaged(damage))?;
-        let (Some(path), Some(balance), Some(key)) =
-            (path, state.balance(account), state.key(account))
-        else {
+        let key = state.key(account).map_err(|damage| self.damaged_key(damage))?;
+        let (Some(path), Some(balance), Some(key)) = (path, state.balance(account), key) else {
             return Err(self.come_back(Code::UnknownAccount));
         };
         let available = tip.reserve.available(account).unwrap_or_default();
@@ -143,6 +142,11 @@ impl Gateway {
 
     pub(super) fn damaged(&self, damage: impl ToString) -> Rejection {
         self.node.report_damage(damage);
+        self.come_back(Code::NotReady)
+    }
+
+    pub(super) fn damaged_key(&self, damage: DamagedKey) -> Rejection {
+        self.node.report_damaged_key(damage);
         self.come_back(Code::NotReady)
     }
 

@@ -10,8 +10,8 @@ use foldhash::HashSet;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tollway_ledger::State;
-use tollway_protocol::{Network, PublicKey, SignedTransfer};
+use tollway_ledger::{DamagedKey, State};
+use tollway_protocol::{Network, SignedTransfer};
 
 use super::Source;
 use crate::{
@@ -52,7 +52,7 @@ struct Part {
     /// A committed state, so that no fork can give a sender another key.
     keys: State,
     transfers: Vec<SignedTransfer>,
-    verdicts: oneshot::Sender<Vec<bool>>,
+    verdicts: oneshot::Sender<Result<Vec<bool>, DamagedKey>>,
 }
 
 struct Job {
@@ -89,7 +89,9 @@ impl Signatures {
         source: Source,
         keys: &State,
         transfers: &[SignedTransfer],
-    ) -> Vec<bool> {
+    ) -> Result<Vec<bool>, DamagedKey> {
+        let exists = |signed: &SignedTransfer| signed.transfer.from.0 < keys.accounts();
+        assert!(transfers.iter().all(exists), "the reserve knew each sender");
         let mut answers = Vec::new();
         for transfers in transfers.chunks(SIGNATURE_BATCH_MAX) {
             let (verdicts, answer) = oneshot::channel();
@@ -101,12 +103,12 @@ impl Signatures {
         let mut verdicts = Vec::with_capacity(transfers.len());
         for answer in answers {
             match answer.await {
-                Ok(part) => verdicts.extend(part),
+                Ok(part) => verdicts.extend(part?),
                 // The node is stopping, and no verdict is better than a wrong one.
                 Err(_) => std::future::pending().await,
             }
         }
-        verdicts
+        Ok(verdicts)
     }
 
     async fn run(self: Arc<Self>) {
@@ -139,13 +141,13 @@ impl Signatures {
     fn work(&self, Job { parts, is_suspect }: Job) {
         let transfers: usize = parts.iter().map(|part| part.transfers.len()).sum();
         let is_shared = !is_suspect && parts.len() > 1;
-        let all_hold = is_shared && self.hold(parts.iter().flat_map(Part::claims));
+        let all_hold = is_shared && self.hold_together(&parts);
         for part in parts {
             let verdicts = match all_hold {
-                true => vec![true; part.transfers.len()],
+                true => Ok(vec![true; part.transfers.len()]),
                 false => self.check_alone(&part),
             };
-            if verdicts.contains(&false) {
+            if verdicts.as_ref().is_ok_and(|verdicts| verdicts.contains(&false)) {
                 self.queues.lock().suspect(part.source);
             }
             // A request that was dropped meanwhile has had nothing accepted.
@@ -157,24 +159,19 @@ impl Signatures {
         queue.batches_running -= 1;
     }
 
+    fn hold_together(&self, parts: &[Part]) -> bool {
+        // Accounts are never closed, so the state with the most has every part's senders.
+        let keys = parts.iter().map(|part| &part.keys).max_by_key(|keys| keys.accounts());
+        let transfers = parts.iter().flat_map(|part| &part.transfers);
+        keys.is_some_and(|keys| keys.are_signed(&self.network, transfers) == Ok(true))
+    }
+
     /// Halving a failed batch would find one forgery sooner, but many far later.
-    fn check_alone(&self, part: &Part) -> Vec<bool> {
-        if part.transfers.len() > 1 && self.hold(part.claims()) {
-            return vec![true; part.transfers.len()];
+    fn check_alone(&self, Part { keys, transfers, .. }: &Part) -> Result<Vec<bool>, DamagedKey> {
+        if transfers.len() > 1 && keys.are_signed(&self.network, transfers)? {
+            return Ok(vec![true; transfers.len()]);
         }
-        part.claims().map(|claim| self.hold([claim])).collect()
-    }
-
-    fn hold<'a>(&self, claims: impl IntoIterator<Item = (&'a SignedTransfer, PublicKey)>) -> bool {
-        SignedTransfer::are_signed_by(&self.network, claims)
-    }
-}
-
-impl Part {
-    fn claims(&self) -> impl Iterator<Item = (&SignedTransfer, PublicKey)> {
-        self.transfers.iter().map(|signed| {
-            (signed, self.keys.key(signed.transfer.from).expect("the reserve knew the sender"))
-        })
+        transfers.iter().map(|signed| keys.are_signed(&self.network, [signed])).collect()
     }
 }
 

@@ -13,7 +13,7 @@ use crate::{
     Priority,
     chain::{Chain, Held},
     limits,
-    spread::{Candidates, Pooled, are_signed},
+    spread::{Candidates, Pooled},
 };
 
 impl Ordering {
@@ -87,12 +87,14 @@ impl Ordering {
         let is_sound = |Pooled { batch, checked_below }: &Pooled| {
             let unchecked =
                 batch.transfers().iter().filter(|t| t.transfer.from.0 >= *checked_below);
-            let is_sound =
-                *checked_below == u32::MAX || are_signed(&self.network, reserve.base(), unchecked);
-            if !is_sound {
+            let are_signed = match *checked_below {
+                u32::MAX => Ok(true),
+                _ => self.execution.are_signed(&self.network, reserve.base(), unchecked),
+            };
+            if are_signed == Ok(false) {
                 self.spread.discard(batch.name());
             }
-            is_sound
+            are_signed == Ok(true)
         };
         let (rules, lanes) = (self.network.rules(), self.peers.directory().keys().len());
         Filling { rules, reserve, time, lanes }.fill(candidates, is_sound)

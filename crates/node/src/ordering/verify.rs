@@ -16,7 +16,7 @@ use crate::{
     chain::{Chain, Held, terms},
     limits,
     peers::PeerId,
-    spread::{Need, are_signed},
+    spread::Need,
 };
 
 /// Why this node does not vouch for a proposal.
@@ -28,6 +28,8 @@ pub enum Objection {
     Transfer(Code),
     #[error("it carries a root that this node did not compute")]
     Root,
+    #[error("this node's own copy of a key or a balance is damaged")]
+    Damaged,
     #[error("no peer supplied it in time")]
     Withheld,
     #[error("its time will not come, by this node's clock, before the view ends")]
@@ -89,10 +91,17 @@ impl Ordering {
     }
 
     fn judge(&self, reserve: &Reserve, block: &Arc<Block>) -> Result<Summary, Objection> {
-        let admission = reserve.admit(block.header().time, &terms(block));
+        let terms = terms(block);
+        let admission = reserve.admit(block.header().time, &terms);
         match admission.refused.first() {
             Some((_, Code::NotReady)) => return Err(Objection::Stale),
-            Some(&(_, code)) => return Err(Objection::Transfer(code)),
+            Some(&(index, code)) => {
+                if let Err(damage) = reserve.base().prove(terms[index].from) {
+                    self.execution.change(|chain| chain.diverge(damage.to_string()));
+                    return Err(Objection::Damaged);
+                }
+                return Err(Objection::Transfer(code));
+            }
             None => {}
         }
         let parts = block.parts().zip(self.spread.checked_below(block));
@@ -101,10 +110,15 @@ impl Ordering {
             entry.kept(batch).filter(move |signed| signed.transfer.from.0 >= checked_below)
         });
         let unchecked: Vec<_> = unchecked.collect();
-        let are_sound = unchecked
-            .par_chunks(limits::CHECK_TOGETHER_TRANSFERS)
-            .all(|chunk| are_signed(&self.network, reserve.base(), chunk.iter().copied()));
-        are_sound.then_some(admission.summary).ok_or(Objection::Transfer(Code::BadSignature))
+        unchecked.par_chunks(limits::CHECK_TOGETHER_TRANSFERS).try_for_each(|chunk| match self
+            .execution
+            .are_signed(&self.network, reserve.base(), chunk.iter().copied())
+        {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(Objection::Transfer(Code::BadSignature)),
+            Err(_) => Err(Objection::Damaged),
+        })?;
+        Ok(admission.summary)
     }
 
     /// Tries to get part of a proposal that came at `started`. An honest leader names only what a

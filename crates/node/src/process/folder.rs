@@ -17,6 +17,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tollway_ledger::GenesisKeys;
 use tollway_protocol::{
     Amount, Genesis, GenesisError, Hash, Network, limits::PROTOCOL_VERSION, test_seed::TestSeed,
 };
@@ -74,8 +75,8 @@ impl Folder {
     }
 
     /// The first accounts' keys, mapped so that all nodes on a machine share one copy.
-    pub fn account_keys(&self, genesis: &Genesis) -> Result<Bytes> {
-        let keys = self.map(KEYS)?;
+    pub fn account_keys(&self, genesis: &Genesis) -> Result<GenesisKeys> {
+        let keys = GenesisKeys::from(self.map(KEYS)?);
         ensure!(Hash::of(&[&keys]) == genesis.account_keys, self.mismatch(KEYS));
         Ok(keys)
     }
@@ -114,6 +115,7 @@ impl Folder {
     fn map(&self, name: &str) -> Result<Bytes> {
         let path = self.0.join(name);
         // SAFETY: the account files are created whole, and nothing ever opens them to write again.
+        // If a disk changes them all the same, a checksum or a root shows it before it is believed.
         let map = File::open(&path).and_then(|file| unsafe { memmap2::Mmap::map(&file) });
         Ok(Bytes::from_owner(map.with_context(|| format!("cannot read {}", path.display()))?))
     }

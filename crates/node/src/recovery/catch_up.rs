@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use commonware_macros::select;
-use tollway_ledger::State;
+use tollway_ledger::{GenesisKeys, State};
 use tollway_protocol::{Amount, Finality, Height};
 
 use super::{FetchProgress, Snapshots};
@@ -20,7 +20,7 @@ pub struct CatchUp {
     ordering: Ordering,
     committer: Committer,
     snapshots: Snapshots,
-    genesis_keys: Bytes,
+    genesis_keys: GenesisKeys,
     genesis_balances: Bytes,
     snapshot_interval: u64,
     /// The view of the last finalization that the chain has reached.

@@ -7,7 +7,7 @@ use commonware_macros::select;
 use futures::{StreamExt, future::OptionFuture};
 use tokio::sync::Semaphore;
 use tollway_ledger::State;
-use tollway_protocol::{Batch, Network, SignedTransfer, limits::TRANSFER_BYTES_MAX};
+use tollway_protocol::{Batch, limits::TRANSFER_BYTES_MAX};
 
 use super::{Pooled, Spread};
 use crate::{
@@ -106,15 +106,16 @@ impl Spread {
         // Unknown senders are passed over, and a liar could make any speed of them.
         let signatures = all.clone().filter(|t| t.transfer.from.0 < keys.accounts()).count();
         let started = self.host.clock();
-        if are_signed(&self.network, keys, all) {
+        if self.execution.are_signed(&self.network, keys, all) == Ok(true) {
             self.execution.record_check(signatures, started);
         } else {
             batches.retain(|(lane, pooled)| {
-                let is_sound = are_signed(&self.network, keys, pooled.batch.transfers());
-                if !is_sound {
+                let signed =
+                    self.execution.are_signed(&self.network, keys, pooled.batch.transfers());
+                if signed == Ok(false) {
                     self.shun(*lane, "a forged transfer");
                 }
-                is_sound
+                signed == Ok(true)
             });
         }
         batches
@@ -126,14 +127,4 @@ impl Spread {
         self.metrics.event("lane_shunned");
         self.forgers.lock().insert(lane, self.host.now().plus(limits::FORGER_SHUNNED));
     }
-}
-
-/// Whether each transfer whose sender exists in `keys` is signed by that sender.
-pub fn are_signed<'a>(
-    network: &Network,
-    keys: &State,
-    transfers: impl IntoIterator<Item = &'a SignedTransfer>,
-) -> bool {
-    let claims = transfers.into_iter().filter_map(|t| Some((t, keys.key(t.transfer.from)?)));
-    SignedTransfer::are_signed_by(network, claims)
 }

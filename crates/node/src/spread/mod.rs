@@ -26,7 +26,6 @@ use tollway_protocol::{Block, Hash, Height, Network, SignedTransfer, Timestamp, 
 pub use self::{
     fetch::Need,
     holdings::{Holdings, half_name},
-    intake::are_signed,
     pool::{Candidates, Pooled},
     proposals::Proposal,
 };

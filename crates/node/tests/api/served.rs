@@ -107,12 +107,12 @@ fn setup(rules: Rules, validators: u16) -> Setup {
         validators: (0..validators).map(|node| secret(node).public()).collect(),
         account_keys: Hash::of(&[&keys]),
         supply: Amount(BALANCE * u64::from(ACCOUNTS)),
-        state: *State::genesis(&balances, keys.clone()).summary(),
+        state: *State::genesis(&balances, keys.clone().into()).summary(),
     };
     Setup {
         network: Arc::new(Network::new(genesis).unwrap()),
         secret: secret(0),
-        genesis_keys: keys,
+        genesis_keys: keys.into(),
         genesis_balances: encode(&balances).into(),
         retention: None,
         snapshot_interval: 32,

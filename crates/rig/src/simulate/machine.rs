@@ -136,7 +136,7 @@ async fn run_node(
     let setup = Setup {
         network: world.network.clone(),
         secret: ValidatorSecret::from_seed(world.seed.node_seed(peer.0)),
-        genesis_keys: world.genesis_keys.clone(),
+        genesis_keys: world.genesis_keys.clone().into(),
         genesis_balances: world.genesis_balances.clone(),
         retention: world.plan.retention,
         snapshot_interval: world.plan.snapshot_interval,

@@ -63,7 +63,7 @@ impl World {
             validators: (0..plan.validators).map(|number| secret(number).public()).collect(),
             account_keys: Hash::of(&[&genesis_keys]),
             supply: Amount(balances.iter().map(|balance| balance.0).sum()),
-            state: *State::genesis(&balances, genesis_keys.clone()).summary(),
+            state: *State::genesis(&balances, genesis_keys.clone().into()).summary(),
         };
         let network = Arc::new(Network::new(genesis.clone()).expect("a plan keeps to the ranges"));
         let follower = plan.has_follower.then(|| secret(plan.validators).identity.public());

@@ -108,13 +108,16 @@ fn ledger(outcomes: Vec<(SignedTransfer, Outcome)>) -> Result<Ledger> {
 fn replay(rules: &Rules, ledger: &Ledger, mut reads: Vec<Read>) -> Result<Vec<Amount>> {
     let mut balances: Vec<_> = (0..ACCOUNTS).map(AccountId).map(opening_balance).collect();
     let mut blocks = ledger.iter().peekable();
-    let mut advance = |balances: &mut [Amount], to: Height| {
+    let mut advance = |balances: &mut Vec<Amount>, to: Height| {
         while let Some((_, transfers)) = blocks.next_if(|(height, _)| **height <= to) {
             for SignedTransfer { transfer, .. } in transfers.values() {
-                let Payee::Account(to) = transfer.to else { unreachable!("none opens an account") };
-                balances[transfer.from.index()].0 -= transfer.amount.0 + rules.fee.0;
-                balances[to.index()].0 += transfer.amount.0;
-                balances[AccountId::FEE_COLLECTOR.index()].0 += rules.fee.0;
+                let fee = transfer.fee(rules);
+                balances[transfer.from.index()].0 -= transfer.amount.0 + fee.0;
+                balances[AccountId::FEE_COLLECTOR.index()].0 += fee.0;
+                match transfer.to {
+                    Payee::Account(to) => balances[to.index()].0 += transfer.amount.0,
+                    Payee::New(_) => balances.push(transfer.amount),
+                }
             }
         }
     };

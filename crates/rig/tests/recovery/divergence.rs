@@ -36,7 +36,7 @@ async fn a_validator_asked_for_a_corrupted_balance_repairs_itself() -> Result<()
     trial.audit().await
 }
 
-async fn repairs_itself(trial: &mut Trial) -> Result<()> {
+pub async fn repairs_itself(trial: &mut Trial) -> Result<()> {
     let evidence = trial.network.data_path(0).join("evidence");
     let has_evidence = async || files_under(&evidence).is_ok_and(|files| !files.is_empty());
     trial.network.until("the node saves evidence", has_evidence).await?;
@@ -49,10 +49,13 @@ async fn repairs_itself(trial: &mut Trial) -> Result<()> {
     Ok(())
 }
 
-/// Replaces every copy of the marked balance in the private memory of validator 0.
 fn corrupt(trial: &Trial, false_balance: Amount) -> Result<()> {
+    overwrite(trial, opening_balance(MARKED).0.to_le_bytes(), false_balance.0.to_le_bytes())
+}
+
+/// Replaces every aligned copy of `old` in the private memory of validator 0.
+pub fn overwrite(trial: &Trial, old: [u8; 8], new: [u8; 8]) -> Result<()> {
     let id = trial.network.process(0)?.id();
-    let true_balance = opening_balance(MARKED).0.to_le_bytes();
     trial.network.pause(0)?;
     let memory = File::options().read(true).write(true).open(format!("/proc/{id}/mem"))?;
     let mut copies = 0;
@@ -68,13 +71,13 @@ fn corrupt(trial: &Trial, false_balance: Amount) -> Result<()> {
                 continue;
             }
             for (word, address) in page.as_chunks().0.iter().zip((start..).step_by(8)) {
-                if *word == true_balance {
-                    memory.write_all_at(&false_balance.0.to_le_bytes(), address)?;
+                if *word == old {
+                    memory.write_all_at(&new, address)?;
                     copies += 1;
                 }
             }
         }
     }
-    ensure!(copies > 0, "the balance is not in the node's memory");
+    ensure!(copies > 0, "the value is not in the node's memory");
     trial.network.resume(0)
 }

@@ -7,6 +7,7 @@ mod audit;
 mod disks;
 mod divergence;
 mod history;
+mod keys;
 mod reads;
 mod restarts;
 mod traffic;

@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tollway_ledger::{Chunk, Damaged, Restore, State};
+use tollway_ledger::{Chunk, Damaged, GenesisKeys, Restore, State};
 use tollway_protocol::{Finality, Height, Network};
 
 pub use self::fetch::FetchProgress;
@@ -33,7 +33,7 @@ pub struct Snapshots(Arc<Shared>);
 struct Shared {
     host: Host,
     network: Arc<Network>,
-    genesis_keys: Bytes,
+    genesis_keys: GenesisKeys,
     disk: Box<dyn Disk>,
     kept: Mutex<BTreeMap<Height, Arc<Snapshot>>>,
     /// Held while a snapshot is written, so that the disk sees one at a time.
@@ -46,7 +46,7 @@ impl Snapshots {
         context: impl Runtime,
         host: Host,
         network: Arc<Network>,
-        genesis_keys: Bytes,
+        genesis_keys: GenesisKeys,
     ) -> Self {
         let snapshots = Self::empty(context, host, network, genesis_keys);
         let Shared { disk, network, kept, .. } = &*snapshots.0;
@@ -71,7 +71,7 @@ impl Snapshots {
         context: impl Runtime,
         host: Host,
         network: Arc<Network>,
-        genesis_keys: Bytes,
+        genesis_keys: GenesisKeys,
     ) -> Self {
         let disk = disk::partition(context, file::PARTITION);
         let (kept, writing) = (Mutex::default(), Default::default());

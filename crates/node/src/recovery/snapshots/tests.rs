@@ -17,7 +17,7 @@ const ACCOUNTS: usize = 300_000;
 
 type Settled = (State, Finality);
 
-fn keys() -> Bytes {
+fn keys() -> tollway_ledger::GenesisKeys {
     vec![0; ACCOUNTS * 32].into()
 }
 

@@ -1,0 +1,207 @@
+//! Accounts' keys, and the check that a key is still the committed one.
+//!
+//! A damaged key makes its owner's signatures look forged. So a key is confirmed before a
+//! signature is called forged, and before it is shown to anyone. Confirming one takes a small part
+//! of the time that its signature took to check, so forgeries cannot make it expensive.
+
+use std::{ops::Deref, sync::Arc};
+
+use bytes::Bytes;
+use commonware_cryptography::Crc32;
+use tollway_protocol::{AccountId, Network, PublicKey, SignedTransfer};
+
+use super::{KEY_BYTES, LEAF_KEYS, State};
+use crate::{limits::CHECKSUMMED_KEYS, tree::Span};
+
+const PAGE_BYTES: usize = CHECKSUMMED_KEYS * KEY_BYTES;
+
+/// The first accounts' keys, end to end, with a checksum for each page of them.
+///
+/// Genesis has only one hash of them all, and the bytes may be a mapped file that changes later.
+/// Compare them with genesis *after* making this value, and the checksums stand for that hash.
+#[derive(Clone)]
+pub struct GenesisKeys {
+    bytes: Bytes,
+    checksums: Arc<[u32]>,
+}
+
+/// This node's copy of a key is not the committed one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DamagedKey {
+    /// No snapshot holds these keys, so rebuilding the state does not help.
+    #[error("the key of account {0}, or one near it, is not the one in genesis")]
+    Genesis(AccountId),
+    #[error("the key of account {0} does not hash to the state's root")]
+    Opened(AccountId),
+}
+
+impl GenesisKeys {
+    fn confirms(&self, account: AccountId, key: PublicKey) -> bool {
+        let (number, place) =
+            (account.index() / CHECKSUMMED_KEYS, account.index() % CHECKSUMMED_KEYS);
+        let page = self.bytes.chunks(PAGE_BYTES).nth(number).expect("the account is in genesis");
+        // The key that was used is what counts, whatever the file holds by now.
+        let mut copy = [0; PAGE_BYTES];
+        copy[..page.len()].copy_from_slice(page);
+        copy.as_chunks_mut().0[place] = key.0;
+        Crc32::checksum(&copy[..page.len()]) == self.checksums[number]
+    }
+}
+
+impl From<Bytes> for GenesisKeys {
+    fn from(bytes: Bytes) -> Self {
+        Self { checksums: bytes.chunks(PAGE_BYTES).map(Crc32::checksum).collect(), bytes }
+    }
+}
+
+impl From<Vec<u8>> for GenesisKeys {
+    fn from(bytes: Vec<u8>) -> Self {
+        Bytes::from(bytes).into()
+    }
+}
+
+impl Deref for GenesisKeys {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl State {
+    /// The account's key, confirmed. `None` if there is no such account.
+    pub fn key(&self, account: AccountId) -> Result<Option<PublicKey>, DamagedKey> {
+        let Some(key) = self.unconfirmed_key(account) else { return Ok(None) };
+        self.confirm(account, key).map(|()| Some(key))
+    }
+
+    /// Whether each transfer whose sender exists in this state is signed by that sender.
+    ///
+    /// `Ok(false)` proves a forgery. An error says nothing about the transfers.
+    pub fn are_signed<'a>(
+        &self,
+        network: &Network,
+        transfers: impl IntoIterator<Item = &'a SignedTransfer>,
+    ) -> Result<bool, DamagedKey> {
+        let claim = |signed: &'a SignedTransfer| {
+            self.unconfirmed_key(signed.transfer.from).map(|key| (signed, key))
+        };
+        let claims: Vec<_> = transfers.into_iter().filter_map(claim).collect();
+        if SignedTransfer::are_signed_by(network, claims.iter().copied()) {
+            return Ok(true);
+        }
+        claims.into_iter().try_for_each(|(signed, key)| self.confirm(signed.transfer.from, key))?;
+        Ok(false)
+    }
+
+    fn unconfirmed_key(&self, account: AccountId) -> Option<PublicKey> {
+        let Some(rank) = self.rank_among_opened(account) else {
+            return Some(PublicKey(self.0.genesis_keys.as_chunks().0[account.index()]));
+        };
+        let leaf = self.0.opened_keys.leaf(rank / LEAF_KEYS)?;
+        self.has(account).then(|| PublicKey(leaf.as_chunks().0[rank % LEAF_KEYS]))
+    }
+
+    fn confirm(&self, account: AccountId, key: PublicKey) -> Result<(), DamagedKey> {
+        let Some(rank) = self.rank_among_opened(account) else {
+            let is_intact = self.0.genesis_keys.confirms(account, key);
+            return is_intact.then_some(()).ok_or(DamagedKey::Genesis(account));
+        };
+        let tree = &self.0.opened_keys;
+        Span::new(tree.leaves(), 0, rank / LEAF_KEYS)
+            .and_then(|span| tree.excerpt(span, self.summary().keys_root))
+            .filter(|excerpt| excerpt.leaves[0].as_chunks().0[rank % LEAF_KEYS] == key.0)
+            .map(drop)
+            .ok_or(DamagedKey::Opened(account))
+    }
+
+    fn rank_among_opened(&self, account: AccountId) -> Option<usize> {
+        account.index().checked_sub(self.0.genesis_keys.len() / KEY_BYTES)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollway_protocol::{
+        Amount, Genesis, Hash, Payee, Rules, SecretKey, Timestamp, Transfer, TransferId,
+        ValidatorSecret, limits::PROTOCOL_VERSION,
+    };
+
+    use super::*;
+
+    /// Two pages and a short one.
+    const FIRST_ACCOUNTS: u32 = 2 * CHECKSUMMED_KEYS as u32 + 3;
+    const OPENED: AccountId = AccountId(FIRST_ACCOUNTS);
+
+    fn secret(account: AccountId) -> SecretKey {
+        SecretKey::from_seed([account.0 as u8; 32])
+    }
+
+    fn terms(from: AccountId, to: Payee) -> Transfer {
+        let (amount, fee_limit, id) = (Amount(1), Amount(1000), TransferId([0; 16]));
+        Transfer { from, to, amount, fee_limit, id, expires_at: Timestamp(0) }
+    }
+
+    fn healthy() -> (Network, State) {
+        let keys = (0..FIRST_ACCOUNTS).flat_map(|number| secret(AccountId(number)).public().0);
+        let balances = [Amount(1 << 30); FIRST_ACCOUNTS as usize];
+        let state = State::genesis(&balances, keys.collect::<Vec<u8>>().into());
+        let genesis = Genesis {
+            version: PROTOCOL_VERSION,
+            name: "keys".into(),
+            rules: Rules::default(),
+            validators: vec![ValidatorSecret::from_seed([1; 32]).public()],
+            account_keys: Hash::ZERO,
+            supply: Amount::ZERO,
+            state: *state.summary(),
+        };
+        let opening = terms(AccountId(1), Payee::New(secret(OPENED).public()));
+        let state = state.execute(&genesis.rules, &[&opening]).unwrap();
+        (Network::new(genesis).unwrap(), state)
+    }
+
+    fn flip_a_bit(state: &mut State, account: AccountId) {
+        let parts = Arc::get_mut(&mut state.0).unwrap();
+        if account == OPENED {
+            parts.opened_keys.leaf_unhashed(0)[7] ^= 1;
+        } else {
+            let mut bytes = parts.genesis_keys.to_vec();
+            bytes[account.index() * KEY_BYTES + 7] ^= 1;
+            parts.genesis_keys.bytes = bytes.into();
+        }
+    }
+
+    #[test]
+    fn a_damaged_key_is_told_from_a_forgery() {
+        let (first, last) = (AccountId(0), AccountId(FIRST_ACCOUNTS - 1));
+        let bystander = AccountId(CHECKSUMMED_KEYS as u32);
+        let cases = [
+            (first, DamagedKey::Genesis(first)),
+            (last, DamagedKey::Genesis(last)),
+            (OPENED, DamagedKey::Opened(OPENED)),
+        ];
+        for (victim, damage) in cases {
+            let (network, mut state) = healthy();
+            let sign = |from, signer| {
+                terms(from, Payee::Account(AccountId(2))).sign(&network, &secret(signer))
+            };
+            let genuine = [sign(bystander, bystander), sign(victim, victim)];
+            assert_eq!(state.are_signed(&network, &genuine), Ok(true));
+            assert_eq!(state.are_signed(&network, [&sign(victim, bystander)]), Ok(false));
+            assert_eq!(state.key(victim), Ok(Some(secret(victim).public())));
+
+            flip_a_bit(&mut state, victim);
+            assert_eq!(state.are_signed(&network, &genuine), Err(damage));
+            assert_eq!(state.key(victim), Err(damage));
+            assert_eq!(state.are_signed(&network, [&sign(bystander, victim)]), Ok(false));
+        }
+    }
+
+    #[test]
+    fn a_key_that_was_read_wrongly_once_is_not_confirmed() {
+        let (_, state) = healthy();
+        for account in [AccountId(3), OPENED] {
+            assert!(state.confirm(account, secret(AccountId(4)).public()).is_err());
+        }
+    }
+}
