@@ -1,7 +1,7 @@
 //! A benchmark in one go: a fresh local network, a load, an audit and a report.
 
 use std::{
-    fs,
+    env, fs,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -16,6 +16,7 @@ use tollway_protocol::{
 use crate::{
     audit::{self, Ledger},
     folder::write_json,
+    lies,
     load::{self, Options},
     local::{Liars, LocalNetwork, Setup},
     probe::Probe,
@@ -48,6 +49,12 @@ pub struct Bench {
     pub window: Window,
     #[command(flatten)]
     pub liars: Liars,
+    /// Followers to run beside the validators.
+    #[arg(long, default_value_t = 0)]
+    pub followers: usize,
+    /// The round trip between any two nodes. Clients reach the nodes with no delay.
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    pub round_trip_ms: u64,
     /// Keep the report and the nodes' logs in this folder.
     #[arg(long)]
     pub out: Option<PathBuf>,
@@ -104,7 +111,11 @@ impl Bench {
     async fn once(&self, rate: u32) -> Result<Report> {
         let scratch = tempfile::tempdir()?;
         let traffic = Traffic { rate, ..self.traffic.clone() };
-        let mut network = LocalNetwork::init(scratch.path(), &self.setup, &traffic.funding())?;
+        let mut setup = self.setup.clone();
+        if self.followers > 0 {
+            setup.init_arguments.push(format!("--followers={}", self.followers));
+        }
+        let mut network = LocalNetwork::init(scratch.path(), &setup, &traffic.funding())?;
         let result = self.measure(&mut network, traffic, &scratch.path().join("run")).await;
         if let Some(out) = &self.out {
             let out = if self.search { out.join(rate.to_string()) } else { out.clone() };
@@ -132,7 +143,9 @@ impl Bench {
         let signature_us = time_signature_check(&network.folder().network()?);
 
         let process_ids = network.started().map(|node| Ok(network.process(node)?.id()));
+        let liars = self.liars.among(self.setup.validators);
         let options = Options {
+            other_senders: lies::accounts(&network.folder().opening_balances()?, liars.len()),
             sign_ahead: self.sign_ahead,
             process_ids: process_ids.collect::<Result<_>>()?,
             ..Options::new(out)
@@ -146,25 +159,34 @@ impl Bench {
         if self.timeline {
             println!("{}", report.timeline_text());
         }
-        println!("{report}");
+        print!("{}", report.tables_text());
 
         network.ensure_alive()?;
         let ledger = audit::fetch(network.probe(0), out, Some(ledger)).await?;
         let verdict = audit::audit(network.folder(), out, &ledger).await?;
         println!("{verdict}");
-        ensure!(verdict.is_clean(), "some answers were wrong");
         let cpu_ratio = report.cpu_us() / signature_us;
+        let honest = || report.nodes.iter().filter(|cost| !liars.contains(&cost.node));
         println!(
-            "launch_s={launch_seconds:.1} signature_us={signature_us:.2} cpu_ratio={cpu_ratio:.2}"
+            "{} launch_s={launch_seconds:.1} signature_us={signature_us:.2} \
+             cpu_ratio={cpu_ratio:.2} node_cores_max={:.2} node_mb_max={}",
+            report.last_line(),
+            honest().map(|cost| cost.cores).fold(0.0, f64::max),
+            honest().map(|cost| cost.private_mb).max().unwrap_or(0),
         );
+        ensure!(verdict.is_clean(), "some answers were wrong");
         Ok(report)
     }
 
     fn start(&self, network: &mut LocalNetwork) -> Result<()> {
+        if self.round_trip_ms > 0 {
+            let round_trip = Duration::from_millis(self.round_trip_ms);
+            network.set_round_trip(&env::current_exe()?, round_trip)?;
+        }
         self.liars.plant(network)?;
         let Some(share) = self.pin else { return network.start_all() };
         let cores = allowed_cores()?;
-        for node in 0..self.setup.validators {
+        for node in 0..network.folder().nodes() {
             run_on(cores.get(node * share..(node + 1) * share))?;
             network.start(node)?;
         }

@@ -3,13 +3,14 @@
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
 use rayon::slice::ParallelSliceMut;
-use tollway_protocol::{Height, Position};
+use tollway_protocol::Position;
 
 use super::{
     Findings, Wrong,
     ledger::{Entry, Ledger},
 };
 use crate::{
+    load::Run,
     outcomes::{Answer, Outcome},
     trace::{Kind, Row, Shard, Trace},
 };
@@ -67,8 +68,9 @@ impl<'a> Matching<'a> {
         }
     }
 
-    /// Accounts for the shard's other transfers in the blocks above `before_run`.
-    pub fn finish(mut self, shard: Shard, before_run: Height) -> Findings {
+    /// Accounts for the shard's other transfers in the blocks of the run.
+    pub fn finish(mut self, run: &Run) -> Findings {
+        let (shard, before_run) = (run.shard, run.height_before);
         let blocks = self.ledger.by_height().zip(&self.claimed);
         for ((height, block), claimed) in blocks.filter(|((height, _), _)| *height > before_run) {
             for (index, (entry, &is_claimed)) in block.transfers.iter().zip(claimed).enumerate() {
@@ -81,6 +83,7 @@ impl<'a> Matching<'a> {
                 match sent.map(|(_, answer)| answer.outcome) {
                     Some(Outcome::Unknown) => {}
                     Some(_) => self.findings.add(Wrong::RefusedYetOrdered, example),
+                    None if run.other_senders.contains(&entry.terms.from) => {}
                     None => self.findings.add(Wrong::NeverSent, example),
                 }
             }

@@ -74,7 +74,7 @@ pub async fn audit(folder: &Folder, out: &Path, ledger: &Ledger) -> Result<Verdi
                 rows += 1;
                 matching.add(row, answer);
             })?;
-            anyhow::Ok(matching.finish(run.shard, run.height_before))
+            anyhow::Ok(matching.finish(&run))
         },
         || {
             let replay = || replayed.then(|| replay::check(ledger, &rules, &opening));

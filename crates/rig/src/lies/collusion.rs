@@ -105,5 +105,6 @@ fn remember(liar: &Liar, channel: Channel, bytes: &Bytes) {
     memory.samples[channel as usize] = bytes.clone();
     if let Some(Ok(batch)) = batch {
         memory.remember(&batch);
+        liar.has_seen_load.set(true);
     }
 }

@@ -1,14 +1,17 @@
 //! What all of one validator's lies share: its keys, its allies, and a count of what it has told.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, family::Family};
 use tollway_node::{
-    Host, Leaders, Setup,
+    Host, Leaders, Setup, Watch,
     peers::{Link, Outbox, PeerId},
 };
 use tollway_protocol::{
@@ -17,6 +20,7 @@ use tollway_protocol::{
 };
 
 use super::{Lie, Plot, memory::Memory};
+use crate::limits::LIAR_BALANCE_MIN;
 
 pub struct Liar {
     pub(super) host: Host,
@@ -34,6 +38,10 @@ pub struct Liar {
     pub(super) memory: Mutex<Memory>,
     /// The latest view in which the node has voted.
     pub(super) view: AtomicU64,
+    /// Whether it has seen a batch. Joint lies wait for that, so that the network can start.
+    pub(super) has_seen_load: Watch<bool>,
+    /// What it pays from when a lie needs transfers that are really valid.
+    account: AccountId,
     seed: TestSeed,
     told: Family<[(&'static str, String); 1], Counter>,
 }
@@ -50,10 +58,14 @@ impl Liar {
         let me = link.directory.peer_with_identity(&setup.secret.identity.public());
         let me = me.expect("a node is in its own directory");
         let others = (0..network.validators().len() as u16).map(PeerId).filter(|&peer| peer != me);
-        let (allies, honest) = others.partition(|peer| plot.allies.contains(&peer.0));
+        let (allies, honest): (Vec<_>, _) = others.partition(|peer| plot.allies.contains(&peer.0));
         let rank = plot.allies.iter().position(|&ally| ally == me.0).unwrap_or(me.index());
         let settle = |&lie| if lie == Lie::Mixed { Lie::mixed(rank) } else { lie };
+        let balances = setup.genesis_balances.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+        let accounts = accounts(&balances.collect::<Vec<_>>(), allies.len() + 1);
         Self {
+            has_seen_load: Watch::default(),
+            account: accounts[rank % accounts.len()],
             host: host.clone(),
             me,
             lies: plot.lies.iter().map(settle).collect(),
@@ -85,6 +97,46 @@ impl Liar {
         self.lies.contains(&lie).then(|| self.count(lie)).is_some()
     }
 
+    /// How many validators lie, this one included.
+    pub(super) fn liars(&self) -> usize {
+        self.allies.len() + 1
+    }
+
+    /// This one's place among them.
+    pub(super) fn rank(&self) -> usize {
+        self.allies.iter().filter(|&&ally| ally < self.me).count()
+    }
+
+    /// The fewest honest validators that make a quorum with the liars.
+    pub(super) fn honest_in_a_quorum(&self) -> usize {
+        self.network.quorum().saturating_sub(self.liars())
+    }
+
+    /// Honest validators without whose reports no leader hears from a quorum, if the liars report
+    /// nothing. There is one to spare, since a leader needs no report from itself. Allies that pass
+    /// the same `turn` get the same ones, and the next turn has others.
+    pub(super) fn needed_reporters(&self, turn: u64) -> Vec<PeerId> {
+        let count = (self.honest.len() + 2).saturating_sub(self.network.quorum());
+        let first = (turn as usize * count) % self.honest.len();
+        self.honest.iter().cycle().skip(first).take(count.min(self.honest.len())).copied().collect()
+    }
+
+    /// Sleeps until the time is a multiple of `period`, and says which. This keeps allies in step.
+    pub(super) async fn next_turn(&self, period: Duration) -> u64 {
+        let (now, period) = (self.host.now().0, period.as_millis() as u64);
+        self.host.sleep(Duration::from_millis(period - now % period)).await;
+        now / period + 1
+    }
+
+    /// Runs a joint lie's task, once there is load.
+    pub(super) fn spawn_under_load(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let has_seen_load = self.has_seen_load.clone();
+        self.host.spawn("joint_lie", async move {
+            has_seen_load.until(|&seen| seen).await;
+            task.await;
+        });
+    }
+
     pub(super) fn view(&self) -> u64 {
         self.view.load(Relaxed)
     }
@@ -114,6 +166,21 @@ impl Liar {
         }
     }
 
+    /// A small payment from its own account, which would be ordered if it were signed.
+    pub(super) fn own_payment(&self) -> Transfer {
+        let to = AccountId((self.account.0 + 1) % self.network.genesis().state.accounts);
+        Transfer { from: self.account, to: Payee::Account(to), ..self.payment() }
+    }
+
+    /// Signs transfers from its own account.
+    pub(super) fn sign_own(
+        &self,
+        transfers: impl Iterator<Item = Transfer>,
+    ) -> Vec<SignedTransfer> {
+        let key = self.seed.account_key(self.account);
+        transfers.map(|transfer| transfer.sign(&self.network, &key)).collect()
+    }
+
     /// A signed payment of all the money that there is, and a fee.
     pub(super) fn unpayable(&self) -> SignedTransfer {
         self.sign(Transfer { amount: self.network.genesis().supply, ..self.payment() })
@@ -127,6 +194,13 @@ impl Liar {
     pub(super) fn sign(&self, transfer: Transfer) -> SignedTransfer {
         transfer.sign(&self.network, &self.seed.account_key(transfer.from))
     }
+}
+
+/// The accounts that so many liars pay from: the last that are well funded, or else the richest.
+pub fn accounts(opening_balances: &[u64], liars: usize) -> Vec<AccountId> {
+    let enough = opening_balances.iter().copied().max().unwrap_or(0).min(LIAR_BALANCE_MIN);
+    let funded = opening_balances.iter().enumerate().filter(|&(_, &balance)| balance >= enough);
+    funded.rev().take(liars).map(|(number, _)| AccountId(number as u32)).collect()
 }
 
 /// The senders that liars censor: the first few, who are the hot ones in every workload here, and

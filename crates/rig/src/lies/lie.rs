@@ -89,6 +89,12 @@ pub enum Lie {
     FalseBalances,
     /// Gives clients false receipts.
     FalseReceipts,
+
+    /// Shows each of many tiny batches to a different bare quorum, casts no vote, and answers
+    /// requests for them slowly and with next to nothing.
+    Scatter,
+    /// Fills a few validators' reports to leaders with tiny batches, and reports nothing itself.
+    Bury,
 }
 
 /// The part of a validator's work that a lie is about.
@@ -99,6 +105,8 @@ pub enum Part {
     Flood,
     Peer,
     Client,
+    /// All the allies tell it together, from the first batch that they see.
+    Joint,
 }
 
 impl Lie {
@@ -107,9 +115,11 @@ impl Lie {
         &Self::value_variants()[1..]
     }
 
-    /// The lie that `Mixed` stands for in the ally of this rank. The first few are of every part.
+    /// The lie that `Mixed` stands for in the ally of this rank. The first few are of every part
+    /// but [`Part::Joint`], which one ally cannot tell alone.
     pub(super) fn mixed(rank: usize) -> Self {
         let mut lies = Self::all().to_vec();
+        lies.retain(|lie| lie.part() != Part::Joint);
         let rank_in_part = |lie: &Self| {
             Self::all().iter().filter(|other| other.part() == lie.part() && *other < lie).count()
         };
@@ -123,7 +133,8 @@ impl Lie {
             lie if lie <= Self::NoHoldings => Part::Lane,
             lie if lie <= Self::GarbageFlood => Part::Flood,
             lie if lie <= Self::FalseFreshness => Part::Peer,
-            _ => Part::Client,
+            lie if lie <= Self::FalseReceipts => Part::Client,
+            _ => Part::Joint,
         }
     }
 }

@@ -5,6 +5,7 @@
 
 mod answers;
 mod blocks;
+mod bury;
 mod clients;
 mod collusion;
 mod floods;
@@ -14,6 +15,7 @@ mod leader;
 mod liar;
 mod lie;
 mod memory;
+mod scatter;
 
 use std::sync::Arc;
 
@@ -22,7 +24,7 @@ use tollway_protocol::test_seed::TestSeed;
 
 use self::{answers::Answers, collusion::Collusion, floods::Flood, lanes::Lanes, leader::Leader};
 pub use self::{
-    liar::Liar,
+    liar::{Liar, accounts},
     lie::{Lie, Part},
 };
 
@@ -58,6 +60,11 @@ impl Plot {
         let link = layer::add(link, &liar, Leader::new(lies(Part::Leader)));
         let link = layer::add(link, &liar, Lanes);
         let link = layer::add(link, &liar, Answers);
+        let link = lies(Part::Joint).into_iter().fold(link, |link, lie| match lie {
+            Lie::Scatter => scatter::start(link, &liar),
+            Lie::Bury => bury::start(link, &liar),
+            _ => unreachable!("{lie} is not a joint lie"),
+        });
         (link, liar)
     }
 }

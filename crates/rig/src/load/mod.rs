@@ -30,7 +30,7 @@ use tokio::{
 };
 use tollway_client::Client;
 use tollway_node::process::read_json;
-use tollway_protocol::Height;
+use tollway_protocol::{AccountId, Height};
 
 use self::{
     monitor::Monitor,
@@ -75,6 +75,9 @@ pub struct Options {
     /// The nodes' process ids, if they are known, to read their usage from the kernel.
     #[arg(skip)]
     pub process_ids: Vec<u32>,
+    /// See [`Run::other_senders`].
+    #[arg(skip)]
+    pub other_senders: Vec<AccountId>,
 }
 
 /// What an audit needs to know of a run, beside its outcomes.
@@ -86,6 +89,9 @@ pub struct Run {
     pub height_before: Height,
     /// No certified row is in a later block than this.
     pub height_after: Height,
+    /// Accounts that others pay from too, so that not every transfer of theirs has a row.
+    #[serde(default)]
+    pub other_senders: Vec<AccountId>,
 }
 
 impl Options {
@@ -97,6 +103,7 @@ impl Options {
             start_at: None,
             sign_ahead: SIGN_AHEAD_ROWS,
             process_ids: Vec::new(),
+            other_senders: Vec::new(),
         }
     }
 }
@@ -176,7 +183,8 @@ pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<R
     let write = move || write_outcomes(&script, &signer, &tally.lock(), record, &out);
     let record = spawn_blocking(write).await??;
     let height_after = record.last_height().unwrap_or(height_before);
-    let run = Run { trace: trace.clone(), shard: options.shard, height_before, height_after };
+    let (shard, other_senders) = (options.shard, options.other_senders.clone());
+    let run = Run { trace: trace.clone(), shard, height_before, height_after, other_senders };
     write_json(&options.out.join(Run::FILE), &run)?;
     write_json(&options.out.join(report::RECORD_FILE), &record)?;
     Ok(record)

@@ -25,6 +25,7 @@ use crate::{
     folder::Folder,
     funding::Funding,
     probe::{Probe, Status},
+    tap::Disturbance,
 };
 
 /// How long a wait may last. It ends a hung run, and is far too long to measure anything.
@@ -143,6 +144,17 @@ impl LocalNetwork {
     pub fn set_command(&mut self, node: usize, program: impl Into<PathBuf>, arguments: &[&str]) {
         let arguments = arguments.iter().map(ToString::to_string).collect();
         self.nodes[node].command = (program.into(), arguments);
+    }
+
+    /// From their next start, all nodes run as `rig node`, `round_trip` apart from one another.
+    pub fn set_round_trip(&mut self, rig: &Path, round_trip: Duration) -> Result<()> {
+        let latency_us = (round_trip / 2).as_micros().try_into()?;
+        for node in 0..self.nodes.len() {
+            self.set_command(node, rig, &["node"]);
+            Disturbance { latency_us, ..Disturbance::default() }
+                .write(&self.folder.node_path(node))?;
+        }
+        Ok(())
     }
 
     /// The command that starts the node, for [`Self::start_as`] to start once it is altered.

@@ -23,7 +23,7 @@ impl Report {
         })
     }
 
-    fn last_line(&self) -> String {
+    pub fn last_line(&self) -> String {
         let Self { p99_ms, rate, offered, longest_gap_ms, lag_max, .. } = self;
         let never: u64 = self.groups.iter().map(|group| group.never_committed).sum();
         let private_mb = self.nodes.iter().map(|node| node.private_mb).max().unwrap_or(0);
@@ -48,8 +48,13 @@ impl Report {
     }
 }
 
-impl Display for Report {
-    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+impl Report {
+    /// All but the last line.
+    pub fn tables_text(&self) -> impl Display {
+        fmt::from_fn(|out| self.write_tables(out))
+    }
+
+    fn write_tables(&self, out: &mut Formatter<'_>) -> fmt::Result {
         if !self.stages.is_empty() {
             writeln!(out, "stage                        count   mean ms  p99 within")?;
             for StageTime { stage, count, mean_ms, p99_within_ms } in &self.stages {
@@ -83,6 +88,12 @@ impl Display for Report {
         if self.load.was_bottleneck {
             writeln!(out, "THE LOAD TOOL WAS A BOTTLENECK: part of these waits is its own.")?;
         }
-        write!(out, "{}", self.last_line())
+        Ok(())
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        write!(out, "{}{}", self.tables_text(), self.last_line())
     }
 }

@@ -192,7 +192,8 @@ impl Plan {
         let liars =
             draw.one_of([1, self.validators, self.validators]).min((self.validators - 1) / 3);
         self.liars = (0..self.validators).sample(&mut draw.dice, liars).into_iter().collect();
-        let lies = Lie::all().iter().copied().filter(|lie| lie.part() != Part::Client);
+        let lies = Lie::all().iter().copied();
+        let lies = lies.filter(|lie| !matches!(lie.part(), Part::Client | Part::Joint));
         let count = draw.dice.random_range(1..=5);
         self.lies = lies.sample(&mut draw.dice, count);
         // Some lies fill a block.

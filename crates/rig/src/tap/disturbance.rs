@@ -38,6 +38,8 @@ pub struct Disturbance {
     pub deaf_to: BTreeSet<u16>,
     /// Each message waits between half of this and all of it. A channel keeps its order.
     pub delay_ms: u64,
+    /// Each message also waits this long, as it would on a long link.
+    pub latency_us: u64,
     pub loss_percent: u32,
     pub clock_ahead_ms: i64,
 }
@@ -54,7 +56,7 @@ impl Disturbance {
         let is_lost =
             self.deaf_to.contains(&peer.0) || rand::random_range(0..100) < self.loss_percent;
         let delay_ms = rand::random_range(self.delay_ms / 2..=self.delay_ms);
-        (!is_lost).then(|| Duration::from_millis(delay_ms))
+        (!is_lost).then(|| Duration::from_micros(self.latency_us + 1000 * delay_ms))
     }
 }
 

@@ -1,0 +1,99 @@
+//! `bury`: so many tiny batches at a few validators that their reports have room for no others.
+//!
+//! The liars report nothing, so a leader needs the victims' reports to name any batch. Each liar
+//! fills its lane nearly to the limit, and then sends a burst, which gets in whole wherever a lane
+//! is charged only after its batches are checked. Before those age out, other victims get the same.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tollway_node::{
+    Priority,
+    limits::{
+        CHECK_TOGETHER_TRANSFERS, POOL_AGE_BLOCKS, POOL_BLOCKS, POOL_SHORT_BATCHES_A_LANE,
+        REPORTED_BATCHES_MAX,
+    },
+    peers::{Channel, Link, PeerId, To},
+};
+use tollway_protocol::{Batch, SignedTransfer, encode, limits::BATCH_TRANSFERS_MAX};
+
+use super::{
+    Liar, Lie,
+    layer::{self, Layer, Tactic},
+};
+
+/// Places left in the lane for the batches of the liar's own gateway.
+const SPARE_BATCHES: usize = 24;
+
+/// Time for a victim to check all that filled the lanes.
+const SETTLING: Duration = Duration::from_millis(500);
+
+/// Time for it to check one burst. Two that overlapped would each be charged halfway.
+const BURST_SPACING: Duration = Duration::from_millis(30);
+
+/// Full batches that go ahead of a burst too long for the transport to take at once. The burst
+/// queues up while the victim checks them.
+const DELAYING_BATCHES: usize = 12;
+
+struct Bury;
+
+pub fn start(link: Link, liar: &Arc<Liar>) -> Link {
+    liar.spawn_under_load(send_waves(liar.clone()));
+    layer::add(link, liar, Bury)
+}
+
+async fn send_waves(liar: Arc<Liar>) {
+    let rules = liar.network.rules();
+    let lanes = liar.network.validators().len() as u64;
+    let lane_max = POOL_BLOCKS * u64::from(rules.block_batches_max) / lanes;
+    let fill = (lane_max.min(POOL_SHORT_BATCHES_A_LANE) as usize).saturating_sub(SPARE_BATCHES);
+    let needed = (REPORTED_BATCHES_MAX * 9 / 8).div_ceil(liar.liars());
+    let burst = needed.saturating_sub(fill).clamp(at_once(), CHECK_TOGETHER_TRANSFERS);
+    let delaying = if burst > at_once() { DELAYING_BATCHES } else { 0 };
+    let spacing = BURST_SPACING + time_for((burst + delaying).saturating_sub(at_once()));
+    loop {
+        let signer = liar.clone();
+        let sign = move || signer.sign_own((0..fill + burst).map(|_| signer.own_payment()));
+        let transfers = liar.host.compute(Priority::Background, sign).await;
+        let turn = liar.next_turn(rules.block_interval() * POOL_AGE_BLOCKS as u32 / 2).await;
+        let victims = liar.needed_reporters(turn);
+
+        let own_time = liar.host.sleep(time_for(fill) + SETTLING + spacing * liar.rank() as u32);
+        let (filling, bursting) = transfers.split_at(fill);
+        let single = |signed: &SignedTransfer| Bytes::from(encode(signed));
+        let full = |signed: &SignedTransfer| Batch::new(&vec![*signed; BATCH_TRANSFERS_MAX]);
+        let ahead = bursting[..delaying].iter().map(|signed| full(signed).bytes().clone());
+        let bursting = ahead.chain(bursting.iter().map(single)).collect();
+        send_quickly(&liar, &victims, filling.iter().map(single).collect()).await;
+        own_time.await;
+        send_quickly(&liar, &victims, bursting).await;
+    }
+}
+
+/// As fast as the transport lets batches through.
+async fn send_quickly(liar: &Liar, victims: &[PeerId], batches: Vec<Bytes>) {
+    const STEP: usize = 32;
+    for (sent, batch) in batches.into_iter().enumerate() {
+        if sent >= at_once() && (sent - at_once()).is_multiple_of(STEP) {
+            liar.host.sleep(time_for(STEP)).await;
+        }
+        liar.wire.send(To::Some(victims.to_vec()), Channel::Batches, batch);
+        liar.count(Lie::Bury);
+    }
+}
+
+fn at_once() -> usize {
+    Channel::Batches.quota().burst_size().get() as usize - 1
+}
+
+fn time_for(batches: usize) -> Duration {
+    Channel::Batches.quota().replenish_interval() * batches as u32
+}
+
+impl Tactic for Bury {
+    fn send(layer: &Arc<Layer<Self>>, to: To, channel: Channel, bytes: Bytes) {
+        if channel != Channel::Holdings {
+            layer.outbox.send(to, channel, bytes);
+        }
+    }
+}
