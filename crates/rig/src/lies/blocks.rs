@@ -12,7 +12,7 @@ use tollway_protocol::{
     limits::{BATCH_TRANSFERS_MAX, BLOCK_OMISSIONS_FREE},
 };
 
-use super::{Liar, Lie, leader::Supply, liar::is_victim};
+use super::{Liar, Lie, leader::Supply, liar::is_victim, minority_block};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -48,6 +48,7 @@ impl Draft {
         match lie {
             Lie::Stall => return Vec::new(),
             Lie::Equivocate => return self.double(liar),
+            Lie::MinorityBlock => return self.for_a_minority(liar),
             Lie::Late => delay = (LEADER_GRACE + VOTING_GRACE) * 3 / 4,
             Lie::Censor => self.omit(is_victim),
             Lie::Smother => self.omit(|_| true),
@@ -102,6 +103,13 @@ impl Draft {
             supply: Supply::Everything,
         };
         [(twin, honest), (self, smaller)].map(show).into()
+    }
+
+    fn for_a_minority(mut self, liar: &Liar) -> Vec<Showing> {
+        let batches = std::mem::take(&mut liar.memory.lock().sent_ahead);
+        self.parts = batches.into_iter().map(|batch| (batch, Vec::new())).collect();
+        let (block, audience) = (self.seal(), minority_block::victims(liar));
+        vec![Showing { block, audience, delay: Duration::ZERO, supply: Supply::Everything }]
     }
 
     /// Adds a transfer from some recent batch, twice if that batch may not have been ordered yet.

@@ -17,10 +17,7 @@ use tollway_node::{
 };
 use tollway_protocol::{Batch, SignedTransfer, encode, limits::BATCH_TRANSFERS_MAX};
 
-use super::{
-    Liar, Lie,
-    layer::{self, Layer, Tactic},
-};
+use super::{Liar, Lie};
 
 /// Places left in the lane for the batches of the liar's own gateway.
 const SPARE_BATCHES: usize = 24;
@@ -35,11 +32,9 @@ const BURST_SPACING: Duration = Duration::from_millis(30);
 /// queues up while the victim checks them.
 const DELAYING_BATCHES: usize = 12;
 
-struct Bury;
-
 pub fn start(link: Link, liar: &Arc<Liar>) -> Link {
     liar.spawn_under_load(send_waves(liar.clone()));
-    layer::add(link, liar, Bury)
+    link
 }
 
 async fn send_waves(liar: Arc<Liar>) {
@@ -88,12 +83,4 @@ fn at_once() -> usize {
 
 fn time_for(batches: usize) -> Duration {
     Channel::Batches.quota().replenish_interval() * batches as u32
-}
-
-impl Tactic for Bury {
-    fn send(layer: &Arc<Layer<Self>>, to: To, channel: Channel, bytes: Bytes) {
-        if channel != Channel::Holdings {
-            layer.outbox.send(to, channel, bytes);
-        }
-    }
 }

@@ -59,7 +59,8 @@ fn audience(liar: &Liar, to: To) -> To {
 
 fn report(liar: &Liar, bytes: Bytes) -> Option<Bytes> {
     let mut holdings: Holdings = decode(&bytes).ok()?;
-    if liar.tells(Lie::NoHoldings) {
+    let needs_silence = |lie| matches!(lie, &Lie::Bury | &Lie::FillPool);
+    if liar.lies.iter().any(needs_silence) || liar.tells(Lie::NoHoldings) {
         return None;
     } else if liar.tells(Lie::DenyHoldings) {
         (holdings.budget, holdings.executed) = (0, Height::GENESIS);

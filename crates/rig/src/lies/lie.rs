@@ -95,6 +95,18 @@ pub enum Lie {
     Scatter,
     /// Fills a few validators' reports to leaders with tiny batches, and reports nothing itself.
     Bury,
+    /// Sends huge messages on every channel to followers, recovering validators and validator 0.
+    Stuff,
+    /// Shows one validator full batches that are valid, costly to judge, and never named.
+    Hoard,
+    /// Takes turns with its allies to put a wrongly signed vote in every round.
+    BadVotes,
+    /// Shows a large valid block to a few validators, who store it though it cannot be notarized.
+    MinorityBlock,
+    /// Fills a few validators' pools with valid batches that are never named, and reports nothing.
+    FillPool,
+    /// Serves true chunks of a snapshot, each just before the asker would give up.
+    SlowSnapshots,
 }
 
 /// The part of a validator's work that a lie is about.

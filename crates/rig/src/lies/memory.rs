@@ -1,6 +1,6 @@
 //! The messages that a liar has seen lately, which are the stuff of its lies.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use tollway_node::peers::Channel;
@@ -17,6 +17,8 @@ pub struct Memory {
     pub samples: [Bytes; Channel::ALL.len()],
     /// The latest block that the node voted to finalize.
     pub block: Option<Hash>,
+    /// The batches that it has sent ahead for its next block, if that is for a minority.
+    pub sent_ahead: Vec<Arc<Batch>>,
 }
 
 impl Memory {

@@ -4,25 +4,34 @@
 //! messages. The link takes its time, tasks and dice from [`Host`], so it runs in a simulation too.
 
 mod answers;
+mod bad_votes;
 mod blocks;
 mod bury;
 mod clients;
 mod collusion;
 mod floods;
+mod hoard;
 mod lanes;
 mod layer;
 mod leader;
 mod liar;
 mod lie;
 mod memory;
+mod minority_block;
 mod scatter;
+mod slow_snapshots;
+mod stock;
+mod stuff;
 
 use std::sync::Arc;
 
 use tollway_node::{Host, Setup, peers::Link};
 use tollway_protocol::test_seed::TestSeed;
 
-use self::{answers::Answers, collusion::Collusion, floods::Flood, lanes::Lanes, leader::Leader};
+use self::{
+    answers::Answers, bad_votes::BadVotes, collusion::Collusion, floods::Flood, lanes::Lanes,
+    leader::Leader, slow_snapshots::SlowSnapshots,
+};
 pub use self::{
     liar::{Liar, accounts},
     lie::{Lie, Part},
@@ -57,12 +66,19 @@ impl Plot {
         lies(Part::Flood).into_iter().for_each(|lie| Flood::start(&liar, lie, self.flood_rate));
         // From the wire inwards: what an inner layer makes up still passes through the outer ones.
         let link = layer::add(link, &liar, Collusion::default());
-        let link = layer::add(link, &liar, Leader::new(lies(Part::Leader)));
+        let mut blocks = lies(Part::Leader);
+        blocks.extend(liar.lies.iter().filter(|&&lie| lie == Lie::MinorityBlock));
+        let link = layer::add(link, &liar, Leader::new(blocks));
         let link = layer::add(link, &liar, Lanes);
         let link = layer::add(link, &liar, Answers);
         let link = lies(Part::Joint).into_iter().fold(link, |link, lie| match lie {
             Lie::Scatter => scatter::start(link, &liar),
             Lie::Bury => bury::start(link, &liar),
+            Lie::Stuff => stuff::start(link, &liar),
+            Lie::Hoard | Lie::FillPool => hoard::start(link, &liar, lie),
+            Lie::BadVotes => layer::add(link, &liar, BadVotes::default()),
+            Lie::MinorityBlock => minority_block::start(link, &liar),
+            Lie::SlowSnapshots => layer::add(link, &liar, SlowSnapshots),
             _ => unreachable!("{lie} is not a joint lie"),
         });
         (link, liar)

@@ -32,7 +32,7 @@ fn every_lie_is_in_some_test() {
         &FALSE_RECOVERY,
         &FALSE_ANSWERS,
         &CROWDING,
-        &[Scatter, Bury],
+        &[Scatter, Bury, Stuff, Hoard, BadVotes, MinorityBlock, FillPool, SlowSnapshots],
     ];
     let mut tested = tested.concat();
     tested.sort();

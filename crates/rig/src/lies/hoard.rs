@@ -1,0 +1,52 @@
+//! `hoard` and `fill-pool`: full, valid batches, shown to too few validators to be named.
+//!
+//! They cost no fee, and stay in the victims' pools until they age out. `hoard` is after one
+//! victim's cores, with the transfers that take longest to judge. `fill-pool` is after the room
+//! that honest lanes have beyond their equal parts, at validators whose reports leaders need.
+
+use std::sync::Arc;
+
+use tollway_node::{
+    limits::{POOL_AGE_BLOCKS, POOL_BLOCKS, POOL_BUDGET_MIN},
+    peers::{Channel, Link, To},
+};
+use tollway_protocol::{Amount, Payee, SecretKey, Transfer, limits::BATCH_TRANSFERS_MAX};
+
+use super::{Liar, Lie, stock::Stock};
+
+pub fn start(link: Link, liar: &Arc<Liar>, lie: Lie) -> Link {
+    liar.spawn_under_load(send_batches(liar.clone(), lie));
+    link
+}
+
+async fn send_batches(liar: Arc<Liar>, lie: Lie) {
+    let rules = liar.network.rules();
+    let largest_budget = u64::from(rules.block_transfers_max);
+    let (victims, make, budget): (_, fn(&Liar) -> _, _) = match lie {
+        Lie::Hoard => (liar.honest[..1].to_vec(), opening, largest_budget),
+        // Sending far more than fills the pool would delay honest batches for another reason.
+        _ => (liar.needed_reporters(0), Liar::own_payment, 2 * POOL_BUDGET_MIN),
+    };
+    // Between them, the liars fill a pool in the time that it keeps a batch.
+    let pool_batches = (POOL_BLOCKS * budget) as usize / BATCH_TRANSFERS_MAX;
+    let batches_a_block = pool_batches.div_ceil(POOL_AGE_BLOCKS as usize * liar.liars()).max(1);
+    let mut stock = Stock::new(&liar, BATCH_TRANSFERS_MAX, make);
+    loop {
+        let pause = liar.host.sleep(rules.block_interval());
+        for batch in stock.batches(batches_a_block).await {
+            liar.wire.send(To::Some(victims.clone()), Channel::Batches, batch.bytes().clone());
+            liar.count(lie);
+        }
+        pause.await;
+    }
+}
+
+/// Whoever judges it must decompress the new account's key.
+fn opening(liar: &Liar) -> Transfer {
+    Transfer {
+        to: Payee::New(SecretKey::from_seed(liar.noise()).public()),
+        amount: Amount(0),
+        fee_limit: liar.network.rules().opening_fee,
+        ..liar.own_payment()
+    }
+}
