@@ -10,6 +10,7 @@ use std::{
 };
 
 use anyhow::Result;
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
@@ -102,13 +103,31 @@ impl Controls {
                 }
             }
         });
-        let next = async |mut due: mpsc::Receiver<(Instant, _)>| {
-            let (at, message) = due.recv().await?;
-            if at > Instant::now() {
-                sleep_until(at).await;
-            }
-            Some((message, due))
-        };
-        stream::unfold(due, next).fuse().boxed()
+        deliver_when_due(due)
+    }
+}
+
+/// A node that is stopping reads an inbox again after its end, which `unfold` alone answers with a
+/// panic.
+fn deliver_when_due(delayed: mpsc::Receiver<(Instant, (PeerId, Bytes))>) -> Inbox {
+    let next = async |mut delayed: mpsc::Receiver<(Instant, _)>| {
+        let (at, message) = delayed.recv().await?;
+        if at > Instant::now() {
+            sleep_until(at).await;
+        }
+        Some((message, delayed))
+    };
+    stream::unfold(delayed, next).fuse().boxed()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_inbox_can_be_read_again_after_its_end() {
+        let mut inbox = deliver_when_due(mpsc::channel(1).1);
+        assert_eq!(inbox.next().await, None);
+        assert_eq!(inbox.next().await, None);
     }
 }

@@ -118,11 +118,16 @@ impl Scribe {
         self.write(&encode(&(moment(self.started.elapsed()), act)));
     }
 
+    /// A failure ends the process at once: a vote that left without being logged would escape the
+    /// check, and so would every entry after a torn one.
     fn write(&self, bytes: &[u8]) {
-        self.file
-            .lock()
-            .write_all(bytes)
-            .expect("a vote that is not logged would escape the check");
+        let mut file = self.file.lock();
+        if let Err(error) = file.write_all(bytes) {
+            tracing::error!(
+                "the node stops: cannot write the log of votes ({error}). Is the disk full or failing?"
+            );
+            std::process::exit(1);
+        }
     }
 }
 

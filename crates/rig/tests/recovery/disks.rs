@@ -177,6 +177,23 @@ async fn a_disk_that_takes_no_more_stops_the_node_cleanly() -> Result<()> {
     trial.audit().await
 }
 
+/// It writes a file that `tollway node` does not, its log of votes, and does so first.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_rigs_node_stops_cleanly_if_it_starts_on_a_full_disk() -> Result<()> {
+    let mut trial = Trial::prepare(3, &[]).await?;
+    let rig = env!("CARGO_BIN_EXE_tollway-rig");
+    trial.network.set_command(0, "bash", &["-c", r#"ulimit -f 0; exec "$@""#, "bash", rig, "node"]);
+    trial.network.start_as(0, limitable(&trial.network.command(0)))?;
+
+    let process = trial.network.process(0)?;
+    let stopped = trial.network.until("the node stops", async || false).await;
+    let exit = process.exit()?.with_context(|| format!("{stopped:?}"))?;
+    trial.network.kill(0);
+    ensure!(exit.code() == Some(1), "it ended with {exit}:\n{}", trial.network.log(0));
+    trial.logs(0, "cannot write the log of votes").await?;
+    Ok(fs::remove_dir_all(trial.root.path())?)
+}
+
 /// Under a limit on the size of files, the node gets an error and no signal, as from a full disk,
 /// and its log goes through a process that has no limit.
 fn limitable(node: &Command) -> Command {
