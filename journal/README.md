@@ -41,6 +41,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [simulation.md](simulation.md) | The real node on simulated machines, one schedule of faults for each seed |
 | [liars.md](liars.md) | Lying validators, and fuzzing |
 | [load-tool.md](load-tool.md) | A load that stays out of its own figures |
+| [seed-13.md](seed-13.md) | Repeating an old failure on the code of its time |
 | [bugs.md](bugs.md) | What went wrong, and what found it |
 
 | Speed | |

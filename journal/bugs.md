@@ -11,7 +11,8 @@ What went wrong, and what found it.
 - **Downloading a block could break the client's whole HTTP/2 connection.** Each entry went out as one
   frame, and an entry with every transfer left out as an empty one. After an outage, when clients had
   retried through several nodes, blocks had enough of those for the client's flood guard to trip. Found
-  by the audit at the end of the recovery tests that stall the chain.
+  by the audit at the end of the recovery tests that stall the chain. It is also why `faults` seed 13 once failed
+  ([seed-13.md](seed-13.md)).
 - **Under a heavy burn the chain ran into its hard bound on lag**, with gaps of 2 s between commits and
   every sender refused alike. A node supposed eight cores whatever it had, learned only from blocks of 512
   transfers or more, and never let a budget fall below 1,024. All three now follow from its threads and
@@ -138,6 +139,9 @@ What went wrong, and what found it.
   The live ids take a block before the tip does. They forget an id 2 s after it expires, which is slack enough unless one block
   moves the time further than that. A node now refuses the question if they have forgotten a time that its tip has not reached.
   Found by the checker, in one of 6,071 answers, when seed 9966 was repeated after its first fix.
-- **`tollway-rig node` panicked as it stopped for a full disk,** and so hid the disk's error. The likely cause is that the inboxes
-  which it puts in front of the node could not be read again after their end, as the node's own can. That is mended, and has not been
-  tried again. Found on separate machines.
+- **`tollway-rig node` panicked on a full disk,** and so hid the disk's error. Found on separate machines, and repeated by filling
+  a small `tmpfs`. There were two causes:
+  - The inboxes that it puts in front of the node could not be read again after their end, and a node that stops while it gathers
+    batches does that. With 2 s blocks, so that it gathers for longer, 3 of 22 stops panicked without the fix and 0 of 16 with it. With
+    500 ms blocks none of 11 did. A unit test shows it every time.
+  - It panicked if it could not write its own log of votes, which happened in 5 of 5 starts on a disk that was still full.

@@ -86,3 +86,39 @@ fn binary(block: Option<Arc<tollway_protocol::Block>>, share: Share) -> Body {
     });
     Body::from_stream(iter(pieces.map(Ok::<_, Infallible>)))
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::{TryStreamExt, executor::block_on};
+    use tollway_protocol::{Batch, Entry, Header, Outline};
+
+    use super::{super::allowance::Allowance, *};
+    use crate::fuzz::Samples;
+
+    /// The Rust client closes its connection at the 101st empty frame, so no node could serve it
+    /// such a block.
+    #[test]
+    fn entries_that_order_nothing_are_not_sent_as_empty_frames() {
+        let samples = Samples::new();
+        let mut signed = samples.transfers()[0];
+        let next_batch = || {
+            signed.transfer.amount.0 += 1;
+            Arc::new(Batch::new(&[signed]))
+        };
+        let batches: Vec<_> = std::iter::repeat_with(next_batch).take(151).collect();
+        let omitted = std::iter::repeat_n(vec![0], 150).chain([Vec::new()]);
+        let entries = Entry::list(batches.iter().map(Arc::as_ref).zip(omitted));
+        let header = Header {
+            transfers: 1,
+            entries: 151,
+            entries_root: Entry::tree(&entries).root(),
+            ..samples.block.header().clone()
+        };
+        let block = tollway_protocol::Block::new(Outline { header, entries }, batches).unwrap();
+
+        let body = binary(Some(Arc::new(block)), Allowance::new(2).take(Source(1), 1).unwrap());
+        let frames: Vec<_> = block_on(body.into_data_stream().try_collect()).unwrap();
+        assert!(frames.iter().all(|frame| !frame.is_empty()));
+        assert_eq!(frames.concat(), encode(&vec![signed]));
+    }
+}
