@@ -75,6 +75,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'tollway_conflicting_chain{instance="well"}', values: 0+0x20 }
+      - { series: 'tollway_conflicting_chain{instance="ill"}', values: 0+0x19 1 }
+    alert_rule_test:
+      - alertname: ConflictingChain
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: page }
+            exp_annotations: { summary: "The node has met a chain that conflicts with its own, and has halted." }
+
+  - interval: 1m
+    input_series:
       - { series: 'tollway_disk_free_bytes{instance="well"}', values: 90000000000+0x20 }
       - { series: 'tollway_disk_free_bytes{instance="ill"}', values: 40000000000-1200000000x20 }
     alert_rule_test:

@@ -45,6 +45,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: "A validator signed votes that conflict." }
 
+      - alert: ConflictingChain
+        expr: tollway_conflicting_chain == 1
+        labels: { severity: page }
+        annotations: { summary: "The node has met a chain that conflicts with its own, and has halted." }
+
       - alert: DiskFilling
         expr: predict_linear(tollway_disk_free_bytes[10m], 1800) < 0 or tollway_disk_free_bytes < 2e9
         for: 3m

@@ -55,6 +55,9 @@ enum Command {
     Join(ceremony::JoinOptions),
     /// Run one validator or follower in the foreground.
     Node(process::Options),
+    /// Let a running validator begin a real network's chain from genesis. Do this only once in the
+    /// network's life, by hand.
+    Begin(ceremony::BeginOptions),
     /// Write a node's blocks, transfers and balances as CSV files.
     Export(export::Options),
     /// Calibrate the burn, and show the time asked for beside the time measured.
@@ -73,6 +76,7 @@ impl Command {
             Self::Genesis(options) => output.print(&ceremony::genesis(&options)?),
             Self::Join(options) => output.print(&ceremony::join(&options)?),
             Self::Node(options) => process::run(&options, |link, _, _| link, |router, _| router),
+            Self::Begin(options) => output.print(&ceremony::begin(&options)?),
             Self::Export(options) => output.print(&export::run(options)?),
             Self::Burn(options) => output.print(&burn::run(&options)?),
             Self::Completions { shell } => {

@@ -32,6 +32,12 @@ export function showUnreachable() {
 
 /** A tone, a word, and unless all is well a sentence. */
 function diagnose({ activity }, rules, isFresh) {
+  if (activity === "halted") {
+    return ["ill", "conflicting chain", "This node has met a chain that conflicts with its own. It serves its blocks and nothing else, until its operator acts."];
+  }
+  if (activity.includes("tollway begin")) {
+    return ["wary", "not begun", "This node knows of no block. A new network begins when its operators run tollway begin."];
+  }
   if (activity === "diverged") {
     return ["ill", "diverged", "This node's state differs from the committed one. It does not vote or answer until it has repaired itself."];
   }

@@ -32,6 +32,8 @@ pub struct Setup {
     pub retention: Option<Duration>,
     /// The fewest blocks between two snapshots. Nodes that agree on it can share a download.
     pub snapshot_interval: u64,
+    /// Whether a validator may begin from genesis without [`Node::consent_to_begin`].
+    pub may_begin: bool,
 }
 
 #[derive(Clone)]
@@ -47,6 +49,7 @@ pub struct Node {
     pub tip: Watch<Option<Arc<Tip>>>,
     pub stages: Stages,
     ordering: Ordering,
+    may_begin: Watch<bool>,
     has_joined: Watch<bool>,
     is_behind: Watch<bool>,
     news: Arc<Mutex<Option<News>>>,
@@ -102,11 +105,20 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         execution,
         metrics,
         finalized: Watch::default(),
+        conflict: Watch::default(),
     };
+    // What the disk proves has to be known before this node testifies, or asks others to.
+    let proofs = [ordering.own_finality(Height(u64::MAX)).await, snapshots.newest_finality()];
+    for proof in proofs.iter().flatten().filter(|proof| proof.verify(&network).is_ok()) {
+        ordering.witness.saw(&proof.finalization);
+        network.decode_finalization(&proof.finalization).iter().for_each(|it| ordering.learn(it));
+    }
+    ordering.recall_conflict(&context).await;
 
     let (committed, commits) = mpsc::channel(limits::COMMITS_QUEUED);
     let committer = Committer::new(ordering.clone(), live_ids.clone(), committed);
     let (is_informed, has_joined) = (Watch::default(), Watch::default());
+    let may_begin = Watch::new(setup.may_begin);
     let catch_up = CatchUp::new(ordering.clone(), committer, snapshots.clone(), &setup);
     let upkeep = Upkeep::new(ordering.clone(), snapshots.clone(), &setup);
     let signer = network.vote_signer(&setup.secret);
@@ -115,6 +127,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         tip: ordering.execution.tip(),
         stages: ordering.metrics.stages.clone(),
         news: Arc::new(Mutex::new(Some(News { commits, refused }))),
+        may_begin: may_begin.clone(),
         has_joined: has_joined.clone(),
         is_behind: catch_up.is_behind(),
         ordering: ordering.clone(),
@@ -128,7 +141,11 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     host.spawn("catch_up", catch_up.run(is_informed.clone()));
     host.spawn("snapshot_and_prune", upkeep.clone().snapshot_and_prune(settlements));
     host.spawn("backfill", upkeep.backfill());
-    host.spawn("join", join(context, ordering, journal, signer, is_informed, has_joined));
+    host.spawn("compare_chains", ordering.clone().compare_chains());
+    host.spawn(
+        "join",
+        join(context, ordering, journal, signer, may_begin, is_informed, has_joined),
+    );
     host.spawn("show_voting", node.clone().show_voting());
     node
 }
@@ -151,7 +168,22 @@ impl Node {
 
     /// An answer from this height or later is fresh for a read that began before the call.
     pub async fn fresh_height(&self) -> Option<Height> {
-        self.ordering.freshness.height().await
+        self.ordering.freshness.height().await.filter(|_| !self.is_halted())
+    }
+
+    /// Whether the node has met a conflicting chain. If so it only serves the blocks that it has.
+    pub fn is_halted(&self) -> bool {
+        self.ordering.is_halted()
+    }
+
+    /// Whether this is a validator that knows of no block, and has no consent to make the first.
+    pub fn waits_to_begin(&self) -> bool {
+        self.validator.is_some() && !self.may_begin.get() && self.ordering.finalized_view() == 0
+    }
+
+    /// Lets the validator begin from genesis, unless some node proves that the chain has begun.
+    pub fn consent_to_begin(&self) {
+        self.may_begin.set(true);
     }
 
     /// Stops the node voting and answering until it has rebuilt its state.
@@ -174,6 +206,13 @@ impl Node {
         });
         let (history, backlog, voting) = (self.store.history(), self.backlog(), self.is_voting());
         let activity = match condition {
+            _ if self.is_halted() => "halted".into(),
+            _ if self.waits_to_begin() => {
+                "waiting for `tollway begin`, or to hear of a block".into()
+            }
+            Condition::Recovering(_) if self.lacks_witnesses() => {
+                "waiting for validators that remember the views in which it may have voted".into()
+            }
             Condition::Recovering(activity) => activity,
             Condition::Diverged(_) => "diverged".into(),
             Condition::Current if voting => "voting".into(),
@@ -203,6 +242,7 @@ impl Node {
             earliest_height: history.map(|kept| *kept.start()),
             voting,
             activity,
+            conflicting_chain: self.is_halted(),
             time_ms: now,
             pending: 0,
             backlog: backlog.all,
@@ -211,11 +251,23 @@ impl Node {
         }
     }
 
+    /// Whether a validator that has lost votes has every block that it knows of, and so is kept from
+    /// being current only by the fence.
+    fn lacks_witnesses(&self) -> bool {
+        let Ordering { execution, witness, .. } = &self.ordering;
+        let view = self.ordering.finalized_view();
+        let reached = execution.read(|chain| chain.ordered().map(|header| header.view));
+        self.validator.is_some() && witness.is_forgetful() && view > 0 && reached >= Some(view)
+    }
+
     /// Whether it could vouch for a block proposed now, give or take one still executing.
     fn is_voting(&self) -> bool {
         let k = self.network.rules().k;
         let keeps_up = |chain: &Chain| chain.is_current() && chain.lag() <= k.max(1);
-        self.has_joined.get() && !self.is_behind.get() && self.ordering.execution.read(keeps_up)
+        self.has_joined.get()
+            && !self.is_halted()
+            && !self.is_behind.get()
+            && self.ordering.execution.read(keeps_up)
     }
 
     async fn show_voting(self) {

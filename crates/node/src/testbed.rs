@@ -91,6 +91,24 @@ impl Testbed {
         me: PeerId,
         script: impl Fn(PeerId, Request) -> Answer + Send + Sync + 'static,
     ) -> Peers {
+        self.connect(me, me.index() == self.signers.len(), script)
+    }
+
+    /// With a follower, numbered after the validators.
+    pub fn peers_with_follower<Answer: Future<Output = Option<Response>> + Send + 'static>(
+        &self,
+        me: PeerId,
+        script: impl Fn(PeerId, Request) -> Answer + Send + Sync + 'static,
+    ) -> Peers {
+        self.connect(me, true, script)
+    }
+
+    fn connect<Answer: Future<Output = Option<Response>> + Send + 'static>(
+        &self,
+        me: PeerId,
+        has_follower: bool,
+        script: impl Fn(PeerId, Request) -> Answer + Send + Sync + 'static,
+    ) -> Peers {
         let (responses, inbox) = mpsc::unbounded();
         let mut inboxes = Channel::ALL.map(|_| stream::pending().boxed());
         inboxes[Channel::Responses as usize] = inbox.boxed();
@@ -101,7 +119,7 @@ impl Testbed {
             requests: self.requests.clone(),
         });
         let follower = ValidatorSecret::from_seed([u8::MAX; 32]).identity.public();
-        let followers = (me.index() == self.signers.len()).then_some(follower);
+        let followers = has_follower.then_some(follower);
         let directory = Directory::new(&self.network, followers.as_slice()).unwrap();
         Peers::start(self.host.clone(), Link { directory, outbox, inboxes }, me, self.signers.len())
     }
@@ -136,6 +154,12 @@ impl Testbed {
         let votes: Vec<_> = voters.iter().map(|&voter| self.nullify(voter, view)).collect();
         let keys = self.network.vote_verifier();
         Nullification::from_nullifies(keys, non_empty![@votes.iter()], &Sequential).unwrap()
+    }
+
+    pub fn finalization_by(&self, voters: &[usize], view: u64) -> EngineFinalization {
+        let votes: Vec<_> = voters.iter().map(|&voter| self.finalize(voter, view)).collect();
+        let keys = self.network.vote_verifier();
+        EngineFinalization::from_finalizes(keys, non_empty![@votes.iter()], &Sequential).unwrap()
     }
 
     /// Signed by the last validators, and so not by [`ME`].

@@ -1,7 +1,8 @@
 //! A real network, in which no secret leaves the machine that made it.
 //!
 //! Each operator runs `keygen` and publishes the card that it writes. Anyone assembles `genesis`
-//! from the cards and the first accounts. Each operator then runs `join` with a copy of the result.
+//! from the cards and the first accounts. Each operator then runs `join` with a copy of the result,
+//! starts its node, and runs `begin`.
 
 use std::{
     fmt,
@@ -14,7 +15,9 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tollway_node::process::{Address, Config, Folder, Peer, read_json, secret_file};
+use tollway_node::process::{
+    Address, Config, Folder, Peer, consent_to_begin, read_json, secret_file,
+};
 use tollway_protocol::{Amount, Hash, Network, PublicKey, Validator, ValidatorSecret};
 
 use super::{Accounts, found, is_vacant, node_folder, rules::RuleOptions};
@@ -72,6 +75,18 @@ pub struct JoinOptions {
     /// Where to listen for clients.
     #[arg(long, default_value = "127.0.0.1:9001")]
     api: SocketAddr,
+}
+
+#[derive(Args)]
+pub struct BeginOptions {
+    /// The folder of the validator, which must be running.
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+#[derive(Serialize)]
+pub struct Consent {
+    dir: PathBuf,
 }
 
 /// What operators compare, by some other channel, before they start.
@@ -140,6 +155,11 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
     Ok(Agreement::of(&network))
 }
 
+pub fn begin(options: &BeginOptions) -> Result<Consent> {
+    consent_to_begin(&options.dir)?;
+    Ok(Consent { dir: options.dir.clone() })
+}
+
 fn read_accounts(path: &Path) -> Result<Accounts> {
     #[derive(Deserialize)]
     struct Row {
@@ -179,6 +199,17 @@ impl fmt::Display for Card {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (identity, key_file) = (self.keys.identity, node_folder::KEY_FILE);
         write!(formatter, "Made node {identity}.\nPublish {CARD_FILE}, and keep {key_file} secret.")
+    }
+}
+
+impl fmt::Display for Consent {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "The validator in {} may begin from genesis, until it is next restarted.\n\
+             The chain begins once more than two thirds may, unless a node shows that it has begun.",
+            self.dir.display()
+        )
     }
 }
 

@@ -110,6 +110,7 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
         let listen = SocketAddr::new(interface(address, is_local), address.port());
         let api = SocketAddr::new(listen.ip(), address.port() + 1);
         let config = Config {
+            test_network: true,
             history: options.history(node),
             followers: followers.clone(),
             ..node_folder::config("..".into(), listen, api, validators.clone())

@@ -28,6 +28,7 @@ pub fn config(
         key: KEY_FILE.into(),
         listen,
         threads: None,
+        test_network: false,
         api: Api { listen: api, tls: None },
         history: History::default(),
         validators,

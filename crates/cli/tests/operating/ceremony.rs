@@ -1,13 +1,16 @@
-use std::{fs, path::Path, sync::Arc};
+use std::{fs, ops::Range, path::Path, process::Command, sync::Arc, time::Duration};
 
 use serde_json::Value;
-use tempfile::tempdir;
+use tempfile::{TempDir, tempdir};
 use tollway_client::{Client, Outcome};
 use tollway_node::process::Folder;
 use tollway_protocol::{AccountId, Amount, Payee, SecretKey};
-use tollway_rig::local::{PATIENCE, Ports, Process};
+use tollway_rig::{
+    local::{PATIENCE, Ports, Process},
+    probe::Probe,
+};
 
-use crate::program::{fail, succeed, tollway};
+use crate::program::{eventually, fail, succeed, tollway};
 
 const GENESIS: &str = "genesis --dir public --name trial --accounts accounts.csv --burn-us 0 \
     --block-interval-ms 100 0/card.json 1/card.json 2/card.json 3/card.json";
@@ -23,34 +26,120 @@ fn prepare(root: &Path, first_port: usize, holder: &SecretKey) {
         .unwrap();
 }
 
-#[tokio::test]
-async fn operators_who_share_no_secret_run_a_network_that_certifies_a_payment() {
-    let (root, ports, holder) =
-        (tempdir().unwrap(), Ports::claim(4).unwrap(), SecretKey::generate());
-    let root = root.path();
-    prepare(root, ports.first(), &holder);
-    let agreed = succeed(root, GENESIS);
-    let (mut apis, mut nodes) = (Vec::new(), Vec::new());
-    for operator in 0..4 {
-        let api = format!("127.0.0.1:{}", ports.first() + 2 * operator + 1);
-        assert_eq!(
-            succeed(root, &format!("join --dir {operator} --network public --api {api}")),
-            agreed
-        );
-        let node = tollway(root, &format!("node --dir {operator} --threads 2"));
-        nodes.push(Process::spawn(node, &root.join(format!("{operator}.log"))).unwrap());
-        apis.push(format!("http://{api}"));
+/// A real network's four validators, always started with the same command.
+struct Operators {
+    root: TempDir,
+    holder: SecretKey,
+    apis: Vec<String>,
+    nodes: Vec<Process>,
+    _ports: Ports,
+}
+
+impl Operators {
+    fn join() -> Self {
+        let (root, ports, holder) =
+            (tempdir().unwrap(), Ports::claim(4).unwrap(), SecretKey::generate());
+        prepare(root.path(), ports.first(), &holder);
+        let agreed = succeed(root.path(), GENESIS);
+        let join = |operator: usize| {
+            let api = format!("127.0.0.1:{}", ports.first() + 2 * operator + 1);
+            let join = format!("join --dir {operator} --network public --api {api}");
+            assert_eq!(succeed(root.path(), &join), agreed);
+            format!("http://{api}")
+        };
+        Self { apis: (0..4).map(join).collect(), root, holder, nodes: Vec::new(), _ports: ports }
     }
 
-    let network = Arc::new(Folder::new(root.join("public")).network().unwrap());
-    let client = Client::new(network.clone(), apis).unwrap();
-    let signed = client
-        .terms(AccountId(1), Payee::Account(AccountId(0)), Amount(99))
-        .sign(&network, &holder);
-    let outcome = client.deliver(&[signed], PATIENCE).await.remove(0);
-    let Outcome::Certified { position, .. } = outcome else { panic!("it ended as {outcome:?}") };
-    let account = client.balance(AccountId(1), Some(position.height), PATIENCE).await.unwrap();
-    assert_eq!(account.balance, Amount(400));
+    fn start(&mut self) {
+        let root = self.root.path();
+        let start = |operator| {
+            let node = tollway(root, &format!("node --dir {operator} --threads 2"));
+            Process::spawn(node, &root.join(format!("{operator}.log"))).unwrap()
+        };
+        self.nodes = (0..4).map(start).collect();
+    }
+
+    fn begin(&self, operators: Range<usize>) {
+        for operator in operators {
+            succeed(self.root.path(), &format!("begin --dir {operator}"));
+        }
+    }
+
+    /// Pays 99 and the fee, and returns what is left.
+    async fn pay(&self) -> Amount {
+        let network = Arc::new(Folder::new(self.root.path().join("public")).network().unwrap());
+        let client = Client::new(network.clone(), &self.apis).unwrap();
+        let terms = client.terms(AccountId(1), Payee::Account(AccountId(0)), Amount(99));
+        let outcome =
+            client.deliver(&[terms.sign(&network, &self.holder)], PATIENCE).await.remove(0);
+        let Outcome::Certified { position, .. } = outcome else {
+            panic!("it ended as {outcome:?}")
+        };
+        client.balance(AccountId(1), Some(position.height), PATIENCE).await.unwrap().balance
+    }
+
+    async fn all_vote(&self) {
+        for probe in self.apis.iter().map(|api| Probe::new(api)) {
+            let votes = async || probe.status().await.ok().filter(|status| status.voting);
+            eventually("the validator votes", votes).await;
+        }
+    }
+
+    /// Watches for several times as long as a network takes to begin.
+    async fn all_wait_to_begin(&self) {
+        let probes: Vec<_> = self.apis.iter().map(|api| Probe::new(api)).collect();
+        for _ in 0..30 {
+            for probe in &probes {
+                let status = async || probe.json::<Value>("/v1/status").await.ok();
+                let status = eventually("the node is up", status).await;
+                assert!(status["activity"].as_str().unwrap().contains("tollway begin"), "{status}");
+                assert_eq!(status["ordered_height"], 0);
+                let balance = probe.request("/v1/accounts/1").send().await.unwrap();
+                assert_eq!(balance.status(), 503);
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    fn each_data_folder(&self, script: &str) {
+        for operator in 0..4 {
+            let mut shell = Command::new("sh");
+            shell.current_dir(self.root.path().join(operator.to_string())).args(["-ec", script]);
+            assert!(shell.status().unwrap().success());
+        }
+    }
+}
+
+#[tokio::test]
+async fn operators_who_share_no_secret_run_a_network_that_certifies_a_payment() {
+    let mut operators = Operators::join();
+    operators.start();
+    operators.begin(0..3);
+    assert_eq!(operators.pay().await, Amount(400));
+    operators.all_vote().await;
+    fail(operators.root.path(), "begin --dir 3", "is waiting to begin");
+
+    operators.nodes.clear();
+    operators.start();
+    assert_eq!(operators.pay().await, Amount(300));
+}
+
+#[tokio::test]
+async fn no_restart_begins_a_real_network_again() {
+    let mut operators = Operators::join();
+    operators.start();
+    operators.all_wait_to_begin().await;
+    // The worst moment for a copy: the operator's consent is in the folder, and not yet taken.
+    operators.each_data_folder("cp -a data early; mv early/waiting-to-begin early/begin");
+    operators.begin(0..4);
+    assert_eq!(operators.pay().await, Amount(400));
+
+    for loss in ["rm -r data", "rm -r data; mv early data"] {
+        operators.nodes.clear();
+        operators.each_data_folder(loss);
+        operators.start();
+        operators.all_wait_to_begin().await;
+    }
 }
 
 #[test]

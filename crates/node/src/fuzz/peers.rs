@@ -60,6 +60,7 @@ fn requests() {
         Request::Headers { top: Height(9), count: 3 },
         Request::Testimony,
         Request::Vouched,
+        Request::Compare(Box::new(Samples::new().finality)),
         Request::Snapshot(SnapshotRequest::Offers),
         Request::Snapshot(SnapshotRequest::Chunk { height: Height(9), number: 1 }),
     ];
@@ -75,8 +76,13 @@ fn responses() {
         Response::Outline(block.outline().clone()),
         Response::Batches(vec![bytes.clone(), Bytes::new()]),
         Response::Headers(vec![(block.header().clone(), tip.clone())]),
-        Response::Testimony(Testimony { is_forgetful: false, tip, exhibits: vec![bytes.clone()] }),
+        Response::Testimony(Testimony {
+            tip,
+            exhibits: vec![bytes.clone()],
+            ..Testimony::default()
+        }),
         Response::Vouched(Height(9)),
+        Response::Compared(Box::new(finality.clone())),
         Response::Offers(vec![finality]),
         Response::Chunk(bytes),
     ];

@@ -109,7 +109,11 @@ impl Gateway {
     pub(super) fn current_tip(&self) -> Option<Arc<Tip>> {
         let now = self.node.host.now();
         let silence_max = CHAIN_SILENCE_MAX + self.rules().block_interval();
-        self.node.tip.get().filter(|tip| now.since(tip.ordered.time) <= silence_max)
+        self.node
+            .tip
+            .get()
+            .filter(|_| !self.node.is_halted())
+            .filter(|tip| now.since(tip.ordered.time) <= silence_max)
     }
 
     /// The earliest time that the next block is likely to have.

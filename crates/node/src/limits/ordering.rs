@@ -59,6 +59,13 @@ pub const FENCE_ROUND: Duration = Duration::from_millis(200);
 /// How many more rounds it listens once it has heard enough, but not everyone.
 pub const FENCE_SPARE_ROUNDS: u32 = 2;
 
+/// The same while the chain is not running. The silent may be all that remember it, and this is
+/// time enough for a node that is up to dial again.
+pub const FENCE_SPARE_ROUNDS_STOPPED: u32 = 10;
+
+/// How often a node compares its chain with a peer's, and how long the peer has to answer.
+pub const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
+
 /// How many rounds pass between two log lines that say it is still waiting.
 pub const FENCE_ROUNDS_A_LOG: u64 = 25;
 

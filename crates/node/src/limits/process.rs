@@ -46,6 +46,10 @@ pub const PEER_BAN: Duration = Duration::from_secs(5);
 /// How long a starting node waits for a dying one to let go of its folder and ports.
 pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// How often a node and `tollway begin` look for each other's word, and how long the command waits.
+pub const BEGIN_POLL: Duration = Duration::from_millis(50);
+pub const BEGIN_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// How long tasks have to wind down once the node is told to stop.
 pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 

@@ -70,7 +70,8 @@ impl Committer {
     /// The header that `target` finalizes.
     pub async fn top(&self, target: Finalized) -> Result<Lineage, Missing> {
         let outline = self.ordering.spread.outline(target.hash, Need::Proposal { leader: None });
-        Ok(vec![(outline.await.ok_or(Missing)?.header, Some(target.finalization))])
+        let lineage = vec![(outline.await.ok_or(Missing)?.header, Some(target.finalization))];
+        self.ordering.fits_own_chain(&lineage).await.then_some(lineage).ok_or(Missing)
     }
 
     /// Extends `lineage` down over every block that is needed: to execute it, to start from it, or
@@ -96,6 +97,7 @@ impl Committer {
     /// Commits a traced lineage, as fast as execution follows. Stops early on a divergence.
     pub async fn commit(&mut self, lineage: Lineage) -> Result<(), Missing> {
         let ordering = self.ordering.clone();
+        ordering.fits_own_chain(&lineage).await.then_some(()).ok_or(Missing)?;
         let top = lineage[0].0.height;
         let blocks = (0..lineage.len()).rev().map(|place| {
             let need = if place == 0 { Need::Proposal { leader: None } } else { Need::History };

@@ -9,7 +9,7 @@ use crate::{
     spread::Need,
 };
 
-/// No peer could supply something, perhaps because all have pruned it.
+/// No peer could supply something that fits this node's chain, perhaps because all have pruned it.
 pub struct Missing;
 
 /// Consecutive committed headers, the highest first, each with its own finalization if it is known.

@@ -16,6 +16,7 @@
 
 mod allowances;
 mod commit;
+mod conflict;
 mod engine;
 pub mod fence;
 mod fill;
@@ -28,7 +29,7 @@ mod verify;
 
 use std::sync::Arc;
 
-use tollway_protocol::{EngineFinalization, Finalization, Hash, Network};
+use tollway_protocol::{EngineFinalization, Finalization, Hash, Height, Network};
 
 pub use self::{
     commit::{Commit, Committer},
@@ -57,6 +58,13 @@ pub struct Finalized {
     pub finalization: Finalization,
 }
 
+impl From<&EngineFinalization> for Finalized {
+    fn from(finalization: &EngineFinalization) -> Self {
+        let view = finalization.proposal.round.view().get();
+        Self { view, hash: finalization.proposal.payload.into(), finalization: finalization.into() }
+    }
+}
+
 #[derive(Clone)]
 pub struct Ordering {
     pub host: Host,
@@ -71,6 +79,8 @@ pub struct Ordering {
     pub metrics: Metrics,
     /// The latest that this node knows.
     pub finalized: Watch<Option<Finalized>>,
+    /// Set once the node has halted, to a height at or above which another chain conflicts with its own.
+    pub conflict: Watch<Option<Height>>,
 }
 
 impl Ordering {
@@ -79,9 +89,8 @@ impl Ordering {
         let view = finalization.proposal.round.view().get();
         self.spread.enter(view + 1);
         self.finalized.update(|latest| {
-            if latest.as_ref().is_none_or(|latest| latest.view < view) {
-                let hash = finalization.proposal.payload.into();
-                *latest = Some(Finalized { view, hash, finalization: finalization.into() });
+            if latest.as_ref().is_none_or(|latest| latest.view < view) && !self.is_halted() {
+                *latest = Some(finalization.into());
             }
         });
     }

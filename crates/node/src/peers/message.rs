@@ -29,6 +29,8 @@ pub enum Request {
     /// The height above which the peer has voted to finalize nothing.
     Vouched,
     Snapshot(SnapshotRequest),
+    /// One of the asker's committed blocks, for the peer to hold against its own chain.
+    Compare(Box<Finality>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -44,6 +46,8 @@ pub enum Response {
     /// For each snapshot that the peer has, oldest first, the block that carries its state.
     Offers(Vec<Finality>),
     Chunk(Bytes),
+    /// The peer's committed block at or just below the height shown, or failing that its highest.
+    Compared(Box<Finality>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -54,11 +58,13 @@ pub enum SnapshotRequest {
     Chunk { height: Height, number: u32 },
 }
 
-/// What a validator knows of the votes so far, for one that may have forgotten its own.
+/// What a node knows of the votes so far, for a validator that may have forgotten its own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Testimony {
     /// The witness lost its own journal, and may once have known more than it shows.
     pub is_forgetful: bool,
+    /// The witness has passed its own fence since it last started.
+    pub is_voting: bool,
     /// The highest finalization that it knows.
     pub tip: Option<Finalization>,
     /// Votes and certificates, in the encoding of the engine's journal.

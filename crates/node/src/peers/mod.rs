@@ -91,10 +91,15 @@ impl Peers {
         (0..self.0.validators as u16).map(PeerId)
     }
 
+    /// Every other node, followers included.
+    pub fn others(&self) -> impl Iterator<Item = PeerId> + use<> {
+        let me = self.me();
+        (0..self.0.last_heard_ms.len() as u16).map(PeerId).filter(move |&peer| peer != me)
+    }
+
     /// Every other node, followers included: in random order, but the silent and the slow last.
     pub fn shuffled(&self) -> Vec<PeerId> {
-        let all = (0..self.0.last_heard_ms.len() as u16).map(PeerId);
-        let mut others: Vec<_> = all.filter(|&peer| peer != self.me()).collect();
+        let mut others: Vec<_> = self.others().collect();
         let (host, stalled_at) = (&self.0.host, self.0.stalled_at.lock());
         let now = host.now();
         let stalls = |peer: PeerId| {

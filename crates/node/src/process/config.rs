@@ -25,6 +25,8 @@ pub struct Config {
     pub key: PathBuf,
     pub listen: SocketAddr,
     pub threads: Option<NonZeroUsize>,
+    #[serde(default)]
+    pub test_network: bool,
     pub api: Api,
     #[serde(default)]
     pub history: History,
@@ -172,6 +174,7 @@ impl fmt::Display for Config {
             key = quoted(&self.key),
             listen = self.listen,
             threads = threads,
+            test_network = self.test_network,
             api = self.api.listen,
             tls = tls,
             retention = self.history.retention,

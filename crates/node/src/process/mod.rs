@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_macros, reason = "never simulated")]
 
 mod address;
+mod begin;
 mod claim;
 mod config;
 mod folder;
@@ -27,6 +28,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tollway_protocol::ValidatorSecret;
 
 pub use address::Address;
+pub use begin::consent_to_begin;
 pub use config::{Api, Config, Follower, History, Peer, Retention, TlsFiles};
 pub use folder::{Cluster, ClusterNode, Folder, read_json};
 pub use stop::StopSignals;
@@ -72,6 +74,7 @@ pub fn run(
     let tls = tls.transpose().context("cannot use `api.tls`")?;
     let data = dir.join("data");
     let _lock = claim::folder(&data)?;
+    begin::forget(&data)?;
     // The transport binds its own port, and can only panic if that fails.
     drop(claim::port(config.listen, "listen")?);
     let api = claim::port(config.api.listen, "api.listen")?;
@@ -102,6 +105,7 @@ pub fn run(
             let link = wrap_link(link, &host, &setup);
             let network = setup.network.id();
             let node = crate::start(context.child("node"), host.clone(), link, setup).await;
+            host.spawn("begin", begin::ask(node.clone(), data.clone()));
             host.collect(vitals::Membership(node.clone()));
             let statements = config.history.statements.then(|| data.join("statements"));
             let router = wrap_router(router(node.clone(), statements), &node);
@@ -151,6 +155,7 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
         },
         snapshot_interval: (snapshot_interval.as_millis() as u64)
             .div_ceil(network.rules().block_interval_ms),
+        may_begin: config.test_network,
         network,
     })
 }

@@ -143,6 +143,9 @@ impl CatchUp {
 
     /// Whether the chain now starts from a peer's snapshot.
     async fn fetch_snapshot(&mut self, above: Height) -> bool {
+        if self.ordering.is_halted() {
+            return false;
+        }
         let report = |FetchProgress { height, chunks_done, chunks }| {
             self.note(format!(
                 "fetching the snapshot of block {height}: {chunks_done} of {chunks}"
@@ -153,6 +156,9 @@ impl CatchUp {
         else {
             return false;
         };
+        if !self.ordering.may_skip_to(&carrier).await {
+            return false;
+        }
         self.ordering.metrics.event("snapshot_fetched");
         self.restart_from(state.clone(), Some(&carrier));
         self.has_just_fetched = true;

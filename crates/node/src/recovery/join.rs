@@ -12,12 +12,13 @@ use crate::{
 };
 
 /// Sets `is_informed` once the node knows where the chain is, and `has_joined` once it votes.
-/// A follower, which has no `signer`, only ever listens.
+/// A follower, which has no `signer`, only ever listens. A conflicting chain ends both.
 pub async fn join(
     context: impl Runtime,
     ordering: Ordering,
     journal: Journal,
     signer: Option<VoteScheme>,
+    may_begin: Watch<bool>,
     is_informed: Watch<bool>,
     has_joined: Watch<bool>,
 ) {
@@ -32,8 +33,11 @@ pub async fn join(
         if let Some(finalization) = journal.finalization() {
             ordering.learn(finalization);
         }
-        let clearance =
-            fence::clear(context.child("fence"), &journal, witness, host, peers, network).await;
+        let context = context.child("fence");
+        let clearance = select! {
+            clearance = fence::clear(context, &journal, witness, host, peers, network, &may_begin) => clearance,
+            never = follow_witness(&ordering) => never,
+        };
         let tip = witness.testify(peers.me()).tip;
         if let Some(tip) = tip.and_then(|tip| network.decode_finalization(&tip).ok()) {
             ordering.learn(&tip);
@@ -60,14 +64,32 @@ pub async fn join(
         ordering.freshness.open(vouched);
         signer
     };
+    let halted = || async {
+        ordering.conflict.until(Option::is_some).await;
+        has_joined.set(false);
+        is_informed.set(true);
+    };
     let signer = select! {
+        _ = halted() => return,
         signer = ready => signer,
         _ = overhear(&ordering, &mut certificates) => return,
     };
 
     tracing::info!(after_view = ordering.finalized_view(), "voting");
-    let engine = ordering.start_engine(context.child("engine"), signer, certificates);
+    let mut engine = ordering.start_engine(context.child("engine"), signer, certificates);
     has_joined.set(true);
-    let _ = engine.await;
-    host.fail("the consensus engine stopped");
+    select! {
+        _ = halted() => engine.abort(),
+        _ = &mut engine => host.fail("the consensus engine stopped"),
+    }
+}
+
+/// A validator copies the blocks that it hears of, even if too few testify for it ever to vote.
+async fn follow_witness<Never>(ordering: &Ordering) -> Never {
+    let mut view = 0;
+    loop {
+        let finalization = ordering.witness.finalization_after(view).await;
+        view = Finalized::from(&finalization).view;
+        ordering.learn(&finalization);
+    }
 }

@@ -12,7 +12,7 @@ use super::Snapshots;
 use crate::{
     limits,
     ordering::Ordering,
-    peers::{Channel, Numbered, PeerId, Request, Response},
+    peers::{Channel, Numbered, PeerId, Request, Response, Testimony},
 };
 
 pub async fn serve(ordering: Ordering, snapshots: Snapshots) {
@@ -40,8 +40,10 @@ pub async fn serve(ordering: Ordering, snapshots: Snapshots) {
                     continue;
                 }
                 *last = now;
-                Response::Testimony(witness.testify(peer))
+                let is_voting = freshness.answer().is_some();
+                Response::Testimony(Testimony { is_voting, ..witness.testify(peer) })
             }
+            Request::Vouched if ordering.is_halted() => Response::Nothing,
             Request::Vouched => freshness.answer().map_or(Response::Nothing, Response::Vouched),
             body => match queues[peer.index()].try_send(Numbered { number, body }) {
                 Ok(()) => continue,
@@ -83,6 +85,10 @@ impl Server {
             }
             Request::Headers { top, count } => Some(self.headers(top, count).await),
             Request::Snapshot(request) => Some(self.snapshots.serve(request).await),
+            Request::Compare(theirs) => {
+                let ours = self.ordering.answer_comparison(peer, *theirs).await?;
+                Some(Response::Compared(Box::new(ours)))
+            }
             Request::Testimony | Request::Vouched => None,
         }
     }

@@ -101,6 +101,8 @@ impl Upkeep {
     async fn fill_below(&self, lowest: &Header) -> Option<()> {
         let Ordering { host, store, spread, .. } = &self.ordering;
         for (header, finalization) in self.ordering.ancestors(lowest).await.ok()? {
+            let proven = [(header.clone(), finalization.clone())];
+            self.ordering.fits_own_chain(&proven).await.then_some(())?;
             store.put(spread.block(header.hash(), Need::History).await?).await;
             store.commit(&header, finalization).await;
             let bytes = f64::from(header.transfers) * TRANSFER_BYTES_MAX as f64;

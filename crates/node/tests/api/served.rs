@@ -116,6 +116,7 @@ fn setup(rules: Rules, validators: u16) -> Setup {
         genesis_balances: encode(&balances).into(),
         retention: None,
         snapshot_interval: 32,
+        may_begin: true,
     }
 }
 

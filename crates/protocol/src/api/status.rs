@@ -23,6 +23,8 @@ pub struct Status {
     pub voting: bool,
     /// What it is doing, in a few words.
     pub activity: String,
+    /// Whether it has met a chain that conflicts with its own, and has halted.
+    pub conflicting_chain: bool,
     /// Its clock.
     pub time_ms: Timestamp,
     /// Transfers that it accepted, and that are not yet ordered or expired.

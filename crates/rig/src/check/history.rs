@@ -130,7 +130,7 @@ pub enum Heard {
     Lacks(Height),
     /// The client could tell by itself that the answer was false.
     Nonsense(String),
-    /// The node's process ended though nobody ended it.
+    /// The node's process ended though nobody ended it, or it halted for good.
     Stopped(String),
 }
 
@@ -236,6 +236,9 @@ pub fn contents_hash(transfers: &[SignedTransfer]) -> Hash {
 
 impl From<&api::Status> for Heard {
     fn from(status: &api::Status) -> Self {
+        if status.conflicting_chain {
+            return Self::Stopped("it has met a conflicting chain".into());
+        }
         let (ordered, executed) = (status.ordered_height, status.executed_height);
         Self::Status { ordered, executed, is_voting: status.voting }
     }

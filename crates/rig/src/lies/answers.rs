@@ -46,6 +46,10 @@ fn falsify(liar: &Liar, response: &mut Response) {
             Some((header, _)) => header.parent = Hash(liar.noise()),
             None => {}
         },
+        // Were it believed, the asker would take it for a block of another chain, and halt.
+        Response::Compared(proof) if liar.tells(Lie::FalseHistory) => {
+            proof.header.entries_root = Hash(liar.noise());
+        }
         // The true offers draw requests for chunks, and the false ones rank above them.
         Response::Offers(offers) if liar.tells(Lie::FalseSnapshots) => {
             if let Some(mut offer) = offers.last().cloned() {

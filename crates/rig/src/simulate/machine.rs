@@ -140,6 +140,7 @@ async fn run_node(
         genesis_balances: world.genesis_balances.clone(),
         retention: world.plan.retention,
         snapshot_interval: world.plan.snapshot_interval,
+        may_begin: true,
     };
     if world.plan.liars.contains(&peer.index()) {
         let allies = world.plan.liars.iter().map(|&liar| liar as u16).collect();

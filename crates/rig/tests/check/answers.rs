@@ -1,4 +1,4 @@
-use tollway_protocol::{AccountId, Amount, Code, Hash, Height, SignedTransfer};
+use tollway_protocol::{AccountId, Amount, Code, Hash, Height, SignedTransfer, api};
 use tollway_rig::check::{Heard, Progress, Promise, Promise::*, Sent, Ticket};
 
 use crate::story::{SECOND, Story, position};
@@ -24,6 +24,16 @@ fn status(ordered: u64, executed: u64, is_voting: bool) -> Heard {
     Heard::Status { ordered: Height(ordered), executed: Height(executed), is_voting }
 }
 
+/// What the checker takes from a node's own account of itself.
+fn told_status(conflicting_chain: bool) -> Heard {
+    let status = serde_json::json!({
+        "network": Hash::ZERO, "ordered_height": 20, "executed_height": 20, "settled_height": 17,
+        "voting": false, "activity": "", "conflicting_chain": conflicting_chain, "time_ms": 0,
+        "pending": 0, "backlog": 0, "budget": 0, "peers": [],
+    });
+    Heard::from(&serde_json::from_value::<api::Status>(status).unwrap())
+}
+
 #[test]
 fn each_false_answer_breaks_its_promise_unless_a_liar_gave_it() {
     let states = story().0.states;
@@ -42,6 +52,8 @@ fn each_false_answer_breaks_its_promise_unless_a_liar_gave_it() {
         |fee| Progress::Executed { position: position(5, 0), fee: Amount(fee), opened: None };
     let state = |balances_root| Heard::State { summary: states[5], balances_root };
     let table: Vec<(Heard, &[Promise])> = vec![
+        (told_status(false), &[]),
+        (told_status(true), &[Convergence]),
         (balance(69, 5, true), &[]),
         (balance(100, 5, false), &[Truth]),
         (balance(69, 18, true), &[Truth]),

@@ -10,5 +10,6 @@ mod history;
 mod keys;
 mod reads;
 mod restarts;
+mod second_chain;
 mod traffic;
 mod trial;

@@ -5,6 +5,7 @@ use commonware_consensus::{Viewable, simplex::types::Vote};
 use commonware_cryptography::certificate::Verifier;
 use commonware_runtime::{Blob, ReadOptions, Storage, WriteOptions};
 use commonware_storage::journal::segmented::variable;
+use futures::{FutureExt, future::BoxFuture};
 
 use super::{
     evidence::{Activity, Artifact},
@@ -53,14 +54,16 @@ impl Testbed {
             .peers(move |peer, _| ready(said[peer.index() - 1].clone().map(Response::Testimony)));
         let journal = self.journal().await;
         let witness = Witness::new(self.network.clone(), &journal);
-        let cleared = clear(self.context(), &journal, &witness, &self.host, &peers, &self.network);
+        let (host, may_begin) = (&self.host, &Watch::new(true));
+        let cleared =
+            clear(self.context(), &journal, &witness, host, &peers, &self.network, may_begin);
         Some(self.host.timeout(Duration::from_secs(10), cleared).await?.floor_view)
     }
 }
 
 fn shows(exhibits: &[Artifact]) -> Option<Testimony> {
     let exhibits = exhibits.iter().map(Encode::encode).collect();
-    Some(Testimony { is_forgetful: false, tip: None, exhibits })
+    Some(Testimony { exhibits, ..Testimony::default() })
 }
 
 fn forgetful() -> Option<Testimony> {
@@ -74,6 +77,121 @@ fn a_new_network_starts_once_a_quorum_is_up() {
         assert_eq!(bed.floor([forgetful(), forgetful(), None]).await, Some(0));
         let voted = shows(&[Artifact::Nullify(bed.nullify(0, 1))]);
         assert_eq!(bed.floor([forgetful(), voted, None]).await, Some(0));
+    });
+}
+
+/// What validators 1, 2 and 3 and a follower say, which a test may change.
+type Said = Watch<[Option<Testimony>; 4]>;
+
+/// Runs this node's fence beside `test`, which can wait for its floor.
+async fn beside_fence(
+    bed: &Testbed,
+    said: &Said,
+    may_begin: &Watch<bool>,
+    test: impl AsyncFnOnce(&Witness, &mut dyn FnMut() -> BoxFuture<'static, Option<u64>>),
+) {
+    let said = said.clone();
+    let peers = bed.peers_with_follower(ME, move |peer, _| {
+        ready(said.get()[peer.index() - 1].clone().map(Response::Testimony))
+    });
+    let (journal, floor) = (bed.journal().await, Watch::new(None));
+    let witness = Witness::new(bed.network.clone(), &journal);
+    let fence = async {
+        let Testbed { host, network, .. } = bed;
+        let cleared = clear(bed.context(), &journal, &witness, host, &peers, network, may_begin);
+        floor.set(Some(cleared.await.floor_view));
+        std::future::pending().await
+    };
+    let mut wait = || {
+        let (host, floor) = (bed.host.clone(), floor.clone());
+        async move { host.timeout(Duration::from_secs(10), floor.find(|it| *it)).await }.boxed()
+    };
+    select! {
+        () = fence => {},
+        () = test(&witness, &mut wait) => {},
+    }
+}
+
+/// All that a follower shows which knows a finalization in view 40 that this node signed.
+fn remembers(bed: &Testbed) -> Option<Testimony> {
+    let tip = Some((&bed.finalization_by(WITH_ME, 40)).into());
+    Some(Testimony { is_forgetful: true, tip, ..Testimony::default() })
+}
+
+#[test]
+fn a_followers_proof_counts_but_its_word_does_not() {
+    Testbed::run(4, 3, async |bed| {
+        let (new, sound, forged) = (forgetful, || shows(&[]), remembers(&bed.other_network()));
+        for (case, said, floor) in [
+            ("it proves a block", [new(), new(), new(), remembers(&bed)], None),
+            ("it knows more than they", [sound(), sound(), None, remembers(&bed)], Some(42)),
+            ("it forges a proof", [new(), new(), None, forged], Some(0)),
+            ("it is silent", [new(), new(), None, None], Some(0)),
+            ("it stands in for a validator", [new(), None, None, sound()], None),
+        ] {
+            beside_fence(&bed, &Watch::new(said), &Watch::new(true), async |_, cleared| {
+                assert_eq!(cleared().await, floor, "{case}");
+            })
+            .await;
+        }
+    });
+}
+
+#[test]
+fn a_follower_has_time_to_dial_again_while_the_chain_is_stopped() {
+    Testbed::run(4, 3, async |bed| {
+        let said = Watch::new([forgetful(), forgetful(), forgetful(), None]);
+        beside_fence(&bed, &said, &Watch::new(true), async |_, cleared| {
+            bed.host.sleep(limits::CONNECT_TIMEOUT + 2 * limits::REDIAL_PAUSE).await;
+            said.update(|said| said[3] = remembers(&bed));
+            assert_eq!(cleared().await, None);
+        })
+        .await;
+    });
+}
+
+#[test]
+fn nobody_begins_from_genesis_without_consent_even_on_a_journal_of_the_first_views() {
+    Testbed::run(4, 3, async |bed| {
+        for journal in [vec![], vec![Artifact::Nullify(bed.nullify(0, 1))]] {
+            bed.write_journal(&journal).await;
+            let said = Watch::new([forgetful(), forgetful(), forgetful(), forgetful()]);
+            let may_begin = Watch::new(false);
+            beside_fence(&bed, &said, &may_begin, async |_, cleared| {
+                assert_eq!(cleared().await, None);
+                may_begin.set(true);
+                assert_eq!(cleared().await, Some(0));
+            })
+            .await;
+        }
+    });
+}
+
+#[test]
+fn consent_does_not_outweigh_a_proof_that_came_while_it_was_awaited() {
+    Testbed::run(4, 3, async |bed| {
+        let (said, may_begin) =
+            (Watch::new([shows(&[]), shows(&[]), None, None]), Watch::new(false));
+        beside_fence(&bed, &said, &may_begin, async |_, cleared| {
+            assert_eq!(cleared().await, None);
+            said.update(|said| said[3] = remembers(&bed));
+            may_begin.set(true);
+            assert_eq!(cleared().await, Some(42));
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_validator_that_waited_while_others_began_joins_them_at_once() {
+    Testbed::run(4, 3, async |bed| {
+        let said = Watch::new([forgetful(), forgetful(), None, None]);
+        beside_fence(&bed, &said, &Watch::new(false), async |witness, cleared| {
+            assert_eq!(cleared().await, None);
+            witness.saw(&(&bed.finalization(3, block_in(3))).into());
+            assert_eq!(cleared().await, Some(0));
+        })
+        .await;
     });
 }
 
@@ -264,7 +382,16 @@ fn a_starting_node_learns_the_highest_genuine_tip() {
         bed.write_journal(&bed.history()).await;
         let journal = bed.journal().await;
         let witness = Witness::new(bed.network.clone(), &journal);
-        clear(bed.context(), &journal, &witness, &bed.host, &peers, &bed.network).await;
+        clear(
+            bed.context(),
+            &journal,
+            &witness,
+            &bed.host,
+            &peers,
+            &bed.network,
+            &Watch::new(true),
+        )
+        .await;
         assert_eq!(witness.testify(ME).tip, tip(&bed, 40));
     });
 }

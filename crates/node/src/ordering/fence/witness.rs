@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-use tollway_protocol::{Finalization, Network};
+use tollway_protocol::{EngineFinalization, Finalization, Network};
 
 use super::{
     Journal,
     evidence::{Activity, Evidence, participant},
 };
-use crate::peers::{PeerId, Testimony};
+use crate::{
+    Watch,
+    peers::{PeerId, Testimony},
+};
 
 /// The highest certificate, the latest that the asker signed, and its latest vote of each kind.
 pub const EXHIBITS_MAX: usize = 5;
@@ -17,7 +19,7 @@ pub const EXHIBITS_MAX: usize = 5;
 #[derive(Clone)]
 pub struct Witness {
     network: Arc<Network>,
-    memory: Arc<Mutex<Memory>>,
+    memory: Watch<Memory>,
 }
 
 type Latest = Option<Arc<Evidence>>;
@@ -48,7 +50,7 @@ impl Witness {
             signed: vec![Signed::default(); network.validators().len()],
             forgotten_view: if journal.is_empty() { u64::MAX } else { 0 },
         };
-        let witness = Self { network, memory: Arc::new(Mutex::new(memory)) };
+        let witness = Self { network, memory: Watch::new(memory) };
         journal.evidence().cloned().for_each(|evidence| witness.remember(evidence));
         witness
     }
@@ -70,43 +72,71 @@ impl Witness {
 
     pub fn testify(&self, asker: PeerId) -> Testimony {
         let asker = participant(&self.network, asker);
-        let memory = self.memory.lock();
-        let signed = asker.map(|asker| &memory.signed[usize::from(asker)]);
-        let theirs = signed.into_iter().flat_map(|by| by.votes.iter().chain([&by.certificate]));
-        let exhibits = theirs.chain([&memory.certificate]).flatten();
-        let tip = memory.finalization.as_ref().and_then(|evidence| evidence.finalization());
-        Testimony {
-            is_forgetful: view(&memory.certificate) < memory.forgotten_view,
-            tip: tip.map(Finalization::from),
-            exhibits: exhibits.map(|evidence| evidence.encode()).collect(),
-        }
+        self.memory.read(|memory| {
+            let signed = asker.map(|asker| &memory.signed[usize::from(asker)]);
+            let theirs = signed.into_iter().flat_map(|by| by.votes.iter().chain([&by.certificate]));
+            let exhibits = theirs.chain([&memory.certificate]).flatten();
+            let tip = memory.finalization.as_ref().and_then(|evidence| evidence.finalization());
+            Testimony {
+                is_forgetful: memory.is_forgetful(),
+                is_voting: false,
+                tip: tip.map(Finalization::from),
+                exhibits: exhibits.map(|evidence| evidence.encode()).collect(),
+            }
+        })
+    }
+
+    /// Whether this node may have cast votes that it no longer remembers, in views still open.
+    pub fn is_forgetful(&self) -> bool {
+        self.memory.read(Memory::is_forgetful)
+    }
+
+    /// Waits until the highest finalization known is in a later view than `view`.
+    pub async fn finalization_after(&self, view: u64) -> EngineFinalization {
+        let later = |memory: &Memory| {
+            memory
+                .finalization
+                .as_ref()
+                .filter(|latest| latest.view > view)?
+                .finalization()
+                .cloned()
+        };
+        self.memory.find(later).await
     }
 
     /// This node is a sound witness again once it knows a certificate for `view` or later.
     pub(super) fn forgot_up_to(&self, view: u64) {
-        self.memory.lock().forgotten_view = view;
+        self.memory.update(|memory| memory.forgotten_view = view);
     }
 
     pub(super) fn finalized_view(&self) -> u64 {
-        view(&self.memory.lock().finalization)
+        self.memory.read(|memory| view(&memory.finalization))
     }
 
     pub(super) fn remember(&self, evidence: Evidence) {
-        let evidence = Arc::new(evidence);
+        self.memory.update(|memory| memory.remember(&Arc::new(evidence)));
+    }
+}
+
+impl Memory {
+    fn is_forgetful(&self) -> bool {
+        view(&self.certificate) < self.forgotten_view
+    }
+
+    fn remember(&mut self, evidence: &Arc<Evidence>) {
         let keep = |latest: &mut Latest| {
             if view(latest) < evidence.view {
                 *latest = Some(evidence.clone());
             }
         };
-        let mut memory = self.memory.lock();
         if evidence.is_certificate() {
-            keep(&mut memory.certificate);
+            keep(&mut self.certificate);
         }
         if evidence.finalization().is_some() {
-            keep(&mut memory.finalization);
+            keep(&mut self.finalization);
         }
         for signer in evidence.signers() {
-            let Some(signed) = memory.signed.get_mut(usize::from(signer)) else { continue };
+            let Some(signed) = self.signed.get_mut(usize::from(signer)) else { continue };
             match evidence.is_certificate() {
                 true => keep(&mut signed.certificate),
                 false => keep(&mut signed.votes[evidence.kind as usize]),

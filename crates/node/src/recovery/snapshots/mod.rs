@@ -83,6 +83,11 @@ impl Snapshots {
         self.0.kept.lock().keys().copied().collect()
     }
 
+    /// The proof of the newest state that is saved.
+    pub fn newest_finality(&self) -> Option<Finality> {
+        Some(self.0.kept.lock().last_key_value()?.1.finality().clone())
+    }
+
     /// Saves a settled state, and then drops the oldest snapshots. `finality` is of the block that
     /// carries it. This takes seconds, on purpose: votes share the disk.
     pub async fn save(&self, state: State, finality: Finality) -> Result<(), Damaged> {

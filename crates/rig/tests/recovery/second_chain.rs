@@ -1,0 +1,306 @@
+//! More than f validators lose their data at once, which could start a second chain.
+
+use std::{fs, ops::Range, path::PathBuf, process::Command};
+
+use anyhow::{Result, ensure};
+use reqwest::StatusCode;
+use serde_json::Value;
+use tempfile::TempDir;
+use tollway_client::{Client, Outcome};
+use tollway_protocol::{AccountId, Amount, Hash, Height, Payee, SignedTransfer, encode, stream};
+use tollway_rig::{
+    funding::Funding,
+    local::{LocalNetwork, PATIENCE, Setup},
+};
+
+use crate::trial::files_under;
+
+const VALIDATORS: Range<usize> = 0..4;
+const FOLLOWER: usize = 4;
+
+/// It opens with nothing, and is paid on the first chain.
+const PAYEE: AccountId = AccountId(2);
+
+/// What a validator says of itself while it may not vote because it has lost votes.
+const FENCED: &str = "in which it may have voted";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_keeps_wiped_validators_from_beginning_again() -> Result<()> {
+    let mut nodes = Nodes::begin("--followers 1").await?;
+    for restarts_follower in [false, true] {
+        let top = nodes.height(FOLLOWER).await?;
+        nodes.wipe(VALIDATORS)?;
+        if restarts_follower {
+            nodes.network.kill(FOLLOWER);
+            nodes.network.start(FOLLOWER)?;
+            nodes.network.wait_for(FOLLOWER, |_| true).await?;
+        }
+        nodes.network.start_all()?;
+        nodes.stay_at(top, 4).await?;
+    }
+    nodes.end()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_keeps_validators_on_old_disks_from_going_on() -> Result<()> {
+    let mut nodes = Nodes::begin("--followers 1").await?;
+    let copies = nodes.back_up_validators()?;
+    nodes.grow(FOLLOWER, 30).await?;
+    let top = nodes.height(FOLLOWER).await?;
+    nodes.restore_validators(copies)?;
+    nodes.network.start_all()?;
+    // One that did not sign the follower's last finalization may find nothing wrong with its disk.
+    nodes.stay_at(top, 3).await?;
+    nodes.end()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn validators_that_kept_their_blocks_but_lost_their_votes_do_not_begin_again() -> Result<()> {
+    let mut nodes = Nodes::begin("--snapshot-interval 1h").await?;
+    let top = nodes.height(0).await?;
+    nodes.grow(0, 5).await?;
+    VALIDATORS.for_each(|node| nodes.network.kill(node));
+    for node in VALIDATORS {
+        fs::remove_dir_all(nodes.network.data_path(node).join("votes"))?;
+    }
+    nodes.network.start_all()?;
+    nodes.stay_at(top, 4).await?;
+    nodes.end()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_meets_a_shorter_chain_keeps_its_own() -> Result<()> {
+    let mut nodes = Nodes::begin("--followers 1").await?;
+    nodes.grow(FOLLOWER, 60).await?;
+    let own = nodes.set_aside(FOLLOWER).await?;
+    nodes.wipe(VALIDATORS)?;
+    nodes.start_and_reach(VALIDATORS, Height(2)).await?;
+    nodes.bring_back(FOLLOWER, &own).await?;
+    nodes.end()
+}
+
+/// The other chain is so far ahead, and so busy, that its snapshot is the quickest way to follow it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_meets_a_longer_chain_keeps_its_own() -> Result<()> {
+    let mut nodes = Nodes::begin("--followers 1 --snapshot-interval 500ms").await?;
+    let own = nodes.set_aside(FOLLOWER).await?;
+    nodes.wipe(VALIDATORS)?;
+    nodes.start_and_reach(VALIDATORS, Height(own.len() as u64 + 10)).await?;
+    for _ in 0..10 {
+        nodes.pay(AccountId(3), 20).await?;
+    }
+    nodes.bring_back(FOLLOWER, &own).await?;
+    nodes.end()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_keeps_its_chain_when_validators_on_old_disks_went_another_way() -> Result<()> {
+    let mut nodes = Nodes::begin("--followers 1 --snapshot-interval 1h").await?;
+    let copies = nodes.back_up_validators()?;
+    nodes.grow(FOLLOWER, 15).await?;
+    let own = nodes.set_aside(FOLLOWER).await?;
+    nodes.restore_validators(copies)?;
+    nodes.start_and_reach(VALIDATORS, Height(own.len() as u64 + 5)).await?;
+    nodes.bring_back(FOLLOWER, &own).await?;
+    nodes.end()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_that_meets_another_chain_keeps_its_own() -> Result<()> {
+    let mut nodes = Nodes::begin("").await?;
+    let own = nodes.set_aside(3).await?;
+    nodes.wipe(0..3)?;
+    nodes.start_and_reach(0..3, Height(own.len() as u64 + 5)).await?;
+    nodes.bring_back(3, &own).await?;
+    nodes.end()
+}
+
+struct Nodes {
+    network: LocalNetwork,
+    client: Client,
+    root: TempDir,
+}
+
+impl Nodes {
+    /// A network that has paid [`PAYEE`], and gone on for some blocks.
+    async fn begin(init_arguments: &str) -> Result<Self> {
+        let root = tempfile::Builder::new().prefix("tollway-").disable_cleanup(true).tempdir()?;
+        println!("logs and data are in {}", root.path().display());
+        let init_arguments = init_arguments.split_whitespace().map(String::from).collect();
+        let setup = Setup { block_interval_ms: 100, init_arguments, ..Setup::default() };
+        let funding = Funding::uniform(50, 1_000_000).with(PAYEE.0, 1, 0);
+        let network = LocalNetwork::launch(root.path(), &setup, &funding).await?;
+        let folder = network.folder();
+        let client = Client::new(folder.network()?.into(), &folder.apis()[VALIDATORS])?;
+        let nodes = Self { network, client, root };
+        nodes.pay(PAYEE, 1).await?;
+        nodes.grow(nodes.network.started().last().unwrap_or_default(), 10).await?;
+        Ok(nodes)
+    }
+
+    fn end(self) -> Result<()> {
+        self.network.ensure_alive()?;
+        drop(self.network);
+        Ok(self.root.close()?)
+    }
+
+    fn sign(&self, to: AccountId) -> Result<SignedTransfer> {
+        let (from, seed) = (AccountId(1), self.network.folder().seed()?);
+        let terms = self.client.terms(from, Payee::Account(to), Amount(500));
+        Ok(terms.sign(self.client.network(), &seed.account_key(from)))
+    }
+
+    async fn pay(&self, to: AccountId, times: usize) -> Result<()> {
+        let transfers = (0..times).map(|_| self.sign(to)).collect::<Result<Vec<_>>>()?;
+        let outcomes = self.client.deliver(&transfers, PATIENCE).await;
+        let is_certified = |outcome: &Outcome| outcome.position().is_some();
+        ensure!(outcomes.iter().all(is_certified), "they ended as {outcomes:?}");
+        Ok(())
+    }
+
+    async fn height(&self, node: usize) -> Result<Height> {
+        Ok(self.network.probe(node).status().await?.ordered_height)
+    }
+
+    async fn grow(&self, node: usize, blocks: u64) -> Result<()> {
+        let goal = self.height(node).await?.plus(blocks);
+        self.network.wait_for(node, |status| status.executed_height >= goal).await.map(drop)
+    }
+
+    async fn status(&self, node: usize) -> Value {
+        self.network.probe(node).json("/v1/status").await.unwrap_or_default()
+    }
+
+    fn wipe(&mut self, nodes: Range<usize>) -> Result<()> {
+        nodes.clone().for_each(|node| self.network.kill(node));
+        nodes.into_iter().try_for_each(|node| Ok(fs::remove_dir_all(self.network.data_path(node))?))
+    }
+
+    fn back_up_validators(&self) -> Result<Vec<PathBuf>> {
+        VALIDATORS.into_iter().try_for_each(|node| self.network.pause(node))?;
+        let copy = |node| {
+            let data = self.network.data_path(node);
+            let copy = data.with_file_name("data-copy");
+            ensure!(Command::new("cp").arg("-a").arg(&data).arg(&copy).status()?.success());
+            Ok(copy)
+        };
+        let copies = VALIDATORS.map(copy).collect();
+        VALIDATORS.into_iter().try_for_each(|node| self.network.resume(node))?;
+        copies
+    }
+
+    fn restore_validators(&mut self, copies: Vec<PathBuf>) -> Result<()> {
+        self.wipe(VALIDATORS)?;
+        let restore = |(node, copy)| Ok(fs::rename(copy, self.network.data_path(node))?);
+        VALIDATORS.zip(copies).try_for_each(restore)
+    }
+
+    async fn start_and_reach(&mut self, mut nodes: Range<usize>, height: Height) -> Result<()> {
+        nodes.try_for_each(|node| self.network.start(node))?;
+        for node in self.network.started() {
+            self.network.wait_for(node, |status| status.executed_height >= height).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits until the validators have copied the chain up to `top`, and so many of them say that
+    /// they may not vote. That leaves no quorum, so no node may give a balance.
+    async fn stay_at(&self, top: Height, fenced: usize) -> Result<()> {
+        let has_settled = async || {
+            let (mut waiting, mut highest) = (0, 0);
+            for node in VALIDATORS {
+                let status = self.status(node).await;
+                let height = status["ordered_height"].as_u64().unwrap_or_default();
+                let is_fenced = status["activity"].as_str().is_some_and(|it| it.contains(FENCED));
+                waiting += usize::from(is_fenced && height >= top.0);
+                highest = highest.max(height);
+            }
+            waiting >= fenced || highest > top.0 + 50
+        };
+        self.network.until("the validators wait, or go on", has_settled).await?;
+        for node in self.network.started() {
+            self.refuses_balances(node).await?;
+            let status = self.status(node).await;
+            ensure!(status["conflicting_chain"] == false, "node {node} says {status}");
+        }
+        Ok(())
+    }
+
+    async fn refuses_balances(&self, node: usize) -> Result<()> {
+        let answer = self.network.probe(node).request(&format!("/v1/accounts/{PAYEE}")).send();
+        let answer = answer.await?;
+        let is_refused = answer.status() == StatusCode::SERVICE_UNAVAILABLE;
+        ensure!(is_refused, "node {node} answers {}", answer.text().await?);
+        Ok(())
+    }
+
+    /// Stops the node, and returns the hashes of the blocks that it is sure to have on disk.
+    async fn set_aside(&mut self, node: usize) -> Result<Vec<Hash>> {
+        let mut hashes = Vec::new();
+        for height in 1..=self.height(node).await?.0 {
+            hashes.push(self.network.probe(node).block(Height(height)).await?.hash);
+        }
+        self.grow(node, 3).await?;
+        self.network.kill(node);
+        Ok(hashes)
+    }
+
+    /// Starts a node of the first chain among those of the second. All must halt, and stay halted.
+    async fn bring_back(&mut self, node: usize, own: &[Hash]) -> Result<()> {
+        self.network.start(node)?;
+        for node in self.network.started() {
+            self.halts(node).await?;
+        }
+        self.keeps(node, own).await?;
+
+        // Started alone, each has only its own disk to tell it of the conflict.
+        let started: Vec<_> = self.network.started().collect();
+        started.into_iter().for_each(|node| self.network.kill(node));
+        self.network.start(node)?;
+        self.halts(node).await?;
+        self.keeps(node, own).await?;
+        self.network.kill(node);
+        self.network.start(0)?;
+        self.halts(0).await
+    }
+
+    async fn halts(&self, node: usize) -> Result<()> {
+        let probe = self.network.probe(node);
+        let is_alarmed = async || self.status(node).await["conflicting_chain"] == true;
+        self.network.until(&format!("node {node} raises the alarm"), is_alarmed).await?;
+        ensure!(!probe.status().await?.voting, "node {node} says that it votes");
+        ensure!(probe.count("tollway_conflicting_chain").await? == 1);
+        ensure!(self.network.log(node).contains("conflicting chain"));
+        let folder = self.network.data_path(node).join("conflict");
+        let is_saved = async || files_under(&folder).is_ok_and(|files| !files.is_empty());
+        self.network.until("the evidence is saved", is_saved).await?;
+
+        self.refuses_balances(node).await?;
+        let submission = reqwest::Client::builder().no_proxy().build()?;
+        let submission = submission.post(format!("{}/v1/transfers", probe.api()));
+        let submission = submission.header("content-type", stream::CONTENT_TYPE);
+        let (network, transfers) = (self.client.network().id(), vec![self.sign(PAYEE)?]);
+        let body = encode(&stream::Submission { network, transfers });
+        let answer = submission.body(body).send().await?.text().await?;
+        ensure!(answer.contains("not_ready"), "node {node} answers a submission with {answer}");
+        Ok(())
+    }
+
+    async fn keeps(&self, node: usize, own: &[Hash]) -> Result<()> {
+        let probe = self.network.probe(node);
+        let serves = async || probe.block(Height(own.len() as u64)).await.is_ok();
+        self.network.until("the node serves its blocks", serves).await?;
+        for (height, hash) in (1..).map(Height).zip(own) {
+            ensure!(probe.block(height).await?.hash == *hash, "block {height} has changed");
+        }
+        let status = probe.status().await?;
+        let top = probe.json::<Value>(&format!("/v1/blocks/{}", status.ordered_height)).await?;
+        let mut parent = top["parent"].clone();
+        for height in (own.len() as u64..status.ordered_height.0).rev() {
+            let block = probe.json::<Value>(&format!("/v1/blocks/{height}")).await?;
+            ensure!(block["hash"] == parent, "block {height} is not its child's parent");
+            parent = block["parent"].clone();
+        }
+        Ok(())
+    }
+}

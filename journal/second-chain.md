@@ -1,0 +1,38 @@
+# A second chain
+
+**Problem.** With all four validators wiped and a follower still running, a second chain began under the same id and
+certified payments at used positions. Only validators were asked to testify, and four empty disks look like a new
+network. Writing the tests showed more. With every validator on an old disk, the follower panicked on "two chains".
+With only the vote journals lost, validators began again on top of their own blocks. And a node ignored any
+certificate below its own view, so it never noticed a younger chain.
+
+**Whose proof counts.** Everyone's now, our own disk's included, since a signature proves the same whoever shows it.
+The count of q - 1 still takes only validators, so the fence's proof is as it was.
+
+- *Wait for every listed follower before beginning.* Dropped: a dead follower could stop a network for good.
+- *Listen longer on every start.* Dropped: it slows each rolling restart while one node is down. The longer wait (2 s,
+  against at most 1.5 s to dial again) applies only while fewer than f + 1 validators say that they vote.
+
+**Consent to begin.** Weighed, not measured:
+
+- *A flag on `tollway node`.* A unit file repeats it.
+- *A token that `join` writes and the node uses up.* In `data`, an early copy brings it back. Outside `data`, a copy of the
+  whole folder does, and the node would have to write there.
+- *A deadline in genesis.* It rests on clocks, and a wipe before the deadline still begins again.
+- *A word to the running process, kept in memory.* Chosen. It goes through a file that the node creates and the command
+  renames, since a socket's path may have only 108 bytes and the API has no login.
+
+The obvious way to wait, by staying in the hearing, would make each validator that is told late look wiped. One liar
+among the first three could then help to form a certificate, fall silent, and leave the fourth fenced for ever. So a
+validator first proves that it has no votes to forget, and waits after that.
+
+**What to do on a conflict.** Raising an alarm and carrying on would certify more payments on a chain that may be
+thrown away. So both sides halt. The risk is that a halt becomes an attack, but it takes two finalizations, and so more than f
+keys. The exception is a genesis that is used twice, which the guide forbids. A halted node stays current and keeps serving
+blocks, because its history is what the operators need.
+
+**Finding a conflict** by hashes needs a height that both nodes keep. Order does without: a higher block has a later time
+and view. That catches a young chain that meets an old, pruned one.
+
+**Not done.** There is no command to go on from a follower's last block once the validators' votes are gone for good, and
+`tollway export` needs a quorum. Such a network needs a new genesis, made from the follower's blocks.
