@@ -1,37 +1,24 @@
 //! Whole networks in simulation. `tollway-rig simulate --seeds N --log info` shows one seed's run.
 
-use parking_lot::Mutex;
-use tollway_rig::simulate::simulate;
+use std::fs;
 
-/// `journal/bugs.md` and `journal/simulation.md` say what each showed.
-#[rustfmt::skip]
-const ONCE_FAILED: &[u64] = &[
-    // Blocks that were committed by a descendant could not be found after a power cut.
-    286, 618, 742, 1098, 1426, 1736, 2476,
-    // With k = 0, a node that lagged took submissions.
-    2675, 4268,
-    // Snapshots were dropped while a node waited for silent peers to offer theirs.
-    3203,
-    // Liars who reported first, and denied holding anything, kept honest blocks empty.
-    8217,
-    // A peer that voted but answered nothing made catching up slower than the chain.
-    4486, 5561,
-    // Data was lost before some validator had first voted, which makes more than f faulty.
-    723, 1165, 1351, 2417, 2656,
-    // The simulation's own clients and observers were too slow.
-    3239, 3730, 4170, 4317, 5154, 5222, 5476, 14540,
-];
+use parking_lot::Mutex;
+use tollway_rig::simulate::{Plan, simulate};
 
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_every_rare_path() {
-    let tally = simulate(0..200, None, |_| {});
+    let tally = simulate((0..200).map(Plan::draw), None, |_| {});
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
     assert!(tally.missed_paths().is_empty(), "missed {:?}\n{tally}", tally.missed_paths());
 }
 
+/// Each file says what it showed. To add one, save what `--print-plans` prints for its seed.
 #[test]
-fn every_seed_that_once_failed_passes() {
-    let tally = simulate(ONCE_FAILED.iter().copied(), None, |_| {});
+fn every_plan_that_once_failed_passes() {
+    let files = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/plans")).unwrap();
+    let plans = files.map(|file| Plan::read(&file.unwrap().path()).unwrap());
+    let tally = simulate(plans, None, |_| {});
+    assert!(tally.seeds > 0);
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
 }
 
@@ -39,7 +26,9 @@ fn every_seed_that_once_failed_passes() {
 fn a_seed_repeats_exactly_and_no_two_are_alike() {
     let digests = || {
         let digests = Mutex::new(Vec::new());
-        simulate(0..12, None, |outcome| digests.lock().push((outcome.digest, outcome.seed)));
+        simulate((0..12).map(Plan::draw), None, |outcome| {
+            digests.lock().push((outcome.digest, outcome.seed))
+        });
         let mut digests = digests.into_inner();
         digests.sort();
         digests
@@ -47,4 +36,13 @@ fn a_seed_repeats_exactly_and_no_two_are_alike() {
     let first = digests();
     assert_eq!(first, digests());
     assert!(first.array_windows().all(|[one, next]| one.0 != next.0));
+}
+
+#[test]
+fn a_plan_is_read_back_as_it_was_printed() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for plan in (0..1000).map(Plan::draw) {
+        fs::write(&file, plan.to_text()).unwrap();
+        assert_eq!(format!("{:?}", Plan::read(file.path()).unwrap()), format!("{plan:?}"));
+    }
 }

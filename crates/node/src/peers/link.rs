@@ -37,7 +37,7 @@ pub enum To {
 }
 
 /// Each has its own queue and quota, so that a flood on one does not crowd out another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Channel {
     /// The engine's votes.
     Votes,

@@ -22,6 +22,7 @@ mod world;
 use std::{
     num::NonZeroUsize,
     ops::RangeInclusive,
+    path::PathBuf,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
     time::{Duration, SystemTime},
@@ -46,6 +47,12 @@ pub struct Simulate {
     /// FIRST..LAST, both included, or one seed.
     #[arg(long, value_parser = parse_seeds)]
     seeds: RangeInclusive<u64>,
+    /// Run the plan in this file with each seed, and not the plans that the seeds would draw.
+    #[arg(long)]
+    plan: Option<PathBuf>,
+    /// Print each seed's plan, as `--plan` reads it, and run nothing.
+    #[arg(long)]
+    print_plans: bool,
     /// How many seeds run at once. The default is one for each core.
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
@@ -62,6 +69,15 @@ pub struct Simulate {
 
 impl Simulate {
     pub fn run(&self) -> Result<()> {
+        let fixed = self.plan.as_deref().map(Plan::read).transpose()?;
+        let plan_of = |seed| match &fixed {
+            Some(plan) => Plan { seed, ..plan.clone() },
+            None => Plan::draw(seed),
+        };
+        if self.print_plans {
+            self.seeds.clone().for_each(|seed| println!("{}", plan_of(seed).to_text()));
+            return Ok(());
+        }
         let progress = ProgressBar::new(self.seeds.end().saturating_sub(*self.seeds.start()) + 1);
         if let Some(filter) = &self.log {
             let logs = tracing_subscriber::fmt().with_env_filter(EnvFilter::try_new(filter)?);
@@ -69,11 +85,12 @@ impl Simulate {
         }
         let should_stop = AtomicBool::new(false);
         let seeds = self.seeds.clone().take_while(|_| !should_stop.load(Relaxed));
-        let tally = simulate(seeds, self.jobs, |outcome| {
+        let tally = simulate(seeds.map(plan_of), self.jobs, |outcome| {
             let Outcome { seed, digest, events, failures, .. } = outcome;
             progress.suspend(|| {
                 if self.log.is_some() {
-                    println!("{:?}\nseed {seed}: digest {digest}, {events:?}", Plan::draw(*seed));
+                    println!("{}", plan_of(*seed).to_text());
+                    println!("seed {seed}: digest {digest}, {events:?}");
                 }
                 failures.iter().for_each(|failure| println!("seed {seed}: {failure}"));
             });
@@ -89,20 +106,20 @@ impl Simulate {
     }
 }
 
-/// Runs the seeds on `jobs` threads, or on every core, and reports each as it ends.
+/// Runs the plans on `jobs` threads, or on every core, and reports each as it ends.
 pub fn simulate(
-    seeds: impl Iterator<Item = u64> + Send,
+    plans: impl Iterator<Item = Plan> + Send,
     jobs: Option<NonZeroUsize>,
     report: impl Fn(&Outcome) + Sync,
 ) -> Tally {
     let jobs = jobs.or(thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
-    let (seeds, tally) = (Mutex::new(seeds), Mutex::new(Tally::default()));
+    let (plans, tally) = (Mutex::new(plans), Mutex::new(Tally::default()));
     let work = || {
         // In a pool of one, whatever a node would spread over its cores stays on this thread.
         let pool = rayon::ThreadPoolBuilder::new().num_threads(1).stack_size(STACK_BYTES).build();
         let pool = pool.expect("a thread can be started");
-        for seed in std::iter::from_fn(|| seeds.lock().next()) {
-            let outcome = pool.install(|| run::run(Plan::draw(seed)));
+        for plan in std::iter::from_fn(|| plans.lock().next()) {
+            let outcome = pool.install(|| run::run(plan));
             report(&outcome);
             tally.lock().add(outcome);
         }

@@ -1,12 +1,15 @@
 //! All that a seed decides before its run begins: the network, the workload and the faults.
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{collections::BTreeSet, fs, ops::Range, path::Path, time::Duration};
 
+use anyhow::{Context, Result};
 use rand::{
     RngExt, SeedableRng,
     rngs::ChaCha8Rng,
     seq::{IndexedRandom, IteratorRandom},
 };
+use ron::ser::PrettyConfig;
+use serde::{Deserialize, Serialize};
 use tollway_node::{
     limits::RETENTION_SLACK,
     peers::{Channel, PeerId},
@@ -19,8 +22,10 @@ use super::{
 };
 use crate::lies::{Lie, Part};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Plan {
+    /// Decides the keys, and every random choice that is made during the run.
     pub seed: u64,
     pub validators: usize,
     pub has_follower: bool,
@@ -31,16 +36,19 @@ pub struct Plan {
     pub lies: Vec<Lie>,
     pub rules: Rules,
     pub snapshot_interval: u64,
+    #[serde(with = "humantime_serde")]
     pub retention: Option<Duration>,
+    #[serde(with = "humantime_serde")]
     pub latency: Duration,
     pub workload: Workload,
     /// How long faults go on for, if the last does not outlast it.
+    #[serde(with = "humantime_serde")]
     pub storm: Duration,
     pub episodes: Vec<Episode>,
 }
 
 /// The rates are for each block interval.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Workload {
     pub accounts: u32,
     pub rides: u32,
@@ -50,13 +58,23 @@ pub struct Workload {
     pub stunts: u32,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Episode {
+    #[serde(with = "Span")]
     pub during: Range<Duration>,
     pub fault: Fault,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Range<Duration>")]
+struct Span {
+    #[serde(with = "humantime_serde")]
+    start: Duration,
+    #[serde(with = "humantime_serde")]
+    end: Duration,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Fault {
     Crash {
         victim: Aim,
@@ -84,14 +102,17 @@ pub enum Fault {
         to: Group,
         traffic: Traffic,
         loss: f64,
+        #[serde(with = "humantime_serde")]
         delay: Duration,
     },
     SlowExecution {
         machines: Group,
+        #[serde(with = "humantime_serde")]
         delay: Duration,
     },
     SlowDisk {
         machines: Group,
+        #[serde(with = "humantime_serde")]
         delay: Duration,
     },
     Skew {
@@ -102,7 +123,7 @@ pub enum Fault {
     Diverge(Aim),
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Aim {
     Machine(usize),
     /// Of the view after the latest in which anyone voted.
@@ -110,12 +131,12 @@ pub enum Aim {
 }
 
 /// What a crashed machine's disk is when it starts again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
     Intact,
     Wiped,
     /// A copy made this long before the crash.
-    Old(Duration),
+    Old(#[serde(with = "humantime_serde")] Duration),
     Corrupt,
 }
 
@@ -175,6 +196,17 @@ impl Plan {
         plan.episodes.extend(plan.late_wipe(&mut draw));
         plan.episodes.sort_by_key(|episode| episode.during.start);
         plan
+    }
+
+    /// Reads a file that holds what [`Self::to_text`] gives.
+    pub fn read(path: &Path) -> Result<Self> {
+        let parse = || anyhow::Ok(ron::from_str(&fs::read_to_string(path)?)?);
+        parse().with_context(|| format!("cannot read a plan from {}", path.display()))
+    }
+
+    pub fn to_text(&self) -> String {
+        let layout = PrettyConfig::new().depth_limit(2);
+        ron::ser::to_string_pretty(self, layout).expect("every plan can be written")
     }
 
     /// Who each machine is: the validators, then the follower, then the twins.

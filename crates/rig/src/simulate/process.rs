@@ -11,6 +11,7 @@ use std::{
 use commonware_runtime::{Clock, deterministic};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
+use serde::{Deserialize, Serialize};
 use tollway_node::{Priority, Watch};
 
 use super::disk::{Disk, Image};
@@ -39,14 +40,14 @@ pub struct Ailments {
 }
 
 /// A crash that waits for a bad moment, which one at a random time would seldom hit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fuse {
     pub step: Step,
     /// How many such steps it lets pass.
     pub spared: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
     ChangedDisk,
     SentVote,

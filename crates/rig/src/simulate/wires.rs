@@ -13,6 +13,7 @@ use commonware_runtime::{Clock, deterministic};
 use futures::{StreamExt, channel::mpsc};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tollway_node::{
     limits::PEER_BAN,
@@ -35,7 +36,7 @@ pub struct Obstacle {
     pub delay: Duration,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Traffic {
     All,
     On(Channel),
