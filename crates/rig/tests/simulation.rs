@@ -3,7 +3,7 @@
 use std::fs;
 
 use parking_lot::Mutex;
-use tollway_rig::simulate::{Plan, simulate};
+use tollway_rig::simulate::{ATTACKS, Attack, Plan, simulate};
 
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_every_rare_path() {
@@ -19,6 +19,18 @@ fn every_plan_that_once_failed_passes() {
     let plans = files.map(|file| Plan::read(&file.unwrap().path()).unwrap());
     let tally = simulate(plans, None, |_| {});
     assert!(tally.seeds > 0);
+    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+}
+
+#[test]
+fn ten_liars_of_thirty_one_hold_up_no_commit_and_no_payment_for_five_seconds() {
+    let plans = (0..ATTACKS.len() as u64).map(|seed| Attack::default().plan(seed));
+    let tally = simulate(plans, None, |outcome| {
+        for lie in ATTACKS[outcome.seed as usize] {
+            let was_told = outcome.events.contains_key(&format!("lie: {lie}"));
+            assert!(was_told, "seed {}: no {lie}, and {:?}", outcome.seed, outcome.failures);
+        }
+    });
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
 }
 

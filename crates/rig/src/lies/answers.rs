@@ -1,9 +1,12 @@
 //! False answers to peers' requests: each is the node's true one, spoiled.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tollway_node::peers::{Channel, Numbered, Response, Testimony, To};
+use tollway_node::{
+    limits::{HISTORY_PATIENCE, PROPOSAL_PATIENCE},
+    peers::{Channel, Numbered, Response, Testimony, To},
+};
 use tollway_protocol::{Finalization, Hash, Height, decode, encode};
 
 use super::{
@@ -11,6 +14,9 @@ use super::{
     layer::{Layer, Tactic},
     lie::Part,
 };
+
+/// What a slow answer allows for its request's journey and its own.
+const ROUND_TRIP: Duration = Duration::from_millis(30);
 
 pub struct Answers;
 
@@ -22,10 +28,31 @@ impl Tactic for Answers {
                 return;
             }
             let mut response: Numbered<Response> = decode(&bytes).expect("the node encoded it");
+            if let Some(patience) = patience_for(&response.body)
+                && matches!(&to, To::One(peer) if liar.honest.contains(peer))
+                && liar.tells(Lie::SlowAnswers)
+            {
+                let nothing = encode(&Numbered { body: Response::Nothing, ..response });
+                let pause = liar.host.sleep(patience.saturating_sub(ROUND_TRIP));
+                let outbox = layer.outbox.clone();
+                return liar.host.spawn("slow_answer", async move {
+                    pause.await;
+                    outbox.send(to, channel, nothing.into());
+                });
+            }
             falsify(liar, &mut response.body);
             bytes = encode(&response).into();
         }
         layer.outbox.send(to, channel, bytes);
+    }
+}
+
+/// The least time that a fetch of this gives one peer before it asks another.
+fn patience_for(response: &Response) -> Option<Duration> {
+    match response {
+        Response::Nothing | Response::Outline(_) | Response::Batches(_) => Some(PROPOSAL_PATIENCE),
+        Response::Headers(_) => Some(HISTORY_PATIENCE),
+        _ => None,
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tollway_node::{
-    limits::{LEADER_GRACE, VOTING_GRACE},
+    limits::{LEADER_GRACE, PROPOSAL_WAIT, VOTING_GRACE},
     peers::PeerId,
     spread::Proposal,
 };
@@ -12,7 +12,7 @@ use tollway_protocol::{
     limits::{BATCH_TRANSFERS_MAX, BLOCK_OMISSIONS_FREE},
 };
 
-use super::{Liar, Lie, leader::Supply, liar::is_victim, minority_block};
+use super::{Liar, Lie, deadlines::MARGIN, leader::Supply, liar::is_victim, minority_block};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -50,6 +50,11 @@ impl Draft {
             Lie::Equivocate => return self.double(liar),
             Lie::MinorityBlock => return self.for_a_minority(liar),
             Lie::Late => delay = (LEADER_GRACE + VOTING_GRACE) * 3 / 4,
+            Lie::SlowProposal => {
+                self.parts.clear();
+                delay = PROPOSAL_WAIT - MARGIN;
+            }
+            Lie::SlowQuorum => return self.for_a_bare_quorum(liar),
             Lie::Censor => self.omit(is_victim),
             Lie::Smother => self.omit(|_| true),
             Lie::Withhold => {
@@ -86,6 +91,16 @@ impl Draft {
         }
         let audience = [liar.honest.as_slice(), &liar.allies].concat();
         vec![Showing { block: self.seal(), audience, delay, supply }]
+    }
+
+    /// The honest validators that are not shown it time out, and then may not vote to finalize it.
+    fn for_a_bare_quorum(mut self, liar: &Liar) -> Vec<Showing> {
+        self.parts.clear();
+        let mut audience = liar.honest.clone();
+        audience.sort_by_cached_key(|_| liar.host.random());
+        audience.truncate(liar.network.quorum().saturating_sub(1 + liar.allies.len()));
+        let (block, delay, supply) = (self.seal(), Duration::ZERO, Supply::Everything);
+        vec![Showing { block, audience, delay, supply }]
     }
 
     /// The allies and the larger half of the honest validators are just a quorum.

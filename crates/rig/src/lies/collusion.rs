@@ -45,7 +45,8 @@ impl Whisper {
         self.obey(liar);
     }
 
-    fn obey(&self, liar: &Liar) {
+    /// Has the liar alone vote so.
+    pub fn obey(&self, liar: &Liar) {
         let proposal = Proposal {
             round: Round::new(Epoch::zero(), View::new(self.view)),
             parent: View::new(self.parent_view),

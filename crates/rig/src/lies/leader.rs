@@ -1,6 +1,6 @@
 //! A lying leader: takes the block that its node proposes, and shows the others something else.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
@@ -13,9 +13,10 @@ use tollway_node::{
 use tollway_protocol::{Block, Hash, decode, encode};
 
 use super::{
-    Lie,
+    Liar, Lie,
     blocks::{Draft, Showing},
     collusion::{Vote, Whisper},
+    deadlines::Deadlines,
     layer::{Layer, Tactic},
 };
 use crate::limits::LIAR_BLOCKS_MAX;
@@ -27,6 +28,7 @@ pub struct Leader {
     proposal: Mutex<Option<Proposal>>,
     /// The latest blocks that it proposed, each with what it supplies of that block on request.
     shown: Mutex<VecDeque<(Arc<Block>, Supply)>>,
+    deadlines: Deadlines,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,7 +41,12 @@ pub enum Supply {
 impl Leader {
     pub fn new(lies: Vec<Lie>) -> Self {
         let lies = Mutex::new(lies.into());
-        Self { lies, proposal: Mutex::default(), shown: Mutex::default() }
+        Self {
+            lies,
+            proposal: Mutex::default(),
+            shown: Mutex::default(),
+            deadlines: Deadlines::default(),
+        }
     }
 
     fn supply(&self, block: &Arc<Block>, supply: Supply) {
@@ -59,6 +66,9 @@ impl Tactic for Leader {
         if channel == Channel::Proposals && !tactic.lies.lock().is_empty() {
             *tactic.proposal.lock() = decode(&bytes).ok();
             return;
+        }
+        if channel == Channel::Certificates && liar.lies.iter().any(|&lie| is_slow(lie)) {
+            tactic.deadlines.note(liar, bytes.clone());
         }
         if channel == Channel::Votes
             && let Ok(Vote::Notarize(vote)) = Vote::decode(bytes.clone())
@@ -101,11 +111,22 @@ async fn lead(layer: Arc<Layer<Leader>>, proposal: Proposal, parent_view: u64) {
     let forge = move || Some(Draft::recall(&forger, proposal)?.falsify(&forger, lie));
     // A batch too old to be remembered costs it the turn.
     let Some(showings) = liar.host.compute(Priority::Vote, forge).await else { return };
+    let (to_propose, to_notarize) = tactic.deadlines.time_left(liar);
+    if is_slow(lie) {
+        liar.host.sleep(to_propose).await;
+    }
     for Showing { block, audience, .. } in &showings {
         tactic.supply(block, Supply::Nothing);
         let audience = audience.iter().map(|peer| peer.0).collect();
         let finalizes = lie == Lie::Equivocate;
-        Whisper { view, parent_view, block: block.hash(), audience, finalizes }.spread(liar);
+        let whisper = Whisper { view, parent_view, block: block.hash(), audience, finalizes };
+        if lie == Lie::SlowQuorum {
+            whisper.obey(liar);
+            liar.host
+                .spawn("slow_quorum", complete(liar.clone(), whisper, to_notarize - to_propose));
+        } else {
+            whisper.spread(liar);
+        }
     }
     for Showing { block, audience, delay, supply } in showings {
         liar.host.sleep(delay).await;
@@ -115,4 +136,15 @@ async fn lead(layer: Arc<Layer<Leader>>, proposal: Proposal, parent_view: u64) {
     }
     liar.count(lie);
     tactic.lies.lock().rotate_left(1);
+}
+
+/// Has the allies show everyone their votes, after `delay`.
+async fn complete(liar: Arc<Liar>, whisper: Whisper, delay: Duration) {
+    liar.host.sleep(delay).await;
+    let audience = liar.honest.iter().chain(&liar.allies).chain([&liar.me]);
+    Whisper { audience: audience.map(|peer| peer.0).collect(), ..whisper }.spread(&liar);
+}
+
+fn is_slow(lie: Lie) -> bool {
+    matches!(lie, Lie::SlowProposal | Lie::SlowQuorum)
 }

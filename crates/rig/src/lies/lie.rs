@@ -40,6 +40,12 @@ pub enum Lie {
     HastyTime,
     /// Proposes a block over the limit.
     Oversized,
+    /// Announces an empty block just inside the leader timeout, and sends it just before the voters
+    /// would stop waiting for it.
+    SlowProposal,
+    /// Shows an empty block to too few to finalize it, and has its allies complete its notarization
+    /// just before the view would time out.
+    SlowQuorum,
     /// Pads its block with junk that it leaves out: as far as is valid, and next time to the limit.
     Bloated,
 
@@ -71,6 +77,8 @@ pub enum Lie {
 
     /// Answers no peer's request.
     IgnoreRequests,
+    /// Says that it lacks what it is asked for, just before the asker would take it for a slow peer.
+    SlowAnswers,
     /// Answers with false outlines, batches and headers.
     FalseHistory,
     /// Offers false snapshots, and serves false chunks of true ones.

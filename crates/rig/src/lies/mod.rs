@@ -9,6 +9,7 @@ mod blocks;
 mod bury;
 mod clients;
 mod collusion;
+mod deadlines;
 mod floods;
 mod hoard;
 mod lanes;

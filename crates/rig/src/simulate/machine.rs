@@ -30,9 +30,6 @@ use crate::{
     tap::act_of,
 };
 
-/// Transfers a second. A flood's weight means nothing here, only what it is made of.
-const FLOOD_RATE: u32 = 10;
-
 pub struct Machine {
     pub number: usize,
     pub peer: PeerId,
@@ -144,7 +141,8 @@ async fn run_node(
     };
     if world.plan.liars.contains(&peer.index()) {
         let allies = world.plan.liars.iter().map(|&liar| liar as u16).collect();
-        let plot = Plot { lies: world.plan.lies.clone(), allies, flood_rate: FLOOD_RATE };
+        let plot =
+            Plot { lies: world.plan.lies.clone(), allies, flood_rate: world.plan.flood_rate };
         (link, _) = plot.corrupt(link, &host, &setup, world.seed);
     }
     let serve = async {

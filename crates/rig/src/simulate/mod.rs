@@ -16,6 +16,7 @@ mod runtime;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod waiting;
 mod wires;
 mod world;
 
@@ -37,7 +38,9 @@ pub use self::{
     plan::Plan,
     run::Outcome,
     tally::{RARE_PATHS, Tally},
+    waiting::{ATTACKS, Attack, Waits},
 };
+use crate::lies::Lie;
 
 /// A node's tasks nest deeply, and all of a run's share one thread.
 const STACK_BYTES: usize = 32 << 20;
@@ -50,6 +53,12 @@ pub struct Simulate {
     /// Run the plan in this file with each seed, and not the plans that the seeds would draw.
     #[arg(long)]
     plan: Option<PathBuf>,
+    /// In place of faults, have f validators lie in a calm network with 20 ms round trips, and fail
+    /// if a commit gap or a funded transfer's wait passes 5 s.
+    #[arg(long, conflicts_with = "plan")]
+    waiting: bool,
+    #[command(flatten)]
+    attack: Attack,
     /// Print each seed's plan, as `--plan` reads it, and run nothing.
     #[arg(long)]
     print_plans: bool,
@@ -69,9 +78,11 @@ pub struct Simulate {
 
 impl Simulate {
     pub fn run(&self) -> Result<()> {
+        self.attack.check()?;
         let fixed = self.plan.as_deref().map(Plan::read).transpose()?;
         let plan_of = |seed| match &fixed {
             Some(plan) => Plan { seed, ..plan.clone() },
+            None if self.waiting => self.attack.plan(seed),
             None => Plan::draw(seed),
         };
         if self.print_plans {
@@ -86,11 +97,15 @@ impl Simulate {
         let should_stop = AtomicBool::new(false);
         let seeds = self.seeds.clone().take_while(|_| !should_stop.load(Relaxed));
         let tally = simulate(seeds.map(plan_of), self.jobs, |outcome| {
-            let Outcome { seed, digest, events, failures, .. } = outcome;
+            let Outcome { seed, digest, events, waits, failures, .. } = outcome;
             progress.suspend(|| {
                 if self.log.is_some() {
                     println!("{}", plan_of(*seed).to_text());
                     println!("seed {seed}: digest {digest}, {events:?}");
+                }
+                if let Some(waits) = waits {
+                    let lies: Vec<_> = plan_of(*seed).lies.iter().map(Lie::to_string).collect();
+                    println!("seed {seed} ({}): {waits}", lies.join(","));
                 }
                 failures.iter().for_each(|failure| println!("seed {seed}: {failure}"));
             });

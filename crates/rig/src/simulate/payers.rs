@@ -10,7 +10,7 @@ use tollway_protocol::{
     stream::{Event, Refusal, Row},
 };
 
-use super::{machine::Machine, plan::Plan, world::World};
+use super::{machine::Machine, plan::Plan, waiting::Payment, world::World};
 use crate::check::{Heard, Moment, NodeNumber, Sent, Ticket, moment};
 
 pub const HOT_SENDER: AccountId = AccountId(1);
@@ -88,8 +88,20 @@ impl World {
         let signed = self.sign(self.terms(from, to, amount, self.roll(1..4)));
         match only_at {
             Some(machine) => self.call(machine, Call::Submit, self.send(vec![signed])).await,
-            None => self.pursue(signed).await,
+            None => self.time(signed).await,
         }
+    }
+
+    /// Pursues a funded payment, and notes how long it waited.
+    async fn time(self: &Arc<Self>, signed: SignedTransfer) -> bool {
+        let first = self.any_machine().number;
+        let machines = self.machines.iter().cycle().skip(first);
+        let liars = machines.take_while(|machine| !self.plan.is_honest(machine.peer)).count();
+        let offered_at = self.moment() + moment(FAILOVER * liars as u32);
+        let has_committed = self.pursue_from(first, signed).await;
+        let certified_at = has_committed.then(|| self.moment());
+        self.record.lock().timings.payments.push(Payment { offered_at, certified_at });
+        has_committed
     }
 
     pub fn any_ticket(&self) -> Option<(Ticket, SignedTransfer)> {
@@ -177,18 +189,23 @@ impl World {
         self.call(self.any_machine(), Call::Submit, self.send(transfers)).await;
     }
 
-    /// Offers it to node after node until it commits or expires.
     async fn pursue(self: &Arc<Self>, signed: SignedTransfer) -> bool {
+        self.pursue_from(self.any_machine().number, signed).await
+    }
+
+    /// Offers it to node after node until it commits or expires.
+    async fn pursue_from(self: &Arc<Self>, first: usize, signed: SignedTransfer) -> bool {
         let (at, life) = (self.moment(), signed.transfer.expires_at.since(self.now()));
         let sent = Sent { signed, at, pursued_until: Some(at + moment(life)) };
         let rows = vec![(self.diary(|diary| diary.send(sent)), signed)];
         self.pursuits.update(|pursuits| *pursuits += 1);
-        let first = self.any_machine().number;
         let turns = 0..=life.div_duration_f64(FAILOVER) as u32;
         let attempt = async |turn: u32| {
             self.sleep(FAILOVER * turn).await;
             let machine = &self.machines[(first + turn as usize) % self.machines.len()];
+            // Bytes that are already ordered are refused, and only a look-up gets their certificate.
             self.call(machine, Call::Submit, rows.clone()).await
+                || self.call(machine, Call::LookUp, rows.clone()).await
         };
         let attempts: FuturesUnordered<_> = turns.map(attempt).collect();
         let has_committed = attempts.any(ready).await;

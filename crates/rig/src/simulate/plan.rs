@@ -34,6 +34,9 @@ pub struct Plan {
     /// Validators that tell all of `lies`, together.
     pub liars: BTreeSet<usize>,
     pub lies: Vec<Lie>,
+    /// Transfers a second in each of the liars' floods.
+    #[serde(default = "light_flood")]
+    pub flood_rate: u32,
     pub rules: Rules,
     pub snapshot_interval: u64,
     #[serde(with = "humantime_serde")]
@@ -45,6 +48,14 @@ pub struct Plan {
     #[serde(with = "humantime_serde")]
     pub storm: Duration,
     pub episodes: Vec<Episode>,
+    /// The bound on commit gaps and on payments' waits, which only a calm network can keep.
+    #[serde(default, with = "humantime_serde")]
+    pub wait_max: Option<Duration>,
+}
+
+/// Under faults a flood's weight means nothing, only what it is made of.
+pub fn light_flood() -> u32 {
+    10
 }
 
 /// The rates are for each block interval.
@@ -171,6 +182,7 @@ impl Plan {
             twins,
             liars: BTreeSet::new(),
             lies: Vec::new(),
+            flood_rate: light_flood(),
             rules,
             snapshot_interval: draw.one_of([1, 2, 3, 4, 8, 32]),
             retention: draw.one_of([None, Some(Duration::ZERO), Some(Duration::ZERO)]),
@@ -184,6 +196,7 @@ impl Plan {
             },
             storm: rules.block_interval() * draw.dice.random_range(20..=50) + WARM_UP,
             episodes: Vec::new(),
+            wait_max: None,
         };
         (draw.machines, draw.interval) = (plan.identities().len(), rules.block_interval());
         let episodes = draw.dice.random_range(1..=8);

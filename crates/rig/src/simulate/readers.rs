@@ -100,11 +100,17 @@ impl World {
         Height(self.record.lock().history.ledger.len() as u64)
     }
 
-    /// Notes each time that a node begins or ceases to say that it votes.
+    /// Notes each time that a node commits, and that it begins or ceases to say that it votes.
     pub async fn watch_standing(&self, machine: usize, node: &Node) {
+        let mut height = Height::GENESIS;
         loop {
-            let is_voting = node.status().voting;
-            self.record.lock().history.vote_logs[machine].note_standing(self.moment(), is_voting);
+            let (status, now) = (node.status(), self.moment());
+            let has_grown = std::mem::replace(&mut height, status.ordered_height) < height;
+            {
+                let Record { history, timings, .. } = &mut *self.record.lock();
+                history.vote_logs[machine].note_standing(now, status.voting);
+                timings.commits.entry(machine).or_default().extend(has_grown.then_some(now));
+            }
             self.sleep(SHADOW_POLL).await;
         }
     }

@@ -14,7 +14,7 @@ use tollway_protocol::{Hash, Header, Height, encode};
 
 use super::{
     disk::Image, faults::Saboteur, hot_sender, machine::Machine, plan::Plan, readers, start_time,
-    world::World,
+    waiting::Waits, world::World,
 };
 use crate::check::{Act, Heard, check, moment};
 
@@ -37,6 +37,8 @@ pub struct Outcome {
     pub events: BTreeMap<String, u64>,
     /// Of the blocks that were committed.
     pub headers: Vec<Header>,
+    /// If the plan bounds them.
+    pub waits: Option<Waits>,
     /// Empty if every promise was kept.
     pub failures: Vec<String>,
 }
@@ -47,7 +49,8 @@ pub fn run(plan: Plan) -> Outcome {
         let text = panic.downcast_ref::<&str>().copied();
         let text = text.or(panic.downcast_ref::<String>().map(String::as_str));
         let failures = vec![format!("panic: {}", text.unwrap_or("no message"))];
-        Outcome { seed, digest: Hash::ZERO, events: BTreeMap::new(), headers: Vec::new(), failures }
+        let (events, headers, waits) = Default::default();
+        Outcome { seed, digest: Hash::ZERO, events, headers, waits, failures }
     })
 }
 
@@ -55,11 +58,11 @@ fn run_and_check(plan: Plan) -> Outcome {
     let seed = plan.seed;
     let config =
         deterministic::Config::new().with_seed(seed).with_cycle(STEP).with_start_time(start_time());
-    let (record, schedule, mut failures) =
+    let (record, schedule, end, mut failures) =
         deterministic::Runner::new(config).start(async |context| {
             let world = World::new(context, plan.clone());
             let failures = world.live().await;
-            (world.record.clone(), world.context.auditor().state(), failures)
+            (world.record.clone(), world.context.auditor().state(), world.moment(), failures)
         });
     let record = record.lock();
     let findings = check(&record.history).expect("the nodes took this genesis");
@@ -70,6 +73,11 @@ fn run_and_check(plan: Plan) -> Outcome {
     failures.extend(omissions.as_ref().err().cloned());
     if record.events.get("divergence") > record.events.get("damage_reported") {
         failures.push("a node diverged that no fault had damaged".into());
+    }
+    let waits = plan.wait_max.and_then(|_| record.timings.waits(end));
+    if let Some(bound) = plan.wait_max.filter(|&it| !waits.is_some_and(|w| w.are_within(it))) {
+        let found = waits.map_or("some node committed nothing".into(), |waits| waits.to_string());
+        failures.insert(0, format!("no commit gap or wait passes {bound:?}: {found}"));
     }
     let mut events = record.events.clone();
     let acts = record.history.vote_logs.iter().flat_map(|log| log.acts.array_windows());
@@ -86,7 +94,7 @@ fn run_and_check(plan: Plan) -> Outcome {
     events.extend(counts.into_iter().filter(|count| count.1 > 0).map(|(a, b)| (a.into(), b)));
     let digest = Hash::of(&[&encode(&record.history), schedule.as_bytes()]);
     let headers = record.history.ledger.iter().map(|block| block.header.clone()).collect();
-    Outcome { seed, digest, events, headers, failures }
+    Outcome { seed, digest, events, headers, waits, failures }
 }
 
 impl World {

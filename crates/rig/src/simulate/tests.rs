@@ -2,17 +2,16 @@
 
 use std::time::Duration;
 
-use commonware_runtime::{Runner, deterministic};
 use tollway_node::{Leaders, limits::LEADER_GRACE};
 use tollway_protocol::{Rules, Timestamp};
 
 use super::{
     Plan,
-    plan::{Episode, Fault, Workload},
+    plan::{Episode, Fault, Workload, light_flood},
     run::run,
     start_time,
     wires::{Group, Traffic},
-    world::World,
+    world::network_of,
 };
 use crate::lies::Lie;
 
@@ -24,6 +23,7 @@ fn calm_network(seed: u64, rules: Rules) -> Plan {
         twins: Group::new(),
         liars: Group::new(),
         lies: Vec::new(),
+        flood_rate: light_flood(),
         rules,
         snapshot_interval: 32,
         retention: None,
@@ -31,6 +31,7 @@ fn calm_network(seed: u64, rules: Rules) -> Plan {
         workload: Workload { accounts: 16, rides: 6, hot_debits: 4, reads: 1, stunts: 0 },
         storm: Duration::from_secs(6),
         episodes: Vec::new(),
+        wait_max: None,
     }
 }
 
@@ -63,8 +64,7 @@ fn with_k_of_0_a_node_that_executes_slowly_admits_nothing_while_it_lags() {
 
 /// The time and the skipped views in each gap of the chain, when so many leaders in a row stall.
 fn gaps_with_stallers(plan: Plan, stallers: u64) -> Vec<(Duration, u64)> {
-    let leaders = deterministic::Runner::default()
-        .start(async |context| Leaders::new(&World::new(context, plan.clone()).network));
+    let leaders = Leaders::new(&network_of(&plan));
     let liars = (0..stallers).map(|view| leaders.of(view).index()).collect();
     let outcome =
         run(Plan { liars, lies: vec![Lie::Stall], storm: Duration::from_secs(20), ..plan });

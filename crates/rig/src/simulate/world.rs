@@ -17,7 +17,7 @@ use tollway_protocol::{
     limits::PROTOCOL_VERSION, test_seed::TestSeed,
 };
 
-use super::{machine::Machine, payers, plan::Plan, start_time, wires::Wires};
+use super::{machine::Machine, payers, plan::Plan, start_time, waiting::Timings, wires::Wires};
 use crate::check::{Diary, Exchange, Heard, History, Moment, NodeNumber, VoteLog, moment};
 
 pub struct World {
@@ -47,38 +47,54 @@ pub struct Record {
     pub view: u64,
     /// When a gateway told the hot sender that it could not spend so much.
     pub hot_refusals: Vec<Timestamp>,
+    pub timings: Timings,
+}
+
+/// It does not depend on who lies, so a plan can place its liars in the leaders' order.
+pub fn network_of(plan: &Plan) -> Network {
+    let (seed, balances, keys) =
+        (test_seed(plan), payers::first_balances(plan), genesis_keys(plan));
+    let secret = |number: usize| ValidatorSecret::from_seed(seed.node_seed(number as u16));
+    let genesis = Genesis {
+        version: PROTOCOL_VERSION,
+        name: "simulation".into(),
+        rules: plan.rules,
+        validators: (0..plan.validators).map(|number| secret(number).public()).collect(),
+        account_keys: Hash::of(&[&keys]),
+        supply: Amount(balances.iter().map(|balance| balance.0).sum()),
+        state: *State::genesis(&balances, keys.into()).summary(),
+    };
+    Network::new(genesis).expect("a plan keeps to the ranges")
+}
+
+fn test_seed(plan: &Plan) -> TestSeed {
+    TestSeed(Hash::tagged("tollway/simulation", &plan.seed).0)
+}
+
+fn genesis_keys(plan: &Plan) -> Bytes {
+    let seed = test_seed(plan);
+    let keys = (0..plan.workload.accounts).map(|number| seed.account_key(AccountId(number)));
+    keys.flat_map(|key| key.public().0).collect()
 }
 
 impl World {
     pub fn new(mut context: deterministic::Context, plan: Plan) -> Arc<Self> {
-        let seed = TestSeed(Hash::tagged("tollway/simulation", &plan.seed).0);
-        let balances = payers::first_balances(&plan);
-        let keys = (0..plan.workload.accounts).map(|number| seed.account_key(AccountId(number)));
-        let genesis_keys: Bytes = keys.flat_map(|key| key.public().0).collect();
+        let (seed, network) = (test_seed(&plan), Arc::new(network_of(&plan)));
+        let (balances, genesis_keys) = (payers::first_balances(&plan), genesis_keys(&plan));
         let secret = |number: usize| ValidatorSecret::from_seed(seed.node_seed(number as u16));
-        let genesis = Genesis {
-            version: PROTOCOL_VERSION,
-            name: "simulation".into(),
-            rules: plan.rules,
-            validators: (0..plan.validators).map(|number| secret(number).public()).collect(),
-            account_keys: Hash::of(&[&genesis_keys]),
-            supply: Amount(balances.iter().map(|balance| balance.0).sum()),
-            state: *State::genesis(&balances, genesis_keys.clone().into()).summary(),
-        };
-        let network = Arc::new(Network::new(genesis.clone()).expect("a plan keeps to the ranges"));
         let follower = plan.has_follower.then(|| secret(plan.validators).identity.public());
 
         let identities = plan.identities();
         let genesis_balances =
             balances.iter().flat_map(|balance| balance.0.to_le_bytes()).collect();
-        let mut history = History::new(genesis, seed, balances);
+        let mut history = History::new(network.genesis().clone(), seed, balances);
         history.diaries.push(Diary::default());
         for &peer in &identities {
             history.vote_logs.push(VoteLog { validator: peer.0, acts: Vec::new() });
             history.liars.extend((!plan.is_honest(peer)).then_some(peer.0));
         }
-        let (blocks, events, view, hot_refusals) = Default::default();
-        let record = Record { history, blocks, events, view, hot_refusals };
+        let (blocks, events, view, hot_refusals, timings) = Default::default();
+        let record = Record { history, blocks, events, view, hot_refusals, timings };
         Arc::new(Self {
             directory: Directory::new(&network, follower.as_slice()).expect("the keys are sound"),
             machines: (0..).zip(&identities).map(|(n, &peer)| Machine::new(n, peer)).collect(),

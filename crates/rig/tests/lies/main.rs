@@ -18,6 +18,7 @@ const SCARCE_BATCHES: [Lie; 4] = [BareQuorum, BoastHoldings, IgnoreRequests, NoV
 const FALSE_RECOVERY: [Lie; 4] = [FalseHistory, FalseSnapshots, FalseTestimony, FalseFreshness];
 const FALSE_ANSWERS: [Lie; 5] =
     [FalseCertificates, FalseRefusals, FalseAbsences, FalseBalances, FalseReceipts];
+const SLOWNESS: [Lie; 3] = [SlowProposal, SlowQuorum, SlowAnswers];
 const CROWDING: [Lie; 2] = [CrumbFlood, DenyHoldings];
 
 #[test]
@@ -33,6 +34,7 @@ fn every_lie_is_in_some_test() {
         &FALSE_ANSWERS,
         &CROWDING,
         &[Scatter, Bury, Stuff, Hoard, BadVotes, MinorityBlock, FillPool, SlowSnapshots],
+        &SLOWNESS,
     ];
     let mut tested = tested.concat();
     tested.sort();
@@ -57,6 +59,12 @@ async fn a_leader_that_stalls_censors_or_equivocates_starves_no_one() -> Result<
     trial.until_told(Bloated, 2).await?;
     trial.until_logged("its share of omissions").await?;
     trial.judge().await
+}
+
+/// Batches shown to a bare quorum make someone ask the liar for them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_liar_that_stays_just_inside_each_timeout_starves_no_one() -> Result<()> {
+    Trial::start(4, 1, &[SLOWNESS.as_slice(), &[BareQuorum]].concat()).await?.judge().await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,0 +1,240 @@
+//! The verdict on waiting: in a calm network, f liars hold up neither the chain nor a payment for
+//! longer than a bound.
+//!
+//! Leaders take turns in a fixed order, and a liar can use 1.5 s of its turn to order nothing. So
+//! no bound holds for every order, and a plan says how many liars lead in a row.
+
+use std::{collections::BTreeMap, fmt, time::Duration};
+
+use anyhow::{Result, ensure};
+use rand::{
+    RngExt, SeedableRng,
+    rngs::ChaCha8Rng,
+    seq::{IndexedRandom, IteratorRandom},
+};
+use tollway_node::Leaders;
+use tollway_protocol::Rules;
+
+use super::{
+    plan::{Plan, Workload},
+    world::network_of,
+};
+use crate::{
+    check::Moment,
+    lies::{Lie, Lie::*, Part},
+};
+
+/// The longest commit gap, and the longest wait of a funded transfer.
+pub const WAIT_MAX: Duration = Duration::from_secs(5);
+
+/// The lies of the first seeds. Each later seed draws its own.
+pub const ATTACKS: &[&[Lie]] = &[
+    &[SlowProposal],
+    &[SlowQuorum],
+    &[NoVotes, NoHoldings],
+    &[SlowAnswers, BareQuorum, NoVotes],
+    &[CrumbFlood, DenyHoldings],
+    &[SlowQuorum, SlowAnswers, BareQuorum, CrumbFlood],
+];
+
+/// Each way, a message takes between half of this and all of it: 20 ms there and back, on average.
+const LATENCY: Duration = Duration::from_micros(13_333);
+
+/// Enough for a flood of tiny batches to keep its lane at the limit.
+const FLOOD_RATE: u32 = 150;
+
+/// A calm network in which f validators lie.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Attack {
+    /// With `--waiting`: the size of the network.
+    #[arg(long, requires = "waiting", default_value_t = Self::default().validators)]
+    pub validators: usize,
+    /// With `--waiting`: the longest row of liars in the leaders' order. There is at least one such.
+    #[arg(long, requires = "waiting", default_value_t = Self::default().liars_in_a_row)]
+    pub liars_in_a_row: usize,
+    /// With `--waiting`: the lies to tell, in place of those that each seed would choose.
+    #[arg(long = "lie", requires = "waiting", value_delimiter = ',')]
+    pub lies: Vec<Lie>,
+}
+
+impl Default for Attack {
+    fn default() -> Self {
+        Self { validators: 31, liars_in_a_row: 2, lies: Vec::new() }
+    }
+}
+
+impl Attack {
+    pub fn check(&self) -> Result<()> {
+        let liars = self.liars();
+        ensure!(liars > 0, "it takes 4 validators for one to lie");
+        ensure!((1..=liars).contains(&self.liars_in_a_row), "a row has 1 to {liars} liars");
+        Ok(())
+    }
+
+    pub fn plan(&self, seed: u64) -> Plan {
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        let mut plan = Plan {
+            seed,
+            validators: self.validators,
+            has_follower: false,
+            twins: [].into(),
+            liars: [].into(),
+            lies: self.lies_of(seed, &mut dice),
+            flood_rate: FLOOD_RATE,
+            rules: Rules::default(),
+            snapshot_interval: 32,
+            retention: None,
+            latency: LATENCY,
+            workload: Workload { accounts: 300, rides: 10, hot_debits: 4, reads: 1, stunts: 1 },
+            // Every validator leads once in this time, even if each liar uses all of its turn.
+            storm: Duration::from_secs(self.validators as u64),
+            episodes: Vec::new(),
+            wait_max: Some(WAIT_MAX),
+        };
+        let leaders = Leaders::new(&network_of(&plan));
+        let turns = self.lying_turns(&mut dice);
+        plan.liars = turns.into_iter().map(|turn| leaders.of(turn).index()).collect();
+        plan
+    }
+
+    fn liars(&self) -> usize {
+        self.validators.saturating_sub(1) / 3
+    }
+
+    fn lies_of(&self, seed: u64, dice: &mut ChaCha8Rng) -> Vec<Lie> {
+        if !self.lies.is_empty() {
+            return self.lies.clone();
+        }
+        if let Some(lies) = ATTACKS.get(seed as usize) {
+            return lies.to_vec();
+        }
+        // Lies to clients are told over HTTP, and most joint ones aim at cores or memory.
+        let lies = Lie::all().iter().copied();
+        let lies = lies.filter(|lie| !matches!(lie.part(), Part::Client | Part::Joint));
+        let count = dice.random_range(1..=5);
+        lies.sample(dice, count)
+    }
+
+    /// The views of one round of leaders in which a liar leads.
+    fn lying_turns(&self, dice: &mut ChaCha8Rng) -> Vec<u64> {
+        // The row of liars before each honest leader.
+        let mut rows = vec![0; self.validators - self.liars()];
+        let places: Vec<_> = (0..rows.len()).collect();
+        rows[*places.choose(dice).expect("most are honest")] = self.liars_in_a_row;
+        for _ in self.liars_in_a_row..self.liars() {
+            let short = rows.iter_mut().filter(|row| **row < self.liars_in_a_row);
+            *short.choose(dice).expect("there are more rows than liars") += 1;
+        }
+        let lies = rows.into_iter().flat_map(|row| std::iter::repeat_n(true, row).chain([false]));
+        (0..).zip(lies).filter_map(|(turn, lies)| lies.then_some(turn)).collect()
+    }
+}
+
+/// When blocks were committed and funded transfers were certified.
+#[derive(Default)]
+pub struct Timings {
+    /// For each honest node, the moments at which its committed chain grew.
+    pub commits: BTreeMap<usize, Vec<Moment>>,
+    pub payments: Vec<Payment>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Payment {
+    /// When it was first offered to an honest node. A lying one may drop it, for as long as its
+    /// client takes to try another.
+    pub offered_at: Moment,
+    pub certified_at: Option<Moment>,
+}
+
+/// The worst of a run, from when every honest node had committed a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Waits {
+    pub commit_gap: Duration,
+    /// Of the payments that were certified.
+    pub payment: Duration,
+    pub payments: usize,
+    pub uncertified: usize,
+}
+
+impl Timings {
+    /// `None` if some honest node committed nothing.
+    pub fn waits(&self, end: Moment) -> Option<Waits> {
+        let firsts = self.commits.values().map(|commits| commits.first().copied());
+        let start = firsts.collect::<Option<Vec<_>>>()?.into_iter().max()?;
+        let gaps = self.commits.values().flat_map(|commits| {
+            let nexts = commits[1..].iter().chain([&end]);
+            commits.iter().zip(nexts).map(|(&commit, &next)| next.saturating_sub(commit.max(start)))
+        });
+        let payments: Vec<_> = self.payments.iter().filter(|it| it.offered_at >= start).collect();
+        let wait = |it: &&Payment| Some(it.certified_at?.saturating_sub(it.offered_at));
+        Some(Waits {
+            commit_gap: Duration::from_micros(gaps.max()?),
+            payment: Duration::from_micros(payments.iter().filter_map(wait).max().unwrap_or(0)),
+            payments: payments.len(),
+            uncertified: payments.iter().filter(|it| it.certified_at.is_none()).count(),
+        })
+    }
+}
+
+impl Waits {
+    pub fn are_within(&self, bound: Duration) -> bool {
+        self.commit_gap.max(self.payment) <= bound && self.payments > 0 && self.uncertified == 0
+    }
+}
+
+impl fmt::Display for Waits {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { commit_gap, payment, payments, uncertified } = self;
+        write!(
+            formatter,
+            "longest commit gap {commit_gap:.2?}, longest wait {payment:.2?}, \
+             {uncertified} of {payments} payments never certified"
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Moment = 1_000_000;
+
+    /// Each node's commits, each payment's offer and certificate, and the end, all in seconds.
+    fn holds(commits: &[&[u64]], payments: &[(u64, Option<u64>)], end: u64) -> bool {
+        let moments = |seconds: &&[u64]| seconds.iter().map(|second| second * SECOND).collect();
+        let payment = |&(offered, certified): &(u64, Option<u64>)| Payment {
+            offered_at: offered * SECOND,
+            certified_at: certified.map(|second| second * SECOND),
+        };
+        let timings = Timings {
+            commits: commits.iter().map(moments).enumerate().collect(),
+            payments: payments.iter().map(payment).collect(),
+        };
+        timings.waits(end * SECOND).is_some_and(|waits| waits.are_within(WAIT_MAX))
+    }
+
+    #[test]
+    fn the_verdict_fails_for_one_long_gap_or_wait_and_for_an_empty_run() {
+        let (steady, paid): (&[u64], _) = (&[2, 7, 12], (2, Some(7)));
+        assert!(holds(&[steady, steady], &[paid], 17));
+        assert!(holds(&[steady, steady], &[(1, None), paid], 17), "offered before the start");
+
+        assert!(!holds(&[steady, &[2, 8, 12]], &[paid], 17), "a gap on one node");
+        assert!(!holds(&[steady, steady], &[paid], 18), "a gap that never ends");
+        assert!(!holds(&[steady, steady], &[paid, (6, Some(12))], 17), "a long wait");
+        assert!(!holds(&[steady, steady], &[paid, (6, None)], 17), "no certificate");
+        assert!(!holds(&[steady, &[]], &[paid], 17), "a node that never commits");
+        assert!(!holds(&[steady, steady], &[], 17), "no payment");
+    }
+
+    #[test]
+    fn f_validators_lie_and_their_longest_row_is_the_one_asked_for() {
+        for (seed, liars_in_a_row) in (0..20).zip((1..=10).cycle()) {
+            let plan = Attack { liars_in_a_row, ..Attack::default() }.plan(seed);
+            let leaders = Leaders::new(&network_of(&plan));
+            let honest: Vec<_> = (0..62).map(|view| plan.is_honest(leaders.of(view))).collect();
+            let longest = honest.split(|&is_honest| is_honest).map(<[_]>::len).max();
+            assert_eq!((plan.liars.len(), longest), (10, Some(liars_in_a_row)));
+        }
+    }
+}
