@@ -32,7 +32,9 @@ keys. The exception is a genesis that is used twice, which the guide forbids. A 
 blocks, because its history is what the operators need.
 
 **Finding a conflict** by hashes needs a height that both nodes keep. Order does without: a higher block has a later time
-and view. That catches a young chain that meets an old, pruned one.
+and view. That catches a young chain that meets an old, pruned one. It misses a chain that has outgrown the old one and
+pruned the heights that they share, so each node also keeps the proof of block 1. Naming block 1 in every header would need
+no file, but would change the wire format for every client.
 
 **Not done.** There is no command to go on from a follower's last block once the validators' votes are gone for good, and
 `tollway export` needs a quorum. Such a network needs a new genesis, made from the follower's blocks.

@@ -11,10 +11,11 @@ use tollway_protocol::{Height, Network, SecretKey, SignedTransfer, ValidatorSecr
 use crate::{
     Host, Runtime, Watch,
     chain::{Chain, Condition, Tip},
+    disk,
     execution::Execution,
     limits,
     metrics::{Metrics, Stages},
-    ordering::{Commit, Committer, Freshness, Haste, Journal, Ordering, Witness},
+    ordering::{Commit, Committer, Freshness, Haste, Journal, Ordering, Witness, first_block},
     peers::{Link, Peers},
     recovery::{CatchUp, Snapshots, Upkeep, join, serve},
     spread::{Backlog, Company, Spread},
@@ -106,6 +107,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         metrics,
         finalized: Watch::default(),
         conflict: Watch::default(),
+        first_block: Watch::default(),
     };
     // What the disk proves has to be known before this node testifies, or asks others to.
     let proofs = [ordering.own_finality(Height(u64::MAX)).await, snapshots.newest_finality()];
@@ -141,6 +143,8 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     host.spawn("catch_up", catch_up.run(is_informed.clone()));
     host.spawn("snapshot_and_prune", upkeep.clone().snapshot_and_prune(settlements));
     host.spawn("backfill", upkeep.backfill());
+    let folder = disk::partition(context.child("first_block"), first_block::PARTITION);
+    host.spawn("keep_first_block", ordering.clone().keep_first_block(folder));
     host.spawn("compare_chains", ordering.clone().compare_chains());
     host.spawn(
         "join",

@@ -60,6 +60,7 @@ fn requests() {
         Request::Headers { top: Height(9), count: 3 },
         Request::Testimony,
         Request::Vouched,
+        Request::FirstBlock,
         Request::Compare(Box::new(Samples::new().finality)),
         Request::Snapshot(SnapshotRequest::Offers),
         Request::Snapshot(SnapshotRequest::Chunk { height: Height(9), number: 1 }),

@@ -52,6 +52,10 @@ impl Gateway {
             self.follow_leads(height, leads, &mut findings).await;
         }
 
+        if self.node.is_halted() {
+            // They may be on the other chain, and that may be the one that is kept.
+            findings.undecided.append(&mut findings.absent);
+        }
         let Findings { refused, certified, absent, undecided, .. } = findings;
         let refused = (!refused.is_empty()).then_some(Event::Refused(refused));
         let expired = (!absent.is_empty()).then(|| self.declare_absent(absent));

@@ -61,6 +61,9 @@ pub const BACKFILL_RETRY: Duration = Duration::from_secs(10);
 /// The longest honest request: one for the most batches, each a number and a name.
 pub const REQUEST_BYTES_MAX: usize = 64 + FETCH_BATCHES_MAX * 36;
 
+/// The longest proof of block 1 that is kept, which has to fit in a request.
+pub const FIRST_BLOCK_BYTES_MAX: usize = REQUEST_BYTES_MAX / 2;
+
 /// The least time between two testimonies to one peer, each a hundred times its request's length.
 pub const TESTIMONY_GAP: Duration = Duration::from_millis(50);
 

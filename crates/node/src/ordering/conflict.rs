@@ -95,21 +95,22 @@ impl Ordering {
         }
     }
 
-    /// Checks a peer's block, and returns this node's at that height, or failing that its highest.
+    /// Checks a peer's block, and returns this node's at or below that height.
     pub async fn answer_comparison(&self, peer: PeerId, theirs: Finality) -> Option<Finality> {
         let height = theirs.header.height;
         if !self.check_shown(theirs).await {
             self.peers.block(peer, "a false proof of a conflicting block");
             return None;
         }
-        match self.own_finality(height).await {
-            Some(ours) => Some(ours),
-            None => self.own_finality(Height(u64::MAX)).await,
-        }
+        self.own_finality(height).await
     }
 
-    /// Proof of the block at `height`, or else of the nearest below it that the store can prove.
+    /// Proof of the block at `height`, or else of the nearest below it that this node can prove.
     pub async fn own_finality(&self, height: Height) -> Option<Finality> {
+        self.stored_finality(height).await.or_else(|| self.first_block.get())
+    }
+
+    async fn stored_finality(&self, height: Height) -> Option<Finality> {
         let height = height.min(*self.store.history()?.end());
         if let Some(finality) = self.store.finality(height).await {
             return Some(finality);
@@ -159,6 +160,7 @@ impl Ordering {
                 headers.extend(self.store.header(height).await.map(|(header, _)| header));
             }
         }
+        headers.extend(self.first_block.read(|first| Some(first.as_ref()?.header.clone())));
         headers.sort_by_key(|header| bottom.above(header.height) + header.height.above(top));
         headers
     }
@@ -167,7 +169,7 @@ impl Ordering {
         if !self.halt(ours.height).await {
             return;
         }
-        let own_proof = self.store.finality(ours.height).await;
+        let own_proof = self.own_finality(ours.height).await.filter(|it| it.header == *ours);
         let describe = |header: &Header, proof: Option<Finality>| {
             let proof = proof.map(|proof| hex::encode(encode(&proof))).unwrap_or_default();
             format!("hash {}\n{header:#?}\nfinality {proof}\n", header.hash())

@@ -20,6 +20,7 @@ mod conflict;
 mod engine;
 pub mod fence;
 mod fill;
+pub mod first_block;
 mod freshness;
 mod haste;
 mod lineage;
@@ -29,7 +30,7 @@ mod verify;
 
 use std::sync::Arc;
 
-use tollway_protocol::{EngineFinalization, Finalization, Hash, Height, Network};
+use tollway_protocol::{EngineFinalization, Finality, Finalization, Hash, Height, Network};
 
 pub use self::{
     commit::{Commit, Committer},
@@ -81,6 +82,7 @@ pub struct Ordering {
     pub finalized: Watch<Option<Finalized>>,
     /// Set once the node has halted, to a height at or above which another chain conflicts with its own.
     pub conflict: Watch<Option<Height>>,
+    pub first_block: Watch<Option<Finality>>,
 }
 
 impl Ordering {

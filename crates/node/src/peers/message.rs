@@ -31,6 +31,7 @@ pub enum Request {
     Snapshot(SnapshotRequest),
     /// One of the asker's committed blocks, for the peer to hold against its own chain.
     Compare(Box<Finality>),
+    FirstBlock,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -46,7 +47,7 @@ pub enum Response {
     /// For each snapshot that the peer has, oldest first, the block that carries its state.
     Offers(Vec<Finality>),
     Chunk(Bytes),
-    /// The peer's committed block at or just below the height shown, or failing that its highest.
+    /// The highest block that the peer can prove, at or below the height in question.
     Compared(Box<Finality>),
 }
 

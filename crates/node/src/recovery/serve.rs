@@ -89,6 +89,9 @@ impl Server {
                 let ours = self.ordering.answer_comparison(peer, *theirs).await?;
                 Some(Response::Compared(Box::new(ours)))
             }
+            Request::FirstBlock => {
+                self.ordering.first_block.get().map(Box::new).map(Response::Compared)
+            }
             Request::Testimony | Request::Vouched => None,
         }
     }

@@ -6,6 +6,8 @@
 mod disk;
 mod faults;
 mod hot_sender;
+#[cfg(test)]
+mod lost_disks;
 mod machine;
 mod payers;
 mod plan;

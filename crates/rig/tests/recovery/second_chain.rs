@@ -1,6 +1,6 @@
 //! More than f validators lose their data at once, which could start a second chain.
 
-use std::{fs, ops::Range, path::PathBuf, process::Command};
+use std::{fs, ops::Range, path::PathBuf, process::Command, time::Duration};
 
 use anyhow::{Result, ensure};
 use reqwest::StatusCode;
@@ -94,6 +94,22 @@ async fn a_follower_that_meets_a_longer_chain_keeps_its_own() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_follower_knows_a_longer_chain_that_has_pruned_every_height_they_share() -> Result<()> {
+    let brief = "--followers 1 --snapshot-interval 100ms --retention 1s --lifetime-ms 3000";
+    let mut nodes = Nodes::begin(brief).await?;
+    let own = nodes.set_aside(FOLLOWER).await?;
+    nodes.wipe(VALIDATORS)?;
+    nodes.start_and_reach(VALIDATORS, Height(1)).await?;
+    for node in VALIDATORS {
+        let earliest = async || nodes.status(node).await["earliest_height"].as_u64();
+        let has_pruned = async || earliest().await > Some(own.len() as u64 + 20);
+        nodes.network.until("the validator prunes", has_pruned).await?;
+    }
+    nodes.bring_back(FOLLOWER, &own).await?;
+    nodes.end()
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_follower_keeps_its_chain_when_validators_on_old_disks_went_another_way() -> Result<()> {
     let mut nodes = Nodes::begin("--followers 1 --snapshot-interval 1h").await?;
     let copies = nodes.back_up_validators()?;
@@ -134,6 +150,10 @@ impl Nodes {
         let client = Client::new(folder.network()?.into(), &folder.apis()[VALIDATORS])?;
         let nodes = Self { network, client, root };
         nodes.pay(PAYEE, 1).await?;
+        nodes
+            .network
+            .until("absence is declared", async || nodes.calls_absent(0).await.unwrap_or(false))
+            .await?;
         nodes.grow(nodes.network.started().last().unwrap_or_default(), 10).await?;
         Ok(nodes)
     }
@@ -276,14 +296,29 @@ impl Nodes {
         self.network.until("the evidence is saved", is_saved).await?;
 
         self.refuses_balances(node).await?;
-        let submission = reqwest::Client::builder().no_proxy().build()?;
-        let submission = submission.post(format!("{}/v1/transfers", probe.api()));
-        let submission = submission.header("content-type", stream::CONTENT_TYPE);
-        let (network, transfers) = (self.client.network().id(), vec![self.sign(PAYEE)?]);
-        let body = encode(&stream::Submission { network, transfers });
-        let answer = submission.body(body).send().await?.text().await?;
+        ensure!(!self.calls_absent(node).await?, "node {node} says that a transfer was not made");
+        let answer = self.post(node, "/v1/transfers", self.sign(PAYEE)?).await?;
         ensure!(answer.contains("not_ready"), "node {node} answers a submission with {answer}");
         Ok(())
+    }
+
+    /// Whether the node says of a transfer that expired long ago that it is in no block.
+    async fn calls_absent(&self, node: usize) -> Result<bool> {
+        let mut signed = self.sign(PAYEE)?;
+        signed.transfer.expires_at = signed.transfer.expires_at.minus(Duration::from_hours(1));
+        let count = || self.network.probe(node).count("tollway_gateway_expired_total");
+        let before = count().await?;
+        self.post(node, "/v1/certificates?wait_ms=100", signed).await?;
+        Ok(count().await? > before)
+    }
+
+    async fn post(&self, node: usize, path: &str, signed: SignedTransfer) -> Result<String> {
+        let (network, transfers) = (self.client.network().id(), vec![signed]);
+        let http = reqwest::Client::builder().no_proxy().build()?;
+        let request = http.post(format!("{}{path}", self.network.probe(node).api()));
+        let request = request.header("content-type", stream::CONTENT_TYPE);
+        let answer = request.body(encode(&stream::Submission { network, transfers })).send();
+        Ok(answer.await?.text().await?)
     }
 
     async fn keeps(&self, node: usize, own: &[Hash]) -> Result<()> {
