@@ -28,9 +28,10 @@ const SETTLING: Duration = Duration::from_millis(500);
 /// Time for it to check one burst. Two that overlapped would each be charged halfway.
 const BURST_SPACING: Duration = Duration::from_millis(30);
 
-/// Full batches that go ahead of a burst too long for the transport to take at once. The burst
-/// queues up while the victim checks them.
-const DELAYING_BATCHES: usize = 12;
+/// Full batches that go ahead of a burst far too long for the transport to take at once. The burst
+/// queues up while the victim checks them. They are of openings, so each is long enough to be checked
+/// alone, and the burst is not split by being checked with the last.
+const DELAYING_BATCHES: usize = 24;
 
 pub fn start(link: Link, liar: &Arc<Liar>) -> Link {
     liar.spawn_under_load(send_waves(liar.clone()));
@@ -42,23 +43,27 @@ async fn send_waves(liar: Arc<Liar>) {
     let lanes = liar.network.validators().len() as u64;
     let lane_max = POOL_BLOCKS * u64::from(rules.block_batches_max) / lanes;
     let fill = (lane_max.min(POOL_SHORT_BATCHES_A_LANE) as usize).saturating_sub(SPARE_BATCHES);
-    let needed = (REPORTED_BATCHES_MAX * 9 / 8).div_ceil(liar.liars());
+    // With a quarter to spare, for bursts that are cut short.
+    let needed = (REPORTED_BATCHES_MAX * 5 / 4).div_ceil(liar.liars());
     let burst = needed.saturating_sub(fill).clamp(at_once(), CHECK_TOGETHER_TRANSFERS);
-    let delaying = if burst > at_once() { DELAYING_BATCHES } else { 0 };
+    let delaying = if burst > 2 * at_once() { DELAYING_BATCHES } else { 0 };
     let spacing = BURST_SPACING + time_for((burst + delaying).saturating_sub(at_once()));
     loop {
         let signer = liar.clone();
-        let sign = move || signer.sign_own((0..fill + burst).map(|_| signer.own_payment()));
-        let transfers = liar.host.compute(Priority::Background, sign).await;
+        let sign = move || {
+            let openings = signer.sign_own((0..delaying).map(|_| signer.own_opening()));
+            let full = |signed| Batch::new(&vec![signed; BATCH_TRANSFERS_MAX]).bytes().clone();
+            let ahead: Vec<_> = openings.into_iter().map(full).collect();
+            (ahead, signer.sign_own((0..fill + burst).map(|_| signer.own_payment())))
+        };
+        let (ahead, transfers) = liar.host.compute(Priority::Background, sign).await;
         let turn = liar.next_turn(rules.block_interval() * POOL_AGE_BLOCKS as u32 / 2).await;
         let victims = liar.needed_reporters(turn);
 
         let own_time = liar.host.sleep(time_for(fill) + SETTLING + spacing * liar.rank() as u32);
         let (filling, bursting) = transfers.split_at(fill);
         let single = |signed: &SignedTransfer| Bytes::from(encode(signed));
-        let full = |signed: &SignedTransfer| Batch::new(&vec![*signed; BATCH_TRANSFERS_MAX]);
-        let ahead = bursting[..delaying].iter().map(|signed| full(signed).bytes().clone());
-        let bursting = ahead.chain(bursting.iter().map(single)).collect();
+        let bursting = ahead.into_iter().chain(bursting.iter().map(single)).collect();
         send_quickly(&liar, &victims, filling.iter().map(single).collect()).await;
         own_time.await;
         send_quickly(&liar, &victims, bursting).await;

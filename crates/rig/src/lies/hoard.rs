@@ -10,7 +10,7 @@ use tollway_node::{
     limits::{POOL_AGE_BLOCKS, POOL_BLOCKS, POOL_BUDGET_MIN},
     peers::{Channel, Link, To},
 };
-use tollway_protocol::{Amount, Payee, SecretKey, Transfer, limits::BATCH_TRANSFERS_MAX};
+use tollway_protocol::limits::BATCH_TRANSFERS_MAX;
 
 use super::{Liar, Lie, stock::Stock};
 
@@ -23,7 +23,7 @@ async fn send_batches(liar: Arc<Liar>, lie: Lie) {
     let rules = liar.network.rules();
     let largest_budget = u64::from(rules.block_transfers_max);
     let (victims, make, budget): (_, fn(&Liar) -> _, _) = match lie {
-        Lie::Hoard => (liar.honest[..1].to_vec(), opening, largest_budget),
+        Lie::Hoard => (liar.honest[..1].to_vec(), Liar::own_opening, largest_budget),
         // Sending far more than fills the pool would delay honest batches for another reason.
         _ => (liar.needed_reporters(0), Liar::own_payment, 2 * POOL_BUDGET_MIN),
     };
@@ -38,15 +38,5 @@ async fn send_batches(liar: Arc<Liar>, lie: Lie) {
             liar.count(lie);
         }
         pause.await;
-    }
-}
-
-/// Whoever judges it must decompress the new account's key.
-fn opening(liar: &Liar) -> Transfer {
-    Transfer {
-        to: Payee::New(SecretKey::from_seed(liar.noise()).public()),
-        amount: Amount(0),
-        fee_limit: liar.network.rules().opening_fee,
-        ..liar.own_payment()
     }
 }

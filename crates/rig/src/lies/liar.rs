@@ -172,6 +172,16 @@ impl Liar {
         Transfer { from: self.account, to: Payee::Account(to), ..self.payment() }
     }
 
+    /// The longest kind of transfer, and the slowest to judge: its key must be decompressed.
+    pub(super) fn own_opening(&self) -> Transfer {
+        Transfer {
+            to: Payee::New(SecretKey::from_seed(self.noise()).public()),
+            amount: Amount(0),
+            fee_limit: self.network.rules().opening_fee,
+            ..self.own_payment()
+        }
+    }
+
     /// Signs transfers from its own account.
     pub(super) fn sign_own(
         &self,
