@@ -21,7 +21,8 @@ pub enum Outcome {
         /// Why a node last turned it away.
         last_refusal: Option<Code>,
         /// Whether every node that got it from this delivery said that it refused or dropped it.
-        /// A liar may say so and have it ordered all the same.
+        /// It does not mean unpaid: a liar may say so and have it ordered all the same, and so may
+        /// anyone else who has the bytes, another delivery included.
         always_refused: bool,
     },
 }

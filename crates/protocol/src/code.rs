@@ -72,6 +72,12 @@ impl Code {
         )
     }
 
+    /// Whether a submission refused for this reason was not taken. The other two codes can follow
+    /// an acceptance, and may be about these very bytes in a block.
+    pub fn rules_out_this_copy(self) -> bool {
+        !matches!(self, Self::Duplicate | Self::Pruned)
+    }
+
     /// Whether sending the same bytes again later may succeed.
     pub fn is_retryable(self) -> bool {
         matches!(

@@ -7,7 +7,7 @@ pub mod faults;
 pub mod folder;
 pub mod funding;
 pub mod lies;
-mod limits;
+pub mod limits;
 pub mod load;
 pub mod local;
 pub mod outcomes;

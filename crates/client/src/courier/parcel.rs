@@ -148,8 +148,7 @@ impl Parcel {
 
     /// A node refused a submission of it.
     pub fn note_refusal(&mut self, code: Code) {
-        // A duplicate may well be these very bytes.
-        if code != Code::Duplicate {
+        if code.rules_out_this_copy() {
             self.disown_copy();
         }
         if code != Code::Expired {

@@ -3,7 +3,10 @@
 use std::time::{Duration, Instant};
 
 use tollway_client::{Client, Delivered, Outcome, Policy};
-use tollway_protocol::{AccountId, Amount, Code, SignedTransfer, stream::Event};
+use tollway_protocol::{
+    AccountId, Amount, Code, SignedTransfer,
+    stream::{Event, Refusal},
+};
 
 use crate::server::{PLENTY, Script, Script::*, Stage};
 
@@ -216,6 +219,26 @@ async fn a_deadline_ends_in_doubt_whatever_the_nodes_do() {
         let outcomes = stage.client().deliver(&stage.payments(1), BRIEF / 2).await;
         assert!(matches!(outcomes[0], Outcome::Unknown { .. }), "{script:?}: {outcomes:?}");
     }
+}
+
+#[tokio::test]
+async fn a_node_that_accepts_a_transfer_and_then_lacks_its_block_has_not_refused_it() {
+    let lack_block = |event: &mut Event| {
+        if let Event::Certified { rows, .. } = event {
+            let refusal = Refusal { row: rows[0], code: Code::Pruned, retry_after_ms: u32::MAX };
+            *event = Event::Refused(vec![refusal]);
+        }
+    };
+    let stage = Stage::new(&[Tamper(lack_block)]).await;
+    let (intake, mut outcomes) = stage.client().pipeline(Policy::default());
+    let signed = stage.payment(1, PLENTY);
+    intake.send([(0, signed)]).await;
+    stage.until(|world| world.chain.position(&signed).is_some()).await;
+    stage.world().scripts.fill(Refuse(Code::NotReady, u32::MAX));
+    stage.until(|world| world.submitted.len() > 1).await;
+    intake.abandon().await;
+    let outcome = outcomes.next().await.unwrap().remove(0).outcome;
+    assert!(matches!(outcome, Outcome::Unknown { always_refused: false, .. }), "{outcome:?}");
 }
 
 #[tokio::test]

@@ -40,20 +40,24 @@ pub struct Matching<'a> {
     claimed: Vec<Vec<bool>>,
     /// The `pay` rows that got no certificate, by id.
     uncertified: HashMap<[u8; 16], (Row, Answer)>,
+    /// The `repeat` rows that were called refused, by id.
+    refused_repeats: HashMap<[u8; 16], Answer>,
     findings: Findings,
 }
 
 impl<'a> Matching<'a> {
     pub fn new(ledger: &'a Ledger) -> Self {
         let claimed = ledger.blocks.iter().map(|block| vec![false; block.transfers.len()]);
-        let (uncertified, findings) = Default::default();
-        Self { ledger, claimed: claimed.collect(), uncertified, findings }
+        let (uncertified, refused_repeats, findings) = Default::default();
+        Self { ledger, claimed: claimed.collect(), uncertified, refused_repeats, findings }
     }
 
     pub fn add(&mut self, row: Row, answer: Answer) {
         let Some(position) = answer.outcome.position() else {
             if row.kind == Kind::Pay {
                 self.uncertified.insert(answer.id.0, (row, answer));
+            } else if row.kind == Kind::Repeat && answer.outcome != Outcome::Unknown {
+                self.refused_repeats.insert(answer.id.0, answer);
             }
             return;
         };
@@ -74,6 +78,10 @@ impl<'a> Matching<'a> {
         let blocks = self.ledger.by_height().zip(&self.claimed);
         for ((height, block), claimed) in blocks.filter(|((height, _), _)| *height > before_run) {
             for (index, (entry, &is_claimed)) in block.transfers.iter().zip(claimed).enumerate() {
+                if let Some(repeat) = self.refused_repeats.get(&entry.id.0) {
+                    let example = || format!("block {height}, index {index}: repeat {repeat:?}");
+                    self.findings.add(Wrong::RefusedYetOrdered, example);
+                }
                 if is_claimed || !shard.holds(&entry.terms) {
                     continue;
                 }

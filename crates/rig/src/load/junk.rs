@@ -12,44 +12,59 @@ use tollway_protocol::Code;
 use super::{script::Part, signer::Signed, tally::Tally};
 use crate::limits::{JUNK_ATTEMPTS_MAX, JUNK_WAIT};
 
+/// A row, and what the nodes have said of it.
+struct Junk {
+    signed: Signed,
+    is_answered: bool,
+    /// Why a node last put it off unread.
+    put_off: Option<Code>,
+    /// Its attempts that may have reached a node, and that were not refused and did not expire.
+    unrefused: u32,
+}
+
 /// Tries one node after another, from `first_node`, until each row has a real answer.
 pub async fn send(client: Client, first_node: usize, rows: Vec<Signed>, tally: Arc<Mutex<Tally>>) {
-    let count = rows.len() as u64;
-    let mut waiting: Vec<_> = rows.into_iter().map(|signed| (signed, None)).collect();
+    let junk = |signed| Junk { signed, is_answered: false, put_off: None, unrefused: 0 };
+    let mut rows: Vec<_> = rows.into_iter().map(junk).collect();
     let nodes = client.nodes().iter().cycle().skip(first_node);
     for node in nodes.take(JUNK_ATTEMPTS_MAX.max(client.network().faults() + 1)) {
-        let mut answered = vec![false; waiting.len()];
-        let attempt = attempt(node, &mut waiting, &mut answered, &tally);
-        let hint_ms = match timeout(JUNK_WAIT, attempt).await {
+        let mut waiting: Vec<_> = rows.iter_mut().filter(|row| !row.is_answered).collect();
+        waiting.iter_mut().for_each(|row| row.unrefused += 1);
+        let hint_ms = match timeout(JUNK_WAIT, attempt(node, &mut waiting, &tally)).await {
             Ok(Ok(hint_ms)) => hint_ms,
             Ok(Err(Error::Refused(problem))) => {
-                waiting.iter_mut().for_each(|(_, put_off)| *put_off = Some(problem.code));
+                for row in &mut waiting {
+                    row.put_off = Some(problem.code);
+                    row.unrefused -= 1;
+                }
                 problem.retry_after_ms.unwrap_or(0)
+            }
+            Ok(Err(Error::Unreachable(_))) => {
+                waiting.iter_mut().for_each(|row| row.unrefused -= 1);
+                0
             }
             Ok(Err(_)) | Err(_) => 0,
         };
-        let mut answered = answered.into_iter();
-        waiting.retain(|_| answered.next() == Some(false));
-        if waiting.is_empty() {
+        if waiting.iter().all(|row| row.is_answered) {
             break;
         }
         sleep(JUNK_WAIT.min(Duration::from_millis(hint_ms.into()))).await;
     }
     let mut tally = tally.lock();
-    for (signed, put_off) in waiting {
+    tally.concluded += rows.len() as u64;
+    for Junk { signed, put_off, .. } in rows.iter().filter(|row| !row.is_answered) {
         put_off.inspect(|&code| tally.refuse(signed.slot, code));
     }
-    tally.concluded += count;
+    for row in rows.iter().filter(|row| row.unrefused == 0) {
+        if let Part::Repeat { original, .. } = row.signed.part {
+            tally.refuse_repeat(original);
+        }
+    }
 }
 
-/// Notes beside a row why the node put it off unread. Returns the longest hint given with that.
-async fn attempt(
-    node: &Node,
-    rows: &mut [(Signed, Option<Code>)],
-    answered: &mut [bool],
-    tally: &Mutex<Tally>,
-) -> Result<u32, Error> {
-    let transfers = rows.iter().map(|(signed, _)| signed.transfer).collect();
+/// Returns the longest hint given with a row that the node put off.
+async fn attempt(node: &Node, rows: &mut [&mut Junk], tally: &Mutex<Tally>) -> Result<u32, Error> {
+    let transfers = rows.iter().map(|row| row.signed.transfer).collect();
     let mut attempt = node.submit(transfers, JUNK_WAIT).await?;
     let mut hint_ms = 0;
     while let Some(answer) = attempt.next().await? {
@@ -57,30 +72,33 @@ async fn attempt(
         match answer {
             Answer::Refused(refusals) => {
                 for refusal in refusals {
-                    let (signed, put_off) = &mut rows[refusal.row as usize];
+                    let row = &mut rows[refusal.row as usize];
+                    row.unrefused -= u32::from(refusal.code.rules_out_this_copy());
                     if matches!(refusal.code, Code::Overloaded | Code::NotReady) {
-                        *put_off = Some(refusal.code);
+                        row.put_off = Some(refusal.code);
                         hint_ms = hint_ms.max(refusal.retry_after_ms);
                     } else {
-                        answered[refusal.row as usize] = true;
-                        tally.refuse(signed.slot, refusal.code);
+                        row.is_answered = true;
+                        tally.refuse(row.signed.slot, refusal.code);
                     }
                 }
             }
             Answer::Certified { rows: certified, positions, .. } => {
                 for (row, position) in certified.into_iter().zip(positions) {
-                    let (signed, _) = &rows[row as usize];
-                    answered[row as usize] = true;
-                    tally.certify(signed.slot, position, at);
-                    if let Part::Repeat { original, .. } = signed.part {
+                    let row = &mut rows[row as usize];
+                    row.is_answered = true;
+                    tally.certify(row.signed.slot, position, at);
+                    if let Part::Repeat { original, .. } = row.signed.part {
                         tally.certify(original, position, at);
                     }
                 }
             }
             Answer::Expired { rows: expired, .. } => {
                 for row in expired {
-                    answered[row as usize] = true;
-                    tally.refuse(rows[row as usize].0.slot, Code::Expired);
+                    let row = &mut rows[row as usize];
+                    row.is_answered = true;
+                    row.unrefused -= 1;
+                    tally.refuse(row.signed.slot, Code::Expired);
                 }
             }
         }

@@ -90,7 +90,7 @@ fn note(tally: &mut Tally, delivered: Vec<Delivered>) -> Vec<(Tag, Transfer)> {
                 continue;
             }
             Outcome::Expired { last_refusal } => {
-                tally.refuse(tag as Slot, last_refusal.unwrap_or(Code::Expired));
+                tally.expire(tag as Slot, last_refusal.unwrap_or(Code::Expired));
             }
             Outcome::Refused(code)
             | Outcome::Unknown { last_refusal: Some(code), always_refused: true } => {

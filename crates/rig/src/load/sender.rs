@@ -54,7 +54,8 @@ impl Sender {
                     let payment = (row.slot as Tag, row.transfer);
                     payments.entry((prospect as usize, avoided)).or_default().push(payment);
                 }
-                Part::Repeat { original_at_us, .. } => {
+                Part::Repeat { original, original_at_us } => {
+                    self.tally.lock().begin_repeat(original);
                     junk.entry(self.node_for_repeats(original_at_us)).or_default().push(row);
                 }
                 Part::Invalid | Part::Forgery => junk.entry(junk_node).or_default().push(row),

@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use foldhash::HashMap;
 use tollway_protocol::{Code, Height, Position};
 
 use super::script::{Line, Part, Slot};
@@ -11,8 +12,15 @@ use crate::{outcomes::Outcome, report::Waits};
 #[derive(Clone, Copy)]
 enum Fate {
     Open,
+    /// Each attempt of the row itself was refused, which says nothing of its repeats.
     Refused(Code),
-    Certified { height: Height, index: u32, at_us: u64 },
+    /// More validators than can lie say that the bytes expired unordered, whoever sent them.
+    Expired(Code),
+    Certified {
+        height: Height,
+        index: u32,
+        at_us: u64,
+    },
 }
 
 /// A fate for each row. For a long run these are gigabytes, which take seconds to write, so they are
@@ -22,6 +30,8 @@ pub struct Fates(Vec<Fate>);
 pub struct Tally {
     zero: Instant,
     fates: Vec<Fate>,
+    /// By original: how many of its repeats a node may have taken.
+    unrefused_repeats: HashMap<Slot, u32>,
     pub sent: u64,
     pub concluded: u64,
     pub certified: u64,
@@ -45,6 +55,7 @@ impl Tally {
         Self {
             zero,
             fates,
+            unrefused_repeats: HashMap::default(),
             sent: 0,
             concluded: 0,
             certified: 0,
@@ -71,16 +82,34 @@ impl Tally {
         }
     }
 
+    pub fn expire(&mut self, slot: Slot, code: Code) {
+        if !matches!(self.fates[slot], Fate::Certified { .. }) {
+            self.fates[slot] = Fate::Expired(code);
+        }
+    }
+
+    /// Call before the repeat leaves.
+    pub fn begin_repeat(&mut self, original: Slot) {
+        *self.unrefused_repeats.entry(original).or_default() += 1;
+    }
+
+    /// Every attempt of one repeat was refused, and there will be no more.
+    pub fn refuse_repeat(&mut self, original: Slot) {
+        self.unrefused_repeats.entry(original).and_modify(|count| *count -= 1);
+    }
+
     pub fn outcome(&self, line: &Line) -> Outcome {
-        let fate = match (line.part, self.fates[line.slot]) {
-            (_, own @ Fate::Certified { .. }) => own,
+        let slot = match (line.part, self.fates[line.slot]) {
+            (_, Fate::Certified { .. }) => line.slot,
             // A refusal of a repeat says nothing of whether those bytes are in the ledger.
-            (Part::Repeat { original, .. }, _) => self.fates[original],
-            (_, own) => own,
+            (Part::Repeat { original, .. }, _) => original,
+            _ => line.slot,
         };
-        match fate {
+        let may_be_taken = || self.unrefused_repeats.get(&slot).is_some_and(|&count| count > 0);
+        match self.fates[slot] {
             Fate::Open => Outcome::Unknown,
-            Fate::Refused(code) => Outcome::Refused(code),
+            Fate::Refused(code) if !code.is_certain() && may_be_taken() => Outcome::Unknown,
+            Fate::Refused(code) | Fate::Expired(code) => Outcome::Refused(code),
             Fate::Certified { height, index, at_us } => {
                 Outcome::Certified { height, index, wait_us: at_us.saturating_sub(line.row.at_us) }
             }

@@ -3,6 +3,7 @@
 mod answers;
 mod fairness;
 mod overload;
+mod repeats;
 mod reserve;
 mod tampering;
 mod trial;

@@ -16,6 +16,7 @@ type Lie = fn(&mut Vec<Answer>, &mut Ledger);
 const FARE: usize = 0;
 const EQUAL_FARE: usize = 1;
 const FORGERY: usize = 2;
+const REPEAT: usize = 3;
 
 fn fare<'a>(answers: &[Answer], ledger: &'a mut Ledger) -> &'a mut Vec<Entry> {
     let height = answers[FARE].outcome.position().unwrap().height;
@@ -42,6 +43,9 @@ const LIES: &[(Wrong, Lie)] = &[
     (Wrong::RefusedYetOrdered, |answers, _| {
         answers[FARE].outcome = Outcome::Refused(Code::Expired)
     }),
+    (Wrong::RefusedYetOrdered, |answers, _| {
+        answers[REPEAT].outcome = Outcome::Refused(Code::Duplicate)
+    }),
     (Wrong::NeverSent, |answers, ledger| slip_in(answers, ledger, Terms::new(2, 1, 5, 1))),
     (Wrong::Duplicate, |answers, ledger| fare(answers, ledger).extend_from_within(..1)),
     (Wrong::Invalid, |answers, ledger| slip_in(answers, ledger, Terms::new(2, 1, 5, 0))),
@@ -56,7 +60,7 @@ const LIES: &[(Wrong, Lie)] = &[
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_audit_catches_each_tampering_with_the_outcomes_or_the_exported_ledger() {
-    let kinds = [(0, Kind::Pay), (2000, Kind::Pay), (2000, Kind::Forged)];
+    let kinds = [(0, Kind::Pay), (2000, Kind::Pay), (2000, Kind::Forged), (2000, Kind::Repeat)];
     let rows = kinds.map(|(at_ms, kind)| row(at_ms, kind, Terms::new(1, 2, 100, 1)));
     let Trial { site, answers, .. } =
         Trial::run(&Setup::default(), &Funding::uniform(3, 1000), rows).await;
