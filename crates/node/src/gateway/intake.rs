@@ -60,6 +60,7 @@ impl Gateway {
 
         let mut sorting = Sorting::default();
         let candidates = self.screen(&tip, caller, room, &transfers, &mut sorting);
+        self.confirm_a_balance(&tip, &transfers, &sorting.refused)?;
         let unchecked: Vec<_> = candidates.iter().map(|c| transfers[c.row as usize]).collect();
         let verdicts = self.signatures.check(caller.source, tip.reserve.base(), &unchecked).await;
         let verdicts = verdicts.map_err(|damage| self.damaged_key(damage))?;
@@ -174,6 +175,22 @@ impl Gateway {
             }
         }
         candidates
+    }
+
+    /// Proves the first balance that was found too low, in case it is damaged. Proving each would
+    /// make unfunded transfers expensive to refuse.
+    fn confirm_a_balance(
+        &self,
+        tip: &Tip,
+        transfers: &[SignedTransfer],
+        refused: &[(Row, Code)],
+    ) -> Result<(), Rejection> {
+        if let Some(&(row, _)) = refused.iter().find(|(_, code)| *code == Code::InsufficientReserve)
+        {
+            let sender = transfers[row as usize].transfer.from;
+            tip.reserve.base().prove(sender).map_err(|damage| self.damaged(damage))?;
+        }
+        Ok(())
     }
 
     /// Judges verified rows again, now that they count against each other, and offers those that

@@ -4,7 +4,7 @@ use std::{fs::File, os::unix::fs::FileExt};
 
 use anyhow::{Result, ensure};
 use procfs::process::{MMPermissions, MMapPath, Process};
-use tollway_protocol::{AccountId, Amount};
+use tollway_protocol::{AccountId, Amount, Code};
 
 use crate::trial::{MARKED, Trial, files_under, opening_balance};
 
@@ -32,6 +32,18 @@ async fn a_validator_asked_for_a_corrupted_balance_repairs_itself() -> Result<()
     for proof in [false, true] {
         trial.clients.read(0, &trial.nodes[0], MARKED, proof).await;
     }
+    repairs_itself(&mut trial).await?;
+    trial.audit().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_does_not_refuse_a_transfer_for_a_corrupted_balance() -> Result<()> {
+    let mut trial = Trial::begin(3, &[]).await?;
+    corrupt(&trial, Amount(0))?;
+    let transfer = trial.clients.sign(MARKED, AccountId(2), 500);
+    let refusal = crate::keys::refusal(&trial, transfer).await;
+    ensure!(refusal != Some(Code::InsufficientReserve), "it called a funded sender short of money");
+    trial.clients.deliver(vec![transfer]).await;
     repairs_itself(&mut trial).await?;
     trial.audit().await
 }

@@ -101,7 +101,8 @@ async fn use_key(trial: &Trial, way: Use, account: AccountId, key: &SecretKey) -
     Ok(())
 }
 
-async fn refusal(trial: &Trial, signed: SignedTransfer) -> Option<Code> {
+/// Why validator 0 does not accept the transfer.
+pub async fn refusal(trial: &Trial, signed: SignedTransfer) -> Option<Code> {
     let mut attempt = match trial.nodes[0].submit(vec![signed], Duration::ZERO).await {
         Ok(attempt) => attempt,
         Err(error) => return error.code(),
