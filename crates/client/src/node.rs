@@ -128,8 +128,10 @@ impl Node {
         let mut report: api::TransferReport =
             json(request.query(&api::TransferQuery { expires_at })).await?;
         let signed = report.transfer.map(SignedTransfer::from);
-        let is_it =
-            |signed: SignedTransfer| (signed.transfer.from, signed.transfer.id) == (from, id);
+        let is_it = |SignedTransfer { transfer, .. }| {
+            (transfer.from, transfer.id) == (from, id)
+                && expires_at.is_none_or(|meant| meant == transfer.expires_at)
+        };
         require(signed.is_none_or(is_it), "it is about another transfer")?;
 
         let network = &self.verifier.network;

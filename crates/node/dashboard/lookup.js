@@ -12,9 +12,8 @@ const KINDS = {
 };
 
 const STAGES = {
-  unknown: ["", "Unknown here. It may be older than a transfer's lifetime, or on its way through another node."],
+  unknown: ["", "Unknown here, which does not mean unpaid. It may be old, have another expiry, or be on its way through another node."],
   pending: ["pending", "Pending: accepted here, and in no block yet"],
-  expired: ["ill", "Expired, and in no block"],
   ordered: ["ordered", "Ordered: final, and not yet executed"],
   executed: ["executed", "Executed: its root is not yet committed"],
   settled: ["settled", "Settled: executed, and its root is committed"],

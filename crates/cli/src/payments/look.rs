@@ -84,7 +84,6 @@ impl fmt::Display for Report {
         formatter.write_str(match self.0.status {
             Stage::Unknown => "Unknown to the node asked, which proves nothing. `resolve` does.",
             Stage::Pending => "Accepted by the node asked, and not yet ordered.",
-            Stage::Expired => "Expired, says the node asked. `resolve` makes sure.",
             Stage::Ordered => "Ordered (verified against genesis), and not yet executed.",
             Stage::Executed => "Ordered (verified against genesis) and executed.",
             Stage::Settled => "Settled (position and receipt verified against genesis).",

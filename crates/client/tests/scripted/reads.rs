@@ -36,6 +36,20 @@ async fn a_false_balance_or_receipt_is_an_error() {
 }
 
 #[tokio::test]
+async fn another_use_of_an_id_is_not_taken_for_the_one_asked_about() {
+    let stage = Stage::new(&[Honest]).await;
+    let (client, signed) = (stage.client(), stage.payment(1, PLENTY));
+    client.deliver(&[signed], PLENTY).await;
+    client.receipt(&signed, PLENTY).await.unwrap();
+
+    // The scripted node goes by the id alone.
+    let (node, terms) = (&client.nodes()[0], signed.transfer);
+    node.transfer(terms.from, terms.id, Some(terms.expires_at)).await.unwrap();
+    let later = Some(terms.expires_at.plus(PLENTY));
+    assert!(node.transfer(terms.from, terms.id, later).await.unwrap_err().is_lie());
+}
+
+#[tokio::test]
 async fn an_account_is_unknown_only_on_the_word_of_more_nodes_than_can_lie() {
     let stage = Stage::new(&[Honest, Honest, Paused, Paused]).await;
     let (missing, brief) = (AccountId(ACCOUNTS), Duration::from_secs(1));

@@ -98,8 +98,9 @@ impl Gateway {
                 } else if *found == signed {
                     rows.push(row);
                     places.push(place);
-                } else if found.transfer == signed.transfer {
-                    // The payment was made. Calling it absent would invite another.
+                } else if found.transfer == signed.transfer || found.signature == signed.signature {
+                    // The payment was made, and this is a wrong copy of it or another signature
+                    // of its terms. Calling it absent would invite a second payment.
                     findings.refuse(asked, Code::Duplicate);
                 } else if is_last_hope {
                     findings.absent.push(asked);

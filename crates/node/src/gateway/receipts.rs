@@ -11,6 +11,9 @@ use crate::{Tip, store::Search};
 
 impl Gateway {
     /// An id can be used again once it has expired. `expires_at` says which use is meant.
+    ///
+    /// What is not found is unknown, never expired: the expiry is only the caller's claim, and
+    /// with a wrong one the search is of the wrong blocks.
     pub async fn transfer(
         &self,
         from: AccountId,
@@ -57,9 +60,9 @@ impl Gateway {
             Some(Search::Found(position)) => {
                 let found = self.report_ordered(position, &tip).await?;
                 let is_namesake = found.transfer.is_some_and(|found| !is_meant(found.expires_at));
-                Ok(if is_namesake { report(Stage::Expired) } else { found })
+                Ok(if is_namesake { report(Stage::Unknown) } else { found })
             }
-            Some(Search::Absent) => Ok(report(Stage::Expired)),
+            Some(Search::Absent) => Ok(report(Stage::Unknown)),
             Some(Search::Pruned) => Err(self.come_back(Code::Pruned)),
             None => Err(self.come_back(Code::NotReady)),
         }

@@ -1,16 +1,18 @@
+use std::sync::Arc;
+
 use reqwest::header::ACCEPT;
 use serde_json::{Value, json};
-use tollway_node::limits::RECENT_BLOCKS_MAX;
+use tollway_node::{Tip, limits::RECENT_BLOCKS_MAX};
 use tollway_protocol::{
     AccountId, Amount, Code, Genesis, Payee, Rules, SecretKey, SignedTransfer, StateSummary,
-    Transfer,
+    Timestamp, Transfer,
     api::{Account, Activity, Block, BlockTransfers, Stage, TransferReport},
     decode, encode, stream,
 };
 
 use crate::{
     payments::proved,
-    served::{ACCOUNTS, BALANCE, eventually, from_now, rules, serve, serve_with, terms},
+    served::{ACCOUNTS, BALANCE, eventually, from_now, refusal, rules, serve, serve_with, terms},
 };
 
 #[test]
@@ -83,7 +85,7 @@ fn a_receipt_names_the_opened_account_and_is_proved_long_after() {
 }
 
 #[test]
-fn a_transfer_never_sent_is_unknown_until_its_expiry_has_passed() {
+fn a_transfer_never_sent_is_unknown_whatever_its_expiry() {
     serve(async |served| {
         let path = format!("/v1/transfers/1/{}", terms(1, 2, 5).id);
         let status = async |query: String| {
@@ -92,8 +94,40 @@ fn a_transfer_never_sent_is_unknown_until_its_expiry_has_passed() {
         assert_eq!(status(String::new()).await, Stage::Unknown);
         assert_eq!(status(format!("?expires_at={}", from_now(50_000))).await, Stage::Unknown);
         assert_eq!(status(format!("?expires_at={}", u64::MAX)).await, Stage::Unknown);
-        let query = format!("?expires_at={}", from_now(0));
-        eventually(async || (status(query.clone()).await == Stage::Expired).then_some(())).await;
+        assert_eq!(status("?expires_at=0".into()).await, Stage::Unknown);
+    });
+}
+
+#[test]
+fn a_paid_transfer_asked_about_with_wrong_terms_is_never_called_expired() {
+    serve(async |served| {
+        let paid = served.sign(Transfer { expires_at: from_now(4000), ..terms(1, 2, 5) });
+        let Transfer { id, expires_at, .. } = paid.transfer;
+        proved(&served, &served.submit(&[paid]).await, 0, &paid);
+        let is_long_over = |tip: &Option<Arc<Tip>>| {
+            tip.as_ref().is_some_and(|tip| tip.ordered.time.0 > expires_at.0 + 1000)
+        };
+        served.gateway.node.tip.until(is_long_over).await;
+
+        let status = async |expiry: u64| {
+            let path = format!("/v1/transfers/1/{id}?expires_at={expiry}");
+            served.read::<TransferReport>(&path).await.status
+        };
+        assert_eq!(status(expires_at.0).await, Stage::Settled);
+        let exact = expires_at.0;
+        for wrong in [exact - 1, exact + 1, exact - 3_600_000, exact / 1000, 0] {
+            assert_eq!(status(wrong).await, Stage::Unknown, "{wrong} for {exact}");
+        }
+
+        let miscopied = [
+            Transfer { expires_at: Timestamp(exact + 1), ..paid.transfer },
+            Transfer { amount: Amount(6), ..paid.transfer },
+        ];
+        for transfer in miscopied {
+            let copy = [SignedTransfer { transfer, ..paid }];
+            let answer = served.ask("/v1/certificates?wait_ms=60000", &copy).await;
+            assert_eq!(refusal(&answer.results[0]), Some(Code::Duplicate), "{answer:?}");
+        }
     });
 }
 

@@ -15,7 +15,7 @@ pub const PAGE_TRANSFERS_MAX: u32 = 1000;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct TransferQuery {
-    /// The transfer's expiry, which says where in history to look. Without it, only a transfer
+    /// The transfer's exact expiry, which says where in history to look. Without it, only a transfer
     /// that is unexpired, or was ordered within the longest lifetime, is found.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expires_at: Option<Timestamp>,
@@ -25,12 +25,11 @@ pub struct TransferQuery {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
-    /// This node has not seen it. It may be on its way through another.
+    /// This node found no transfer with this sender, id and expiry. That does not mean unpaid:
+    /// only `/v1/certificates`, which is given the signed bytes, can say that.
     Unknown,
     /// Accepted here, and not yet ordered.
     Pending,
-    /// This node says that it expired unordered. `/v1/certificates` gives that word signed.
-    Expired,
     Ordered,
     Executed,
     /// Executed, with the resulting root in a committed block.

@@ -1,7 +1,7 @@
 //! Holds each answer, taken alone, against the ledger.
 
 use foldhash::HashMap;
-use tollway_protocol::{Code, Hash, Height, Position, SignedTransfer};
+use tollway_protocol::{Code, Hash, Height, Network, Position, SignedTransfer};
 
 use super::{
     Diary, Exchange, Findings, Heard, Progress,
@@ -12,6 +12,7 @@ use super::{
 
 pub struct Answers<'a> {
     model: &'a Model<'a>,
+    network: &'a Network,
     findings: &'a mut Findings,
     /// The first root heard for each block, where no committed block carries one yet.
     roots: HashMap<Height, Hash>,
@@ -19,8 +20,8 @@ pub struct Answers<'a> {
 }
 
 impl<'a> Answers<'a> {
-    pub fn new(model: &'a Model<'a>, findings: &'a mut Findings) -> Self {
-        Self { model, findings, roots: HashMap::default(), contents: HashMap::default() }
+    pub fn new(model: &'a Model<'a>, network: &'a Network, findings: &'a mut Findings) -> Self {
+        Self { model, network, findings, roots: HashMap::default(), contents: HashMap::default() }
     }
 
     pub fn check(&mut self, diary: &Diary, exchange: &Exchange) {
@@ -111,6 +112,13 @@ impl<'a> Answers<'a> {
                 format!("refused for certain as {code:?}, but it is at {actual:?}: {signed:?}")
             });
         }
+        if code == Code::BadSignature {
+            let key = self.model.key(signed.transfer.from);
+            let is_forged = key.is_some_and(|key| !signed.is_signed_by(self.network, &key));
+            self.require(exchange, Certainty, is_forged, || {
+                format!("called forged, but it is not: {signed:?}")
+            });
+        }
         if code == Code::Duplicate {
             let has_twin = self.model.ids.contains_key(&(signed.transfer.from, signed.transfer.id));
             self.require(exchange, Truth, has_twin, || {
@@ -137,9 +145,6 @@ impl<'a> Answers<'a> {
         height: Height,
         said: Progress,
     ) {
-        if said == Progress::Expired {
-            return self.absence(exchange, signed);
-        }
         let actual = self.find(signed);
         let is_true = match actual {
             None => said == Progress::Unordered,

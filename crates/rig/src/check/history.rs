@@ -137,7 +137,6 @@ pub enum Heard {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Progress {
     Unordered,
-    Expired,
     Ordered(Position),
     Executed { position: Position, fee: Amount, opened: Option<AccountId> },
 }
@@ -262,7 +261,6 @@ impl From<&api::TransferReport> for Progress {
         match (report.receipt, report.position) {
             (Some(receipt), _) => receipt.into(),
             (None, Some(position)) => Self::Ordered(position),
-            (None, None) if report.status == api::Stage::Expired => Self::Expired,
             (None, None) => Self::Unordered,
         }
     }

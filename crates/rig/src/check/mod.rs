@@ -30,7 +30,7 @@ pub fn check(history: &History) -> Result<Findings, GenesisError> {
     let network = Network::new(history.genesis.clone())?;
     let mut findings = Findings::new();
     let model = blocks::replay(history, &network, &mut findings);
-    let mut answers = answers::Answers::new(&model, &mut findings);
+    let mut answers = answers::Answers::new(&model, &network, &mut findings);
     for diary in &history.diaries {
         diary.exchanges.iter().for_each(|exchange| answers.check(diary, exchange));
     }

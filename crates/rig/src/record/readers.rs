@@ -39,6 +39,7 @@ async fn read_something(recorder: &Recorder, node: NodeNumber, mut dice: ChaCha8
         45..75 => {
             if let Some((ticket, signed)) = recorder.notebook.recall(&mut dice) {
                 report(recorder, node, ticket, signed).await;
+                misdated_report(recorder, node, signed, &mut dice).await;
             }
         }
         75..85 => look_up(recorder, node, &mut dice).await,
@@ -65,6 +66,9 @@ async fn balance(recorder: &Recorder, node: NodeNumber, dice: &mut ChaCha8Rng) {
             Err(error) if matches!(error.code(), Some(Code::UnknownAccount | Code::NotFound)) => {
                 Err(Error::Contradiction("it denies an account that genesis has"))
             }
+            Ok(told) if told.key != recorder.seed.account_key(account).public() => {
+                Err(Error::Contradiction("it gives another key than genesis has"))
+            }
             answer => answer,
         }
     };
@@ -89,6 +93,19 @@ pub async fn report(
     let progress = Progress::from(&report);
     recorder.notebook.hear(node, began, Heard::Report { ticket, height: report.height, progress });
     Some(progress)
+}
+
+/// Asks with a wrong expiry. The client takes any status but `unknown` for a lie, unless it is of
+/// a transfer that has that expiry.
+async fn misdated_report(
+    recorder: &Recorder,
+    node: NodeNumber,
+    SignedTransfer { transfer, .. }: SignedTransfer,
+    dice: &mut ChaCha8Rng,
+) {
+    let wrong = transfer.expires_at.minus(Duration::from_millis(1 << dice.random_range(0..20)));
+    ask(recorder, node, recorder.node(node).transfer(transfer.from, transfer.id, Some(wrong)))
+        .await;
 }
 
 async fn look_up(recorder: &Recorder, node: NodeNumber, dice: &mut ChaCha8Rng) {

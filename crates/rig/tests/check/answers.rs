@@ -5,12 +5,15 @@ use crate::story::{SECOND, Story, position};
 
 const PAID: Ticket = 0;
 const UNPAID: Ticket = 1;
+const FORGED: Ticket = 2;
 
 /// Account 1 pays 30 in block 5 of 20.
 fn story() -> (Story, SignedTransfer) {
     let mut story = Story::new();
     let (paid, unpaid) = (story.pay(1, 2, 30, 5), story.pay(3, 2, 1, 1));
-    assert_eq!([story.send(paid), story.send(unpaid)], [PAID, UNPAID]);
+    let mut forged = story.pay(3, 2, 1, 1);
+    forged.signature.0[32] ^= 1;
+    assert_eq!([paid, unpaid, forged].map(|signed| story.send(signed)), [PAID, UNPAID, FORGED]);
     story.empty_blocks(4).block(&[paid]).empty_blocks(15);
     (story, paid)
 }
@@ -63,10 +66,10 @@ fn each_false_answer_breaks_its_promise_unless_a_liar_gave_it() {
         (report(PAID, 5, Progress::Unordered), &[Truth]),
         (report(PAID, 5, receipt(5)), &[Truth]),
         (report(UNPAID, 5, receipt(1)), &[Truth]),
-        (report(PAID, 20, Progress::Expired), &[Certainty]),
         (Heard::Absent(vec![UNPAID]), &[]),
         (Heard::Absent(vec![PAID]), &[Certainty]),
-        (refused(UNPAID, Code::BadSignature, true, None), &[]),
+        (refused(FORGED, Code::BadSignature, true, None), &[]),
+        (refused(UNPAID, Code::BadSignature, true, None), &[Certainty]),
         (refused(PAID, Code::BadSignature, true, None), &[Certainty]),
         (refused(PAID, Code::Overloaded, false, Some(50)), &[]),
         (refused(PAID, Code::Overloaded, false, None), &[Fresh]),
