@@ -43,6 +43,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [liars.md](liars.md) | Lying validators, and fuzzing |
 | [load-tool.md](load-tool.md) | A load that stays out of its own figures |
 | [seed-13.md](seed-13.md) | Repeating an old failure on the code of its time |
+| [false-negatives.md](false-negatives.md) | Saying "forged", "expired" or "refused" only on evidence that was checked |
 | [bugs.md](bugs.md) | What went wrong, and what found it |
 
 | Speed | |
