@@ -3,7 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{Hash, Malformed, SignedTransfer, limits::BATCH_TRANSFERS_MAX, merkle::Tree};
+use crate::{
+    Hash, Malformed, SignedTransfer,
+    limits::{BATCH_TRANSFERS_MAX, TRANSFER_BYTES_MIN},
+    merkle::Tree,
+};
 
 /// From 1 to [`BATCH_TRANSFERS_MAX`] transfers, end to end, named by the root of their tree.
 ///
@@ -27,8 +31,7 @@ impl Batch {
     }
 
     pub fn decode(bytes: Bytes) -> Result<Self, Malformed> {
-        const PAYMENT_BYTES: usize = 113;
-        let expected = BATCH_TRANSFERS_MAX.min(bytes.len() / PAYMENT_BYTES);
+        let expected = BATCH_TRANSFERS_MAX.min(bytes.len() / TRANSFER_BYTES_MIN);
         let mut transfers = Vec::with_capacity(expected);
         let mut leaves = Vec::with_capacity(expected);
         let mut rest = &bytes[..];

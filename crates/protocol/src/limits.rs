@@ -5,6 +5,9 @@
 /// The version of everything signed, hashed or sent. Genesis carries it, and so the network's id.
 pub const PROTOCOL_VERSION: u16 = 1;
 
+/// The shortest encoding of a signed transfer: a payment to an existing account.
+pub const TRANSFER_BYTES_MIN: usize = 113;
+
 /// The longest encoding of a signed transfer: one that opens an account.
 pub const TRANSFER_BYTES_MAX: usize = 141;
 

@@ -25,7 +25,7 @@ impl Room {
         let left = queue.saturating_sub(backlog.all.saturating_sub(backlog.own));
         let next_step =
             backlog.own.saturating_sub(backlog.unseen) + part.max(queue / UNSEEN_DIVISOR);
-        let capacity = left.min(next_step).max(part);
+        let capacity = left.min(next_step).max(part).min(backlog.own_max);
         Self { capacity, free: capacity.saturating_sub(backlog.own + unverified) }
     }
 }
@@ -48,14 +48,16 @@ mod tests {
             (5000, 0, 5000, 0, 0),
         ];
         for case @ (own, unseen, all, unverified, free) in cases {
-            let room = Room::new(Backlog { own, unseen, all, budget: 1000 }, 4, unverified);
+            let backlog = Backlog { own, unseen, all, budget: 1000, own_max: u64::MAX };
+            let room = Room::new(backlog, 4, unverified);
             assert_eq!(room.free, free, "{case:?}");
         }
     }
 
     #[test]
     fn one_of_many_idle_gateways_takes_more_than_its_part_at_once() {
-        let idle = Backlog { own: 0, unseen: 0, all: 0, budget: 100_000 };
+        let idle = Backlog { own: 0, unseen: 0, all: 0, budget: 100_000, own_max: u64::MAX };
         assert_eq!(Room::new(idle, 100, 0).free, 12_500);
+        assert_eq!(Room::new(Backlog { own_max: 6000, ..idle }, 100, 0).free, 6000);
     }
 }

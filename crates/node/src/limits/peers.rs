@@ -2,8 +2,25 @@
 
 use std::time::Duration;
 
-/// The longest message between nodes.
-pub const MESSAGE_BYTES_MAX: usize = 8 << 20;
+/// The longest message between nodes. The outline of the largest block that any rules allow fits.
+pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
+
+/// The longest vote or certificate. With the most validators, one takes about a tenth of this.
+pub const ENGINE_MESSAGE_BYTES_MAX: usize = 4 << 10;
+
+/// Messages that wait for the engine on each of its channels, for each peer.
+pub const VOTES_QUEUED_A_PEER: usize = 64;
+
+/// What peers may send besides batches that fit their lanes and answers that were asked for. It is
+/// shared equally among the validators, who may each go over by the burst.
+pub const UNASKED_BYTES_A_SECOND: f64 = 100e6;
+pub const UNASKED_BURST_BYTES: usize = 16 << 20;
+
+/// The least that a message is charged as, since a short one costs a wake-up too.
+pub const MESSAGE_COST_BYTES: usize = 4 << 10;
+
+/// What checking one vote by itself is charged as. It takes about a millisecond.
+pub const VOTE_CHECK_COST_BYTES: usize = 64 << 10;
 
 /// A peer that has said nothing for this long is asked last. Validators vote on every block.
 pub const PEER_SILENCE: Duration = Duration::from_secs(3);

@@ -13,6 +13,9 @@ pub const TICK_MAX: Duration = Duration::from_millis(10);
 /// Batches that one validator reports in one view.
 pub const REPORTED_BATCHES_MAX: usize = 16_384;
 
+/// The length of a report of that many.
+pub const REPORT_BYTES_MAX: usize = 64 + 16 * REPORTED_BATCHES_MAX;
+
 /// A proposal for a view further than this from ours is dropped. If it matters, it is fetched.
 pub const PROPOSAL_VIEWS_AWAY_MAX: u64 = 4;
 
@@ -33,30 +36,21 @@ pub const GATHER_MIN: Duration = Duration::from_millis(1);
 /// A block takes batches whole, so they must be small beside its budget if it is to be filled.
 pub const BATCHES_A_BUDGET_MIN: u32 = 16;
 
-/// A batch gathers a tick longer for every so many that its lane has waiting, so that a pause of
-/// the chain does not take an honest lane over its limit of short batches.
-pub const CUT_BATCHES_A_TICK: u64 = 64;
-
 /// Signatures checked in one go. More gain little, and keep the first waiting.
 pub const CHECK_TOGETHER_TRANSFERS: usize = 1024;
 
-/// The pool holds this many blocks' worth, and each lane its equal part of as much again.
-pub const POOL_BLOCKS: u64 = 4;
+/// What all the validators' gateways together may have unordered. Each has an equal part as its
+/// window, which among 100 is about what a link of 1 Gbit/s can send to all in a block's time.
+pub const LANE_WINDOWS_TRANSFERS: u64 = 600_000;
 
-/// A block's worth, at least, so that a node which executes slowly still holds what others order.
-pub const POOL_BUDGET_MIN: u64 = 100_000;
+/// A short batch is charged to its lane as more transfers than it holds: at least so many, for its
+/// message, and enough that a lane's share has room for at most so many batches.
+pub const BATCH_COST_TRANSFERS_MIN: u64 = 16;
+pub const LANE_BATCHES_MAX: u64 = 1024;
 
-/// Beyond its equal part of the pool's batches, and this many at most, a lane's must be this long
-/// on average. Every batch costs each validator's report a name, however little is in it.
-pub const POOL_SHORT_BATCHES_A_LANE: u64 = 1024;
-pub const POOL_LONG_BATCH_TRANSFERS: u64 = 256;
-
-/// A batch that this many blocks have passed over is dropped. Its gateway offers it again.
+/// A batch that this many blocks have passed over is dropped. Its gateway offers it again. So a lane
+/// can have a node check at most its share of the pool in vain in this many blocks.
 pub const POOL_AGE_BLOCKS: u64 = 16;
-
-/// A spoiled batch counts against its lane for this many more blocks. With the block that passed it
-/// over, that holds the junk which a node checks to about a block's worth for each block.
-pub const POOL_SPOILED_BLOCKS: u64 = POOL_BLOCKS - 1;
 
 /// For this many blocks, the pool remembers which batches were ordered.
 pub const POOL_MEMORY_BLOCKS: usize = 8;

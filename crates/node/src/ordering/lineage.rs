@@ -51,8 +51,8 @@ impl Ordering {
             };
             self.host.compute(Priority::Intake, check).await
         };
-        let request = Request::Headers { top, count: limits::FETCH_HEADERS_MAX };
-        self.peers.fetch(&request, None, limits::HISTORY_PATIENCE, accept).await
+        let request = || Request::Headers { top, count: limits::FETCH_HEADERS_MAX };
+        self.peers.fetch(self.peers.shuffled(), request, limits::HISTORY_PATIENCE, accept).await
     }
 }
 

@@ -11,7 +11,12 @@ use commonware_p2p::{Blocker, Receiver, Recipients, Sender};
 use commonware_runtime::Quota;
 use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
-use tollway_protocol::{Network, PublicKey};
+use tollway_protocol::{
+    Network, PublicKey,
+    limits::{BATCH_TRANSFERS_MAX, TRANSFER_BYTES_MAX},
+};
+
+use crate::limits;
 
 /// A validator's number in genesis. Followers are numbered after them, by each node for itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -76,9 +81,20 @@ impl Channel {
         Quota::per_second(count(per_second)).allow_burst(count(burst))
     }
 
-    /// Whether its messages go ahead of bulk data.
-    fn is_urgent(self) -> bool {
-        !matches!(self, Self::Batches | Self::Responses)
+    /// No honest node sends a longer one.
+    pub fn message_bytes_max(self) -> usize {
+        match self {
+            Self::Votes | Self::Certificates | Self::Repairs => limits::ENGINE_MESSAGE_BYTES_MAX,
+            Self::Batches => BATCH_TRANSFERS_MAX * TRANSFER_BYTES_MAX,
+            Self::Holdings => limits::REPORT_BYTES_MAX,
+            Self::Requests => limits::REQUEST_BYTES_MAX,
+            Self::Proposals | Self::Responses => limits::MESSAGE_BYTES_MAX,
+        }
+    }
+
+    /// Whether it carries transfers and states. Every other message is sent ahead of those.
+    pub(super) fn is_bulk(self) -> bool {
+        matches!(self, Self::Batches | Self::Responses)
     }
 }
 
@@ -172,7 +188,7 @@ where
     B: Blocker<PublicKey = ed25519::PublicKey>,
 {
     fn send(&self, to: To, channel: Channel, bytes: Bytes) {
-        if bytes.len() > crate::limits::MESSAGE_BYTES_MAX {
+        if bytes.len() > limits::MESSAGE_BYTES_MAX {
             tracing::error!(?channel, bytes = bytes.len(), "dropped a message too long to send");
             return;
         }
@@ -182,7 +198,7 @@ where
             To::One(peer) => Recipients::One(key(peer)),
             To::Some(peers) => Recipients::Some(peers.into_iter().map(key).collect()),
         };
-        self.senders[channel as usize].lock().send(recipients, bytes, channel.is_urgent());
+        self.senders[channel as usize].lock().send(recipients, bytes, !channel.is_bulk());
     }
 
     fn block(&self, peer: PeerId) {

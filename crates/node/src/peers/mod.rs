@@ -1,5 +1,7 @@
 //! Talking to other nodes: one-way messages, and requests that expect an answer.
 
+mod allowance;
+mod inbound;
 mod link;
 mod message;
 
@@ -20,7 +22,9 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
 use tollway_protocol::{Timestamp, decode, encode};
 
+use self::inbound::Inbound;
 pub use self::{
+    allowance::Allowance,
     link::{Channel, Directory, Inbox, Link, Outbox, PeerId, To, bridge},
     message::{Numbered, Request, Response, SnapshotRequest, Testimony},
 };
@@ -35,6 +39,7 @@ struct Shared {
     validators: usize,
     directory: Directory,
     outbox: Arc<dyn Outbox>,
+    inbound: Inbound,
     inboxes: Mutex<Vec<Option<Inbox>>>,
     last_heard_ms: Arc<[AtomicU64]>,
     /// When each peer last kept a fetch waiting.
@@ -49,22 +54,25 @@ impl Peers {
         let last_heard_ms: Arc<[_]> = directory.keys().iter().map(|_| AtomicU64::new(0)).collect();
         let received: Counter =
             host.metric("received_bytes", "Bytes from peers", Counter::default());
-        let noted = inboxes.map(|inbox| {
+        let inbound = Inbound::new(host.clone(), outbox.clone(), last_heard_ms.len(), validators);
+        let noted = Channel::ALL.into_iter().zip(inboxes).map(|(channel, inbox)| {
             let (host, last_heard_ms) = (host.clone(), last_heard_ms.clone());
             let received = received.clone();
             let note = move |(peer, bytes): &(PeerId, Bytes)| {
                 received.inc_by(bytes.len() as u64);
                 last_heard_ms[peer.index()].store(host.now().0, Relaxed);
             };
-            Some(inbox.inspect(note).boxed())
+            Some(inbound.screen(channel, inbox.inspect(note).boxed()))
         });
+        let inboxes = Mutex::new(noted.collect());
         let peers = Self(Arc::new(Shared {
             host: host.clone(),
             me,
             validators,
             directory,
             outbox,
-            inboxes: Mutex::new(noted.into()),
+            inbound,
+            inboxes,
             stalled_at: Mutex::new(vec![None; last_heard_ms.len()]),
             last_heard_ms,
             asked: Mutex::default(),
@@ -135,8 +143,13 @@ impl Peers {
     }
 
     pub fn block(&self, peer: PeerId, offence: &str) {
-        tracing::warn!(%peer, offence, "disconnecting a peer for a while");
-        self.0.outbox.block(peer);
+        self.0.inbound.block(peer, offence);
+    }
+
+    /// Charges a peer for work that it caused and that served nothing. Returns whether that was
+    /// within its allowance. If not, it is disconnected for a while.
+    pub fn charge(&self, peer: PeerId, bytes: usize) -> bool {
+        self.0.inbound.charge(peer, bytes)
     }
 
     /// Asks another node once. `None` if no answer comes in time.
@@ -150,23 +163,23 @@ impl Peers {
         self.0.host.timeout(limit, response).await?.ok()
     }
 
-    /// Asks node after node until `accept` takes an answer, or all have been asked.
+    /// Asks node after node until `accept` takes an answer, or all have been asked. `request` is
+    /// made afresh for each, so it can leave out what earlier answers supplied.
     ///
     /// A peer that stalls costs only `patience`, after which the next is asked as well. The pace
     /// slackens in case they are all merely busy, but never stops: a few liars could stop it.
     pub async fn fetch<T, Accepted: Future<Output = Option<T>>>(
         &self,
-        request: &Request,
-        first: Option<PeerId>,
+        peers: Vec<PeerId>,
+        request: impl Fn() -> Request,
         patience: Duration,
         accept: impl Fn(Response) -> Accepted,
     ) -> Option<T> {
-        let first = first.filter(|&peer| peer != self.me());
-        let mut unasked = first.into_iter().chain(self.shuffled());
+        let mut unasked = peers.into_iter().filter(|&peer| peer != self.me());
         let mut waiting = FuturesUnordered::new();
         loop {
             let next = unasked.next();
-            waiting.extend(next.map(|peer| self.ask(peer, request.clone(), limits::FETCH_TIMEOUT)));
+            waiting.extend(next.map(|peer| self.ask(peer, request(), limits::FETCH_TIMEOUT)));
             let pause = patience * waiting.len().div_ceil(limits::FETCH_PEERS_A_PACE).max(1) as u32;
             let response = select! {
                 response = waiting.next() => response?,
@@ -195,10 +208,12 @@ impl Peers {
     async fn take_responses(self) {
         let mut inbox = self.take_inbox(Channel::Responses);
         while let Some((peer, bytes)) = inbox.next().await {
-            let Some((number, body)) = bytes.split_first_chunk() else { continue };
-            let asker = self.0.asked.lock().remove(&(peer, u64::from_le_bytes(*number)));
-            if let Some(asker) = asker {
-                let _ = asker.send(decode(body).unwrap_or(Response::Nothing));
+            let asked = bytes.split_first_chunk().and_then(|(number, body)| {
+                Some((self.0.asked.lock().remove(&(peer, u64::from_le_bytes(*number)))?, body))
+            });
+            match asked {
+                Some((asker, body)) => drop(asker.send(decode(body).unwrap_or(Response::Nothing))),
+                None => drop(self.charge(peer, bytes.len())),
             }
         }
     }
@@ -234,7 +249,8 @@ mod tests {
             let accept = async |response| matches!(response, Response::Vouched(_)).then_some(());
             for _ in 0..20 {
                 let began = testbed.host.clock();
-                let fetch = peers.fetch(&Request::Vouched, None, limits::PROPOSAL_PATIENCE, accept);
+                let patience = limits::PROPOSAL_PATIENCE;
+                let fetch = peers.fetch(peers.shuffled(), || Request::Vouched, patience, accept);
                 assert_eq!(fetch.await, Some(()));
                 assert!(testbed.host.since(began) < limits::FETCH_TIMEOUT);
             }

@@ -1,8 +1,6 @@
 //! Answers peers' requests. Each peer has its own queue and its own share of the link, so that no
 //! few of them can use up either.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use futures::StreamExt;
 use tokio::sync::mpsc;
@@ -12,7 +10,7 @@ use super::Snapshots;
 use crate::{
     limits,
     ordering::Ordering,
-    peers::{Channel, Numbered, PeerId, Request, Response, Testimony},
+    peers::{Allowance, Channel, Numbered, PeerId, Request, Response, Testimony},
 };
 
 pub async fn serve(ordering: Ordering, snapshots: Snapshots) {
@@ -29,9 +27,6 @@ pub async fn serve(ordering: Ordering, snapshots: Snapshots) {
 
     let mut inbox = peers.take_inbox(Channel::Requests);
     while let Some((peer, bytes)) = inbox.next().await {
-        if bytes.len() > limits::REQUEST_BYTES_MAX {
-            continue;
-        }
         let Ok(Numbered { number, body }) = decode(&bytes) else { continue };
         let response = match body {
             Request::Testimony => {
@@ -63,15 +58,11 @@ impl Server {
     async fn serve_peer(self, peer: PeerId, mut requests: mpsc::Receiver<Numbered<Request>>) {
         let Ordering { host, peers, network, .. } = &self.ordering;
         let share = limits::SERVED_BYTES_A_SECOND / network.validators().len() as f64;
-        let time_for = |bytes: usize| Duration::from_secs_f64(bytes as f64 / share);
-        let mut owed = Duration::ZERO;
-        let mut last = host.clock();
+        let mut allowance = Allowance::new(share, limits::SERVED_BURST_BYTES);
         while let Some(Numbered { number, body }) = requests.recv().await {
             let response = self.answer(peer, body).await.unwrap_or(Response::Nothing);
             let bytes = peers.respond(peer, number, response).max(limits::REQUEST_COST_BYTES);
-            owed = owed.saturating_sub(host.since(last)) + time_for(bytes);
-            last = host.clock();
-            host.sleep(owed.saturating_sub(time_for(limits::SERVED_BURST_BYTES))).await;
+            host.sleep(allowance.spend(bytes, host.clock())).await;
         }
     }
 

@@ -3,18 +3,21 @@
 //! Large batches are cheap and small ones are quick. Blocks come on a schedule, so only the last
 //! batches before a block need to be quick.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use tollway_protocol::{Batch, SignedTransfer, limits::BATCH_TRANSFERS_MAX};
+use tollway_protocol::{Batch, limits::BATCH_TRANSFERS_MAX};
 
-use super::{Pooled, Spread};
+use super::{Company, Pool, Pooled, Spread};
 use crate::{
-    Priority, Watch, limits,
+    Priority, limits,
     peers::{Channel, To},
 };
 
 impl Spread {
-    pub(super) async fn cut_batches(self, uncut: Watch<Vec<SignedTransfer>>) {
+    pub(super) async fn cut_batches(self, company: Company) {
+        let uncut = &self.uncut[company as usize];
+        // Short batches cost the window more than they hold, and spoiled ones cost it for long.
+        let haste = if company == Company::Ordinary { limits::CUT_HASTE } else { Duration::ZERO };
         loop {
             uncut.until(|uncut| !uncut.is_empty()).await;
             let started = self.host.clock();
@@ -22,20 +25,33 @@ impl Spread {
             let length_max = length_max.clamp(1, BATCH_TRANSFERS_MAX);
             // A full batch goes at once: until the others see it, they take its room for free.
             let full = uncut.until(|uncut| uncut.len() >= length_max);
-            let waiting = self.pool.read(|pool| pool.lane(self.peers.me()).batches);
-            let restraint = limits::TICK_MAX * (waiting / limits::CUT_BATCHES_A_TICK) as u32;
-            self.host.timeout(self.patience(limits::CUT_HASTE) + restraint, full).await;
+            self.host.timeout(self.patience(haste), full).await;
 
-            let transfers = uncut.update(std::mem::take);
+            let room = self.room_for(company).await as usize;
+            let transfers: Vec<_> =
+                uncut.update(|uncut| uncut.drain(..uncut.len().min(room)).collect());
             let cut = move || -> Vec<_> {
                 let count = transfers.len().div_ceil(length_max);
                 transfers.chunks(transfers.len().div_ceil(count)).map(Batch::new).collect()
             };
             for batch in self.host.compute(Priority::Vote, cut).await {
+                self.room_for(company).await;
                 self.send_batch(batch);
             }
             self.metrics.stages.observe("cut", self.host.since(started));
         }
+    }
+
+    /// Waits for room in the lane's window. A spoiled batch stays in it for many blocks, so
+    /// transfers that are likely to spoil also wait while spoiled ones cost half a window.
+    async fn room_for(&self, company: Company) -> u64 {
+        let window = self.lane_limits.window;
+        let room = |pool: &Pool| {
+            let load = pool.lane(self.peers.me());
+            let may_send = company == Company::Ordinary || load.spoiled_cost < window / 2;
+            window.checked_sub(load.in_window()).filter(|&room| room > 0 && may_send)
+        };
+        self.pool.find(room).await
     }
 
     pub(super) fn send_batch(&self, batch: Batch) {

@@ -3,8 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use commonware_macros::select;
+use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
-use tollway_protocol::{Batch, Block, Hash, Outline, limits::TRANSFER_BYTES_MAX};
+use parking_lot::Mutex;
+use tollway_protocol::{Batch, Block, Hash, Header, Outline, limits::TRANSFER_BYTES_MAX};
 
 use super::{Pool, Spread};
 use crate::{
@@ -57,11 +59,11 @@ impl Spread {
             }
             _ => None,
         };
-        let request = Request::Outline(hash);
+        let peers = leader.into_iter().chain(self.peers.shuffled()).collect();
         // What was only late is still nearer than an answer, which takes a round trip.
         select! {
             outline = proposed() => Some(outline),
-            outline = self.peers.fetch(&request, leader, need.patience(), accept) => outline,
+            outline = self.peers.fetch(peers, || Request::Outline(hash), need.patience(), accept) => outline,
         }
     }
 
@@ -81,7 +83,7 @@ impl Spread {
         let take_from = |pool: &Pool, batches: &mut [Option<Arc<Batch>>]| {
             for (batch, entry) in batches.iter_mut().zip(&outline.entries) {
                 if batch.is_none() {
-                    *batch = pool.get(entry.batch).map(|pooled| pooled.batch.clone());
+                    *batch = pool.batch(entry.batch).cloned();
                 }
             }
             batches.iter().all(Option::is_some)
@@ -96,17 +98,14 @@ impl Spread {
 
         let missing: Vec<_> = (0..batches.len()).filter(|&n| batches[n].is_none()).collect();
         let fetches = stream::iter(requests(&outline, missing.into_iter()))
-            .map(async |wanted| self.fetch_batches(hash, wanted, need).await.ok_or(()))
+            .map(async |wanted| self.fetch_batches(&outline.header, wanted, need).await.ok_or(()))
             .buffer_unordered(limits::FETCHES_A_BLOCK);
-        let fetched: Vec<Vec<(u32, Batch)>> = select! {
+        let fetched: Vec<Vec<(u32, Arc<Batch>)>> = select! {
             _ = self.pool.until(|pool| take_from(pool, &mut batches)) => Vec::new(),
             fetched = fetches.try_collect::<Vec<_>>() => fetched.ok()?,
         };
-        if let (Need::Proposal { .. }, [_, ..]) = (need, fetched.as_slice()) {
-            self.metrics.event("batches_fetched");
-        }
         for (number, batch) in fetched.into_iter().flatten() {
-            batches[number as usize] = Some(Arc::new(batch));
+            batches[number as usize] = Some(batch);
         }
         Block::new(outline, batches.into_iter().collect::<Option<_>>()?).ok().map(Arc::new)
     }
@@ -115,33 +114,46 @@ impl Spread {
         self.assemble(self.outline(hash, need).await?, need).await
     }
 
-    /// The leader is not asked first: its link is the one that a proposal must not fill. Lying
-    /// gateways can see to it that no one else has them all, so each peer gives what it has.
+    /// Lying gateways can see to it that nobody but the leader has all of a proposal's batches. So
+    /// each peer gives what it has, and the leader is asked second: not first, to spare its link
+    /// when any peer will do, and not later, or liars could use up the view by answering slowly.
     async fn fetch_batches(
         &self,
-        block: Hash,
-        mut wanted: Vec<(u32, Hash)>,
+        block: &Header,
+        wanted: Vec<(u32, Hash)>,
         need: Need,
-    ) -> Option<Vec<(u32, Batch)>> {
-        let mut fetched = Vec::new();
-        while !wanted.is_empty() {
-            let accept = async |response| {
-                let Response::Batches(batches) = response else { return None };
-                let offered = wanted.clone().into_iter().zip(batches);
-                let check = |((number, name), bytes)| {
-                    let batch = Batch::decode(bytes).ok()?;
-                    (batch.name() == name).then_some((number, batch))
-                };
-                let check_all = move || offered.filter_map(check).collect::<Vec<_>>();
-                let sound = self.host.compute(Priority::Intake, check_all).await;
-                (!sound.is_empty()).then_some(sound)
-            };
-            let request = Request::Batches { block, wanted: wanted.clone() };
-            let some = self.peers.fetch(&request, None, need.patience(), accept).await?;
-            wanted.retain(|(number, _)| some.binary_search_by_key(number, |got| got.0).is_err());
-            fetched.extend(some);
+    ) -> Option<Vec<(u32, Arc<Batch>)>> {
+        let mut peers = self.peers.shuffled();
+        if let Need::Proposal { .. } = need {
+            self.metrics.event("batches_fetched");
+            peers.insert(peers.len().min(1), self.leaders.of(block.view));
         }
-        Some(fetched)
+        let (hash, got) = (block.hash(), Mutex::new(HashMap::<Hash, Arc<Batch>>::default()));
+        let request = || {
+            let got = got.lock();
+            let missing = wanted.iter().filter(|(_, name)| !got.contains_key(name));
+            Request::Batches { block: hash, wanted: missing.copied().collect() }
+        };
+        let accept = async |response| {
+            let Response::Batches(offered) = response else { return None };
+            let names: HashSet<Hash> = wanted.iter().map(|&(_, name)| name).collect();
+            let decoded = offered.into_iter().take(wanted.len()).flat_map(Batch::decode);
+            let sound = decoded.filter(move |batch| names.contains(&batch.name())).map(Arc::new);
+            let sound: Vec<_> = self.host.compute(Priority::Intake, || sound.collect()).await;
+            if let Need::Proposal { .. } = need {
+                self.keep_fetched(&sound);
+            }
+            let mut got = got.lock();
+            got.extend(sound.into_iter().map(|batch| (batch.name(), batch)));
+            wanted.iter().map(|(number, name)| Some((*number, got.get(name)?.clone()))).collect()
+        };
+        self.peers.fetch(peers, request, need.patience(), accept).await
+    }
+
+    fn keep_fetched(&self, batches: &[Arc<Batch>]) {
+        let cost_max = self.network.rules().block_transfers_max.into();
+        self.pool
+            .update(|pool| batches.iter().for_each(|b| pool.keep_fetched(b.clone(), cost_max)));
     }
 }
 

@@ -2,7 +2,7 @@
 
 use tollway_protocol::{Timestamp, decode, encode};
 
-use super::{Pool, Pooled, Proposal};
+use super::{LaneLimits, Pool, Pooled, Proposal};
 use crate::{
     fuzz::{Samples, fuzz},
     peers::PeerId,
@@ -10,7 +10,7 @@ use crate::{
 
 #[test]
 fn proposals() {
-    let (Samples { block, .. }, mut pool) = (Samples::new(), Pool::default());
+    let (Samples { block, .. }, mut pool) = (Samples::new(), Pool::new(LaneLimits::new(4)));
     for batch in block.batches() {
         pool.insert(PeerId(0), Pooled { batch: batch.clone(), checked_below: 0 }, Timestamp(0));
     }

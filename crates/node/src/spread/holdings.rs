@@ -4,6 +4,8 @@
 //! A leader names only batches that a quorum says it holds. So a gateway gains nothing by showing a
 //! batch to the leader alone, and even if f of those reports are lies, f + 1 honest validators can
 //! supply the rest.
+//!
+//! Every lane has an equal part of a report, so no lane's batches can keep another's out of it.
 
 use std::collections::{BTreeMap, hash_map::Entry};
 
@@ -14,7 +16,7 @@ use futures::StreamExt;
 use tollway_ledger::throttle;
 use tollway_protocol::{Hash, Height, decode, encode};
 
-use super::Spread;
+use super::{Pool, Spread};
 use crate::{
     limits,
     peers::{Channel, PeerId, To},
@@ -43,6 +45,28 @@ struct Report {
     executed: Height,
     budget: u32,
     batches: HashSet<HalfName>,
+    /// How many names it has sent, repeats included.
+    names: usize,
+}
+
+/// How much of its pool this node has reported to one leader in one view.
+#[derive(Default)]
+struct Reported {
+    arrivals: u64,
+    by_lane: HashMap<PeerId, usize>,
+}
+
+impl Reported {
+    /// The names to report next: of each of `lanes`, the oldest that its part has room for.
+    fn advance(&mut self, pool: &Pool, lanes: usize) -> Vec<HalfName> {
+        let mut has_room = |lane| {
+            let count = self.by_lane.entry(lane).or_default();
+            *count += 1;
+            *count <= limits::REPORTED_BATCHES_MAX / lanes
+        };
+        let new = pool.since(std::mem::replace(&mut self.arrivals, pool.arrivals()));
+        new.filter(|&(lane, _)| has_room(lane)).map(|(_, name)| half_name(name)).collect()
+    }
 }
 
 #[derive(Default)]
@@ -56,7 +80,11 @@ pub struct Reports {
 impl Reports {
     fn add(&mut self, validator: PeerId, holdings: Holdings) {
         let report = self.latest.entry(validator).or_default();
-        if report.view != holdings.view {
+        if holdings.view < report.view {
+            return;
+        }
+        if holdings.view > report.view {
+            report.names = 0;
             for name in report.batches.drain() {
                 if let Entry::Occupied(mut holders) = self.holders.entry(name) {
                     *holders.get_mut() -= 1;
@@ -66,7 +94,8 @@ impl Reports {
                 }
             }
         }
-        let room = limits::REPORTED_BATCHES_MAX.saturating_sub(report.batches.len());
+        let room = limits::REPORTED_BATCHES_MAX.saturating_sub(report.names);
+        report.names += holdings.batches.len();
         for name in holdings.batches.into_iter().take(room) {
             if report.batches.insert(name) {
                 *self.holders.entry(name).or_default() += 1;
@@ -118,39 +147,43 @@ impl Spread {
         // On a slow network a view's reports come after its proposal, and blocks would stay empty.
         // So while batches are kept waiting, the next leader gets a report to fall back on.
         let long_ago = self.host.now().minus(self.network.rules().block_interval());
-        if !self.pool.read(|pool| pool.waiting_since(long_ago)).is_empty() {
-            self.report_to(self.leaders.of(view + 1), view, 0);
+        if self.pool.read(|pool| pool.is_waiting_since(long_ago)) {
+            self.report_to(self.leaders.of(view + 1), view, &mut Reported::default());
         }
-        let leader = self.leaders.of(view);
-        let mut reported = 0;
-        while !self.proposals.read(|proposals| proposals.has(leader, view)) {
-            reported = self.report_to(leader, view, reported);
+        let (leader, mut reported) = (self.leaders.of(view), Reported::default());
+        while leader != self.peers.me() && !self.proposals.read(|all| all.has(leader, view)) {
+            self.report_to(leader, view, &mut reported);
             self.host.sleep(self.patience(limits::HOLDINGS_HASTE)).await;
-            self.pool.until(|pool| pool.arrivals() > reported).await;
+            self.pool.until(|pool| pool.arrivals() > reported.arrivals).await;
         }
         std::future::pending().await
     }
 
-    /// Names the batches that came after the first `reported`, and returns how many have come.
-    fn report_to(&self, leader: PeerId, view: u64, reported: u64) -> u64 {
-        let (batches, arrivals) = self.pool.read(|pool| {
-            let new = pool.since(reported).map(|(_, pooled)| half_name(pooled.batch.name()));
-            (new.take(limits::REPORTED_BATCHES_MAX).collect(), pool.arrivals())
-        });
-        if leader != self.peers.me() {
-            let executed = self.execution.read(|chain| Some(chain.executed()?.height()));
-            let (executed, budget) = (executed.unwrap_or_default(), self.execution.budget());
-            let holdings = Holdings { view, executed, budget, batches };
-            self.peers.send(To::One(leader), Channel::Holdings, encode(&holdings));
+    fn report_to(&self, leader: PeerId, view: u64, reported: &mut Reported) {
+        if leader == self.peers.me() {
+            return;
         }
-        arrivals
+        let lanes = self.peers.directory().keys().len();
+        let batches = self.pool.read(|pool| reported.advance(pool, lanes));
+        let executed = self.execution.read(|chain| Some(chain.executed()?.height()));
+        let (executed, budget) = (executed.unwrap_or_default(), self.execution.budget());
+        let holdings = Holdings { view, executed, budget, batches };
+        self.peers.send(To::One(leader), Channel::Holdings, encode(&holdings));
     }
 
+    /// Each validator's reports count in rising views near this node's own turn, and up to a full
+    /// report in each. That bounds the work which a liar can put in the way of the others' reports.
     pub(super) async fn take_holdings(self) {
+        let leads = |view| self.leaders.of(view) == self.peers.me();
+        let is_wanted = |view: u64| {
+            view.abs_diff(self.view.get()) <= limits::PROPOSAL_VIEWS_AWAY_MAX
+                && (leads(view) || leads(view + 1))
+        };
         let mut inbox = self.peers.take_inbox(Channel::Holdings);
         while let Some((peer, bytes)) = inbox.next().await {
-            if let Ok(holdings) = decode(&bytes)
-                && self.peers.is_validator(peer)
+            if self.peers.is_validator(peer)
+                && let Ok(holdings) = decode::<Holdings>(&bytes)
+                && is_wanted(holdings.view)
             {
                 self.reports.update(|reports| reports.add(peer, holdings));
             }
@@ -160,7 +193,35 @@ impl Spread {
 
 #[cfg(test)]
 mod tests {
+    use tollway_protocol::{Batch, Timestamp};
+
     use super::*;
+    use crate::{
+        fuzz::Samples,
+        spread::{LaneLimits, Pooled},
+    };
+
+    #[test]
+    fn lanes_that_have_filled_their_parts_of_a_report_leave_room_for_a_later_batch() {
+        let (mut signed, mut pool) =
+            (Samples::new().transfers()[0], Pool::new(LaneLimits::new(100)));
+        let mut send = |pool: &mut Pool, lane| {
+            signed.transfer.amount.0 += 1;
+            let batch = Batch::new(&[signed]);
+            let name = half_name(batch.name());
+            pool.insert(
+                PeerId(lane),
+                Pooled { batch: batch.into(), checked_below: 0 },
+                Timestamp(0),
+            );
+            name
+        };
+        (0..=limits::REPORTED_BATCHES_MAX).for_each(|n| _ = send(&mut pool, n as u16 % 33));
+        let mut reported = Reported::default();
+        assert!(reported.advance(&pool, 100).len() <= limits::REPORTED_BATCHES_MAX / 3);
+        let [_, honest] = [0, 50].map(|lane| send(&mut pool, lane));
+        assert_eq!(reported.advance(&pool, 100), [honest]);
+    }
 
     fn holdings(view: u64, budget: u32, names: &[Hash]) -> Holdings {
         let batches = names.iter().copied().map(half_name).collect();

@@ -3,70 +3,62 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use commonware_macros::select;
-use futures::{StreamExt, future::OptionFuture};
+use futures::StreamExt;
 use tokio::sync::Semaphore;
 use tollway_ledger::State;
-use tollway_protocol::{Batch, limits::TRANSFER_BYTES_MAX};
+use tollway_protocol::Batch;
 
 use super::{Pooled, Spread};
 use crate::{
     Priority, limits,
-    peers::{Channel, Inbox, PeerId},
+    peers::{Channel, PeerId},
 };
 
 impl Spread {
+    /// Charges each batch to its lane as it arrives, before any work is done on it.
     pub(super) async fn take_batches(self) {
         let mut inbox = self.peers.take_inbox(Channel::Batches);
+        while let Some((lane, batch)) = inbox.next().await {
+            if self.has_room_for(lane) {
+                self.arrivals.update(|arrivals| arrivals.push(lane, batch));
+            } else {
+                self.metrics.event("batch_refused");
+                self.peers.charge(lane, batch.len());
+            }
+        }
+    }
+
+    fn has_room_for(&self, lane: PeerId) -> bool {
+        // In this order: a batch enters the pool before it leaves the arrivals.
+        let unchecked = self.arrivals.read(|arrivals| arrivals.cost_of(lane));
+        let pooled = self.pool.read(|pool| pool.lane(lane).cost);
+        unchecked + pooled < self.lane_limits.share && !self.is_shunned(lane)
+    }
+
+    fn is_shunned(&self, lane: PeerId) -> bool {
+        self.forgers.lock().get(&lane).is_some_and(|&until| self.host.now() < until)
+    }
+
+    pub(super) async fn check_batches(self) {
         let workers = Arc::new(Semaphore::new(self.host.parallelism()));
-        while let Some(first) = inbox.next().await {
+        let enough = limits::CHECK_TOGETHER_TRANSFERS as u64;
+        loop {
+            self.arrivals.until(|arrivals| arrivals.queued() > 0).await;
             let worker = workers.clone().acquire_owned().await.expect("it is never closed");
-            let arrivals = self.gather(first, &mut inbox).await;
+            // Signatures are cheaper by the thousand, so short batches wait a little for others.
+            let wait = self.patience(limits::CUT_HASTE) / limits::GATHER_DIVISOR;
+            if wait >= limits::GATHER_MIN {
+                let full = self.arrivals.until(|arrivals| arrivals.queued() >= enough);
+                self.host.timeout(wait, full).await;
+            }
+            let taken = self.arrivals.update(|arrivals| arrivals.take(enough));
             let spread = self.clone();
             self.host.spawn("check_batches", async move {
-                spread.check_and_pool(arrivals).await;
+                spread.check_and_pool(taken.clone()).await;
+                spread.arrivals.update(|arrivals| arrivals.release(&taken));
                 drop(worker);
             });
         }
-    }
-
-    /// Signatures are cheaper by the thousand, so short batches wait a little for company.
-    async fn gather(&self, first: (PeerId, Bytes), inbox: &mut Inbox) -> Vec<(PeerId, Bytes)> {
-        let wait = self.patience(limits::CUT_HASTE) / limits::GATHER_DIVISOR;
-        let mut timer =
-            OptionFuture::from((wait >= limits::GATHER_MIN).then(|| self.host.sleep(wait)));
-        let (mut arrivals, mut bytes, mut next) = (Vec::new(), 0, Some(first));
-        while let Some((lane, batch)) = next.take() {
-            if self.has_room_for(lane) {
-                bytes += batch.len();
-                arrivals.push((lane, batch));
-            } else {
-                self.metrics.event("batch_refused");
-            }
-            if bytes < limits::CHECK_TOGETHER_TRANSFERS * TRANSFER_BYTES_MAX {
-                next = select! {
-                    next = inbox.next() => next,
-                    _ = &mut timer => None,
-                };
-            }
-        }
-        arrivals
-    }
-
-    /// A lane may always fill its equal part of the pool, and the rest while there is room.
-    fn has_room_for(&self, lane: PeerId) -> bool {
-        if self.forgers.lock().get(&lane).is_some_and(|&until| self.host.now() < until) {
-            return false;
-        }
-        let budget = u64::from(self.execution.capacity()).max(limits::POOL_BUDGET_MIN);
-        let transfers = limits::POOL_BLOCKS * budget;
-        let batches = limits::POOL_BLOCKS * u64::from(self.network.rules().block_batches_max);
-        let lanes = self.network.validators().len() as u64;
-        let (own, all) = self.pool.read(|pool| (pool.lane(lane), pool.total()));
-        let short_batches = (batches / lanes).min(limits::POOL_SHORT_BATCHES_A_LANE);
-        (all.transfers < transfers || own.transfers < transfers / lanes)
-            && own.batches <= short_batches + own.transfers / limits::POOL_LONG_BATCH_TRANSFERS
-            && (all.batches < batches || own.batches < batches / lanes)
     }
 
     async fn check_and_pool(&self, arrivals: Vec<(PeerId, Bytes)>) {
@@ -86,21 +78,32 @@ impl Spread {
     }
 
     fn check(&self, arrivals: Vec<(PeerId, Bytes)>, keys: Option<&State>) -> Vec<(PeerId, Pooled)> {
-        let mut batches = Vec::new();
-        for (lane, bytes) in arrivals {
+        let (mut batches, mut copies) = (Vec::new(), Vec::new());
+        for (lane, bytes) in arrivals.into_iter().filter(|(lane, _)| !self.is_shunned(*lane)) {
             let Ok(batch) = Batch::decode(bytes) else {
                 self.shun(lane, "a malformed batch");
                 continue;
             };
-            if self.pool.read(|pool| pool.is_new(batch.name())) {
+            if self.pool.read(|pool| pool.was_ordered(batch.name())) {
+                self.peers.charge(lane, batch.bytes().len());
+            } else if let Some(known) = self.pool.read(|pool| pool.get(batch.name()).cloned()) {
+                copies.push((lane, known));
+            } else {
                 let accounts = keys.map_or(0, State::accounts);
                 let are_known = batch.transfers().iter().all(|t| t.transfer.from.0 < accounts);
                 let checked_below = if are_known { u32::MAX } else { accounts };
                 batches.push((lane, Pooled { batch: Arc::new(batch), checked_below }));
-            } else if self.pool.read(|pool| pool.is_spoiled(batch.name())) {
-                self.pool.update(|pool| pool.renew(lane, batch.name(), self.host.now()));
             }
         }
+        copies.extend(self.without_forgeries(batches, keys));
+        copies
+    }
+
+    fn without_forgeries(
+        &self,
+        mut batches: Vec<(PeerId, Pooled)>,
+        keys: Option<&State>,
+    ) -> Vec<(PeerId, Pooled)> {
         let Some(keys) = keys else { return batches };
         let all = batches.iter().flat_map(|(_, pooled)| pooled.batch.transfers());
         // Unknown senders are passed over, and a liar could make any speed of them.

@@ -5,6 +5,7 @@
 //! has to name them (`proposals`), and a node that lacks one asks for it (`fetch`). A batch that
 //! is not worth naming is set aside (`sweep`).
 
+mod arrivals;
 mod cutter;
 mod fetch;
 #[cfg(test)]
@@ -23,16 +24,12 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tollway_protocol::{Block, Hash, Height, Network, SignedTransfer, Timestamp, encode};
 
+use self::{arrivals::Arrivals, holdings::Reports, pool::Pool, proposals::Proposals};
 pub use self::{
     fetch::Need,
     holdings::{Holdings, half_name},
-    pool::{Candidates, Pooled},
+    pool::{Candidates, LaneLimits, Pooled},
     proposals::Proposal,
-};
-use self::{
-    holdings::Reports,
-    pool::{Load, Pool},
-    proposals::Proposals,
 };
 use crate::{
     Host, Watch,
@@ -54,6 +51,8 @@ pub struct Backlog {
     /// From every gateway, as far as this node has them.
     pub all: u64,
     pub budget: u64,
+    /// The most that this gateway's lane can hold now.
+    pub own_max: u64,
 }
 
 /// Which other transfers one may share a batch with. A batch that is mostly refused holds the rest
@@ -72,6 +71,7 @@ pub struct Shared {
     network: Arc<Network>,
     peers: Peers,
     leaders: Leaders,
+    lane_limits: LaneLimits,
     store: Store,
     execution: Execution,
     metrics: Metrics,
@@ -79,6 +79,7 @@ pub struct Shared {
     view: Watch<u64>,
     /// By [`Company`].
     uncut: [Watch<Vec<SignedTransfer>>; 2],
+    arrivals: Watch<Arrivals>,
     pool: Watch<Pool>,
     proposals: Watch<Proposals>,
     reports: Watch<Reports>,
@@ -104,7 +105,9 @@ impl Spread {
         metrics: Metrics,
         refused: mpsc::Sender<Vec<SignedTransfer>>,
     ) -> Self {
+        let lane_limits = LaneLimits::new(network.validators().len());
         let spread = Self(Arc::new(Shared {
+            lane_limits,
             leaders: Leaders::new(&network),
             host: host.clone(),
             network,
@@ -114,16 +117,18 @@ impl Spread {
             metrics,
             view: Watch::default(),
             uncut: Default::default(),
-            pool: Watch::default(),
+            arrivals: Watch::new(Arrivals::new(lane_limits)),
+            pool: Watch::new(Pool::new(lane_limits)),
             proposals: Watch::default(),
             reports: Watch::default(),
             forgers: Mutex::default(),
         }));
-        for uncut in &spread.uncut {
-            host.spawn("cut_batches", spread.clone().cut_batches(uncut.clone()));
+        for company in [Company::Ordinary, Company::Doubtful] {
+            host.spawn("cut_batches", spread.clone().cut_batches(company));
         }
         host.spawn("sweep", spread.clone().sweep(refused));
         host.spawn("take_batches", spread.clone().take_batches());
+        host.spawn("check_batches", spread.clone().check_batches());
         host.spawn("take_proposals", spread.clone().take_proposals());
         host.spawn("take_holdings", spread.clone().take_holdings());
         if spread.peers.is_validator(spread.peers.me()) {
@@ -139,16 +144,15 @@ impl Spread {
 
     pub fn backlog(&self) -> Backlog {
         let uncut = self.uncut.iter().map(|uncut| uncut.read(Vec::len) as u64).sum::<u64>();
-        let (own, all) = self.pool.read(|pool| (pool.lane(self.peers.me()), pool.total()));
-        // Spoiled batches wait for nothing, but they fill peers' pools, which hold two queues.
-        let count = |load: Load| load.transfers - load.spoiled / 2 + uncut;
+        let (own, all) = self.pool.read(|pool| (pool.lane(self.peers.me()), pool.waiting()));
         let lately = self.host.now().minus(limits::UNSEEN_FOR);
         let unseen = uncut + self.pool.read(|pool| pool.arrived_since(self.peers.me(), lately));
         Backlog {
-            own: count(own),
+            own: own.waiting + uncut,
             unseen,
-            all: count(all),
+            all: all + uncut,
             budget: self.execution.capacity().into(),
+            own_max: (own.waiting + self.lane_limits.window).saturating_sub(own.in_window()),
         }
     }
 
@@ -187,8 +191,7 @@ impl Spread {
         hear(quorum).await;
         let selected = self.reports.read(select);
         let lengths = selected.fitting.iter().map(|(_, pooled)| pooled.batch.transfers().len());
-        let Load { transfers, spoiled, .. } = self.pool.read(Pool::total);
-        if 2 * lengths.sum::<usize>() as u64 >= (transfers - spoiled).min(room(own)) {
+        if 2 * lengths.sum::<usize>() as u64 >= self.pool.read(Pool::waiting).min(room(own)) {
             return selected;
         }
         // The first quorum to report may take in f liars, who say that they hold nothing.
@@ -207,22 +210,22 @@ impl Spread {
         self.pool.read(|pool| block.batches().iter().map(|b| bound(pool, b.name())).collect())
     }
 
+    /// Keeps a batch out of this node's blocks.
     pub fn discard(&self, batch: Hash) {
-        self.pool.update(|pool| pool.remove(batch));
+        self.pool.update(|pool| pool.spoil(batch));
     }
 
     pub fn commit(&self, block: &Block) {
-        let total = self.pool.update(|pool| {
+        let waiting = self.pool.update(|pool| {
             pool.commit(block);
-            pool.total()
+            pool.waiting()
         });
-        self.metrics.backlog.set((total.transfers - total.spoiled) as i64);
+        self.metrics.backlog.set(waiting as i64);
     }
 
     /// Each of the batches with these names, if it waits for a block.
     pub fn pooled(&self, names: impl Iterator<Item = Hash>) -> Vec<Option<Bytes>> {
-        self.pool
-            .read(|pool| names.map(|name| Some(pool.get(name)?.batch.bytes().clone())).collect())
+        self.pool.read(|pool| names.map(|name| Some(pool.batch(name)?.bytes().clone())).collect())
     }
 
     /// How far a validator said it had executed, when this node last led.

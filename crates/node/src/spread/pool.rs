@@ -1,14 +1,43 @@
 //! The batches that wait for a block, by the gateway that sent them.
+//!
+//! Every lane has the same share of the pool, and there is no space that lanes compete for. A
+//! gateway keeps within its window, which is under half of that share. So nothing that other
+//! lanes do can make a node drop an honest gateway's batch, even a node that is a block behind.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
 use foldhash::{HashMap, HashSet};
-use tollway_protocol::{Batch, Block, Hash, Timestamp};
+use tollway_protocol::{Batch, Block, Hash, Timestamp, limits::BATCH_TRANSFERS_MAX};
 
 use crate::{limits, peers::PeerId};
+
+/// How much each lane may hold, in transfers. Every node works out the same from genesis.
+#[derive(Clone, Copy)]
+pub struct LaneLimits {
+    /// A gateway sends a batch only while its lane's [`Load::in_window`] is below this.
+    pub window: u64,
+    /// A node takes a batch only while its lane's [`Load::cost`] is below this.
+    pub share: u64,
+    batch_cost_min: u64,
+}
+
+impl LaneLimits {
+    pub fn new(validators: usize) -> Self {
+        let window = limits::LANE_WINDOWS_TRANSFERS / validators as u64;
+        let share = 2 * (window + BATCH_TRANSFERS_MAX as u64);
+        let batch_cost_min = (share / limits::LANE_BATCHES_MAX)
+            .clamp(limits::BATCH_COST_TRANSFERS_MIN, BATCH_TRANSFERS_MAX as u64);
+        Self { window, share, batch_cost_min }
+    }
+
+    /// How much of its lane's share a batch of this many transfers takes.
+    pub fn cost(&self, transfers: usize) -> u64 {
+        self.batch_cost_min.max(transfers as u64)
+    }
+}
 
 #[derive(Clone)]
 pub struct Pooled {
@@ -17,14 +46,19 @@ pub struct Pooled {
     pub checked_below: u32,
 }
 
+/// One arrival of a batch. A copy has a slot of its own, so that a lane which relays another's
+/// batch gains no say in what becomes of it.
 struct Slot {
     pooled: Pooled,
     lane: PeerId,
+    cost: u64,
     /// How many blocks the pool had seen committed when the batch arrived.
     arrived_after: u64,
     arrived_at: Timestamp,
-    /// How many it had seen when the batch was found to be mostly refused.
-    spoiled_after: Option<u64>,
+    /// How many it had seen when the batch was last judged, or 0.
+    judged_after: u64,
+    /// Whether the batch was found to be mostly refused.
+    is_spoiled: bool,
 }
 
 /// What a leader makes a block of, each batch with its lane.
@@ -37,107 +71,183 @@ pub struct Candidates {
     pub spare: Vec<(PeerId, Pooled)>,
 }
 
+/// What one lane has in the pool.
 #[derive(Clone, Copy, Default)]
 pub struct Load {
-    pub transfers: u64,
-    pub batches: u64,
-    /// Those of the transfers that are in spoiled batches.
-    pub spoiled: u64,
+    /// Transfers in batches that are not spoiled.
+    pub waiting: u64,
+    /// The [`LaneLimits::cost`] of all its batches, and of the spoiled ones among them.
+    pub cost: u64,
+    pub spoiled_cost: u64,
 }
 
-#[derive(Default)]
+impl Load {
+    /// The share is twice the window so that a node may be slow to see a commit. No commit frees a
+    /// spoiled batch early, so those need no such margin and count for half.
+    pub fn in_window(&self) -> u64 {
+        self.cost - self.spoiled_cost / 2
+    }
+}
+
 pub struct Pool {
+    limits: LaneLimits,
     /// By order of arrival.
     slots: BTreeMap<u64, Slot>,
-    numbers: BTreeMap<Hash, u64>,
+    numbers: BTreeSet<(Hash, u64)>,
     arrivals: u64,
     lanes: HashMap<PeerId, Load>,
-    total: Load,
     commits: u64,
     /// The batches of the latest committed blocks, which may yet arrive from a slow gateway.
     ordered: VecDeque<HashSet<Hash>>,
+    /// Batches fetched for proposals since the last commit, and their cost. If a view fails for
+    /// want of the rest, the next need not fetch these again. They are unchecked, and in no lane.
+    fetched: BTreeMap<Hash, Arc<Batch>>,
+    fetched_cost: u64,
+}
+
+impl Slot {
+    fn length(&self) -> usize {
+        self.pooled.batch.transfers().len()
+    }
 }
 
 impl Pool {
-    /// Whether the batch is neither here nor lately ordered.
-    pub fn is_new(&self, name: Hash) -> bool {
-        !self.numbers.contains_key(&name) && !self.ordered.iter().any(|names| names.contains(&name))
+    pub fn new(limits: LaneLimits) -> Self {
+        Self {
+            limits,
+            slots: BTreeMap::new(),
+            numbers: BTreeSet::new(),
+            arrivals: 0,
+            lanes: HashMap::default(),
+            commits: 0,
+            ordered: VecDeque::new(),
+            fetched: BTreeMap::new(),
+            fetched_cost: 0,
+        }
     }
 
-    pub fn is_spoiled(&self, name: Hash) -> bool {
-        self.numbers.get(&name).is_some_and(|number| self.slots[number].spoiled_after.is_some())
+    pub fn was_ordered(&self, name: Hash) -> bool {
+        self.ordered.iter().any(|names| names.contains(&name))
     }
 
+    /// A batch that is spoiled and is sent again waits again: its senders may have been paid since.
     pub fn insert(&mut self, lane: PeerId, pooled: Pooled, now: Timestamp) {
-        if self.numbers.contains_key(&pooled.batch.name()) {
-            return self.renew(lane, pooled.batch.name(), now);
+        let (name, length) = (pooled.batch.name(), pooled.batch.transfers().len());
+        if self.was_ordered(name) {
+            return;
         }
-        for load in [self.lanes.entry(lane).or_default(), &mut self.total] {
-            load.transfers += pooled.batch.transfers().len() as u64;
-            load.batches += 1;
-        }
-        self.numbers.insert(pooled.batch.name(), self.arrivals);
-        let (arrived_after, spoiled_after) = (self.commits, None);
-        let slot = Slot { pooled, lane, arrived_after, arrived_at: now, spoiled_after };
+        let (load, cost) = (self.lanes.entry(lane).or_default(), self.limits.cost(length));
+        load.waiting += length as u64;
+        load.cost += cost;
+        let slot = Slot {
+            pooled,
+            lane,
+            cost,
+            arrived_after: self.commits,
+            arrived_at: now,
+            judged_after: 0,
+            is_spoiled: false,
+        };
+        self.numbers.insert((name, self.arrivals));
         self.slots.insert(self.arrivals, slot);
         self.arrivals += 1;
     }
 
-    /// A spoiled batch that is sent again waits again: its senders may have been paid since.
-    pub fn renew(&mut self, lane: PeerId, name: Hash, now: Timestamp) {
-        if self.is_spoiled(name)
-            && let Some(pooled) = self.remove(name)
-        {
-            self.insert(lane, pooled, now);
+    /// Keeps a batch that a proposal names. If those kept cost more than `cost_max`, they go first.
+    pub fn keep_fetched(&mut self, batch: Arc<Batch>, cost_max: u64) {
+        if self.fetched_cost > cost_max {
+            self.forget_fetched();
         }
+        self.fetched_cost += limits::BATCH_COST_TRANSFERS_MIN.max(batch.transfers().len() as u64);
+        self.fetched.insert(batch.name(), batch);
     }
 
-    /// Keeps the batch out of this node's blocks, and returns its lane. It stays for a while, in
-    /// case another leader names it, and so that its lane cannot send more junk at once.
-    pub fn spoil(&mut self, name: Hash) -> Option<PeerId> {
-        let slot = self.slots.get_mut(self.numbers.get(&name)?)?;
-        slot.spoiled_after.is_none().then(|| slot.spoiled_after = Some(self.commits))?;
-        for load in [self.lanes.entry(slot.lane).or_default(), &mut self.total] {
-            load.spoiled += slot.pooled.batch.transfers().len() as u64;
+    fn forget_fetched(&mut self) {
+        self.fetched.clear();
+        self.fetched_cost = 0;
+    }
+
+    /// Keeps the batch out of this node's blocks, and returns the lanes in which it waited. It is
+    /// charged to them until it is too old, which bounds how fast a lane can send junk.
+    pub fn spoil(&mut self, name: Hash) -> Vec<PeerId> {
+        let mut lanes = Vec::new();
+        for number in self.numbers_of(name).collect::<Vec<_>>() {
+            let slot = self.slots.get_mut(&number).expect("every number has a slot");
+            if !std::mem::replace(&mut slot.is_spoiled, true) {
+                let load = self.lanes.entry(slot.lane).or_default();
+                load.waiting -= slot.length() as u64;
+                load.spoiled_cost += slot.cost;
+                lanes.push(slot.lane);
+            }
         }
-        Some(slot.lane)
+        lanes
     }
 
     /// How many of a lane's transfers arrived after `time`.
     pub fn arrived_since(&self, lane: PeerId, time: Timestamp) -> u64 {
         let recent = self.slots.values().rev().take_while(|slot| slot.arrived_at > time);
-        let own = recent.filter(|slot| slot.lane == lane);
-        own.map(|slot| slot.pooled.batch.transfers().len() as u64).sum()
+        recent.filter(|slot| slot.lane == lane).map(|slot| slot.length() as u64).sum()
     }
 
-    /// The unspoiled batches that arrived before `time`.
-    pub fn waiting_since(&self, time: Timestamp) -> Vec<Arc<Batch>> {
-        let slots = self.slots.values();
-        let waiting = slots.filter(|slot| slot.spoiled_after.is_none() && slot.arrived_at < time);
-        waiting.map(|slot| slot.pooled.batch.clone()).collect()
+    /// Whether a batch that arrived before `time` still waits.
+    pub fn is_waiting_since(&self, time: Timestamp) -> bool {
+        self.slots.values().find(|slot| !slot.is_spoiled).is_some_and(|slot| slot.arrived_at < time)
     }
 
-    pub fn remove(&mut self, name: Hash) -> Option<Pooled> {
-        let slot = self.slots.remove(&self.numbers.remove(&name)?)?;
-        let length = slot.pooled.batch.transfers().len() as u64;
-        for load in [self.lanes.entry(slot.lane).or_default(), &mut self.total] {
-            load.transfers -= length;
-            load.spoiled -= slot.spoiled_after.map_or(0, |_| length);
-            load.batches -= 1;
+    /// The waiting batches that arrived before `time`, to be judged now: of each lane, those judged
+    /// longest ago, until they cost that lane's `allowance`.
+    pub fn take_to_judge(
+        &mut self,
+        time: Timestamp,
+        allowance: impl Fn(PeerId) -> u64,
+    ) -> Vec<(PeerId, Arc<Batch>)> {
+        let slots = self.slots.values_mut();
+        let mut due: Vec<_> = slots.filter(|s| !s.is_spoiled && s.arrived_at < time).collect();
+        due.sort_by_key(|slot| slot.judged_after);
+        let (mut taken, mut spent) = (Vec::new(), HashMap::<PeerId, u64>::default());
+        for slot in due {
+            let spent = spent.entry(slot.lane).or_default();
+            if *spent < allowance(slot.lane) {
+                *spent += slot.cost;
+                slot.judged_after = self.commits;
+                taken.push((slot.lane, slot.pooled.batch.clone()));
+            }
         }
-        Some(slot.pooled)
+        taken
+    }
+
+    fn numbers_of(&self, name: Hash) -> impl Iterator<Item = u64> {
+        self.numbers.range((name, 0)..=(name, u64::MAX)).map(|&(_, number)| number)
+    }
+
+    fn remove(&mut self, number: u64) {
+        let slot = self.slots.remove(&number).expect("every number has a slot");
+        self.numbers.remove(&(slot.pooled.batch.name(), number));
+        let load = self.lanes.entry(slot.lane).or_default();
+        load.cost -= slot.cost;
+        match slot.is_spoiled {
+            true => load.spoiled_cost -= slot.cost,
+            false => load.waiting -= slot.length() as u64,
+        }
     }
 
     pub fn get(&self, name: Hash) -> Option<&Pooled> {
-        Some(&self.slots[self.numbers.get(&name)?].pooled)
+        Some(&self.slots[&self.numbers_of(name).next()?].pooled)
+    }
+
+    /// The batch, whether a lane sent it or it was fetched.
+    pub fn batch(&self, name: Hash) -> Option<&Arc<Batch>> {
+        self.get(name).map(|pooled| &pooled.batch).or_else(|| self.fetched.get(&name))
     }
 
     /// Some batch whose name starts with these bytes.
     pub fn starting_with(&self, prefix: &[u8]) -> Option<&Batch> {
         let mut lowest = Hash::ZERO;
         lowest.0[..prefix.len()].copy_from_slice(prefix);
-        let (name, number) = self.numbers.range(lowest..).next()?;
-        name.0.starts_with(prefix).then(|| &*self.slots[number].pooled.batch)
+        let sent = self.numbers.range((lowest, 0)..).map(|(name, _)| name).take(1);
+        let fetched = self.fetched.range(lowest..).map(|(name, _)| name).take(1);
+        let name = sent.chain(fetched).find(|name| name.0.starts_with(prefix))?;
+        self.batch(*name).map(|batch| &**batch)
     }
 
     /// How many batches have ever arrived.
@@ -149,13 +259,15 @@ impl Pool {
         self.lanes.get(&lane).copied().unwrap_or_default()
     }
 
-    pub fn total(&self) -> Load {
-        self.total
+    /// The transfers that wait in every lane.
+    pub fn waiting(&self) -> u64 {
+        self.lanes.values().map(|load| load.waiting).sum()
     }
 
-    /// The batches still here that came after the first `arrivals`, oldest first.
-    pub fn since(&self, arrivals: u64) -> impl Iterator<Item = (PeerId, &Pooled)> {
-        self.slots.range(arrivals..).map(|(_, slot)| (slot.lane, &slot.pooled))
+    /// The waiting batches that came after the first `arrivals`, oldest first.
+    pub fn since(&self, arrivals: u64) -> impl Iterator<Item = (PeerId, Hash)> {
+        let waiting = self.slots.range(arrivals..).filter(|(_, slot)| !slot.is_spoiled);
+        waiting.map(|(_, slot)| (slot.lane, slot.pooled.batch.name()))
     }
 
     /// Drops what a committed block names, and what too many blocks have passed over. Age is
@@ -163,21 +275,16 @@ impl Pool {
     pub fn commit(&mut self, block: &Block) {
         // A batch that was wholly left out may be cut again, byte for byte, and must then be new.
         let entries = block.outline().entries.iter().filter(|entry| entry.transfers() > 0);
-        let names: HashSet<Hash> = entries.map(|entry| entry.batch).collect();
-        for batch in block.batches() {
-            self.remove(batch.name());
-        }
-        self.ordered.push_front(names);
+        self.ordered.push_front(entries.map(|entry| entry.batch).collect());
         self.ordered.truncate(limits::POOL_MEMORY_BLOCKS);
+        self.forget_fetched();
 
         self.commits += 1;
-        let is_over = |slot: &&Slot| match slot.spoiled_after {
-            Some(after) => self.commits - after >= limits::POOL_SPOILED_BLOCKS,
-            None => self.commits - slot.arrived_after > limits::POOL_AGE_BLOCKS,
-        };
-        let over = self.slots.values().filter(is_over).map(|slot| slot.pooled.batch.name());
-        for name in over.collect::<Vec<_>>() {
-            self.remove(name);
+        let is_old = |slot: &Slot| self.commits - slot.arrived_after > limits::POOL_AGE_BLOCKS;
+        let old = self.slots.iter().take_while(|(_, slot)| is_old(slot)).map(|(&number, _)| number);
+        let named = block.batches().iter().flat_map(|batch| self.numbers_of(batch.name()));
+        for number in old.chain(named).collect::<BTreeSet<_>>() {
+            self.remove(number);
         }
     }
 
@@ -192,17 +299,19 @@ impl Pool {
     ) -> Candidates {
         // Short batches use up the block's entries, so each costs its lane an entry's worth too.
         let entry_cost = room / entries as u64;
-        let length = |slot: &Slot| slot.pooled.batch.transfers().len() as u64;
+        let length = |slot: &Slot| slot.length() as u64;
         let mut taken: HashMap<PeerId, u64> = HashMap::default();
         let mut queue: Vec<(u64, u64, &Slot)> = Vec::new();
         for (&number, slot) in &self.slots {
-            if slot.spoiled_after.is_none() && is_eligible(slot.pooled.batch.name()) {
+            if !slot.is_spoiled && is_eligible(slot.pooled.batch.name()) {
                 let before = taken.entry(slot.lane).or_default();
                 queue.push((*before, number, slot));
                 *before += length(slot) + entry_cost;
             }
         }
         queue.sort_by_key(|&(before, ..)| before);
+        let mut names = HashSet::default();
+        queue.retain(|(.., slot)| names.insert(slot.pooled.batch.name()));
 
         let fit = |queue: &[(u64, u64, &Slot)]| {
             let mut transfers = 0;
@@ -230,9 +339,13 @@ mod tests {
     use super::*;
     use crate::fuzz::Samples;
 
+    fn pool() -> Pool {
+        Pool::new(LaneLimits::new(100))
+    }
+
     #[test]
     fn a_lane_of_tiny_batches_does_not_take_all_of_a_blocks_entries() {
-        let (mut signed, mut pool) = (Samples::new().transfers()[0], Pool::default());
+        let (mut signed, mut pool) = (Samples::new().transfers()[0], pool());
         for (lane, batches, length) in [(1, 100, 1), (2, 20, 200)] {
             for _ in 0..batches {
                 signed.transfer.amount.0 += 1;
@@ -246,30 +359,73 @@ mod tests {
     }
 
     #[test]
-    fn a_spoiled_batch_is_not_offered_but_counts_against_its_lane_for_a_while() {
-        let (samples, mut pool) = (Samples::new(), Pool::default());
+    fn a_spoiled_batch_is_not_offered_but_counts_against_its_lane_until_it_is_too_old() {
+        let (samples, mut pool) = (Samples::new(), pool());
         let batch = Arc::new(Batch::new(&samples.transfers()));
+        let pooled = Pooled { batch: batch.clone(), checked_below: 0 };
         let offered = |pool: &Pool| pool.select(100, 100, |_| true).fitting.len();
-        pool.insert(PeerId(1), Pooled { batch: batch.clone(), checked_below: 0 }, Timestamp(0));
-        assert_eq!((pool.spoil(batch.name()), pool.spoil(batch.name())), (Some(PeerId(1)), None));
-        pool.renew(PeerId(2), batch.name(), Timestamp(1));
-        assert_eq!((offered(&pool), pool.lane(PeerId(1)).transfers), (1, 0));
+        pool.insert(PeerId(1), pooled.clone(), Timestamp(0));
+        assert_eq!((pool.spoil(batch.name()), pool.spoil(batch.name())), (vec![PeerId(1)], vec![]));
+        pool.insert(PeerId(2), pooled, Timestamp(1));
+        assert_eq!((offered(&pool), pool.lane(PeerId(1)).cost), (1, pool.limits.cost(2)));
 
-        assert_eq!(pool.spoil(batch.name()), Some(PeerId(2)));
-        for _ in 0..limits::POOL_SPOILED_BLOCKS {
-            assert_eq!((offered(&pool), pool.lane(PeerId(2)).transfers), (0, 2));
+        assert_eq!(pool.spoil(batch.name()), [PeerId(2)]);
+        for _ in 0..=limits::POOL_AGE_BLOCKS {
+            assert_eq!((offered(&pool), pool.lane(PeerId(2)).cost), (0, pool.limits.cost(2)));
             pool.commit(&samples.block);
         }
-        assert_eq!((pool.total().transfers, pool.total().spoiled), (0, 0));
+        assert_eq!((pool.lane(PeerId(2)).in_window(), pool.waiting()), (0, 0));
+    }
+
+    #[test]
+    fn a_batch_that_a_liar_relayed_first_still_waits_in_its_own_lane_and_is_offered_once() {
+        let (Samples { block, .. }, mut pool) = (Samples::new(), pool());
+        let pooled = Pooled { batch: block.batches()[0].clone(), checked_below: 0 };
+        pool.insert(PeerId(1), pooled.clone(), Timestamp(0));
+        pool.insert(PeerId(2), pooled, Timestamp(1));
+        assert!(pool.since(0).map(|(lane, _)| lane.0).eq([1, 2]));
+        assert_eq!(pool.select(100, 100, |_| true).fitting.len(), 1);
+        pool.commit(&block);
+        assert_eq!(pool.waiting(), 0);
+    }
+
+    #[test]
+    fn a_lane_of_hoarded_batches_is_judged_a_little_after_each_commit_and_all_of_it_in_turn() {
+        let (samples, mut pool) = (Samples::new(), pool());
+        let mut signed = samples.transfers()[0];
+        for lane in [1, 1, 1, 2] {
+            signed.transfer.amount.0 += 1;
+            let pooled = Pooled { batch: Batch::new(&[signed]).into(), checked_below: 0 };
+            pool.insert(PeerId(lane), pooled, Timestamp(0));
+        }
+        let mut judged = HashSet::default();
+        for _ in 0..3 {
+            pool.commit(&samples.block);
+            let taken = pool.take_to_judge(Timestamp(1), |_| 1);
+            assert_eq!(taken.len(), 2);
+            judged.extend(taken.iter().map(|(_, batch)| batch.name()));
+        }
+        assert_eq!(judged.len(), 4);
+    }
+
+    #[test]
+    fn a_fetched_batch_outlasts_its_view_but_is_neither_reported_nor_taken_for_checked() {
+        let (Samples { block, .. }, mut pool) = (Samples::new(), pool());
+        let (batch, name) = (block.batches()[0].clone(), block.batches()[0].name());
+        pool.keep_fetched(batch, u64::MAX);
+        assert!(pool.batch(name).is_some() && pool.starting_with(&name.0[..5]).is_some());
+        assert!(pool.get(name).is_none() && pool.since(0).next().is_none());
+        pool.commit(&block);
+        assert!(pool.batch(name).is_none());
     }
 
     #[test]
     fn a_batch_that_a_leader_left_out_whole_can_be_sent_again_at_once() {
-        let (Samples { block, .. }, mut pool) = (Samples::new(), Pool::default());
+        let (Samples { block, .. }, mut pool) = (Samples::new(), pool());
         let (mut outline, batches) = (block.outline().clone(), block.batches());
         outline.entries[1].omitted = vec![0];
         outline.header.entries_root = Entry::tree(&outline.entries).root();
         pool.commit(&Block::new(outline, batches.to_vec()).unwrap());
-        assert!(!pool.is_new(batches[0].name()) && pool.is_new(batches[1].name()));
+        assert!(pool.was_ordered(batches[0].name()) && !pool.was_ordered(batches[1].name()));
     }
 }

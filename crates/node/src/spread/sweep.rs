@@ -3,6 +3,9 @@
 //! Each is judged alone, against the committed chain and its time, so that nodes agree with no
 //! message, and no batch can spoil another.
 //!
+//! A liar can fill its lane with batches that no leader will name, and judging them is not free.
+//! So after each commit only a part of another gateway's share is judged, and not ahead of votes.
+//!
 //! What can still be paid of one of our own goes out again at once, as a batch with nothing added.
 //! That is less than half of the last, so nobody's copies can hold a transfer back for long.
 
@@ -14,7 +17,7 @@ use tollway_ledger::Reserve;
 use tollway_protocol::{Batch, Code, Hash, Height, SignedTransfer, Timestamp};
 
 use super::Spread;
-use crate::{Priority, Tip};
+use crate::{Priority, Tip, limits};
 
 struct Spoiled {
     name: Hash,
@@ -26,6 +29,8 @@ impl Spread {
     /// Sends the gateway its transfers that were refused. If it misses any, it takes them for lost.
     pub(super) async fn sweep(self, gateway: mpsc::Sender<Vec<SignedTransfer>>) {
         let (tips, interval) = (self.execution.tip(), self.network.rules().block_interval());
+        let part = self.lane_limits.share / limits::POOL_AGE_BLOCKS;
+        let allowance = |lane| if lane == self.peers.me() { u64::MAX } else { part };
         let mut swept = Height::GENESIS;
         loop {
             let is_new = |tip: &Arc<Tip>| {
@@ -33,30 +38,34 @@ impl Spread {
             };
             let tip = tips.find(|tip| tip.clone().filter(is_new)).await;
             swept = tip.ordered.height;
-            let passed_over = self.pool.read(|pool| pool.waiting_since(tip.ordered.time));
-            if passed_over.is_empty() {
-                continue;
-            }
-            let judge = move || -> Vec<_> {
-                let time = tip.ordered.time.plus(interval);
-                let judge = |batch: &Arc<Batch>| Spoiled::find(&tip.reserve, time, batch);
-                passed_over.par_iter().filter_map(judge).collect()
-            };
-            let mut own = Vec::new();
-            for spoiled in self.host.compute(Priority::Vote, judge).await {
-                own.extend(self.spoil(spoiled));
-            }
-            if !own.is_empty() {
-                let _ = gateway.try_send(own);
+            let passed_over =
+                self.pool.update(|pool| pool.take_to_judge(tip.ordered.time, allowance));
+            let (own, others): (Vec<_>, Vec<_>) =
+                passed_over.into_iter().partition(|(lane, _)| *lane == self.peers.me());
+            // The gateway's own go first, since clients' transfers wait in them.
+            for (batches, priority) in [(own, Priority::Vote), (others, Priority::Background)] {
+                if batches.is_empty() {
+                    continue;
+                }
+                let (reserve, time) = (tip.reserve.clone(), tip.ordered.time.plus(interval));
+                let judge = move || -> Vec<_> {
+                    let judge = |(_, batch): &(_, Arc<Batch>)| Spoiled::find(&reserve, time, batch);
+                    batches.par_iter().filter_map(judge).collect()
+                };
+                let spoiled = self.host.compute(priority, judge).await;
+                let refused: Vec<_> = spoiled.into_iter().flat_map(|one| self.spoil(one)).collect();
+                if !refused.is_empty() {
+                    let _ = gateway.try_send(refused);
+                }
             }
         }
     }
 
     /// Returns the refused transfers, if they are this gateway's.
     fn spoil(&self, Spoiled { name, payable, refused }: Spoiled) -> Vec<SignedTransfer> {
-        let Some(lane) = self.pool.update(|pool| pool.spoil(name)) else { return Vec::new() };
-        self.metrics.spoiled_transfers.inc_by(refused.len() as u64);
-        if lane != self.peers.me() {
+        let lanes = self.pool.update(|pool| pool.spoil(name));
+        self.metrics.spoiled_transfers.inc_by((lanes.len() * refused.len()) as u64);
+        if !lanes.contains(&self.peers.me()) {
             return Vec::new();
         }
         if !payable.is_empty() {

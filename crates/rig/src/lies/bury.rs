@@ -9,11 +9,9 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tollway_node::{
     Priority,
-    limits::{
-        CHECK_TOGETHER_TRANSFERS, POOL_AGE_BLOCKS, POOL_BLOCKS, POOL_SHORT_BATCHES_A_LANE,
-        REPORTED_BATCHES_MAX,
-    },
+    limits::{CHECK_TOGETHER_TRANSFERS, POOL_AGE_BLOCKS, REPORTED_BATCHES_MAX},
     peers::{Channel, Link, PeerId, To},
+    spread::LaneLimits,
 };
 use tollway_protocol::{Batch, SignedTransfer, encode, limits::BATCH_TRANSFERS_MAX};
 
@@ -40,9 +38,8 @@ pub fn start(link: Link, liar: &Arc<Liar>) -> Link {
 
 async fn send_waves(liar: Arc<Liar>) {
     let rules = liar.network.rules();
-    let lanes = liar.network.validators().len() as u64;
-    let lane_max = POOL_BLOCKS * u64::from(rules.block_batches_max) / lanes;
-    let fill = (lane_max.min(POOL_SHORT_BATCHES_A_LANE) as usize).saturating_sub(SPARE_BATCHES);
+    let lane = LaneLimits::new(liar.network.validators().len());
+    let fill = ((lane.share / lane.cost(1)) as usize).saturating_sub(SPARE_BATCHES);
     // With a quarter to spare, for bursts that are cut short.
     let needed = (REPORTED_BATCHES_MAX * 5 / 4).div_ceil(liar.liars());
     let burst = needed.saturating_sub(fill).clamp(at_once(), CHECK_TOGETHER_TRANSFERS);
