@@ -143,7 +143,10 @@ impl Snapshots {
         let Download { height, restore, chunks } = download;
         let (height, restore, total) = (*height, &*restore, restore.chunks());
         let mut missing: VecDeque<u32> = (0..total).filter(|n| !chunks.contains_key(n)).collect();
-        let mut turns = VecDeque::from(holders.repeat(limits::CHUNKS_A_PEER));
+        // In the order in which they made their offers, liars could be first and take every turn.
+        let mut line = peers.shuffled();
+        line.retain(|peer| holders.contains(peer));
+        let mut turns = VecDeque::from(line.repeat(limits::CHUNKS_A_PEER));
         let mut asked = FuturesUnordered::new();
         report(FetchProgress { height, chunks_done: chunks.len() as u32, chunks: total });
         while !missing.is_empty() {
