@@ -20,19 +20,26 @@ pub struct Held {
     pub summary: Arc<Summary>,
     /// The state after the block, once it is executed.
     pub state: OnceLock<State>,
+    /// Set once a quorum is known to have vouched for the block.
+    notarized: OnceLock<()>,
     saved: OnceCell<()>,
 }
 
 impl Held {
     pub fn new(block: Arc<Block>, summary: Summary) -> Arc<Self> {
         let summary = Arc::new(summary);
-        Arc::new(Self { block, summary, state: OnceLock::new(), saved: OnceCell::new() })
+        let (state, notarized, saved) = Default::default();
+        Arc::new(Self { block, summary, state, notarized, saved })
     }
 
     /// Holds a block that a quorum vouched for, without judging it again.
     pub fn vouched(block: Arc<Block>) -> Arc<Self> {
         let summary = Summary::of(block.height(), &terms(&block));
         Self::new(block, summary)
+    }
+
+    pub fn is_notarized(&self) -> bool {
+        self.notarized.get().is_some()
     }
 
     pub fn header(&self) -> &Header {
@@ -136,6 +143,18 @@ impl Chain {
         Some(held)
     }
 
+    /// Notes that a quorum has vouched for a block, and so for its ancestors.
+    pub fn notarize(&mut self, hash: Hash) {
+        self.lineage(hash).for_each(|held| _ = held.notarized.set(()));
+    }
+
+    /// The blocks that await execution. A leader can show a valid block to too few to be ordered,
+    /// and pay nothing for it. So one that is not notarized counts only where a vote needs its root.
+    pub fn unexecuted(&self) -> impl Iterator<Item = &Arc<Held>> {
+        let is_wanted = |held: &Held| held.is_notarized() || self.rules.k == 0;
+        self.blocks().filter(move |held| held.state.get().is_none() && is_wanted(held))
+    }
+
     /// While nothing commits, every view can leave a block that nothing builds on. The oldest go.
     /// If one turns out to be notarized after all, it is read back from the store.
     fn forget_dead_ends(&mut self, newest: Hash) {
@@ -158,6 +177,7 @@ impl Chain {
             None => assert!(held.state.get().is_some(), "a chain starts from a state"),
         }
         let held = self.tentative.remove(&(height, hash)).unwrap_or(held);
+        held.notarized.get_or_init(|| ());
         self.committed.push_back(Committed { held, finality });
 
         let mut descendants = vec![hash];

@@ -1,4 +1,4 @@
-//! Executes held blocks as soon as their parents are, final or not, and checks committed roots.
+//! Executes notarized blocks as soon as their parents are, final or not, and checks committed roots.
 
 use std::{cmp::Reverse, sync::Arc, time::SystemTime};
 
@@ -89,10 +89,8 @@ impl Execution {
 
     /// How many transfers this node could execute in the next block without falling behind.
     pub fn budget(&self) -> u32 {
-        let backlog = self.read(|chain| {
-            let unexecuted = chain.blocks().filter(|held| held.state.get().is_none());
-            unexecuted.map(|held| u64::from(held.header().transfers)).sum()
-        });
+        let backlog = self
+            .read(|chain| chain.unexecuted().map(|held| u64::from(held.header().transfers)).sum());
         self.pace.lock().budget(&self.rules, backlog)
     }
 
@@ -195,8 +193,8 @@ fn next_to_execute(chain: &Chain) -> Option<(Arc<Held>, Arc<Held>)> {
     if let Condition::Diverged(_) = chain.condition {
         return None;
     }
-    let unexecuted = chain.blocks().filter(|held| held.state.get().is_none());
-    let with_parents = unexecuted.filter_map(|held| Some((chain.get(held.header().parent)?, held)));
+    let with_parents =
+        chain.unexecuted().filter_map(|held| Some((chain.get(held.header().parent)?, held)));
     let ready = with_parents.filter(|(parent, _)| parent.state.get().is_some());
     let (parent, held) =
         ready.min_by_key(|(_, held)| (held.header().height, Reverse(held.header().view)))?;

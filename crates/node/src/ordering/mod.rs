@@ -30,6 +30,7 @@ mod verify;
 
 use std::sync::Arc;
 
+use futures::future::join_all;
 use tollway_protocol::{EngineFinalization, Finality, Finalization, Hash, Height, Network};
 
 pub use self::{
@@ -105,7 +106,13 @@ impl Ordering {
     async fn certify(&self, hash: Hash) {
         let started = self.host.clock();
         let held = self.adopt(hash).await;
-        held.save(&self.store).await;
+        // Its ancestors commit with it, and this node may not have voted on them.
+        let unsaved: Vec<_> = self.execution.read(|chain| {
+            let ordered = chain.ordered().map(|header| header.height);
+            let ancestors = chain.lineage(held.header().parent);
+            ancestors.take_while(|held| Some(held.block.height()) > ordered).cloned().collect()
+        });
+        join_all(unsaved.iter().chain([&held]).map(|held| held.save(&self.store))).await;
         self.execution.until(Chain::is_current).await;
         self.freshness.vouch(held.block.height());
         self.metrics.stages.observe("save", self.host.since(started));
@@ -124,10 +131,14 @@ impl Ordering {
                 self.host.sleep(limits::FETCH_RETRY).await;
             }
         };
-        commonware_macros::select! {
+        let held = commonware_macros::select! {
             held = held => held,
             never = fetch => never,
+        };
+        if !held.is_notarized() {
+            self.execution.change(|chain| chain.notarize(hash));
         }
+        held
     }
 
     async fn fetch_notarized(&self, mut hash: Hash) -> Option<()> {
@@ -147,17 +158,14 @@ impl Ordering {
         Some(())
     }
 
-    /// Holds a block, which starts its execution, and starts saving it.
+    /// Holds a block in memory. It is neither executed nor saved until it is notarized.
     fn hold(&self, held: Arc<Held>) -> Option<Arc<Held>> {
-        let held = self.execution.change(|chain| {
+        self.execution.change(|chain| {
             let held = chain.hold(held)?;
             if held.block.height().above(chain.ordered()?.height) > self.network.rules().k.max(1) {
                 self.metrics.event("more_than_k_unfinalized");
             }
             Some(held)
-        })?;
-        let (saving, store) = (held.clone(), self.store.clone());
-        self.host.spawn("save_block", async move { saving.save(&store).await });
-        Some(held)
+        })
     }
 }

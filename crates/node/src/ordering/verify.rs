@@ -76,7 +76,10 @@ impl Ordering {
 
         let started = self.host.clock();
         let (ordering, judged) = (self.clone(), block.clone());
-        let judge = move || ordering.judge(&reserve, &judged);
+        // Dropped with this future when the view ends, which stops the checking of signatures.
+        let in_view = Arc::new(());
+        let view_lasts = Arc::downgrade(&in_view);
+        let judge = move || ordering.judge(&reserve, &judged, || view_lasts.strong_count() > 0);
         let summary = self.host.compute(Priority::Vote, judge).await?;
         self.metrics.stages.observe("judge", self.host.since(started));
 
@@ -90,7 +93,12 @@ impl Ordering {
         (computed.await == header.carried).then_some(()).ok_or(Objection::Root)
     }
 
-    fn judge(&self, reserve: &Reserve, block: &Arc<Block>) -> Result<Summary, Objection> {
+    fn judge(
+        &self,
+        reserve: &Reserve,
+        block: &Arc<Block>,
+        is_wanted: impl Fn() -> bool + Sync,
+    ) -> Result<Summary, Objection> {
         let terms = terms(block);
         let admission = reserve.admit(block.header().time, &terms);
         match admission.refused.first() {
@@ -110,13 +118,13 @@ impl Ordering {
             entry.kept(batch).filter(move |signed| signed.transfer.from.0 >= checked_below)
         });
         let unchecked: Vec<_> = unchecked.collect();
-        unchecked.par_chunks(limits::CHECK_TOGETHER_TRANSFERS).try_for_each(|chunk| match self
-            .execution
-            .are_signed(&self.network, reserve.base(), chunk.iter().copied())
-        {
-            Ok(true) => Ok(()),
-            Ok(false) => Err(Objection::Transfer(Code::BadSignature)),
-            Err(_) => Err(Objection::Damaged),
+        unchecked.par_chunks(limits::CHECK_TOGETHER_TRANSFERS).try_for_each(|chunk| {
+            is_wanted().then_some(()).ok_or(Objection::Stale)?;
+            match self.execution.are_signed(&self.network, reserve.base(), chunk.iter().copied()) {
+                Ok(true) => Ok(()),
+                Ok(false) => Err(Objection::Transfer(Code::BadSignature)),
+                Err(_) => Err(Objection::Damaged),
+            }
         })?;
         Ok(admission.summary)
     }
