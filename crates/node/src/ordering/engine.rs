@@ -20,6 +20,7 @@ use tollway_protocol::VoteScheme;
 use super::{
     Ordering,
     fence::{BLANK_VIEWS, Journal, last_vote},
+    suspects::Suspects,
     transport::{Complaints, channel},
 };
 use crate::{
@@ -48,10 +49,11 @@ impl Ordering {
         // A leader waits for its block's time inside its view.
         let leader_timeout = self.network.rules().block_interval() + limits::LEADER_GRACE;
         let certification_timeout = leader_timeout + limits::VOTING_GRACE;
+        let suspects = Suspects::default();
         let config = Config {
             scheme: signer,
             elector: elector(&self.network),
-            blocker: Complaints::new(self.peers.clone()),
+            blocker: Complaints::new(self.peers.clone(), suspects.clone()),
             automaton: self.clone(),
             relay: self.clone(),
             reporter: self.clone(),
@@ -76,14 +78,17 @@ impl Ordering {
             fetch_retry_delay: limits::FETCH_RETRY,
             forward: ForwardPolicy::Disabled,
         };
-        let own = |name| channel(&self.peers, name, self.peers.take_inbox(name));
+        let repairs = self.peers.take_inbox(Channel::Repairs);
+        let repairs = channel(&self.peers, Channel::Repairs, repairs);
         let certificates = channel(&self.peers, Channel::Certificates, certificates);
-        let votes = own(Channel::Votes);
+        let votes = self.peers.take_inbox(Channel::Votes);
+        let votes = suspects.screen(&self.host, &self.network, &self.peers, votes);
+        let votes = channel(&self.peers, Channel::Votes, votes);
         let (storage, sent) = (context.child("last_vote"), votes.0.last_sent.clone());
         self.host.spawn("last_vote", last_vote::keep(storage, self.host.clone(), sent));
         let (host, haste) = (self.host.clone(), self.haste.clone());
         let context = Reclocked::new(context, move || host.clock() + haste.saved());
-        Engine::new(context, config).start(votes, certificates, own(Channel::Repairs))
+        Engine::new(context, config).start(votes, certificates, repairs)
     }
 
     /// Works on an answer for as long as the engine wants one. `None` declines to give any.

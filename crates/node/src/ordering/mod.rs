@@ -25,6 +25,7 @@ mod freshness;
 mod haste;
 mod lineage;
 mod propose;
+mod suspects;
 mod transport;
 mod verify;
 

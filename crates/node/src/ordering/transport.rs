@@ -16,7 +16,7 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use tollway_protocol::{Finalization, VoteScheme};
 
-use super::Ordering;
+use super::{Ordering, suspects::Suspects};
 use crate::{
     Priority, Watch, limits,
     peers::{Channel, Inbox, Peers, To},
@@ -132,12 +132,13 @@ impl Receiver for Incoming {
 #[derive(Clone)]
 pub struct Complaints {
     peers: Peers,
+    suspects: Suspects,
     subscribers: Arc<Mutex<Vec<ring::Sender<Set<PublicKey>>>>>,
 }
 
 impl Complaints {
-    pub fn new(peers: Peers) -> Self {
-        Self { peers, subscribers: Arc::default() }
+    pub fn new(peers: Peers, suspects: Suspects) -> Self {
+        Self { peers, suspects, subscribers: Arc::default() }
     }
 }
 
@@ -146,6 +147,7 @@ impl Blocker for Complaints {
 
     fn block(&mut self, key: PublicKey) -> Feedback {
         if let Some(peer) = self.peers.directory().peer(&key) {
+            self.suspects.add(peer);
             self.peers.block(peer, "a bad vote or certificate");
         }
         Feedback::Ok

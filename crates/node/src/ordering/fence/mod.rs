@@ -21,8 +21,8 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use rand::{SeedableRng, rngs::ChaCha20Rng};
 use tollway_protocol::Network;
 
-use self::evidence::{Evidence, participant};
-pub use self::{journal::Journal, witness::Witness};
+use self::evidence::participant;
+pub use self::{evidence::Evidence, journal::Journal, witness::Witness};
 use crate::{
     Host, Priority, Runtime, Watch, limits,
     peers::{PeerId, Peers, Request, Response, Testimony},
