@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use tollway_node::{
-    limits::{POOL_AGE_BLOCKS, POOL_BLOCKS, POOL_BUDGET_MIN},
+    limits::POOL_AGE_BLOCKS,
     peers::{Channel, Link, To},
 };
 use tollway_protocol::limits::BATCH_TRANSFERS_MAX;
@@ -21,14 +21,13 @@ pub fn start(link: Link, liar: &Arc<Liar>, lie: Lie) -> Link {
 
 async fn send_batches(liar: Arc<Liar>, lie: Lie) {
     let rules = liar.network.rules();
-    let largest_budget = u64::from(rules.block_transfers_max);
-    let (victims, make, budget): (_, fn(&Liar) -> _, _) = match lie {
-        Lie::Hoard => (liar.honest[..1].to_vec(), Liar::own_opening, largest_budget),
+    let (victims, make, blocks): (_, fn(&Liar) -> _, _) = match lie {
+        Lie::Hoard => (liar.honest[..1].to_vec(), Liar::own_opening, 4),
         // Sending far more than fills the pool would delay honest batches for another reason.
-        _ => (liar.needed_reporters(0), Liar::own_payment, 2 * POOL_BUDGET_MIN),
+        _ => (liar.needed_reporters(0), Liar::own_payment, 2),
     };
-    // Between them, the liars fill a pool in the time that it keeps a batch.
-    let pool_batches = (POOL_BLOCKS * budget) as usize / BATCH_TRANSFERS_MAX;
+    // Between them, the liars send so many of the largest blocks while a pool keeps a batch.
+    let pool_batches = blocks * rules.block_transfers_max as usize / BATCH_TRANSFERS_MAX;
     let batches_a_block = pool_batches.div_ceil(POOL_AGE_BLOCKS as usize * liar.liars()).max(1);
     let mut stock = Stock::new(&liar, BATCH_TRANSFERS_MAX, make);
     loop {

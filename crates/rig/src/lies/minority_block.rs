@@ -5,15 +5,15 @@
 
 use std::sync::Arc;
 
-use tollway_node::{
-    limits::POOL_BUDGET_MIN,
-    peers::{Channel, Link, PeerId, To},
-};
+use tollway_node::peers::{Channel, Link, PeerId, To};
 
 use super::{Liar, stock::Stock};
 
 /// How many views before its turn a liar sends the batches.
 const VIEWS_AHEAD: u64 = 3;
+
+/// Every validator can judge this many within a view.
+const BLOCK_TRANSFERS: u32 = 100_000;
 
 /// Each victim pays the same, so more would only slow down a network that shares one machine.
 const VICTIMS_MAX: usize = 2;
@@ -30,8 +30,7 @@ pub fn victims(liar: &Liar) -> Vec<PeerId> {
 
 async fn send_ahead(liar: Arc<Liar>) {
     let rules = liar.network.rules();
-    // Every pool has room for this many, and every validator can judge them within a view.
-    let size = POOL_BUDGET_MIN.min(rules.block_transfers_max.into()) as usize;
+    let size = BLOCK_TRANSFERS.min(rules.block_transfers_max) as usize;
     let mut stock = Stock::new(&liar, size, Liar::own_payment);
     let reach = async |view: u64| {
         while liar.view() < view {
