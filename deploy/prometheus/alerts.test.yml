@@ -38,6 +38,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'tollway_in_touch{instance="well"}', values: 1+0x20 }
+      - { series: 'tollway_in_touch{instance="ill"}', values: 1+0x5 0+0x14 }
+    alert_rule_test:
+      - alertname: OutOfTouch
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: page }
+            exp_annotations: { summary: "No quorum answers the node." }
+
+  - interval: 1m
+    input_series:
       - { series: 'tollway_validators_heard{instance="well"}', values: 6+0x20 }
       - { series: 'tollway_validators_heard{instance="ill"}', values: 7+0x5 5+0x14 }
       - { series: 'tollway_quorum{instance="well"}', values: 5+0x20 }

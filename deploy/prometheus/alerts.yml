@@ -21,6 +21,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The validator is not voting." }
 
+      - alert: OutOfTouch
+        expr: tollway_in_touch == 0
+        for: 3m
+        labels: { severity: page }
+        annotations: { summary: "No quorum answers the node." }
+
       - alert: QuorumAtRisk
         expr: >-
           tollway_validators_heard <= tollway_quorum

@@ -15,7 +15,9 @@ use crate::{
     execution::Execution,
     limits,
     metrics::{Metrics, Stages},
-    ordering::{Commit, Committer, Freshness, Haste, Journal, Ordering, Witness, first_block},
+    ordering::{
+        Commit, Committer, Freshness, Haste, Journal, Lease, Ordering, Witness, first_block,
+    },
     peers::{Link, Peers},
     recovery::{CatchUp, Snapshots, Upkeep, join, serve},
     spread::{Backlog, Company, Spread},
@@ -97,6 +99,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
             refusals,
         ),
         freshness: Freshness::new(host.clone(), peers.clone(), network.clone()),
+        lease: Lease::new(host.clone(), peers.clone(), &network),
         haste: Haste::new(network.rules().block_interval(), network.faults()),
         witness: Witness::new(network.clone(), &journal),
         host: host.clone(),
@@ -140,6 +143,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         live_ids,
     };
     host.spawn("serve", serve(ordering.clone(), snapshots));
+    host.spawn("keep_lease", ordering.clone().keep_lease());
     host.spawn("catch_up", catch_up.run(is_informed.clone()));
     host.spawn("snapshot_and_prune", upkeep.clone().snapshot_and_prune(settlements));
     host.spawn("backfill", upkeep.backfill());
@@ -172,7 +176,17 @@ impl Node {
 
     /// An answer from this height or later is fresh for a read that began before the call.
     pub async fn fresh_height(&self) -> Option<Height> {
-        self.ordering.freshness.height().await.filter(|_| !self.is_halted())
+        Some(self.certified_bound().await?.minus(self.network.rules().k))
+    }
+
+    /// No block above this had a certificate before the call. It takes a round trip to a quorum.
+    pub async fn certified_bound(&self) -> Option<Height> {
+        self.ordering.freshness.bound().await.filter(|_| !self.is_halted())
+    }
+
+    /// How far a quorum had lately committed, at once. `None` if the node is out of touch with one.
+    pub fn quorum_height(&self) -> Option<Height> {
+        self.ordering.lease.quorum_height().filter(|_| !self.is_halted())
     }
 
     /// Whether the node has met a conflicting chain. If so it only serves the blocks that it has.
@@ -202,11 +216,10 @@ impl Node {
     /// `pending` is left at 0: only the gateway knows it.
     pub fn status(&self) -> api::Status {
         let Ordering { execution, peers, spread, .. } = &self.ordering;
-        let (ordered, executed, settled, condition) = execution.read(|chain| {
-            let ordered = chain.ordered().map(|header| header.height);
+        let (executed, settled, condition) = execution.read(|chain| {
             let executed = chain.executed().map(|state| state.height());
             let settled = chain.settled().map(|(held, _)| held.block.height());
-            (ordered, executed, settled, chain.condition.clone())
+            (executed, settled, chain.condition.clone())
         });
         let (history, backlog, voting) = (self.store.history(), self.backlog(), self.is_voting());
         let activity = match condition {
@@ -238,9 +251,7 @@ impl Node {
         api::Status {
             network: self.network.id(),
             validator: self.validator,
-            ordered_height: ordered
-                .max(history.as_ref().map(|kept| *kept.end()))
-                .unwrap_or_default(),
+            ordered_height: self.ordering.ordered_height(),
             executed_height: executed.unwrap_or_default(),
             settled_height: settled.unwrap_or_default(),
             earliest_height: history.map(|kept| *kept.start()),
@@ -277,6 +288,7 @@ impl Node {
     async fn show_voting(self) {
         loop {
             self.ordering.metrics.voting.set(self.is_voting().into());
+            self.ordering.metrics.in_touch.set(self.quorum_height().is_some().into());
             self.host.sleep(self.network.rules().block_interval()).await;
         }
     }

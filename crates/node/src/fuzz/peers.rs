@@ -62,6 +62,7 @@ fn requests() {
         Request::Vouched,
         Request::FirstBlock,
         Request::Compare(Box::new(Samples::new().finality)),
+        Request::Committed,
         Request::Snapshot(SnapshotRequest::Offers),
         Request::Snapshot(SnapshotRequest::Chunk { height: Height(9), number: 1 }),
     ];
@@ -84,6 +85,7 @@ fn responses() {
         }),
         Response::Vouched(Height(9)),
         Response::Compared(Box::new(finality.clone())),
+        Response::Committed(Height(9)),
         Response::Offers(vec![finality]),
         Response::Chunk(bytes),
     ];

@@ -9,7 +9,7 @@ use commonware_macros::select;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tollway_protocol::{
     Code, Height, SignedTransfer,
-    stream::{Event, Row},
+    stream::{Event, Refusal, Row},
 };
 
 use super::{Gateway, Rejection, intake::check_length, pending::Notice};
@@ -30,6 +30,8 @@ pub struct Events {
 
 impl Gateway {
     /// Tells what became of `transfers`, and what becomes of them for as long as `wait`.
+    ///
+    /// Silence about a row says that it is not ordered, so it must be as fresh as any read (P4).
     pub async fn look_up(
         &self,
         transfers: Vec<SignedTransfer>,
@@ -43,6 +45,13 @@ impl Gateway {
             .watch((0..).zip(transfers).collect())
             .map_err(|_| self.come_back(Code::Overloaded))?;
         events.look().await;
+        if !events.watched.is_empty() {
+            let is_fresh = self.executed_tip().await.is_ok();
+            events.look().await;
+            if !is_fresh || self.tip().is_err() {
+                events.refuse_watched(self.come_back(Code::NotReady))?;
+            }
+        }
         if !matches!(events.ready.front(), Some(Event::Refused(_))) {
             events.announce(Event::Refused(Vec::new()));
         }
@@ -77,6 +86,18 @@ impl Events {
             return Err(rows.into_iter().map(|(row, _)| row).collect());
         };
         (self.watched, self.watched_permit) = (rows, Some(permit));
+        Ok(())
+    }
+
+    /// Gives up on the rows that are undecided, or on the whole request if it has no others.
+    fn refuse_watched(&mut self, rejection: Rejection) -> Result<(), Rejection> {
+        if self.ready.is_empty() {
+            return Err(rejection);
+        }
+        let Rejection { code, retry_after_ms, .. } = rejection;
+        let refusal = |(row, _)| Refusal { row, code, retry_after_ms };
+        let refusals = self.watched.drain(..).map(refusal).collect();
+        self.announce(Event::Refused(refusals));
         Ok(())
     }
 

@@ -12,11 +12,12 @@ use tollway_protocol::{
 
 use super::{
     Caller, Events, Gateway, Rejection,
+    lag::Lag,
     pending::{Standing, Submitter},
     room::Room,
     senders::Party,
 };
-use crate::{Tip, limits::CHAIN_SILENCE_MAX};
+use crate::Tip;
 
 /// What has been decided about a submission's rows so far.
 #[derive(Default)]
@@ -97,24 +98,14 @@ impl Gateway {
     }
 
     /// The tip, unless this node should take nothing: it is recovering, cut off or too far behind.
-    fn open_tip(&self) -> Result<Arc<Tip>, Code> {
-        let tip = self.current_tip().ok_or(Code::NotReady)?;
-        if tip.ordered.height.above(tip.executed.height()) > self.rules().k {
-            return Err(Code::Overloaded);
-        }
+    pub(super) fn open_tip(&self) -> Result<Arc<Tip>, Code> {
+        // The tip is read last, so that a block that commits meanwhile is not taken for a lag.
+        let quorum = self.node.quorum_height();
+        let stored = self.node.store.history().map_or(Height::GENESIS, |kept| *kept.end());
+        let tip = self.node.tip.get().ok_or(Code::NotReady)?;
+        let (ordered, executed) = (tip.ordered.height, tip.executed.height());
+        Lag { quorum, stored, ordered, executed }.check(self.rules().k)?;
         Ok(tip)
-    }
-
-    /// The tip, if it is recent by this node's clock. If not, either the node hears no commits or
-    /// its clock is wrong, and its clients are better off elsewhere.
-    pub(super) fn current_tip(&self) -> Option<Arc<Tip>> {
-        let now = self.node.host.now();
-        let silence_max = CHAIN_SILENCE_MAX + self.rules().block_interval();
-        self.node
-            .tip
-            .get()
-            .filter(|_| !self.node.is_halted())
-            .filter(|tip| now.since(tip.ordered.time) <= silence_max)
     }
 
     /// The earliest time that the next block is likely to have.

@@ -15,6 +15,7 @@ mod history;
 pub mod http;
 mod inquiry;
 mod intake;
+mod lag;
 mod metrics;
 mod pending;
 mod reads;

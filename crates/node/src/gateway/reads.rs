@@ -9,10 +9,7 @@ use tollway_protocol::{
 };
 
 use super::{Gateway, Rejection};
-use crate::{
-    Tip,
-    limits::{NEXT_BLOCK_WAIT, READ_WAIT_MAX},
-};
+use crate::{Tip, limits::READ_WAIT_MAX};
 
 impl Gateway {
     pub async fn account(
@@ -103,9 +100,11 @@ impl Gateway {
         api::Status { pending, ..self.node.status() }
     }
 
-    /// The status, if the node would take a submission and can give a fresh answer.
+    /// The status, if the node can give a fresh answer and, load apart, would take a submission.
     pub async fn ready(&self) -> Result<api::Status, Rejection> {
-        self.current_tip().ok_or_else(|| self.come_back(Code::NotReady))?;
+        if let Err(Code::NotReady) = self.open_tip() {
+            return Err(self.come_back(Code::NotReady));
+        }
         self.executed_tip().await?;
         Ok(self.status())
     }
@@ -166,17 +165,21 @@ impl Gateway {
         tip.flatten().ok_or_else(|| self.come_back(Code::NotReady))
     }
 
-    /// The tip, if `height` is committed. The very next block is given a moment.
+    /// The tip, if `height` is committed. Only a quorum can say that it is not.
     pub(super) async fn tip_reaching(&self, height: Height) -> Result<Arc<Tip>, Rejection> {
-        let is_next = |tip: &Arc<Tip>| tip.ordered.height.next() == height;
-        let committed = self.node.tip.until(|tip| !tip.as_ref().is_some_and(is_next));
-        self.node.host.timeout(NEXT_BLOCK_WAIT, committed).await;
-        let tip = self.tip()?;
-        if height > tip.ordered.height {
-            let known = format!("the highest block that this node knows is {}", tip.ordered.height);
-            return Err(Rejection::because(Code::NotFound, known));
+        self.tip()?;
+        let is_high = |tip: &Arc<Tip>| tip.ordered.height >= height;
+        if let Some(tip) = self.node.tip.get().filter(is_high) {
+            return Ok(tip);
         }
-        Ok(tip)
+        let not_ready = || self.come_back(Code::NotReady);
+        let bound = self.node.certified_bound().await.ok_or_else(not_ready)?;
+        if height > bound {
+            let detail = format!("no block above {bound} is committed yet");
+            return Err(Rejection::because(Code::NotFound, detail));
+        }
+        let reached = self.node.tip.find(|tip| tip.clone().filter(is_high));
+        self.node.host.timeout(READ_WAIT_MAX, reached).await.ok_or_else(not_ready)
     }
 }
 

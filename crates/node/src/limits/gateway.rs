@@ -67,9 +67,6 @@ pub const LOST_IN_QUEUE_AFTER_BLOCKS: u64 = 16;
 /// many times at each pace.
 pub const RECHECKS_PER_BACKOFF: u32 = 16;
 
-/// A node takes no submissions while its last block is this much older than its clock expects.
-pub const CHAIN_SILENCE_MAX: Duration = Duration::from_secs(5);
-
 /// The least that hints to retry average, however short the blocks.
 pub const RETRY_HINT_MIN: Duration = Duration::from_millis(100);
 
@@ -77,9 +74,6 @@ pub const RETRY_HINT_MIN: Duration = Duration::from_millis(100);
 
 /// How long a read waits for the node to execute as far as it must.
 pub const READ_WAIT_MAX: Duration = Duration::from_secs(2);
-
-/// How long a read of the next block waits for it. Its certificates may be out already.
-pub const NEXT_BLOCK_WAIT: Duration = Duration::from_millis(100);
 
 /// Committed blocks that the gateway keeps for late certificates, and the transfers in them.
 pub const RECENT_BLOCKS_MAX: usize = 16;

@@ -75,3 +75,9 @@ pub const FRESHNESS_GAP_A_VALIDATOR: Duration = Duration::from_millis(1);
 
 /// How long a read waits for a quorum to confirm that it can be fresh.
 pub const FRESHNESS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A validator's answer counts towards the lease for k block intervals, and at least this long.
+pub const LEASE_TERM_MIN: Duration = Duration::from_secs(1);
+
+/// With three, the lease outlasts one lost round, or round trips of up to two thirds of a term.
+pub const LEASE_ROUNDS_A_TERM: u32 = 3;

@@ -22,6 +22,9 @@ pub const MESSAGE_COST_BYTES: usize = 4 << 10;
 /// What checking one vote by itself is charged as. It takes about a millisecond.
 pub const VOTE_CHECK_COST_BYTES: usize = 64 << 10;
 
+/// A response this short names a height. Behind bulk data, it would make a busy link look cut.
+pub const URGENT_RESPONSE_BYTES_MAX: usize = 32;
+
 /// A peer that has said nothing for this long is asked last. Validators vote on every block.
 pub const PEER_SILENCE: Duration = Duration::from_secs(3);
 

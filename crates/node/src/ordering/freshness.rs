@@ -62,9 +62,8 @@ impl Freshness {
         vouched.is_open.then_some(vouched.height)
     }
 
-    /// A height whose state, or any later one, is fresh for a read that began before this call.
-    /// `None` if no quorum answers in time.
-    pub async fn height(&self) -> Option<Height> {
+    /// No block above this had a certificate before the call. `None` if no quorum answers in time.
+    pub async fn bound(&self) -> Option<Height> {
         let round = self.rounds.lock().next.get_or_insert_with(|| self.schedule()).clone();
         round.await.ok().flatten()
     }
@@ -80,8 +79,7 @@ impl Freshness {
                 this.host.sleep(rest).await;
             }
             *this.rounds.lock() = Rounds { last_began: this.host.clock(), next: None };
-            let bound = this.poll().await;
-            let _ = done.send(bound.map(|bound| bound.minus(this.network.rules().k)));
+            let _ = done.send(this.poll().await);
         });
         result.shared()
     }
@@ -173,22 +171,20 @@ mod tests {
     }
 
     #[test]
-    fn the_height_is_k_below_what_a_quorum_has_not_gone_beyond() {
+    fn the_bound_is_what_a_quorum_has_not_gone_beyond() {
         let at = |height| Some((height, 0));
         let late = |height| Some((height, 100));
-        for (case, k, says, expected) in [
-            ("in step", 3, [at(50), at(50), at(50), at(50)], Some(47)),
-            ("no lag allowed", 0, [at(50), at(50), at(50), at(50)], Some(50)),
-            ("near genesis", 3, [at(1), at(1), at(1), at(1)], Some(0)),
-            ("one down", 3, [at(50), at(51), at(50), None], Some(48)),
-            ("just resumed", 3, [at(10), at(50), at(50), at(50)], Some(47)),
-            ("a quick liar, too high", 3, [at(50), at(u64::MAX), at(50), late(50)], Some(47)),
-            ("behind, with a liar", 3, [at(10), at(0), late(50), late(50)], Some(47)),
-            ("recovering", 3, [None, at(50), at(50), None], None),
-            ("cut off", 3, [at(50), at(50), None, None], None),
+        for (case, says, expected) in [
+            ("in step", [at(50), at(50), at(50), at(50)], Some(50)),
+            ("one down", [at(50), at(51), at(50), None], Some(51)),
+            ("just resumed", [at(10), at(50), at(50), at(50)], Some(50)),
+            ("a quick liar, too high", [at(50), at(u64::MAX), at(50), late(50)], Some(50)),
+            ("behind, with a liar", [at(10), at(0), late(50), late(50)], Some(50)),
+            ("recovering", [None, at(50), at(50), None], None),
+            ("cut off", [at(50), at(50), None, None], None),
         ] {
-            Testbed::run(4, k, async |bed| {
-                assert_eq!(among(&bed, ME, says).height().await, expected.map(Height), "{case}");
+            Testbed::run(4, 3, async |bed| {
+                assert_eq!(among(&bed, ME, says).bound().await, expected.map(Height), "{case}");
             });
         }
     }
@@ -197,8 +193,8 @@ mod tests {
     fn a_follower_does_not_count_itself() {
         Testbed::run(4, 3, async |bed| {
             let (follower, up) = (PeerId(4), Some((50, 0)));
-            assert_eq!(among(&bed, follower, [up, up, None, None]).height().await, None);
-            assert_eq!(among(&bed, follower, [up, up, up, None]).height().await, Some(Height(47)));
+            assert_eq!(among(&bed, follower, [up, up, None, None]).bound().await, None);
+            assert_eq!(among(&bed, follower, [up, up, up, None]).bound().await, Some(Height(50)));
         });
     }
 
@@ -206,8 +202,8 @@ mod tests {
     fn reads_share_a_round_and_an_idle_node_asks_nothing() {
         Testbed::run(4, 3, async |bed| {
             let freshness = among(&bed, ME, [Some((50, 0)); 4]);
-            let heights = join_all((0..1000).map(|_| freshness.height())).await;
-            assert_eq!(heights, [Some(Height(47)); 1000]);
+            let heights = join_all((0..1000).map(|_| freshness.bound())).await;
+            assert_eq!(heights, [Some(Height(50)); 1000]);
             bed.host.sleep(Duration::from_secs(10)).await;
             assert_eq!(bed.requests_sent(), 3);
         });
@@ -225,10 +221,10 @@ mod tests {
                     bed.host.sleep(Duration::from_millis(1)).await;
                 }
                 *chain.lock() = Height(60);
-                freshness.height().await
+                freshness.bound().await
             };
-            let heights = futures::join!(freshness.height(), later);
-            assert_eq!(heights, (Some(Height(47)), Some(Height(57))));
+            let heights = futures::join!(freshness.bound(), later);
+            assert_eq!(heights, (Some(Height(50)), Some(Height(60))));
         });
     }
 

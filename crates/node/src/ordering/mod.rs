@@ -13,6 +13,7 @@
 //!
 //! Two things rest on the votes themselves: the `fence`, which keeps a validator that has lost some
 //! from signing twice, and `freshness`, which tells a read how far the chain can have got.
+//! The `lease` tells a gateway whether to take submissions.
 
 mod allowances;
 mod commit;
@@ -23,6 +24,7 @@ mod fill;
 pub mod first_block;
 mod freshness;
 mod haste;
+mod lease;
 mod lineage;
 mod propose;
 mod suspects;
@@ -39,6 +41,7 @@ pub use self::{
     fence::{Journal, Witness},
     freshness::Freshness,
     haste::Haste,
+    lease::Lease,
     lineage::Missing,
     transport::overhear,
 };
@@ -77,6 +80,7 @@ pub struct Ordering {
     pub spread: Spread,
     pub execution: Execution,
     pub freshness: Freshness,
+    pub lease: Lease,
     pub haste: Haste,
     pub witness: Witness,
     pub metrics: Metrics,
@@ -101,6 +105,12 @@ impl Ordering {
 
     pub fn finalized_view(&self) -> u64 {
         self.finalized.read(|latest| latest.as_ref().map_or(0, |latest| latest.view))
+    }
+
+    /// The highest committed block that this node has, in memory or on disk.
+    pub fn ordered_height(&self) -> Height {
+        let ordered = self.execution.read(|chain| Some(chain.ordered()?.height));
+        ordered.max(self.store.history().map(|kept| *kept.end())).unwrap_or_default()
     }
 
     /// Returns when this node may vote to finalize a notarized block.

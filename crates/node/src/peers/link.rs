@@ -92,9 +92,14 @@ impl Channel {
         }
     }
 
-    /// Whether it carries transfers and states. Every other message is sent ahead of those.
+    /// Whether it carries transfers and states.
     pub(super) fn is_bulk(self) -> bool {
         matches!(self, Self::Batches | Self::Responses)
+    }
+
+    /// Whether a message of this length is sent ahead of bulk data.
+    fn is_urgent(self, bytes: usize) -> bool {
+        !self.is_bulk() || (self == Self::Responses && bytes <= limits::URGENT_RESPONSE_BYTES_MAX)
     }
 }
 
@@ -198,7 +203,8 @@ where
             To::One(peer) => Recipients::One(key(peer)),
             To::Some(peers) => Recipients::Some(peers.into_iter().map(key).collect()),
         };
-        self.senders[channel as usize].lock().send(recipients, bytes, !channel.is_bulk());
+        let is_urgent = channel.is_urgent(bytes.len());
+        self.senders[channel as usize].lock().send(recipients, bytes, is_urgent);
     }
 
     fn block(&self, peer: PeerId) {

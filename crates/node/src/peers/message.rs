@@ -32,6 +32,8 @@ pub enum Request {
     /// One of the asker's committed blocks, for the peer to hold against its own chain.
     Compare(Box<Finality>),
     FirstBlock,
+    /// The height of the peer's highest committed block.
+    Committed,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -49,6 +51,7 @@ pub enum Response {
     Chunk(Bytes),
     /// The highest block that the peer can prove, at or below the height in question.
     Compared(Box<Finality>),
+    Committed(Height),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

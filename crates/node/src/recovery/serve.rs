@@ -40,6 +40,9 @@ pub async fn serve(ordering: Ordering, snapshots: Snapshots) {
             }
             Request::Vouched if ordering.is_halted() => Response::Nothing,
             Request::Vouched => freshness.answer().map_or(Response::Nothing, Response::Vouched),
+            Request::Committed => {
+                ordering.committed_answer().map_or(Response::Nothing, Response::Committed)
+            }
             body => match queues[peer.index()].try_send(Numbered { number, body }) {
                 Ok(()) => continue,
                 Err(_) => Response::Nothing,
@@ -83,7 +86,7 @@ impl Server {
             Request::FirstBlock => {
                 self.ordering.first_block.get().map(Box::new).map(Response::Compared)
             }
-            Request::Testimony | Request::Vouched => None,
+            Request::Testimony | Request::Vouched | Request::Committed => None,
         }
     }
 

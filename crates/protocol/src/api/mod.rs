@@ -13,7 +13,7 @@
 //! | `GET /v1/balances` | Binary: every balance after one executed block |
 //! | `GET /v1/activity` | [`Activity`] |
 //! | `GET /v1/status` | [`Status`], always |
-//! | `GET /v1/ready` | [`Status`] while the node can give fresh answers, else `not_ready` |
+//! | `GET /v1/ready` | [`Status`] while the node can give fresh answers and take submissions, else `not_ready` |
 //! | `GET /v1/genesis` | [`Genesis`](crate::Genesis) |
 //! | `GET /v1/openapi.json`, `/metrics`, `/` | The OpenAPI document, Prometheus metrics, the dashboard |
 //!

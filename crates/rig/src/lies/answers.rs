@@ -98,7 +98,9 @@ fn falsify(liar: &Liar, response: &mut Response) {
                 *exhibit = bytes.into();
             }
         }
-        Response::Vouched(height) if liar.tells(Lie::FalseFreshness) => {
+        Response::Vouched(height) | Response::Committed(height)
+            if liar.tells(Lie::FalseFreshness) =>
+        {
             *height = if heads { Height::GENESIS } else { Height(u64::MAX) };
         }
         _ => {}

@@ -27,6 +27,9 @@ use crate::{
 };
 
 /// A committed block
+///
+/// `not_found` means that the block had no certificate when the request began. A node that cannot
+/// be sure says `not_ready`.
 #[utoipa::path(
     get, path = "/v1/blocks/{height}", params(("height" = u64, Path)),
     responses((status = 200, description = "The block", body = Block), Problems),

@@ -102,7 +102,7 @@ pub(super) async fn status(State(gateway): State<Gateway>) -> Json<Status> {
     Json(gateway.status())
 }
 
-/// Whether the node can give fresh answers
+/// Whether the node can give fresh answers and take submissions
 #[utoipa::path(
     get, path = "/v1/ready",
     responses((status = 200, description = "It can", body = Status), Problems),

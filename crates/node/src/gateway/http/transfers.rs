@@ -46,7 +46,8 @@ pub(super) async fn submit(State(api): State<Api>, posted: Posted) -> Result<Res
 
 /// Find out what became of transfers
 ///
-/// Submits nothing. A transfer is `pending` here if it is neither ordered nor expired.
+/// Submits nothing. A transfer is `pending` here if it is neither ordered nor expired. A node that
+/// cannot be sure of that, to within k blocks, says `not_ready`.
 #[utoipa::path(
     post, path = "/v1/certificates", params(Wait), request_body = Submission,
     responses((status = 200, description = "A result for each transfer", body = Answer), Problems),

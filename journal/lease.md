@@ -1,0 +1,49 @@
+# Refusing submissions while behind or cut off
+
+## The problem
+
+A gateway took submissions while its last block was under 5.5 s old by its own wall clock. That says nothing of
+a quorum, and it was wrong both ways. On real nodes (`crates/rig/tests/refusal.rs`):
+
+- A follower restarted from its snapshot, called itself current, and admitted at block 23 with block 32 on its disk.
+- A deaf node admitted until the 5.5 s were up. One that heard blocks but was not heard had no reason ever to stop.
+- With every leader stalling and every node in touch, every gateway refused.
+
+The same nodes answered 404 for certified blocks, and `pending` for their certificates. The checker passed it all.
+It held admissions only against a node's own status, only for validators, and was never told of a cut.
+
+## Options
+
+| Evidence of being in touch | Why not |
+|---|---|
+| A recent block, with a shorter limit | A stalling leader makes every gateway refuse. An unheard node still sees blocks |
+| Recent messages from a quorum | One direction only, and a paused node finds old messages in its sockets |
+| Our own signature in a certificate | We add it ourselves, heard or not. Followers have none |
+| Our own batches being ordered | Needs traffic and honest leaders |
+| A read's round for each submission | A round trip on every payment, and a second to be refused |
+| Asking a sample of validators | Cannot tell q reachable from q - 1 |
+| **Asking every validator, three times a term** | Chosen. [recovery.md](../docs/recovery.md#refusing-submissions) has the rule |
+
+Only the last was built. The others fail on paper.
+
+**Committed heights, not votes.** My first plan was to reuse the question that reads ask. But a validator notes a
+height as soon as a block is notarized, so leaders that get k + 1 blocks notarized and none finalized would put every
+node "behind" at once. The price is that a block which at most f honest validators have committed does not count.
+
+**Short responses go ahead of bulk data.** Responses shared a queue with batches, where a full link would have looked
+like a cut. This is by reasoning: it was not measured.
+
+**Denials use the read's round, not the lease.** A lease may be a term old, and "no such block" has to be exact. That
+also replaced the 100 ms for which a node used to wait for the next block.
+
+## Cost
+
+Two messages of under 20 bytes for each peer and round, which is once a block by default. On 25 idle validators in the
+`dev` profile, on a busy machine, a validator's CPU went from 41 and 37 ms a second to 46 and 45. That is about 0.3 ms a
+second for each peer: by extrapolation 3% of a core at 100 validators, and 30% at 1,000. Like the votes, it grows in
+proportion to the validators. Asking only the quorum that answered last would save a third, and liars could undo that.
+
+## What changed besides
+
+The old rule also turned away the clients of a node whose clock was over 5.5 s ahead. The lease knows nothing of
+clocks, so such a node now passes `/v1/ready`.
