@@ -30,6 +30,7 @@ pub struct Attempt {
     response: Response,
     received: BytesMut,
     has_begun: bool,
+    has_ended: bool,
 }
 
 impl Attempt {
@@ -46,6 +47,7 @@ impl Attempt {
             response,
             received: BytesMut::new(),
             has_begun: false,
+            has_ended: false,
         }
     }
 
@@ -59,10 +61,19 @@ impl Attempt {
             }
             match self.response.chunk().await? {
                 Some(chunk) => self.received.extend_from_slice(&chunk),
-                None if self.received.is_empty() && self.has_begun => return Ok(None),
+                None if self.received.is_empty() && self.has_begun => {
+                    self.has_ended = true;
+                    return Ok(None);
+                }
                 None => return Err(Malformed("stream").into()),
             }
         }
+    }
+
+    /// The rows that the node left pending, once it has finished its answer.
+    pub fn unanswered(&self) -> Option<Vec<Row>> {
+        let rows = (0..).zip(&self.answered).filter(|(_, is_answered)| !**is_answered);
+        self.has_ended.then(|| rows.map(|(row, _)| row).collect())
     }
 
     async fn verify(&mut self, event: Event) -> Result<Answer, Error> {

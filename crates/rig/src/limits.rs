@@ -75,6 +75,9 @@ pub const VOTE_IN_FLIGHT_MAX: Duration = Duration::from_secs(2);
 /// How often a tapped node reads its controls and its own status, and a fault run takes a step.
 pub const CONTROL_POLL: Duration = Duration::from_millis(20);
 
+/// How long a tapped node is given to obey new controls, before a cut is held against anyone.
+pub const CUT_TAKES_EFFECT: Duration = Duration::from_millis(250);
+
 /// Messages of one channel that a tapped node holds back at once.
 pub const DELAYED_MESSAGES_MAX: usize = 4096;
 

@@ -93,6 +93,8 @@ impl<'a> Answers<'a> {
             }
             Heard::Accepted(_)
             | Heard::Status { .. }
+            | Heard::NoBlock(_)
+            | Heard::Pending(_)
             | Heard::Declined(_)
             | Heard::Feed(_)
             | Heard::Statement(_) => {}

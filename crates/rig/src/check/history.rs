@@ -52,6 +52,17 @@ pub struct Diary {
     pub calm: Vec<Range<Moment>>,
     /// When the last fault ended. Each honest validator must be seen to catch up after it.
     pub healed_at: Option<Moment>,
+    /// Those that are known for certain, in any order. There may have been more.
+    pub cuts: Vec<Cut>,
+}
+
+/// Nothing that `from` sent during this time reached `to` before its end. A node that is stopped or
+/// paused sends nothing.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Cut {
+    pub from: NodeNumber,
+    pub to: NodeNumber,
+    pub during: Range<Moment>,
 }
 
 /// A transfer's place in [`Diary::sent`].
@@ -124,6 +135,10 @@ pub enum Heard {
         executed: Height,
         is_voting: bool,
     },
+    /// The node said that there is no such block.
+    NoBlock(Height),
+    /// The node was asked for their certificates, and finished with no word of them.
+    Pending(Vec<Ticket>),
     /// A read was refused, as any may be.
     Declined(Code),
     /// The node was given time to catch up, and still could not show a block that it should keep.

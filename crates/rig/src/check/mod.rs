@@ -3,6 +3,7 @@
 //! It is written from the promises and the wire format alone, and its model shares no code with the
 //! ledger that nodes run. `docs/testing.md` lists what each verdict covers.
 
+mod admissions;
 mod answers;
 mod blocks;
 mod history;
@@ -18,7 +19,7 @@ use tollway_protocol::{GenesisError, Network};
 
 pub use self::{
     history::{
-        Act, Diary, Exchange, Heard, History, LedgerBlock, Moment, NodeNumber, Progress, Sent,
+        Act, Cut, Diary, Exchange, Heard, History, LedgerBlock, Moment, NodeNumber, Progress, Sent,
         Ticket, VoteLog, contents_hash, moment,
     },
     pages::{FeedPage, Line, StatementPage},
@@ -35,6 +36,7 @@ pub fn check(history: &History) -> Result<Findings, GenesisError> {
         diary.exchanges.iter().for_each(|exchange| answers.check(diary, exchange));
     }
     for diary in &history.diaries {
+        admissions::check(&model, diary, &mut findings);
         timing::check(&model, diary, &mut findings);
         spendable::check(&model, diary, &mut findings);
     }

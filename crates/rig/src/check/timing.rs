@@ -9,26 +9,26 @@ use super::{
     model::{Model, worst_case},
     moment,
 };
-use crate::limits::{STARVATION, STATUS_GAP_MAX};
+use crate::limits::STARVATION;
 
 /// The highest block that a client held a certificate for, at each moment.
 struct Certified(Vec<(Moment, Height)>);
 
-struct Status {
-    began: Moment,
-    ended: Moment,
-    ordered: Height,
-    executed: Height,
+pub(super) struct Status {
+    pub began: Moment,
+    pub ended: Moment,
+    pub ordered: Height,
+    pub executed: Height,
     is_voting: bool,
 }
 
 pub fn check(model: &Model, diary: &Diary, findings: &mut Findings) {
     let certified = Certified::of(diary);
     reads(model, diary, &certified, findings);
+    denials(model, diary, &certified, findings);
     for node in (0..model.history.genesis.validators.len()).map(|node| node as NodeNumber) {
         if model.history.binds(Some(node)) {
             let statuses = statuses(diary, node);
-            admissions(model, diary, node, &statuses, findings);
             convergence(diary, node, &statuses, &certified, findings);
         }
     }
@@ -55,7 +55,7 @@ impl Certified {
     }
 }
 
-fn statuses(diary: &Diary, node: NodeNumber) -> Vec<Status> {
+pub(super) fn statuses(diary: &Diary, node: NodeNumber) -> Vec<Status> {
     let status = |&Exchange { began, ended, ref heard, .. }: &Exchange| match *heard {
         Heard::Status { ordered, executed, is_voting } => {
             Some(Status { began, ended, ordered, executed, is_voting })
@@ -85,30 +85,25 @@ fn reads(model: &Model, diary: &Diary, certified: &Certified, findings: &mut Fin
     }
 }
 
-/// A node that was more than k behind from before a new submission until after it must refuse it.
-fn admissions(
-    model: &Model,
-    diary: &Diary,
-    node: NodeNumber,
-    statuses: &[Status],
-    findings: &mut Findings,
-) {
-    for exchange in diary.exchanges.iter().filter(|exchange| exchange.node == Some(node)) {
-        let Heard::Accepted(tickets) = &exchange.heard else { continue };
-        let is_new = |sent: &Sent| sent.pursued_until.is_none() && sent.at >= exchange.began;
-        let (earlier, later) =
-            statuses.split_at(statuses.partition_point(|status| status.began < exchange.ended));
-        let before = earlier.iter().rfind(|status| status.ended <= exchange.began);
-        let Some((before, after)) = before.zip(later.first()) else { continue };
-        let is_one_life = after.ended - before.began <= moment(STATUS_GAP_MAX)
-            && after.executed >= before.executed
-            && after.ordered >= before.ordered;
-        if is_one_life && tickets.iter().any(|&ticket| is_new(&diary.sent[ticket as usize])) {
-            let (ordered, executed) = (before.ordered, after.executed);
-            findings.require(Fresh, ordered.above(executed) <= model.rules.k, || {
-                let whence = exchange.whence();
-                format!("{whence}: admitted with block {ordered} ordered and {executed} executed")
+/// A node may deny only a block with no certificate yet, and call pending only what is recent.
+fn denials(model: &Model, diary: &Diary, certified: &Certified, findings: &mut Findings) {
+    for exchange in diary.exchanges.iter().filter(|it| model.history.binds(it.node)) {
+        let held = certified.before(exchange.began);
+        let mut require = |holds: bool, denial: &dyn Fn() -> String| {
+            findings.require(Fresh, holds, || {
+                let (whence, denial) = (exchange.whence(), denial());
+                format!("{whence}: {denial}, though a client held a certificate of block {held}")
             });
+        };
+        match &exchange.heard {
+            Heard::NoBlock(height) => require(*height > held, &|| format!("no block {height}")),
+            Heard::Pending(tickets) => {
+                for at in tickets.iter().filter_map(|&it| model.positions.get(diary.signed(it))) {
+                    let is_recent = at.height.plus(model.rules.k) > held;
+                    require(is_recent, &|| format!("the transfer at {at:?} is pending"));
+                }
+            }
+            _ => {}
         }
     }
 }

@@ -50,7 +50,7 @@ impl Promise {
             Self::Saved => "P1 a certified transfer keeps its one position",
             Self::Payable => "P2 every executed transfer can pay",
             Self::Roots => "P3 one state root a block, carried within k",
-            Self::Fresh => "P4 answers lag by at most k, or are refused",
+            Self::Fresh => "P4 a stale or cut-off node refuses",
             Self::CaughtUp => "P5 no vouching while behind or on a wrong root",
             Self::Served => "P6 a funded sender is not starved",
             Self::Admission => "every block obeys the reserve and the rules",

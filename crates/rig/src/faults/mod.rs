@@ -1,5 +1,6 @@
 //! `tollway-rig faults`: a fresh local network under load and a seed's faults, recorded and checked.
 
+mod cuts;
 mod disk;
 mod saboteur;
 mod schedule;
@@ -15,6 +16,7 @@ use std::{
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 
+pub use self::cuts::Cuts;
 use self::{saboteur::Saboteur, schedule::Kind, timeline::Timeline};
 use crate::{
     check::{Findings, History, NodeNumber, check},
@@ -88,6 +90,7 @@ impl Faults {
             Err(error) = saboteur.stand_by() => return Err(error),
         };
         history.diaries[0].calm = saboteur.calm;
+        history.diaries[0].cuts = saboteur.cuts.finish();
         let timeline = Timeline::of(&history.diaries[0], saboteur.past);
         Ok((history, timeline))
     }

@@ -12,7 +12,7 @@ use tollway_node::Leaders;
 use tollway_protocol::api;
 
 use super::{
-    disk,
+    Cuts, disk,
     schedule::{Aim, Fault, Kind},
 };
 use crate::{
@@ -46,6 +46,7 @@ pub struct Saboteur<'a> {
     pub past: Vec<Strike>,
     /// When no more than f validators were faulty or recovering. The last has no end.
     pub calm: Vec<Range<Moment>>,
+    pub cuts: Cuts,
 }
 
 #[derive(Clone, Default)]
@@ -76,6 +77,7 @@ impl<'a> Saboteur<'a> {
             in_force: Vec::new(),
             past: Vec::new(),
             calm: Vec::new(),
+            cuts: Cuts::default(),
         })
     }
 
@@ -236,7 +238,23 @@ impl<'a> Saboteur<'a> {
                 _ => {}
             }
         }
+        self.note_cuts();
         Ok(())
+    }
+
+    /// A node that is down reads no controls, so its deafness counts only while it runs.
+    fn note_cuts(&mut self) {
+        let is_down = |node| self.kinds(node).any(|it| it.stops_victims() || it == Kind::Pause);
+        let mut links = BTreeSet::new();
+        for (node, condition) in self.conditions.iter().enumerate() {
+            if is_down(node) {
+                let others = (0..self.conditions.len()).filter(|&other| other != node);
+                links.extend(others.map(|other| (node, other)));
+            } else {
+                links.extend(condition.disturbance.deaf_to.iter().map(|&it| (it.into(), node)));
+            }
+        }
+        self.cuts.note(self.now(), links);
     }
 
     fn kinds(&self, node: usize) -> impl Iterator<Item = Kind> {

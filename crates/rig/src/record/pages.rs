@@ -6,7 +6,10 @@ use rand::{RngExt, rngs::ChaCha8Rng};
 use tokio::time::sleep;
 use tollway_protocol::{AccountId, Height, Position, api};
 
-use super::{FIRST_RIDER, Recorder, readers::ask};
+use super::{
+    FIRST_RIDER, Recorder,
+    readers::{ask, ask_for_block},
+};
 use crate::{
     check::{FeedPage, Heard, NodeNumber, StatementPage},
     limits::{PAGE_INTERVAL, PAGE_ROWS_MAX, PAGES_A_READ},
@@ -28,7 +31,7 @@ async fn feed(recorder: &Recorder, node: NodeNumber, dice: &mut ChaCha8Rng) -> O
     for _ in 0..PAGES_A_READ {
         let limit = dice.random_range(1..=PAGE_ROWS_MAX);
         let request = recorder.node(node).feed(cursor, Some(limit));
-        let (began, page) = ask(recorder, node, request).await?;
+        let (began, page) = ask_for_block(recorder, node, cursor.height, request).await?;
         recorder.notebook.hear(node, began, Heard::Feed(FeedPage::new(cursor, limit, &page)));
         let api::Block { height, hash, state_root, .. } = page.block;
         let block = Heard::Block { height, hash, state_root, contents: None };

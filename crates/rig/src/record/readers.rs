@@ -112,8 +112,11 @@ async fn look_up(recorder: &Recorder, node: NodeNumber, dice: &mut ChaCha8Rng) {
     let rows = (0..LOOKED_UP_ROWS).filter_map(|_| recorder.notebook.recall(dice));
     let (tickets, transfers): (Vec<_>, _) = rows.unzip();
     let request = recorder.node(node).look_up(transfers, Duration::from_secs(1));
-    if let Some((began, mut attempt)) = ask(recorder, node, request).await {
-        while hear_next(recorder, node, began, &tickets, &mut attempt).await.is_some() {}
+    let Some((began, mut attempt)) = ask(recorder, node, request).await else { return };
+    while hear_next(recorder, node, began, &tickets, &mut attempt).await.is_some() {}
+    if let Some(rows) = attempt.unanswered() {
+        let pending = rows.into_iter().map(|row| tickets[row as usize]).collect();
+        recorder.notebook.hear(node, began, Heard::Pending(pending));
     }
 }
 
@@ -123,7 +126,8 @@ pub async fn block(
     height: Height,
     with_contents: bool,
 ) -> Option<()> {
-    let (began, block) = ask(recorder, node, recorder.node(node).block(height)).await?;
+    let (began, block) =
+        ask_for_block(recorder, node, height, recorder.node(node).block(height)).await?;
     let mut contents = None;
     if with_contents {
         let (_, transfers) =
@@ -140,6 +144,23 @@ pub async fn state(recorder: &Recorder, node: NodeNumber) -> Option<()> {
     let balances_root = balances_root(&balances);
     recorder.notebook.hear(node, began, Heard::State { summary, balances_root });
     Some(())
+}
+
+/// As [`ask`], for a request in which `not_found` says that there is no block at `height`.
+pub async fn ask_for_block<T>(
+    recorder: &Recorder,
+    node: NodeNumber,
+    height: Height,
+    request: impl Future<Output = Result<T, Error>>,
+) -> Option<(Moment, T)> {
+    let began = recorder.notebook.now();
+    let answer = request.await;
+    if answer.as_ref().is_err_and(|error| error.code() == Some(Code::NotFound)) {
+        recorder.notebook.hear(node, began, Heard::NoBlock(height));
+        return None;
+    }
+    let answer = answer.inspect_err(|error| recorder.notebook.hear_error(node, began, error));
+    Some((began, answer.ok()?))
 }
 
 pub async fn ask<T>(

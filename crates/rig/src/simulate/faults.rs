@@ -15,7 +15,7 @@ use super::{
     wires::{Group, Obstacle, Traffic},
     world::World,
 };
-use crate::check::Moment;
+use crate::check::{Cut, Moment};
 
 /// How long a crash waits for its moment, in block intervals.
 const FUSE_BLOCKS: u32 = 3;
@@ -69,7 +69,9 @@ impl Saboteur {
         world.sleep_until(during.start).await;
         tracing::info!(at = ?world.elapsed(), until = ?during.end, ?fault);
         let everyone: Group = (0..world.machines.len()).collect();
-        let cut = |from: &Group, to: &Group| {
+        let mut cuts = Vec::new();
+        let mut cut = |from: &Group, to: &Group| {
+            cuts.push((from.clone(), to.clone(), world.moment()));
             let (from, to, delay) = (from.clone(), to.clone(), Duration::ZERO);
             let obstacle = Obstacle { from, to, traffic: Traffic::All, loss: 1.0, delay };
             world.wires.obstruct(number, obstacle);
@@ -78,7 +80,9 @@ impl Saboteur {
             Fault::Crash { victim, fuse, loses_power, disk } => {
                 let machine = self.find(victim);
                 let Some(image) = self.crash(machine, fuse, loses_power).await else { return };
+                let since = world.moment();
                 world.sleep_until(during.end).await;
+                self.note_cut(&[machine.number].into(), &everyone, since);
                 let old = old_disks.into_iter().nth(machine.number).flatten();
                 self.restart(machine, self.spoil(machine, image, disk, old, during));
             }
@@ -93,7 +97,9 @@ impl Saboteur {
             Fault::Pause(victim) => {
                 let (pause, resume) =
                     (|it: &mut Ailments| it.pauses += 1, |it: &mut Ailments| it.pauses -= 1);
-                self.ail(&[self.find(victim).number].into(), during.end, pause, resume).await;
+                let (victim, since) = ([self.find(victim).number].into(), world.moment());
+                self.ail(&victim, during.end, pause, resume).await;
+                self.note_cut(&victim, &everyone, since);
             }
             Fault::Isolate { victim, is_deaf, is_mute } => {
                 let victim = [self.find(victim).number].into();
@@ -104,6 +110,9 @@ impl Saboteur {
                 let rest = &everyone - side;
                 cut(side, &rest);
                 (!is_one_way).then(|| cut(&rest, side));
+            }
+            Fault::Hinder { ref from, ref to, traffic: Traffic::All, loss: 1.0, .. } => {
+                cut(from, to);
             }
             Fault::Hinder { ref from, ref to, traffic, loss, delay } => {
                 let (from, to) = (from.clone(), to.clone());
@@ -132,6 +141,21 @@ impl Saboteur {
         }
         world.sleep_until(during.end).await;
         world.wires.clear(number);
+        cuts.iter().for_each(|(from, to, since)| self.note_cut(from, to, *since));
+    }
+
+    /// Notes a cut that ends now. A twin may still be reached through its other machine.
+    fn note_cut(&self, from: &Group, to: &Group, since: Moment) {
+        let honest = |group: &Group| -> Vec<_> {
+            let machines = self.world.honest_machines().filter(|it| group.contains(&it.number));
+            machines.map(|machine| machine.peer.0).collect()
+        };
+        let (receivers, during) = (honest(to), since..self.world.moment());
+        for from in honest(from) {
+            let others = receivers.iter().filter(|&&to| to != from);
+            let cuts = others.map(|&to| Cut { from, to, during: during.clone() });
+            self.world.diary(|diary| diary.cuts.extend(cuts));
+        }
     }
 
     fn find(&self, aim: Aim) -> &Machine {

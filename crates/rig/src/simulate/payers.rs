@@ -1,6 +1,6 @@
 //! Clients that pay: riders, a hot sender at its limit, and some who try what must not work.
 
-use std::{future::ready, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::ready, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::RngExt;
@@ -264,6 +264,7 @@ impl Request {
         };
         let mut unjudged = matches!(call, Call::Submit).then(|| 0..self.rows.len() as Row);
         let mut is_certified = false;
+        let mut pending: BTreeSet<_> = (0..self.rows.len() as Row).collect();
         while let Some(event) = events.next().await {
             if let (Event::Refused(refusals), Some(rows)) = (&event, unjudged.take()) {
                 let accepted = rows.filter(|&row| refusals.iter().all(|it| it.row != row));
@@ -271,7 +272,18 @@ impl Request {
                 self.hear_status(&gateway);
             }
             is_certified |= matches!(event, Event::Certified { .. });
+            match &event {
+                Event::Refused(refusals) => {
+                    pending.retain(|&row| refusals.iter().all(|it| it.row != row))
+                }
+                Event::Certified { rows, .. } | Event::Expired { rows, .. } => {
+                    pending.retain(|row| !rows.contains(row));
+                }
+            }
             self.note(event);
+        }
+        if let Call::LookUp = call {
+            self.hear(Heard::Pending(self.pick(&Vec::from_iter(pending)).0));
         }
         is_certified
     }

@@ -8,7 +8,7 @@ use tollway_node::{
     store::Store,
 };
 use tollway_protocol::{
-    AccountId, Amount, Height, ProofError, SignedTransfer, Transfer, api::AccountQuery,
+    AccountId, Amount, Code, Height, ProofError, SignedTransfer, Transfer, api::AccountQuery,
 };
 
 use super::{
@@ -62,7 +62,7 @@ impl World {
             let answer = read(gateway);
             async move {
                 let heard = answer.await.unwrap_or_else(|refusal| Heard::Declined(refusal.code));
-                let has_answered = !matches!(heard, Heard::Declined(_));
+                let has_answered = !matches!(heard, Heard::Declined(_) | Heard::NoBlock(_));
                 world.hear(node, began, heard);
                 has_answered
             }
@@ -174,7 +174,10 @@ impl World {
 }
 
 pub async fn block(gateway: Gateway, height: Height) -> Result<Heard, Rejection> {
-    let block = gateway.block(height).await?;
+    let block = match gateway.block(height).await {
+        Err(Rejection { code: Code::NotFound, .. }) => return Ok(Heard::NoBlock(height)),
+        block => block?,
+    };
     let whole = gateway.block_contents(height).await?;
     let contents = whole.map(|it| contents_hash(&it.transfers().copied().collect::<Vec<_>>()));
     Ok(Heard::Block { height, hash: block.hash, state_root: block.state_root, contents })

@@ -1,5 +1,5 @@
 use tollway_protocol::{AccountId, Amount, Code, Hash, Height, SignedTransfer, api};
-use tollway_rig::check::{Heard, Progress, Promise, Promise::*, Sent, Ticket};
+use tollway_rig::check::{Cut, Heard, Progress, Promise, Promise::*, Sent, Ticket};
 
 use crate::story::{SECOND, Story, position};
 
@@ -153,6 +153,79 @@ fn a_node_more_than_k_behind_may_admit_nothing_new() {
         story.diary().sent[UNPAID as usize].at = 10;
         story.hear(1, 0, status(10, 6, true)).hear(1, 10, Heard::Accepted(vec![UNPAID]));
         story.hear(1, 20, status(10, executed, true)).breaks(broken);
+    }
+}
+
+#[test]
+fn a_follower_more_than_k_behind_may_admit_nothing_new_either() {
+    let (mut story, _) = story();
+    story.diary().sent[UNPAID as usize].at = 10;
+    story.hear(4, 0, status(16, 6, false)).hear(4, 10, Heard::Accepted(vec![UNPAID]));
+    story.hear(4, 20, status(16, 6, false)).breaks(&[Fresh]);
+}
+
+#[test]
+fn a_node_may_admit_nothing_long_after_more_than_f_validators_left_it_behind() {
+    const MS: u64 = SECOND / 1000;
+    for (case, others, their_height, shown_ms, broken) in [
+        ("left behind", 2, 10, 1400, &[Fresh][..]),
+        ("only k behind", 2, 9, 1400, &[]),
+        ("within k intervals", 2, 10, 1600, &[]),
+        ("only f are ahead", 1, 10, 1400, &[]),
+    ] {
+        let (mut story, _) = story();
+        story.diary().sent[UNPAID as usize].at = 3000 * MS;
+        for node in 2..2 + others {
+            story.hear(node, shown_ms * MS, status(their_height, their_height, true));
+        }
+        story.hear(1, 2990 * MS, status(6, 6, true)).hear(1, 3010 * MS, status(6, 6, true));
+        println!("{case}");
+        story.hear(1, 3000 * MS, Heard::Accepted(vec![UNPAID])).breaks(broken);
+    }
+}
+
+#[test]
+fn a_node_out_of_touch_with_a_quorum_for_k_intervals_may_admit_nothing_new() {
+    const MS: u64 = SECOND / 1000;
+    type Links<'a> = &'a [(u16, u16)];
+    let cases: [(&str, u16, Links, _, &[Promise]); 9] = [
+        ("it is deaf", 1, &[(0, 1), (2, 1), (3, 1)], 1400..4000, &[Fresh]),
+        ("it is not heard", 1, &[(1, 0), (1, 2), (1, 3)], 1400..4000, &[Fresh]),
+        ("it reaches one peer", 1, &[(1, 2), (3, 1)], 1400..4000, &[Fresh]),
+        ("it reaches two peers", 1, &[(1, 2), (2, 1)], 1400..4000, &[]),
+        ("a follower reaches two", 4, &[(0, 4), (1, 4)], 1400..4000, &[Fresh]),
+        ("a follower is no loss", 1, &[(4, 1), (2, 1)], 1400..4000, &[]),
+        ("others are cut off", 1, &[(0, 2), (0, 3)], 1400..4000, &[]),
+        ("not for long enough", 1, &[(0, 1), (2, 1)], 1600..4000, &[]),
+        ("healed", 1, &[(0, 1), (2, 1)], 1000..2900, &[]),
+    ];
+    for (case, node, links, during_ms, broken) in cases {
+        let (mut story, _) = story();
+        story.diary().sent[UNPAID as usize].at = 3000 * MS;
+        let during = during_ms.start * MS..during_ms.end * MS;
+        let cuts = links.iter().map(|&(from, to)| Cut { from, to, during: during.clone() });
+        story.diary().cuts.extend(cuts);
+        println!("{case}");
+        story.hear(node, 3000 * MS, Heard::Accepted(vec![UNPAID])).breaks(broken);
+    }
+}
+
+#[test]
+fn no_certified_block_is_denied_and_no_transfer_is_pending_k_blocks_later() {
+    for (held, heard, broken) in [
+        (8, Heard::NoBlock(Height(9)), &[][..]),
+        (8, Heard::NoBlock(Height(8)), &[Fresh]),
+        (7, Heard::Pending(vec![PAID, UNPAID]), &[]),
+        (8, Heard::Pending(vec![PAID]), &[Fresh]),
+        (8, Heard::Pending(vec![UNPAID]), &[]),
+    ] {
+        let mut story = Story::new();
+        let (paid, unpaid) = (story.pay(1, 2, 30, 5), story.pay(3, 2, 1, 1));
+        assert_eq!([story.send(paid), story.send(unpaid)], [PAID, UNPAID]);
+        let latest = story.pay(4, 2, 1, 1);
+        story.empty_blocks(4).block(&[paid]).empty_blocks(held - 6).block(&[latest]);
+        story.certify(0, latest, held as u64, 0);
+        story.hear(1, SECOND, heard).breaks(broken);
     }
 }
 
