@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use clap::{Args, value_parser};
 use futures::{StreamExt, stream};
@@ -59,6 +59,12 @@ pub async fn run(options: Options) -> Result<Exported> {
         "the node has pruned the blocks below {}: give a later --from, or ask a follower",
         node.status().await?.earliest_height.unwrap_or_default()
     );
+    if code == Some(Code::NotReady)
+        && let Some(gap) =
+            node.status().await?.gaps.iter().find(|gap| gap.last_height.0 >= options.from)
+    {
+        bail!("the node lacks {gap}, and is fetching them: try later, or ask another follower");
+    }
     result
 }
 

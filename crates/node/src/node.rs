@@ -19,7 +19,7 @@ use crate::{
         Commit, Committer, Freshness, Haste, Journal, Lease, Ordering, Witness, first_block,
     },
     peers::{Link, Peers},
-    recovery::{CatchUp, Snapshots, Upkeep, join, serve},
+    recovery::{Backfill, CatchUp, Retention, Snapshots, Upkeep, join, serve},
     spread::{Backlog, Company, Spread},
     store::Store,
 };
@@ -33,6 +33,8 @@ pub struct Setup {
     pub genesis_balances: Bytes,
     /// How long blocks are kept. `None` keeps them all.
     pub retention: Option<Duration>,
+    /// Missing blocks below this height are not fetched, whatever the retention.
+    pub first_height: Height,
     /// The fewest blocks between two snapshots. Nodes that agree on it can share a download.
     pub snapshot_interval: u64,
     /// Whether a validator may begin from genesis without [`Node::consent_to_begin`].
@@ -47,6 +49,7 @@ pub struct Node {
     /// This node's number in genesis, unless it is a follower.
     pub validator: Option<u16>,
     pub store: Store,
+    pub(crate) retention: Retention,
     pub live_ids: Arc<LiveIds>,
     /// `None` while the node is recovering or diverged.
     pub tip: Watch<Option<Arc<Tip>>>,
@@ -125,7 +128,9 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     let (is_informed, has_joined) = (Watch::default(), Watch::default());
     let may_begin = Watch::new(setup.may_begin);
     let catch_up = CatchUp::new(ordering.clone(), committer, snapshots.clone(), &setup);
-    let upkeep = Upkeep::new(ordering.clone(), snapshots.clone(), &setup);
+    let retention = Retention::new(store.clone(), &setup);
+    let upkeep = Upkeep::new(ordering.clone(), snapshots.clone(), retention.clone(), &setup);
+    let backfill = Backfill::new(ordering.clone(), retention.clone());
     let signer = network.vote_signer(&setup.secret);
     let node = Node {
         validator: signer.is_some().then_some(me.0),
@@ -140,13 +145,14 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         network,
         identity,
         store,
+        retention,
         live_ids,
     };
     host.spawn("serve", serve(ordering.clone(), snapshots));
     host.spawn("keep_lease", ordering.clone().keep_lease());
     host.spawn("catch_up", catch_up.run(is_informed.clone()));
-    host.spawn("snapshot_and_prune", upkeep.clone().snapshot_and_prune(settlements));
-    host.spawn("backfill", upkeep.backfill());
+    host.spawn("snapshot_and_prune", upkeep.snapshot_and_prune(settlements));
+    host.spawn("backfill", backfill.run());
     let folder = disk::partition(context.child("first_block"), first_block::PARTITION);
     host.spawn("keep_first_block", ordering.clone().keep_first_block(folder));
     host.spawn("compare_chains", ordering.clone().compare_chains());
@@ -255,6 +261,13 @@ impl Node {
             executed_height: executed.unwrap_or_default(),
             settled_height: settled.unwrap_or_default(),
             earliest_height: history.map(|kept| *kept.start()),
+            gaps: self
+                .retention
+                .gaps()
+                .into_iter()
+                .take(limits::KEPT_RUNS_MAX)
+                .map(Into::into)
+                .collect(),
             voting,
             activity,
             conflicting_chain: self.is_halted(),

@@ -145,8 +145,9 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
     if listed.is_none() {
         config.history = config.history.for_follower();
         eprintln!(
-            "This node is a follower. Validators must list it: identity = \"{}\"",
-            keys.identity
+            "This node is a follower. Every other node must list it, and it must list the other \
+             followers:\n[[followers]]\nidentity = \"{}\"\naddress = \"{}\"",
+            keys.identity, card.address
         );
     }
     config.check(&network, keys.identity)?;

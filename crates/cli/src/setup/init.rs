@@ -102,7 +102,13 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
     let validators: Vec<_> = validators
         .map(|(public, address)| Peer { identity: public.identity, address: address.clone() })
         .collect();
-    let followers: Vec<_> = followers.iter().map(|f| Follower { identity: f.identity }).collect();
+    let followers = followers.iter().zip(&addresses[validators.len()..]);
+    let followers: Vec<_> = followers
+        .map(|(public, address)| Follower {
+            identity: public.identity,
+            address: Some(address.clone()),
+        })
+        .collect();
     let is_local = addresses.iter().all(Address::is_loopback);
     let mut nodes = Vec::new();
     for (node, address) in (0..).zip(&addresses) {

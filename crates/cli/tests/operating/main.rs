@@ -4,6 +4,7 @@ mod ceremony;
 mod deploy;
 mod devnet;
 mod export;
+mod gaps;
 mod history;
 mod init;
 mod node;

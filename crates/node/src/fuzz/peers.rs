@@ -63,6 +63,7 @@ fn requests() {
         Request::FirstBlock,
         Request::Compare(Box::new(Samples::new().finality)),
         Request::Committed,
+        Request::Kept { from: Height(3) },
         Request::Snapshot(SnapshotRequest::Offers),
         Request::Snapshot(SnapshotRequest::Chunk { height: Height(9), number: 1 }),
     ];
@@ -86,6 +87,7 @@ fn responses() {
         Response::Vouched(Height(9)),
         Response::Compared(Box::new(finality.clone())),
         Response::Committed(Height(9)),
+        Response::Kept(vec![(Height(3), Height(9))]),
         Response::Offers(vec![finality]),
         Response::Chunk(bytes),
     ];

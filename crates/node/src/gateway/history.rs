@@ -11,12 +11,14 @@ use tollway_protocol::{
 use crate::{
     Commit, Host, Priority, Watch,
     limits::{HISTORY_READS_MAX, RECENT_BLOCKS_MAX, RECENT_TRANSFERS_MAX},
+    recovery::Retention,
     store::{Search, Store},
 };
 
 pub struct History {
     host: Host,
     store: Store,
+    retention: Retention,
     recent: Mutex<VecDeque<Arc<Commit>>>,
     delivered: Watch<Height>,
     /// Keeps clients from taking the disk away from votes.
@@ -33,9 +35,16 @@ pub struct Excerpt {
 }
 
 impl History {
-    pub fn new(host: Host, store: Store) -> Self {
+    pub fn new(host: Host, store: Store, retention: Retention) -> Self {
         let reads = Semaphore::new(HISTORY_READS_MAX);
-        Self { host, store, recent: Mutex::default(), delivered: Watch::default(), reads }
+        Self {
+            host,
+            store,
+            retention,
+            recent: Mutex::default(),
+            delivered: Watch::default(),
+            reads,
+        }
     }
 
     /// The height of the last block remembered. Its transfers are no longer pending.
@@ -101,13 +110,22 @@ impl History {
 
     /// What the store says of each transfer, or `None` where that may yet change.
     ///
-    /// It is final once the unbroken history reaches a block later than the transfer's expiry.
+    /// It is final once the unbroken history reaches a block later than the transfer's expiry,
+    /// unless a block that could hold it may still be fetched.
     pub async fn search(&self, transfers: &[Transfer]) -> Vec<Option<Search>> {
         // Read before the search, so that the search takes in every block up to this one.
         let reach = self.store.history_reach().unwrap_or_default();
-        let is_final =
-            |(transfer, found): (&Transfer, Search)| (transfer.expires_at < reach).then_some(found);
-        transfers.iter().zip(self.store.find_all(transfers).await).map(is_final).collect()
+        // The search may find damage, and a gap that it met may be filled before it ends.
+        let had_gaps = !self.retention.gaps().is_empty();
+        let found = self.store.find_all(transfers).await;
+        let has_gaps = had_gaps || !self.retention.gaps().is_empty();
+        let is_final = |(transfer, found): (&Transfer, Search)| {
+            let may_be_fetched = has_gaps
+                && found == Search::Pruned
+                && self.retention.covers_time(transfer.expires_at);
+            (transfer.expires_at < reach && !may_be_fetched).then_some(found)
+        };
+        transfers.iter().zip(found).map(is_final).collect()
     }
 
     fn recent(&self, height: Height) -> Option<Arc<Commit>> {
@@ -118,12 +136,9 @@ impl History {
         self.reads.acquire().await.expect("the semaphore is never closed")
     }
 
-    /// A committed block that is not pruned is damaged, or not written or fetched yet.
+    /// A committed block that the node has to keep is damaged, or not written or fetched yet.
     fn why_missing(&self, height: Height) -> Code {
-        match self.store.history() {
-            Some(kept) if height < *kept.start() => Code::Pruned,
-            _ => Code::NotReady,
-        }
+        if height < self.retention.floor() { Code::Pruned } else { Code::NotReady }
     }
 
     async fn read_excerpts(&self, height: Height, indexes: &[u32]) -> Option<Vec<Excerpt>> {

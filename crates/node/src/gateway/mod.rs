@@ -38,7 +38,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tollway_protocol::{Code, Rules};
+use tollway_protocol::{Code, Height, Rules, api::Gap};
 
 pub use self::{
     caller::{Caller, Source},
@@ -90,7 +90,7 @@ impl Gateway {
         let gateway = Self(Arc::new(Shared {
             signatures: Signatures::start(host.clone(), node.network.clone()),
             pending: Mutex::default(),
-            history: History::new(host.clone(), node.store.clone()),
+            history: History::new(host.clone(), node.store.clone(), node.retention.clone()),
             favours: Favours::new(host.clone()),
             watchers: Arc::new(Semaphore::new(WATCHED_TRANSFERS_MAX)),
             requests: AtomicU64::new(0),
@@ -104,6 +104,14 @@ impl Gateway {
     /// A rejection with a hint of when to try again, for the codes where that can help.
     pub fn come_back(&self, code: Code) -> Rejection {
         Rejection { code, retry_after_ms: self.retry_hint_ms(), detail: None }
+    }
+
+    /// The refusal for a committed block that could not be read. It names the gap, if in one.
+    fn lacks_block(&self, height: Height, code: Code) -> Rejection {
+        let gap = self.node.retention.gaps().into_iter().find(|gap| gap.contains(&height));
+        let detail =
+            gap.map(|gap| format!("the node lacks {}, and is fetching them", Gap::from(gap)));
+        Rejection { detail, ..self.come_back(code) }
     }
 
     /// Room and reserves change once a block. Hints spread evenly over one block's time, so that

@@ -66,7 +66,12 @@ impl Gateway {
         let tip = self.tip_reaching(height).await?;
         let finality = match height {
             Height::GENESIS => None,
-            _ => Some(self.history.finality(height).await.map_err(|code| self.come_back(code))?),
+            _ => Some(
+                self.history
+                    .finality(height)
+                    .await
+                    .map_err(|code| self.lacks_block(height, code))?,
+            ),
         };
         let genesis = || self.node.network.genesis_header();
         let header = finality.as_ref().map_or_else(genesis, |finality| finality.header.clone());
@@ -92,7 +97,7 @@ impl Gateway {
         if height == Height::GENESIS {
             return Ok(None);
         }
-        self.history.block(height).await.map(Some).map_err(|code| self.come_back(code))
+        self.history.block(height).await.map(Some).map_err(|code| self.lacks_block(height, code))
     }
 
     pub fn status(&self) -> api::Status {
@@ -135,7 +140,7 @@ impl Gateway {
         }
         match self.history.finality(carrier).await {
             Ok(finality) => Ok(Some((finality.header.carried, Some(finality)))),
-            Err(code) => executed.map(Some).ok_or_else(|| self.come_back(code)),
+            Err(code) => executed.map(Some).ok_or_else(|| self.lacks_block(carrier, code)),
         }
     }
 

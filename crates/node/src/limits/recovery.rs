@@ -51,10 +51,12 @@ pub const SNAPSHOT_DOUBLINGS_MAX: u32 = 5;
 /// Blocks are kept this much longer than a transfer lives, for peers that are catching up.
 pub const RETENTION_SLACK: Duration = Duration::from_secs(20);
 
-/// The pace of filling in old history, and the pauses when there is none to fill or none to be had.
+/// The pace of filling in old history, and the pause between two looks for gaps in it.
 pub const BACKFILL_BYTES_A_SECOND: f64 = 40e6;
-pub const BACKFILL_CHECK: Duration = Duration::from_secs(1);
-pub const BACKFILL_RETRY: Duration = Duration::from_secs(10);
+pub const BACKFILL_PAUSE: Duration = Duration::from_secs(1);
+
+/// The runs of kept blocks in one answer to a peer, and the gaps in one status.
+pub const KEPT_RUNS_MAX: usize = 16;
 
 // Serving peers
 

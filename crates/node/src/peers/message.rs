@@ -34,6 +34,10 @@ pub enum Request {
     FirstBlock,
     /// The height of the peer's highest committed block.
     Committed,
+    /// Which committed blocks the peer keeps, from this height up.
+    Kept {
+        from: Height,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -52,6 +56,8 @@ pub enum Response {
     /// The highest block that the peer can prove, at or below the height in question.
     Compared(Box<Finality>),
     Committed(Height),
+    /// The first and last height of each unbroken run, ascending.
+    Kept(Vec<(Height, Height)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Deserializer, de::Error};
-use tollway_protocol::{Network, PublicKey};
+use tollway_protocol::{Height, Network, PublicKey};
 
 use super::Address;
 use crate::limits;
@@ -54,6 +54,7 @@ pub struct TlsFiles {
 pub struct History {
     #[serde(deserialize_with = "parsed")]
     pub retention: Retention,
+    pub first_height: Height,
     #[serde(deserialize_with = "parsed")]
     pub snapshot_interval: humantime::Duration,
     pub statements: bool,
@@ -70,6 +71,7 @@ impl Default for History {
     fn default() -> Self {
         Self {
             retention: Retention::For(Duration::from_mins(12)),
+            first_height: Height(1),
             snapshot_interval: Duration::from_secs(16).into(),
             statements: false,
         }
@@ -90,11 +92,12 @@ pub struct Peer {
     pub address: Address,
 }
 
-/// A follower has no address here, because it is the one that connects.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Follower {
     pub identity: PublicKey,
+    /// Where other followers call it, to fetch history. Validators call no follower.
+    pub address: Option<Address>,
 }
 
 impl Config {
@@ -126,7 +129,7 @@ impl Config {
         if let Some(missing) = network.validators().iter().find(|v| !listed.contains(&v.identity)) {
             bail!("`validators` lacks {}, which is in genesis", missing.identity);
         }
-        for &Follower { identity } in &self.followers {
+        for &Follower { identity, .. } in &self.followers {
             ensure!(!in_genesis(identity), "`followers` has {identity}, which is a validator");
             ensure!(!identity.is_weak(), "`followers` has {identity}, which is not a usable key");
             ensure!(listed.insert(identity), "`followers` has {identity} twice");
@@ -163,10 +166,10 @@ impl fmt::Display for Config {
         let validators = self.validators.iter().map(|Peer { identity, address }| {
             format!("[[validators]]\nidentity = \"{identity}\"\naddress = \"{address}\"\n\n")
         });
-        let followers = self
-            .followers
-            .iter()
-            .map(|Follower { identity }| format!("\n[[followers]]\nidentity = \"{identity}\"\n"));
+        let followers = self.followers.iter().map(|Follower { identity, address }| {
+            let address = address.iter().map(|address| format!("address = \"{address}\"\n"));
+            format!("\n[[followers]]\nidentity = \"{identity}\"\n{}", address.collect::<String>())
+        });
         write!(
             formatter,
             include_str!("node.toml.template"),
@@ -178,6 +181,7 @@ impl fmt::Display for Config {
             api = self.api.listen,
             tls = tls,
             retention = self.history.retention,
+            first_height = self.history.first_height,
             snapshot_interval = self.history.snapshot_interval,
             statements = self.history.statements,
             validators = validators.collect::<String>(),

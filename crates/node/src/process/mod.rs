@@ -144,7 +144,7 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
     let secret = ValidatorSecret::from_seed(secret_file::read(&dir.join(&config.key))?);
     let mistake = || format!("a mistake in {}", Config::path(dir).display());
     config.check(&network, secret.identity.public()).with_context(mistake)?;
-    let History { retention, snapshot_interval, .. } = config.history;
+    let History { retention, first_height, snapshot_interval, .. } = config.history;
     Ok(Setup {
         secret,
         genesis_keys: folder.account_keys(network.genesis())?,
@@ -153,6 +153,7 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
             Retention::For(duration) => Some(duration),
             Retention::Forever => None,
         },
+        first_height,
         snapshot_interval: (snapshot_interval.as_millis() as u64)
             .div_ceil(network.rules().block_interval_ms),
         may_begin: config.test_network,

@@ -51,19 +51,34 @@ pub fn connect(
     let peer_count = NonZeroUsize::new(directory.keys().len()).expect("genesis has a validator");
     let settings = settings(config, network, identity, peer_count);
     let (mut transport, mut oracle) = lookup::Network::new(context, settings);
+    let to_dial = peers_to_dial(config, me, is_validator);
     let (dialed, awaited): (Vec<_>, Vec<_>) = directory
         .keys()
         .iter()
         .map(|key| {
-            let peer = config.validators.iter().find(|peer| peer.identity.0 == key.as_ref());
-            let dialed = peer.filter(|peer| !is_validator || dials(&me, &peer.identity));
-            (key.clone(), dialed.map(|peer| peer.address.0.clone()))
+            let dialed = to_dial.iter().find(|(peer, _)| peer.0 == key.as_ref());
+            (key.clone(), dialed.map(|(_, address)| address.0.clone()))
         })
         .partition(|(_, ingress)| ingress.is_some());
     oracle.track(0, AddressableTrackedPeers::new(addresses(dialed), addresses(awaited)));
     let channels = Channel::ALL.map(|channel| transport.register(channel as u64, channel.quota()));
     transport.start();
     Ok(bridge(directory, channels, oracle))
+}
+
+/// A follower dials every node whose address it has, since it cannot know whether another follower
+/// has its own. Validators dial only validators.
+fn peers_to_dial(
+    config: &Config,
+    me: PublicKey,
+    is_validator: bool,
+) -> Vec<(PublicKey, &super::Address)> {
+    let validators = config.validators.iter().map(|peer| (peer.identity, &peer.address));
+    if is_validator {
+        return validators.filter(|(peer, _)| dials(&me, peer)).collect();
+    }
+    let others = config.followers.iter().filter(|follower| follower.identity != me);
+    validators.chain(others.filter_map(|it| Some((it.identity, it.address.as_ref()?)))).collect()
 }
 
 /// Of two validators exactly one dials, and each dials about half of the others.

@@ -63,6 +63,11 @@ impl Collector for Membership {
             ("tollway_validators_heard", "Validators heard from lately, this one included", heard),
             ("tollway_quorum", "Validators that it takes to commit", node.network.quorum()),
             ("tollway_k", "How far execution may trail ordering", node.network.rules().k as usize),
+            (
+                "tollway_history_missing_blocks",
+                "Blocks that the node has to keep and lacks",
+                node.retention.missing_blocks() as usize,
+            ),
         ];
         encode_gauges(
             &mut encoder,

@@ -1,6 +1,8 @@
 //! Answers peers' requests. Each peer has its own queue and its own share of the link, so that no
 //! few of them can use up either.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use futures::StreamExt;
 use tokio::sync::mpsc;
@@ -86,6 +88,7 @@ impl Server {
             Request::FirstBlock => {
                 self.ordering.first_block.get().map(Box::new).map(Response::Compared)
             }
+            Request::Kept { from } => Some(self.kept(from)),
             Request::Testimony | Request::Vouched | Request::Committed => None,
         }
     }
@@ -120,6 +123,12 @@ impl Server {
         }
         let batches: Vec<_> = found.into_iter().map(Option::unwrap_or_default).collect();
         fits(&batches).then_some(batches)
+    }
+
+    /// The asker moves `from` up as it fills its gaps, and so learns of the runs left out here.
+    fn kept(&self, from: Height) -> Response {
+        let runs = self.ordering.store.runs(from).into_iter().take(limits::KEPT_RUNS_MAX);
+        Response::Kept(runs.map(RangeInclusive::into_inner).collect())
     }
 
     async fn headers(&self, top: Height, count: u16) -> Response {

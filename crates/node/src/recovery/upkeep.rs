@@ -1,20 +1,17 @@
-//! Background work that makes later recoveries quick and keeps the disk level: snapshots, pruning,
-//! and filling in the history that a recovery skipped.
-
-use std::time::Duration;
+//! Background work that makes later recoveries quick and keeps the disk level: snapshots and pruning.
 
 use futures::FutureExt;
 use tokio::sync::{mpsc, oneshot};
-use tollway_protocol::{Header, Height, StateSummary, Timestamp, limits::TRANSFER_BYTES_MAX};
+use tollway_protocol::StateSummary;
 
-use super::Snapshots;
-use crate::{Setup, chain::Chain, execution::Settled, limits, ordering::Ordering, spread::Need};
+use super::{Retention, Snapshots};
+use crate::{Setup, execution::Settled, limits, ordering::Ordering};
 
 #[derive(Clone)]
 pub struct Upkeep {
     ordering: Ordering,
     snapshots: Snapshots,
-    retention: Option<Duration>,
+    retention: Retention,
     snapshot_interval: u64,
 }
 
@@ -24,9 +21,14 @@ pub fn snapshot_cost(state: &StateSummary) -> u64 {
 }
 
 impl Upkeep {
-    pub fn new(ordering: Ordering, snapshots: Snapshots, setup: &Setup) -> Self {
+    pub fn new(
+        ordering: Ordering,
+        snapshots: Snapshots,
+        retention: Retention,
+        setup: &Setup,
+    ) -> Self {
         let snapshot_interval = setup.snapshot_interval.max(1);
-        Self { ordering, snapshots, retention: setup.retention, snapshot_interval }
+        Self { ordering, snapshots, retention, snapshot_interval }
     }
 
     pub async fn snapshot_and_prune(self, mut settlements: mpsc::Receiver<Settled>) {
@@ -65,52 +67,10 @@ impl Upkeep {
     /// Keeps what the operator asked for, and whatever a start from any kept snapshot would need.
     async fn prune(&self) -> Option<()> {
         let store = &self.ordering.store;
-        let retained = store.height_at(self.horizon()?)?;
+        let top = self.ordering.execution.read(|chain| Some(chain.ordered()?.time))?;
+        let retained = store.height_at(self.retention.horizon(top)?)?;
         let below = retained.min(*self.snapshots.heights().first()?).minus(1);
         store.prune(below).await;
-        Some(())
-    }
-
-    /// The time of the oldest block worth keeping. `None` keeps all.
-    fn horizon(&self) -> Option<Timestamp> {
-        let top = self.ordering.execution.read(|chain| Some(chain.ordered()?.time))?;
-        let needed = self.ordering.network.rules().lifetime_max() + limits::RETENTION_SLACK;
-        Some(top.minus(self.retention?.max(needed)))
-    }
-
-    /// Extends history downwards, over the gap that a snapshot or damage has left.
-    pub async fn backfill(self) {
-        let Ordering { host, execution, .. } = &self.ordering;
-        loop {
-            execution.until(Chain::is_current).await;
-            match self.lowest_wanting_parent().await {
-                Some(lowest) if self.fill_below(&lowest).await.is_some() => {}
-                Some(_) => host.sleep(limits::BACKFILL_RETRY).await,
-                None => host.sleep(limits::BACKFILL_CHECK).await,
-            }
-        }
-    }
-
-    async fn lowest_wanting_parent(&self) -> Option<Header> {
-        let store = &self.ordering.store;
-        let (lowest, _) = store.header(*store.history()?.start()).await?;
-        let is_retained = self.horizon().is_none_or(|horizon| lowest.time > horizon);
-        (lowest.height > Height(1) && is_retained).then_some(lowest)
-    }
-
-    async fn fill_below(&self, lowest: &Header) -> Option<()> {
-        let Ordering { host, store, spread, .. } = &self.ordering;
-        for (header, finalization) in self.ordering.ancestors(lowest).await.ok()? {
-            let proven = [(header.clone(), finalization.clone())];
-            self.ordering.fits_own_chain(&proven).await.then_some(())?;
-            store.put(spread.block(header.hash(), Need::History).await?).await;
-            store.commit(&header, finalization).await;
-            let bytes = f64::from(header.transfers) * TRANSFER_BYTES_MAX as f64;
-            host.sleep(Duration::from_secs_f64(bytes / limits::BACKFILL_BYTES_A_SECOND)).await;
-            if self.lowest_wanting_parent().await.is_none_or(|lowest| lowest != header) {
-                break;
-            }
-        }
         Some(())
     }
 }

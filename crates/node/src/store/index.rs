@@ -2,7 +2,8 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
+    time::Duration,
 };
 
 use rangemap::RangeSet;
@@ -173,7 +174,40 @@ impl Index {
     }
 
     pub fn history(&self) -> Option<RangeInclusive<Height>> {
-        self.whole.last().map(|run| Height(run.start)..=Height(run.end - 1))
+        self.whole.last().map(heights)
+    }
+
+    pub fn runs(&self, from: Height) -> Vec<RangeInclusive<Height>> {
+        self.whole.iter().filter(|run| run.end > from.0).map(heights).collect()
+    }
+
+    pub fn gaps(&self, from: Height) -> Vec<RangeInclusive<Height>> {
+        let committed = from.0..self.top.next().0.max(from.0);
+        self.whole.gaps(&committed).map(|gap| heights(&gap)).collect()
+    }
+
+    pub fn highest_without_header(&self, within: RangeInclusive<Height>) -> Option<Height> {
+        let (first, last) = within.into_inner();
+        let gaps = self.gaps(first).into_iter().rev();
+        let mut heights = gaps.flat_map(|gap| (gap.start().0..=gap.end().0.min(last.0)).rev());
+        heights.find(|&height| !self.commits.contains_key(&Height(height))).map(Height)
+    }
+
+    /// The lowest of these heights that has a commit and not its block.
+    pub fn lowest_without_block(&self, within: RangeInclusive<Height>) -> Option<Height> {
+        let gaps = self.gaps(*within.start()).into_iter();
+        let lowest = gaps.filter_map(|gap| self.commits.range(gap).next()).next();
+        lowest.map(|(&height, _)| height).filter(|height| within.contains(height))
+    }
+
+    /// The lowest height whose block, kept or not, may have the time `time` or a later one.
+    ///
+    /// Blocks are at least `interval` apart, which bounds how many such blocks a gap can hold.
+    pub fn lowest_since(&self, time: Timestamp, interval: Duration) -> Height {
+        let Some(kept) = self.height_at(time) else { return self.top.next() };
+        let room = self.commits[&kept].time.since(time).as_millis() / interval.as_millis().max(1);
+        let older = self.commits.range(..kept).next_back().map(|(&height, _)| height);
+        kept.minus(room as u64).max(older.unwrap_or_default().next())
     }
 
     /// The first kept commit whose time is `time` or later. Time never falls as height rises.
@@ -210,4 +244,8 @@ impl Index {
         }
         window
     }
+}
+
+fn heights(run: &Range<u64>) -> RangeInclusive<Height> {
+    Height(run.start)..=Height(run.end - 1)
 }

@@ -179,7 +179,7 @@ impl Store {
         drop(released);
     }
 
-    /// Records that a block that was [`put`](Self::put) is committed, in any order of heights.
+    /// Records that a block is committed, before or after its [`put`](Self::put), in any order of heights.
     ///
     /// Reads see it on return. It is durable once a later `put` returns, or within a second or so.
     pub async fn commit(&self, header: &Header, finalization: Option<Finalization>) {
@@ -199,6 +199,36 @@ impl Store {
     /// The highest unbroken run of heights whose block and commit are both kept.
     pub fn history(&self) -> Option<RangeInclusive<Height>> {
         self.log.state.lock().index.history()
+    }
+
+    /// Every such run that reaches `from`, ascending.
+    pub fn runs(&self, from: Height) -> Vec<RangeInclusive<Height>> {
+        self.log.state.lock().index.runs(from)
+    }
+
+    /// The heights between `from` and the highest commit that are in no such run, ascending.
+    pub fn gaps(&self, from: Height) -> Vec<RangeInclusive<Height>> {
+        self.log.state.lock().index.gaps(from)
+    }
+
+    /// The highest of these heights that is in a gap and has no commit.
+    pub fn highest_without_header(&self, within: RangeInclusive<Height>) -> Option<Height> {
+        self.log.state.lock().index.highest_without_header(within)
+    }
+
+    /// The heights that have a commit and not its block, ascending. Each is looked up when asked for.
+    pub fn awaiting_blocks(&self, within: RangeInclusive<Height>) -> impl Iterator<Item = Height> {
+        let (mut next, last) = within.into_inner();
+        std::iter::from_fn(move || {
+            let height = self.log.state.lock().index.lowest_without_block(next..=last)?;
+            next = height.next();
+            Some(height)
+        })
+    }
+
+    /// The lowest height whose block, kept or not, may have the time `time` or a later one.
+    pub fn lowest_since(&self, time: Timestamp) -> Height {
+        self.log.state.lock().index.lowest_since(time, self.log.network.rules().block_interval())
     }
 
     /// The time of the last block of [`Self::history`].

@@ -75,6 +75,9 @@ pub struct StatementQuery {
     /// The index to start at in that block, such as `next.index` of the last page.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub index: Option<u32>,
+    /// The last block to read, in the order of reading. By default, the very end.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub until_height: Option<Height>,
     /// Go back in time.
     #[serde(default)]
     pub newest_first: bool,
@@ -83,11 +86,13 @@ pub struct StatementQuery {
     pub limit: Option<u32>,
 }
 
-/// One page of all that changed an account's balance.
+/// One page of all that changed an account's balance. A page that would cross a gap in the
+/// follower's history is refused.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Statement {
     pub account: AccountId,
-    /// The statement covers the blocks from here. It is above 1 if the follower lacks older ones.
+    /// The statement covers the blocks from here. It is above 1 if the follower does not keep
+    /// older ones, or if there is a gap that this page does not reach.
     pub first_height: Height,
     /// It covers the blocks up to here, which may be behind the chain.
     pub last_height: Height,

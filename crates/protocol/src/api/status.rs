@@ -1,5 +1,7 @@
 //! What a node says of itself.
 
+use std::{fmt, ops::RangeInclusive};
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -17,8 +19,11 @@ pub struct Status {
     pub executed_height: Height,
     /// The highest block whose root is in a committed block.
     pub settled_height: Height,
-    /// The lowest block that it keeps, once it has any.
+    /// The block from which its history is unbroken, once it has any.
     pub earliest_height: Option<Height>,
+    /// The blocks that it has to keep and is still fetching: the lowest 16 runs of them.
+    #[serde(default)]
+    pub gaps: Vec<Gap>,
     /// Whether it vouches for new blocks.
     pub voting: bool,
     /// What it is doing, in a few words.
@@ -34,6 +39,25 @@ pub struct Status {
     /// Transfers a block that it can execute.
     pub budget: u64,
     pub peers: Vec<Peer>,
+}
+
+/// A run of missing blocks, both ends included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Gap {
+    pub first_height: Height,
+    pub last_height: Height,
+}
+
+impl From<RangeInclusive<Height>> for Gap {
+    fn from(run: RangeInclusive<Height>) -> Self {
+        Self { first_height: *run.start(), last_height: *run.end() }
+    }
+}
+
+impl fmt::Display for Gap {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "blocks {} to {}", self.first_height, self.last_height)
+    }
 }
 
 /// Another validator, as this node sees it.

@@ -28,6 +28,8 @@ pub struct History {
     pub first_balances: Vec<Amount>,
     /// Their word and their votes are not judged. Their certificates are.
     pub liars: BTreeSet<NodeNumber>,
+    /// The nodes that are set to keep every block.
+    pub archives: BTreeSet<NodeNumber>,
     /// Every committed block from 1 on, read after everything in the diaries was heard.
     pub ledger: Vec<LedgerBlock>,
     pub diaries: Vec<Diary>,
@@ -192,6 +194,7 @@ impl History {
             seed,
             first_balances,
             liars: BTreeSet::new(),
+            archives: BTreeSet::new(),
             ledger: Vec::new(),
             diaries: Vec::new(),
             vote_logs: Vec::new(),
@@ -214,6 +217,7 @@ impl History {
         self.diaries.append(&mut other.diaries);
         self.vote_logs.append(&mut other.vote_logs);
         self.liars.append(&mut other.liars);
+        self.archives.append(&mut other.archives);
         Ok(())
     }
 

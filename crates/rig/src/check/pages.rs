@@ -3,13 +3,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use tollway_protocol::{
-    AccountId, Amount, Height, Payee, Position, SignedTransfer, Timestamp, Transfer,
+    AccountId, Amount, Code, Height, Payee, Position, SignedTransfer, Timestamp, Transfer,
     api::{self, Movement},
 };
 
 use super::{
     Findings, Heard, LedgerBlock, Progress,
-    Promise::{Feed, Statements},
+    Promise::{Feed, Retention, Statements},
     model::Model,
 };
 
@@ -46,6 +46,20 @@ pub fn check(model: &Model, findings: &mut Findings) {
     });
     let statements = statements(model, asked);
     for exchange in exchanges {
+        if exchange.node.is_some_and(|node| model.history.archives.contains(&node)) {
+            let flaw = match &exchange.heard {
+                Heard::Declined(code) | Heard::Refused { code, .. } => {
+                    Some((*code == Code::Pruned).then(|| "it says that it has pruned".into()))
+                }
+                Heard::Statement(page) => Some(page.omission(&statements[&page.account])),
+                _ => None,
+            };
+            if let Some(flaw) = flaw {
+                findings.require(Retention, flaw.is_none(), || {
+                    format!("{}: {}", exchange.whence(), flaw.unwrap_or_default())
+                });
+            }
+        }
         let (promise, flaw) = match &exchange.heard {
             Heard::Feed(page) => (Feed, page.flaw(model)),
             Heard::Statement(page) => (Statements, page.flaw(model, &statements[&page.account])),
@@ -108,6 +122,16 @@ impl StatementPage {
             .or((last_height > model.top()).then(|| "covers blocks that do not exist".into()))?;
         let blocks = format!("blocks {first_height} to {last_height}");
         Some(format!("account {account}'s statement of {blocks} from {start:?} {flaw}"))
+    }
+
+    /// A line below `first_height` that the page would have given, or led to, with all blocks kept.
+    fn omission(&self, whole: &[Line]) -> Option<String> {
+        let Self { account, start, first_height, .. } = *self;
+        let unbounded = Self { first_height: Height(1), ..self.clone() };
+        let due = unbounded.lines_from(start, whole);
+        let mut due = due.iter().take(self.limit as usize + 1).map(|&(position, ..)| position);
+        let left_out = due.find(|position| position.height < first_height)?;
+        Some(format!("account {account}'s statement from {start:?} leaves out {left_out:?}"))
     }
 
     /// Every line that the page claims to cover, in its order, from `start` on.

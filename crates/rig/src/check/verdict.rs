@@ -22,12 +22,13 @@ pub enum Promise {
     Spendable,
     Feed,
     Statements,
+    Retention,
     Votes,
     Convergence,
 }
 
 impl Promise {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::Saved,
         Self::Payable,
         Self::Roots,
@@ -41,6 +42,7 @@ impl Promise {
         Self::Spendable,
         Self::Feed,
         Self::Statements,
+        Self::Retention,
         Self::Votes,
         Self::Convergence,
     ];
@@ -60,6 +62,7 @@ impl Promise {
             Self::Spendable => "what is spendable is the reserve, less pending",
             Self::Feed => "the feed is the ledger, with nothing left out",
             Self::Statements => "a statement is complete for its blocks",
+            Self::Retention => "a follower throws no history away",
             Self::Votes => "no honest validator's votes conflict",
             Self::Convergence => "nodes stay up, and converge after healing",
         }

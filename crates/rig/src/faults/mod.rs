@@ -39,6 +39,10 @@ pub struct Faults {
     /// Add no follower. It shares each fault of validator 0, and only it has statements to check.
     #[arg(long)]
     no_follower: bool,
+    /// Also stop that follower for this long, and add a second that suffers no fault. Make it longer
+    /// than validators keep blocks, and the first has to fetch history from the second.
+    #[arg(long, conflicts_with = "no_follower")]
+    follower_outage_s: Option<u64>,
     /// How often the nodes save their state.
     #[arg(long, default_value_t = 5)]
     snapshot_interval_s: u64,
@@ -81,7 +85,11 @@ impl Faults {
         let recording = Recording::start(network.folder(), &self.workload, numbers)?;
 
         let length = Duration::from_secs(self.workload.seconds);
-        let schedule = schedule::draw(self.workload.seed, validators, length, self.kinds());
+        let mut schedule = schedule::draw(self.workload.seed, validators, length, self.kinds());
+        if let Some(seconds) = self.follower_outage_s {
+            schedule.push(schedule::outage(validators, length / 10, Duration::from_secs(seconds)));
+            schedule.sort_by_key(|fault| fault.during.start);
+        }
         let recorder = recording.recorder.clone();
         let mut saboteur = Saboteur::new(&mut network, &recorder, liars)?;
         saboteur.run(schedule, length).await?;
@@ -101,7 +109,7 @@ impl Faults {
         setup.init_arguments.extend([
             format!("--retention={}s", self.workload.retention_s),
             format!("--snapshot-interval={}s", self.snapshot_interval_s),
-            format!("--followers={}", u8::from(!self.no_follower)),
+            format!("--followers={}", self.followers()),
         ]);
         let funding = Funding::uniform(self.accounts, OPENING_BALANCE);
         let mut network = LocalNetwork::init(root, &setup, &funding)?;
@@ -114,6 +122,10 @@ impl Faults {
             network.wait_for(node, |status| status.voting).await?;
         }
         Ok(network)
+    }
+
+    fn followers(&self) -> u8 {
+        u8::from(!self.no_follower) + u8::from(self.follower_outage_s.is_some())
     }
 
     fn kinds(&self) -> &[Kind] {

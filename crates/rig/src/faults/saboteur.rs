@@ -143,7 +143,7 @@ impl<'a> Saboteur<'a> {
             }
         }
         if victims.contains(&0) {
-            victims.extend(self.validators..self.conditions.len());
+            victims.extend((self.validators..self.conditions.len()).take(1));
         }
         let start = self.now();
         for &node in &victims {

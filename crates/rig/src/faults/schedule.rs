@@ -65,6 +65,12 @@ impl fmt::Display for Kind {
     }
 }
 
+/// One node is killed, and stays away for this long.
+pub fn outage(node: usize, start: Duration, lasts: Duration) -> Fault {
+    let aim = Aim::Nodes(vec![node]);
+    Fault { during: start..start + lasts, kind: Kind::Kill, aim, degree: 0, seed: 0 }
+}
+
 /// Faults in the order that they begin. They overlap, and all are over within `length`.
 pub fn draw(seed: u64, validators: usize, length: Duration, kinds: &[Kind]) -> Vec<Fault> {
     let mut dice = ChaCha8Rng::seed_from_u64(seed);

@@ -1,7 +1,6 @@
 //! After the faults: waits for each honest node to catch up, and has it show all that it holds.
 
 use futures::future::join_all;
-use rand::{SeedableRng, rngs::ChaCha8Rng};
 use tokio::time::{Instant, sleep};
 use tollway_protocol::Height;
 
@@ -24,8 +23,7 @@ async fn inspect_node(recorder: &Recorder, node: NodeNumber, top: Height, deadli
         (is_active && status.executed_height >= top).then_some(())
     };
     let has_written_up = || async move {
-        let dice = &mut ChaCha8Rng::seed_from_u64(recorder.workload.seed);
-        (pages::statement(recorder, node, dice).await? >= top).then_some(())
+        (pages::fees(recorder, node, recorder.oldest_owed_by(node)).await? >= top).then_some(())
     };
     let lacks =
         |height| recorder.notebook.hear(node, recorder.notebook.now(), Heard::Lacks(height));
@@ -42,7 +40,7 @@ async fn inspect_node(recorder: &Recorder, node: NodeNumber, top: Height, deadli
         let with_contents = (height.0 + u64::from(node)).is_multiple_of(stride);
         let shows = || async move {
             let shown = readers::block(recorder, node, height, with_contents).await;
-            shown.or((height < recorder.oldest_owed()).then_some(()))
+            shown.or((height < recorder.oldest_owed_by(node)).then_some(()))
         };
         if !eventually(deadline, shows).await {
             return lacks(height);

@@ -135,6 +135,7 @@ impl Recording {
         history.diaries.push(recorder.notebook.close(healed_at));
         history.ledger = ledger::complete(&recorder).await;
         history.liars.clone_from(&recorder.liars);
+        history.archives = recorder.followers().collect();
         Ok(history)
     }
 }
@@ -146,6 +147,11 @@ impl Recorder {
 
     fn honest_nodes(&self) -> impl Iterator<Item = NodeNumber> {
         self.nodes().filter(|node| !self.liars.contains(node))
+    }
+
+    /// In a test network each keeps every block.
+    fn followers(&self) -> impl Iterator<Item = NodeNumber> {
+        self.nodes().filter(|&node| self.is_follower(node))
     }
 
     fn is_follower(&self, node: NodeNumber) -> bool {
@@ -163,6 +169,12 @@ impl Recorder {
     /// The view of the latest block known to be committed.
     pub fn highest_view(&self) -> u64 {
         self.highest_view.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
+    /// The lowest block that the node must show in the end. What a lone follower missed may be gone.
+    fn oldest_owed_by(&self, node: NodeNumber) -> Height {
+        let has_source = self.is_follower(node) && self.followers().count() > 1;
+        if has_source { Height(1) } else { self.oldest_owed() }
     }
 
     /// The lowest block that is well within the nodes' retention.

@@ -41,36 +41,52 @@ async fn feed(recorder: &Recorder, node: NodeNumber, dice: &mut ChaCha8Rng) -> O
     Some(())
 }
 
-/// Returns the last block that the statement covers.
-pub async fn statement(
-    recorder: &Recorder,
-    node: NodeNumber,
-    dice: &mut ChaCha8Rng,
-) -> Option<Height> {
+/// Reads the fee collector's statement, which has a line for each block that is not empty, from
+/// `height` to its end. Returns the last block that it covers.
+pub async fn fees(recorder: &Recorder, node: NodeNumber, height: Height) -> Option<Height> {
+    let mut start = Position { height, index: 0 };
+    loop {
+        let (height, index) = (Some(start.height), Some(start.index));
+        let query = api::StatementQuery { height, index, ..Default::default() };
+        let page = statement_page(recorder, node, AccountId::FEE_COLLECTOR, query).await?;
+        let Some(next) = page.next.filter(|&next| next > start) else {
+            return Some(page.last_height);
+        };
+        start = next;
+    }
+}
+
+async fn statement(recorder: &Recorder, node: NodeNumber, dice: &mut ChaCha8Rng) -> Option<()> {
     let busy = AccountId(dice.random_range(0..FIRST_RIDER));
     let rider = recorder.notebook.recall(dice).map(|(_, signed)| signed.transfer.from);
     let rider = rider.filter(|rider| rider.index() < recorder.first_balances.len());
     let account = rider.filter(|_| dice.random()).unwrap_or(busy);
     let (height, index) = (some_height(recorder, dice), dice.random_range(0..PAGE_ROWS_MAX));
     let mut start = dice.random::<bool>().then_some(Position { height, index });
-    let (newest_first, mut last_height) = (dice.random(), None);
+    let newest_first = dice.random();
     for _ in 0..PAGES_A_READ {
         let query = api::StatementQuery {
             height: start.map(|start| start.height),
             index: start.map(|start| start.index),
+            until_height: None,
             newest_first,
             limit: Some(dice.random_range(1..=PAGE_ROWS_MAX)),
         };
-        let request = recorder.node(node).statement(account, query);
-        let (began, page) = ask(recorder, node, request).await?;
-        let heard = Heard::Statement(Box::new(StatementPage::new(query, &page)));
-        recorder.notebook.hear(node, began, heard);
-        (start, last_height) = (page.next, Some(page.last_height));
-        if start.is_none() {
-            break;
-        }
+        start = Some(statement_page(recorder, node, account, query).await?.next?);
     }
-    last_height
+    Some(())
+}
+
+async fn statement_page(
+    recorder: &Recorder,
+    node: NodeNumber,
+    account: AccountId,
+    query: api::StatementQuery,
+) -> Option<api::Statement> {
+    let (began, page) = ask(recorder, node, recorder.node(node).statement(account, query)).await?;
+    let heard = Heard::Statement(Box::new(StatementPage::new(query, &page)));
+    recorder.notebook.hear(node, began, heard);
+    Some(page)
 }
 
 fn some_height(recorder: &Recorder, dice: &mut ChaCha8Rng) -> Height {

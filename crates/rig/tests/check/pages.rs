@@ -1,5 +1,5 @@
 use tollway_protocol::{
-    AccountId, Amount, Height, Payee, SecretKey, SignedTransfer, Timestamp, Transfer,
+    AccountId, Amount, Code, Height, Payee, SecretKey, SignedTransfer, Timestamp, Transfer,
     api::Movement::{self, Credit, Debit, Fees},
 };
 use tollway_rig::check::{FeedPage, Heard, Progress, Promise, StatementPage};
@@ -152,5 +152,26 @@ fn statements_show_the_fees_collected_and_an_opening_balance() {
     let gift = [(2, 1, Credit { id, from: AccountId(1), amount: Amount(7) })];
     for page in [whole_statement(AccountId(0), &fees), whole_statement(OPENED, &gift)] {
         judge(&page, statement, Promise::Statements, &[|page| _ = page.lines.pop()]);
+    }
+}
+
+#[test]
+fn a_node_that_keeps_every_block_leaves_out_no_old_line_and_calls_nothing_pruned() {
+    let id = story().1[3].transfer.id;
+    let credit = [(3, 0, Credit { id, from: AccountId(2), amount: Amount(9) })];
+    let late = StatementPage { first_height: Height(3), ..whole_statement(AccountId(1), &credit) };
+    let cases = [
+        (statement(late.clone()), false),
+        (statement(StatementPage { newest_first: true, ..late.clone() }), false),
+        (statement(StatementPage { newest_first: true, limit: 1, ..late.clone() }), false),
+        (statement(StatementPage { start: Some(position(3, 0)), ..late }), true),
+        (Heard::Declined(Code::Pruned), false),
+        (Heard::Declined(Code::NotReady), true),
+    ];
+    for (heard, is_sound) in cases {
+        let mut story = story().0;
+        story.hear(4, 0, heard).breaks(&[]);
+        story.history.archives.insert(4);
+        story.breaks(if is_sound { &[] } else { &[Promise::Retention] });
     }
 }

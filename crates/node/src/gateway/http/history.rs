@@ -37,7 +37,8 @@ pub(super) async fn feed(
 
 /// An account's statement, a page at a time
 ///
-/// Only followers keep statements. Any other node answers `not_found`.
+/// Only followers keep statements. Any other node answers `not_found`. A page that would cross a
+/// gap is `not_ready` while the follower is filling the gap, and `pruned` if it will not.
 #[utoipa::path(
     get, path = "/v1/accounts/{number}/statement", params(("number" = u32, Path), StatementQuery),
     responses((status = 200, description = "One page", body = Statement), Problems),
@@ -49,6 +50,5 @@ pub(super) async fn statement(
     Parameters(query): Parameters<StatementQuery>,
 ) -> Result<Json<Statement>, Rejection> {
     let elsewhere = || Rejection::because(Code::NotFound, "ask a follower that keeps statements");
-    let statement = statements.ok_or_else(elsewhere)?.read(account, query).await;
-    statement.map(Json).ok_or_else(|| gateway.come_back(Code::NotReady))
+    statements.ok_or_else(elsewhere)?.read(&gateway, account, query).await.map(Json)
 }

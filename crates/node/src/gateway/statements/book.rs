@@ -1,6 +1,6 @@
 //! Statement lines in an LSM tree, sorted by account and then by position.
 
-use std::{ops::RangeInclusive, path::Path};
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, config::FilterPolicy};
@@ -10,6 +10,7 @@ use tollway_protocol::{
     decode, encode,
 };
 
+use super::covered::{Covered, Extent, Hole};
 use crate::limits::{STATEMENT_BUFFER_BYTES, STATEMENT_CACHE_BYTES};
 
 /// The name carries the version of the layout. A book of another version is written afresh.
@@ -18,9 +19,6 @@ const KEYSPACE: &str = "lines-1";
 /// It sorts after every line, since no account has a number this high. Being in the same tree and
 /// the same atomic write as the lines, it is never ahead of them.
 const COVERED_KEY: [u8; 4] = [0xff; 4];
-
-/// The unbroken run of blocks whose lines are all in the book.
-pub type Covered = RangeInclusive<Height>;
 
 pub struct Book {
     database: Database,
@@ -40,9 +38,8 @@ impl Book {
         Ok(Self { lines: database.keyspace(KEYSPACE, options)?, database })
     }
 
-    pub fn covered(&self) -> Result<Option<Covered>> {
-        let ends = self.lines.get(COVERED_KEY)?.map(|bytes| decode::<(Height, Height)>(&bytes));
-        Ok(ends.transpose()?.map(|(first, last)| first..=last))
+    pub fn covered(&self) -> Result<Covered> {
+        Covered::decode(self.lines.get(COVERED_KEY)?.as_deref().unwrap_or_default())
     }
 
     /// Nothing is synced. What a power cut takes is written again from the blocks.
@@ -55,16 +52,23 @@ impl Book {
         for (key, line) in keyed {
             batch.insert(&self.lines, key, encode(&(line.time_ms, line.movement)));
         }
-        batch.insert(&self.lines, COVERED_KEY, encode(&(covered.start(), covered.end())));
+        batch.insert(&self.lines, COVERED_KEY, covered.encode());
         Ok(batch.commit()?)
     }
 
-    /// `None` until the book covers a block.
-    pub fn read(&self, account: AccountId, query: StatementQuery) -> Result<Option<Statement>> {
-        let Some(covered) = self.covered()? else { return Ok(None) };
-        let (first_height, last_height) = covered.into_inner();
-        let mut oldest = Position { height: first_height, index: 0 };
-        let mut newest = Position { height: last_height, index: u32::MAX };
+    /// The page, or the hole that keeps it from being the same as with no block missing.
+    pub fn read(
+        &self,
+        account: AccountId,
+        query: StatementQuery,
+        extent: Extent,
+    ) -> Result<Result<Statement, Hole>> {
+        let route = match self.covered()?.route(&query, extent) {
+            Ok(route) => route,
+            Err(hole) => return Ok(Err(hole)),
+        };
+        let mut oldest = Position { height: *route.read.start(), index: 0 };
+        let mut newest = Position { height: *route.read.end(), index: u32::MAX };
         match (query.height, query.newest_first) {
             (Some(height), true) => {
                 newest = newest.min(Position { height, index: query.index.unwrap_or(u32::MAX) });
@@ -88,7 +92,11 @@ impl Book {
         }
         let next = lines.get(limit as usize).map(|line| line.position);
         lines.truncate(limit as usize);
-        Ok(Some(Statement { account, first_height, last_height, lines, next }))
+        if let (None, Some(hole)) = (next, route.then) {
+            return Ok(Err(hole));
+        }
+        let (first_height, last_height) = route.covered.into_inner();
+        Ok(Ok(Statement { account, first_height, last_height, lines, next }))
     }
 }
 
@@ -107,6 +115,8 @@ mod tests {
 
     use super::*;
 
+    const ALL: Extent = Extent { floor: Height(1), reach: Some(Height(1)) };
+
     /// Accounts 1 to 3 each have lines at indexes 0 and 1 of blocks 1 to 3.
     fn filled(folder: &Path) -> Book {
         let book = Book::open(folder).unwrap();
@@ -117,7 +127,7 @@ mod tests {
                 (AccountId(account), StatementLine { position, time_ms: Timestamp(7), movement })
             };
             let lines = (1..=3).flat_map(|account| [(account, 0), (account, 1)]).map(line);
-            book.write(lines.collect(), &(Height(1)..=height)).unwrap();
+            book.write(lines.collect(), &Covered::of(&[(1, height.0)])).unwrap();
         }
         book
     }
@@ -125,7 +135,7 @@ mod tests {
     fn all_pages(book: &Book, mut query: StatementQuery) -> Vec<(u64, u32)> {
         let mut positions = Vec::new();
         loop {
-            let page = book.read(AccountId(2), query).unwrap().unwrap();
+            let page = book.read(AccountId(2), query, ALL).unwrap().unwrap();
             for line in page.lines {
                 assert_eq!(line.movement, Movement::Fees { amount: Amount(2) });
                 positions.push((line.position.height.0, line.position.index));
@@ -153,10 +163,26 @@ mod tests {
     fn a_statement_holds_only_the_blocks_that_it_says_it_covers() {
         let folder = tempfile::tempdir().unwrap();
         let book = filled(folder.path());
-        book.write(Vec::new(), &(Height(2)..=Height(2))).unwrap();
-        assert_eq!(all_pages(&book, StatementQuery::default()), [(2, 0), (2, 1)]);
+        book.write(Vec::new(), &Covered::of(&[(2, 2)])).unwrap();
+        let second = StatementQuery { height: Some(Height(2)), ..Default::default() };
+        assert_eq!(all_pages(&book, second), [(2, 0), (2, 1)]);
         let beyond = StatementQuery { height: Some(Height(9)), ..Default::default() };
         assert_eq!(all_pages(&book, beyond), []);
+    }
+
+    #[test]
+    fn a_page_is_given_only_if_it_ends_before_the_hole() {
+        let folder = tempfile::tempdir().unwrap();
+        let book = filled(folder.path());
+        book.write(Vec::new(), &Covered::of(&[(1, 1), (3, 3)])).unwrap();
+        for newest_first in [false, true] {
+            let lines = |limit| {
+                let query = StatementQuery { newest_first, limit, ..Default::default() };
+                book.read(AccountId(2), query, ALL).unwrap().map(|page| page.lines.len())
+            };
+            let hole = Err(Hole::Filling(Height(2)..=Height(2)));
+            assert_eq!([Some(1), Some(2), None].map(lines), [Ok(1), hole.clone(), hole]);
+        }
     }
 
     #[test]
@@ -164,6 +190,6 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         drop(filled(folder.path()));
         let book = Book::open(folder.path()).unwrap();
-        assert_eq!(book.covered().unwrap(), Some(Height(1)..=Height(3)));
+        assert_eq!(book.covered().unwrap(), Covered::of(&[(1, 3)]));
     }
 }

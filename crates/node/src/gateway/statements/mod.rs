@@ -6,6 +6,7 @@
 #![allow(clippy::disallowed_methods, reason = "only a real process keeps statements")]
 
 mod book;
+mod covered;
 
 use std::{
     convert::Infallible,
@@ -17,12 +18,15 @@ use anyhow::Result;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::task::spawn_blocking;
 use tollway_protocol::{
-    AccountId, Amount, Height, Payee, Position, Transfer,
-    api::{Movement, Statement, StatementLine, StatementQuery},
+    AccountId, Amount, Code, Height, Payee, Position, Transfer,
+    api::{Gap, Movement, Statement, StatementLine, StatementQuery},
 };
 
-use self::book::{Book, Covered};
-use super::{Gateway, feed::ExecutedBlock};
+use self::{
+    book::Book,
+    covered::{Extent, Hole},
+};
+use super::{Gateway, Rejection, feed::ExecutedBlock};
 use crate::{
     Watch,
     limits::{STATEMENT_PAUSE, STATEMENT_REBUILD_PAUSE},
@@ -32,11 +36,13 @@ use crate::{
 pub struct Statements {
     /// `None` while it is being opened, and once a read has found it damaged.
     book: Watch<Option<Arc<Book>>>,
+    /// See [`Extent::reach`].
+    reach: Watch<Option<Height>>,
 }
 
 impl Statements {
     pub fn start(gateway: Gateway, folder: PathBuf) -> Self {
-        let statements = Self { book: Watch::default() };
+        let statements = Self { book: Watch::default(), reach: Watch::default() };
         let (host, keeper) = (gateway.node.host.clone(), statements.clone());
         let help = "The highest block in the account statements";
         let height = host.metric("statements_height", help, Gauge::default());
@@ -45,6 +51,7 @@ impl Statements {
                 let Err(error) = keeper.keep(&gateway, &folder, &height).await;
                 tracing::warn!(error = format!("{error:#}"), "writing the statements afresh");
                 keeper.book.set(None);
+                keeper.reach.set(None);
                 // Reads in flight let go of the old book meanwhile.
                 host.sleep(STATEMENT_REBUILD_PAUSE).await;
                 if let Err(error) = tokio::fs::remove_dir_all(&folder).await {
@@ -55,15 +62,34 @@ impl Statements {
         statements
     }
 
-    /// `None` if there is nothing to read from for now.
-    pub async fn read(&self, account: AccountId, query: StatementQuery) -> Option<Statement> {
-        let book = self.book.get()?;
-        let statement = spawn_blocking(move || book.read(account, query)).await.ok()?;
-        statement.unwrap_or_else(|error| {
-            tracing::warn!(error = format!("{error:#}"), "could not read a statement");
-            self.book.set(None);
-            None
-        })
+    pub async fn read(
+        &self,
+        gateway: &Gateway,
+        account: AccountId,
+        query: StatementQuery,
+    ) -> Result<Statement, Rejection> {
+        let not_ready = || gateway.come_back(Code::NotReady);
+        let book = self.book.get().ok_or_else(not_ready)?;
+        let reach = self.reach.get().filter(|_| gateway.tip().is_ok());
+        let extent = Extent { floor: gateway.node.retention.floor(), reach };
+        let read = spawn_blocking(move || book.read(account, query, extent)).await;
+        match read.map_err(|_| not_ready())? {
+            Ok(Ok(statement)) => Ok(statement),
+            Ok(Err(Hole::Unknown)) => Err(not_ready()),
+            Ok(Err(Hole::Filling(run))) => {
+                let detail = format!("the statements lack {} for now", Gap::from(run));
+                Err(Rejection { detail: Some(detail), ..not_ready() })
+            }
+            Ok(Err(Hole::Pruned(run))) => {
+                let detail = format!("the node keeps no statements of {}", Gap::from(run));
+                Err(Rejection::because(Code::Pruned, detail))
+            }
+            Err(error) => {
+                tracing::warn!(error = format!("{error:#}"), "could not read a statement");
+                self.book.set(None);
+                Err(not_ready())
+            }
+        }
     }
 
     async fn keep(&self, gateway: &Gateway, folder: &Path, shown: &Gauge) -> Result<Infallible> {
@@ -71,43 +97,34 @@ impl Statements {
         let book = Arc::new(spawn_blocking(move || Book::open(&folder)).await??);
         let mut covered = book.covered()?;
         self.book.set(Some(book.clone()));
+        // Blocks that could not be read are put off until there is nothing else to enter. The
+        // last few below a gap are such, since their receipts depend on headers in the gap.
+        let mut tried = covered.clone();
         while self.book.read(Option::is_some) {
-            shown.set(covered.as_ref().map_or(0, |covered| covered.end().0 as i64));
+            shown.set(covered.top().0 as i64);
             let executed = node.tip.get().map(|tip| tip.executed.height());
-            let readable =
-                node.store.history().zip(executed).map(|(kept, executed)| {
-                    *kept.start().max(&Height(1))..=executed.min(*kept.end())
-                });
-            let step = readable.and_then(|readable| next_step(covered.as_ref(), &readable));
-            if let Some((height, grown)) = step
-                && let Ok(Some(block)) = gateway.executed_block(height).await
-            {
-                covered = Some(grown.clone());
-                let book = book.clone();
-                spawn_blocking(move || book.write(lines(&block), &grown)).await??;
-            } else {
+            self.reach.update(|reach| *reach = executed.and(reach.or(executed)));
+            let next = executed.and_then(|top| tried.next(&node.store.runs(Height(1)), top));
+            let Some(height) = next else {
+                tried = covered.clone();
                 node.host.sleep(STATEMENT_PAUSE).await;
+                continue;
+            };
+            tried.insert(height);
+            if let Some(block) = read_block(gateway, height).await {
+                covered.insert(height);
+                let (book, covered) = (book.clone(), covered.clone());
+                spawn_blocking(move || book.write(lines(&block), &covered)).await??;
             }
         }
         anyhow::bail!("a read found damage")
     }
 }
 
-/// The block to enter next, and what the book covers with it.
-///
-/// New blocks come first, then older ones as the node fetches them. Across a gap in the node's
-/// history the run starts anew, so that a statement never has a hole inside what it covers.
-fn next_step(covered: Option<&Covered>, readable: &Covered) -> Option<(Height, Covered)> {
-    let (&oldest, &newest) = (readable.start(), readable.end());
-    let Some(covered) = covered.filter(|covered| covered.end().next() >= oldest) else {
-        return (oldest <= newest).then_some((oldest, oldest..=oldest));
-    };
-    let (&first, &last) = (covered.start(), covered.end());
-    if last < newest {
-        return Some((last.next(), first..=last.next()));
-    }
-    let older = first.minus(1);
-    readable.contains(&older).then_some((older, older..=last))
+/// The state is looked for first, so that a block is not read again and again in vain.
+async fn read_block(gateway: &Gateway, height: Height) -> Option<ExecutedBlock> {
+    gateway.state_after(height, &*gateway.tip().ok()?).await.ok()?;
+    gateway.executed_block(height).await.ok()?
 }
 
 fn lines(executed: &ExecutedBlock) -> Vec<(AccountId, StatementLine)> {
@@ -133,29 +150,4 @@ fn lines(executed: &ExecutedBlock) -> Vec<(AccountId, StatementLine)> {
         lines.push((AccountId::FEE_COLLECTOR, line(end, Movement::Fees { amount: fees })));
     }
     lines
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_book_grows_forwards_then_backwards_and_never_across_a_gap() {
-        let heights = |(first, last)| Height(first)..=Height(last);
-        let cases = [
-            (None, (1, 0), None),
-            (None, (5, 9), Some((5, (5, 5)))),
-            (Some((5, 6)), (1, 9), Some((7, (5, 7)))),
-            (Some((5, 9)), (1, 9), Some((4, (4, 9)))),
-            (Some((1, 9)), (1, 9), None),
-            (Some((1, 9)), (1, 4), None),
-            (Some((1, 4)), (5, 9), Some((5, (1, 5)))),
-            (Some((1, 3)), (5, 9), Some((5, (5, 5)))),
-        ];
-        for (covered, readable, expected) in cases {
-            let step = next_step(covered.map(heights).as_ref(), &heights(readable));
-            let expected = expected.map(|(height, grown)| (Height(height), heights(grown)));
-            assert_eq!(step, expected, "{covered:?} within {readable:?}");
-        }
-    }
 }

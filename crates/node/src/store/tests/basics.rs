@@ -183,3 +183,37 @@ fn a_staged_batch_that_was_pruned_is_written_again_with_its_block() {
     });
     assert!(machine.run(async |store| store.holds(&block).await));
 }
+
+#[test]
+fn gaps_are_told_apart_by_what_they_lack_and_outlast_a_restart() {
+    let blocks = chain(9, 1, 1);
+    let run = |first, last| Height(first)..=Height(last);
+    let mut machine = Machine::new();
+    machine.run(async |store| {
+        store.commit(blocks[5].header(), None).await;
+        store.keep(&[0, 3, 7, 8].map(|place| blocks[place].clone())).await;
+    });
+    machine.run(async |store| {
+        assert_eq!(store.runs(Height(2)), [run(4, 4), run(8, 9)]);
+        assert_eq!(store.gaps(Height(1)), [run(2, 3), run(5, 7)]);
+        assert_eq!(store.gaps(Height(6)), [run(6, 7)]);
+        assert_eq!(store.gaps(Height(20)), []);
+        let headerless = [9, 6, 4, 1].map(|top| store.highest_without_header(run(1, top)));
+        assert_eq!(headerless, [Some(7), Some(5), Some(3), None].map(|it| it.map(Height)));
+        assert!(store.awaiting_blocks(run(1, 9)).eq([Height(6)]));
+        assert_eq!(store.awaiting_blocks(run(1, 5)).count(), 0);
+        store.put(blocks[5].clone()).await;
+        assert_eq!(store.gaps(Height(5)), [run(5, 5), run(7, 7)]);
+    });
+}
+
+#[test]
+fn a_missing_block_is_taken_for_older_than_a_time_only_if_it_must_be() {
+    let blocks = chain(12, 0, 0);
+    Machine::new().run(async |store| {
+        // The blocks are 1,000 ms apart, and by the rules could have been 500 ms apart.
+        store.keep(&[2, 10, 11].map(|place| blocks[place].clone())).await;
+        let lowest = [1, 3, 4, 9, 11, 12, 13].map(|height| store.lowest_since(time(height)).0);
+        assert_eq!(lowest, [1, 3, 4, 7, 11, 12, 13]);
+    });
+}
