@@ -13,6 +13,7 @@ would add a long C++ build. Neither was measured.
 A block's lines and the range of blocks covered go into one tree in one atomic batch, unsynced.
 After a crash the index resumes from what survived, and if it is damaged it is written again from
 the blocks. A statement says which heights it covers, and never has a hole inside them.
+[Gaps in history](gaps-in-history.md) says how the first version of that rule lost lines.
 
 **Measured**, once each, with 12 million accounts, one validator and one follower, no burn, and a
 release build. The 32-core machine was shared and badly overloaded (load average 150 to 220).

@@ -146,3 +146,18 @@ tests:
         exp_alerts:
           - exp_labels: { instance: ill, severity: ticket }
             exp_annotations: { summary: "The follower's statements are far behind." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_is_validator{instance="well"}', values: 0+0x20 }
+      - { series: 'tollway_is_validator{instance="wiped"}', values: 1+0x20 }
+      - { series: 'tollway_is_validator{instance="ill"}', values: 0+0x20 }
+      - { series: 'tollway_history_missing_blocks{instance="well"}', values: 0+0x15 300+0x1 0+0x2 }
+      - { series: 'tollway_history_missing_blocks{instance="wiped"}', values: 0+0x15 300+0x4 }
+      - { series: 'tollway_history_missing_blocks{instance="ill"}', values: 0+0x15 300+0x4 }
+    alert_rule_test:
+      - alertname: HistoryMissing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: page }
+            exp_annotations: { summary: "The follower lacks blocks that it has to keep." }

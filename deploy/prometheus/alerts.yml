@@ -62,6 +62,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The disk is nearly full, or will be within half an hour." }
 
+      - alert: HistoryMissing
+        expr: tollway_history_missing_blocks > 0 and tollway_is_validator == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "The follower lacks blocks that it has to keep." }
+
       - alert: ExecutionLagging
         expr: >-
           avg_over_time((tollway_ordered_height - tollway_executed_height)[2m:10s]) > tollway_k - 1

@@ -31,7 +31,7 @@ export function showUnreachable() {
 }
 
 /** A tone, a word, and unless all is well a sentence. */
-function diagnose({ activity }, rules, isFresh) {
+function diagnose({ activity, gaps }, rules, isFresh) {
   if (activity === "halted") {
     return ["ill", "conflicting chain", "This node has met a chain that conflicts with its own. It serves its blocks and nothing else, until its operator acts."];
   }
@@ -52,6 +52,10 @@ function diagnose({ activity }, rules, isFresh) {
   }
   if (!isFresh) {
     return ["wary", "unsure", "This node cannot be sure that it is up to date, so it gives no balances."];
+  }
+  if (activity === "following" && gaps.length > 0) {
+    const { first_height, last_height } = gaps[0];
+    return ["wary", "history missing", `This node lacks blocks ${grouped(first_height)} to ${grouped(last_height)}, and is asking its peers for them.`];
   }
   return ["well", activity];
 }

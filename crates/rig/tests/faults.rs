@@ -40,3 +40,17 @@ fn correcting_a_clock_that_ran_ahead_breaks_no_promise() {
     let said = String::from_utf8_lossy(&[run.stdout, run.stderr].concat()).into_owned();
     assert!(run.status.success() && said.contains("skew 90000 ms"), "{said}");
 }
+
+/// Validators keep about 33 s of blocks here, so only the other follower has the first of those missed.
+#[test]
+fn a_follower_that_was_away_for_longer_than_validators_keep_blocks_loses_no_history() {
+    let run = Command::new(env!("CARGO_BIN_EXE_tollway-rig"))
+        .args("faults --none --seconds 45 --rate 100 --accounts 1000 --burn-us 0".split(' '))
+        .args("--follower-outage-s 45 --retention-s 1 --snapshot-interval-s 1".split(' '))
+        .arg("--init-arg=--lifetime-ms=12000")
+        .env("TOLLWAY_PROGRAM", tollway_rig::local::tollway().unwrap())
+        .output()
+        .unwrap();
+    let said = String::from_utf8_lossy(&[run.stdout, run.stderr].concat()).into_owned();
+    assert!(run.status.success() && said.contains("kept     a follower throws no"), "{said}");
+}

@@ -92,6 +92,8 @@ async def test_a_statement_comes_from_the_follower_in_pages(folder: Folder, ledg
             lines, start = lines + page.lines, page.next
         assert start is None
         assert (await client.statement(1, newest_first=True)).lines == lines[::-1]
+        before = lines[0].position.height - 1
+        assert (await client.statement(1, until_height=before)).lines == []
         assert sum(line.change for line in (await client.statement(0)).lines) == 105
 
     assert [(it.position, it.id) for it in lines] == [

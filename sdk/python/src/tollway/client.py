@@ -129,13 +129,17 @@ class Client:
         newest_first: bool = False,
         limit: int | None = None,
         timeout: float = 30,
+        until_height: int | None = None,
     ) -> Statement:
         """A page of an account's statement, on the word of a follower, which may trail the chain.
 
-        Raises `RefusedError` if no node keeps statements.
+        It ends with block `until_height` at the latest. Waits while followers lack blocks that the
+        page needs, and raises `RefusedError` if no node keeps statements of them.
         """
         path = f"accounts/{account}/statement"
         query = _paging(start, limit) | {"newest_first": newest_first}
+        if until_height is not None:
+            query["until_height"] = until_height
         return await self._read(path, query, Statement.parse, timeout, Code.NOT_FOUND)
 
     async def _carry(
@@ -193,7 +197,7 @@ class Client:
                         try:
                             return reading.result()
                         except RefusedError as refusal:
-                            if refusal.code == denial:
+                            if denial and refusal.code in (denial, Code.PRUNED):
                                 deniers.add(node)
                             if len(deniers) >= witnesses:
                                 raise
