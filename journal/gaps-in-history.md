@@ -30,7 +30,8 @@ and would be refused all through rush hour. They must only reach the height at w
 
 **A gap that nobody has** is never given up by the node, which cannot know that no backup exists. The operator ends it with `first_height`.
 
-**After.** The same scenario: AFTER
+**After.** The same scenario leaves a gap of 179 blocks, which is filled 3 s after the follower starts. Until then the
+statement and block 60 are 503, and then the statement has its five lines.
 
 **Left open.**
 
