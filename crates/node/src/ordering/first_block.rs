@@ -22,8 +22,9 @@ impl Ordering {
     pub async fn keep_first_block(self, disk: Box<dyn Disk>) {
         let keep = async {
             let saved = read(&*disk).await?.filter(|proof| is_first(&self.network, proof));
-            if saved.is_some() {
-                self.first_block.set(saved);
+            if let Some(proof) = saved {
+                self.witness.saw(&proof.finalization);
+                self.first_block.set(Some(proof));
                 return Ok(());
             }
             let proof = self.find_first_block().await;

@@ -131,6 +131,23 @@ async fn a_validator_that_meets_another_chain_keeps_its_own() -> Result<()> {
     nodes.end()
 }
 
+/// Its engine is running when the other chain's certificates arrive, in views close to its own.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_that_resumes_among_another_chain_halts() -> Result<()> {
+    let mut nodes = Nodes::begin("").await?;
+    let own = nodes.hashes(3).await?;
+    nodes.network.pause(3)?;
+    nodes.wipe(0..3)?;
+    (0..3).try_for_each(|node| nodes.network.start(node))?;
+    nodes.network.wait_for(0, |status| status.ordered_height.0 >= own.len() as u64 / 2).await?;
+    nodes.network.resume(3)?;
+    for node in VALIDATORS {
+        nodes.halts(node).await?;
+    }
+    nodes.keeps(3, &own).await?;
+    nodes.end()
+}
+
 struct Nodes {
     network: LocalNetwork,
     client: Client,
@@ -254,12 +271,17 @@ impl Nodes {
         Ok(())
     }
 
-    /// Stops the node, and returns the hashes of the blocks that it is sure to have on disk.
-    async fn set_aside(&mut self, node: usize) -> Result<Vec<Hash>> {
+    async fn hashes(&self, node: usize) -> Result<Vec<Hash>> {
         let mut hashes = Vec::new();
         for height in 1..=self.height(node).await?.0 {
             hashes.push(self.network.probe(node).block(Height(height)).await?.hash);
         }
+        Ok(hashes)
+    }
+
+    /// Stops the node, and returns the hashes of the blocks that it is sure to have on disk.
+    async fn set_aside(&mut self, node: usize) -> Result<Vec<Hash>> {
+        let hashes = self.hashes(node).await?;
         self.grow(node, 3).await?;
         self.network.kill(node);
         Ok(hashes)
