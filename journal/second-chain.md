@@ -36,5 +36,13 @@ and view. That catches a young chain that meets an old, pruned one. It misses a 
 pruned the heights that they share, so each node also keeps the proof of block 1. Naming block 1 in every header would need
 no file, but would change the wire format for every client.
 
+**A bug on the way.** Halting lowers the latest known finalization to the node's own, and the wait to become current woke only
+when the chain changed. A follower that had already replayed its blocks then never served them. One run of the tests in three
+showed it.
+
+**Figures.** Four validators and a follower at 3,000 transfers a second, with the validators wiped after 12 s. Before: 28,088
+positions were certified twice, and the follower panicked. After: none, and every node refused balances. With the follower
+stopped too, a test network began again as it should, and all five nodes had halted soon after its return.
+
 **Not done.** There is no command to go on from a follower's last block once the validators' votes are gone for good, and
 `tollway export` needs a quorum. Such a network needs a new genesis, made from the follower's blocks.

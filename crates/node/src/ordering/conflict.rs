@@ -196,6 +196,8 @@ impl Ordering {
         });
         if is_news {
             self.finalized.set(own.as_ref().map(Finalized::from));
+            // A node that was waiting to reach the other chain's block may now be current as it is.
+            self.execution.change(|_| ());
             self.metrics.conflicting_chain.set(1);
             tracing::error!(
                 evidence = "data/conflict",

@@ -75,7 +75,7 @@ impl CatchUp {
                 target = finalized.find(|latest| latest.clone().filter(|f| f.view > view)) => target,
             };
             if let Err(Missing) = self.advance(target).await {
-                tracing::warn!(after = %self.committer.height(), "no peer supplied the blocks needed");
+                tracing::warn!(after = %self.committer.height(), "no peer supplied blocks that follow");
                 host.sleep(limits::CATCH_UP_RETRY).await;
                 self.fetch_snapshot(self.committer.height()).await;
             }
