@@ -1,5 +1,7 @@
 //! Real networks under load in which f validators lie together, judged by the checker.
 
+mod attack;
+mod joint;
 mod trial;
 
 use anyhow::Result;
@@ -33,8 +35,8 @@ fn every_lie_is_in_some_test() {
         &FALSE_RECOVERY,
         &FALSE_ANSWERS,
         &CROWDING,
-        &[Scatter, Bury, Stuff, Hoard, BadVotes, MinorityBlock, FillPool, SlowSnapshots],
         &SLOWNESS,
+        &joint::LIES,
     ];
     let mut tested = tested.concat();
     tested.sort();

@@ -1,0 +1,179 @@
+//! The joint lies break no promise of safety. Each test bounds the harm that its lie is after.
+//!
+//! The first honest validators are the victims, and the last is compared with them.
+
+use std::{iter, time::Instant};
+
+use anyhow::{Context, Result, ensure};
+use tollway_node::limits::{
+    CHUNKS_IN_FLIGHT, FETCH_TIMEOUT, STORE_RECENT_BLOCKS_MAX, STORE_STAGING_CREDIT_BYTES,
+};
+use tollway_protocol::{Height, api};
+use tollway_rig::{
+    lies::Lie::{self, *},
+    local::Setup,
+    probe::Status,
+    report::{Report, Wait},
+    tap::Disturbance,
+};
+
+use crate::attack::Attack;
+
+pub const LIES: [Lie; 8] =
+    [Scatter, Bury, Stuff, Hoard, BadVotes, MinorityBlock, FillPool, SlowSnapshots];
+
+const ACCOUNTS: u32 = 2000;
+const MB: u64 = 1_000_000;
+
+/// The most that all the liars together may cost one victim.
+const CORES_MAX: f64 = 1.0;
+const MEMORY_MAX: u64 = 500 * MB;
+
+fn setup(validators: usize, block_interval_ms: u64, init_arguments: &[&str]) -> Setup {
+    let init_arguments = init_arguments.iter().map(ToString::to_string).collect();
+    Setup { validators, block_interval_ms, threads: Some(1), init_arguments, ..Setup::default() }
+}
+
+fn ensure_served_within(report: &Report, ms: u64) -> Result<()> {
+    let is_served = report.p99_ms <= Wait::Ms(ms) && report.longest_gap_ms <= ms;
+    ensure!(is_served, "payments waited over {ms} ms: {}", report.last_line());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn batches_scattered_over_different_quorums_do_not_stop_the_chain() -> Result<()> {
+    let attack = Attack::start(Scatter, &setup(31, 500, &[]), ACCOUNTS).await?;
+    let report = attack.pay(50, 20).await?;
+    ensure!(attack.told().await? >= 5000, "the liars sent fewer than two waves");
+    ensure_served_within(&report, 5000)
+}
+
+/// A buried batch waits for most of 16 blocks, so long blocks set it well apart from a slow one.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn tiny_batches_do_not_crowd_honest_ones_out_of_reports() -> Result<()> {
+    let attack = Attack::start(Bury, &setup(31, 1000, &[]), ACCOUNTS).await?;
+    let report = attack.pay(50, 24).await?;
+    ensure!(attack.told().await? >= 30_000, "the liars sent fewer than two waves");
+    ensure_served_within(&report, 5000)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn huge_messages_do_not_fill_the_memory_of_a_follower_or_of_any_validator() -> Result<()> {
+    const WAVES: u64 = 250;
+    let mut attack = Attack::start(Stuff, &setup(7, 500, &["--followers=1"]), ACCOUNTS).await?;
+    attack.pay(50, 1).await?;
+    // It hears too few validators to be cleared to vote, and so stays recovering.
+    attack.network.kill(1);
+    attack.disturb(1, Disturbance { deaf_to: [0, 2, 3, 4].into(), ..Disturbance::default() })?;
+    attack.wipe(1)?;
+    attack.until_told(2 * WAVES).await?;
+    ensure!(!attack.network.probe(1).status().await?.voting, "the victim has recovered");
+
+    let calm = attack.usage(attack.honest.end - 1)?.private_bytes;
+    let cost = |node| Ok(attack.usage(node)?.private_bytes.saturating_sub(calm));
+    let costs = [0, 1, 7].map(cost).into_iter().collect::<Result<Vec<_>>>()?;
+    ensure!(
+        costs.iter().all(|&bytes| bytes <= MEMORY_MAX),
+        "a voting validator, a recovering one and a follower grew by {costs:?} bytes"
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn batches_that_are_never_named_cost_their_victim_little() -> Result<()> {
+    let setup = Setup { threads: Some(4), ..setup(4, 500, &[]) };
+    let attack = Attack::start(Hoard, &setup, ACCOUNTS).await?;
+    attack.pay(50, 1).await?;
+    // By then the oldest are ageing out, so the pool is as full as it gets.
+    attack.until_told(1600).await?;
+
+    let usages = || anyhow::Ok((attack.usage(0)?, attack.usage(attack.honest.end - 1)?));
+    let (started, (victim_before, other_before)) = (Instant::now(), usages()?);
+    let report = attack.pay(50, 8).await?;
+    let (victim, other) = usages()?;
+    let extra_seconds = (victim.cpu_seconds - victim_before.cpu_seconds)
+        - (other.cpu_seconds - other_before.cpu_seconds);
+    let cores = extra_seconds / started.elapsed().as_secs_f64();
+    let bytes = victim.private_bytes.saturating_sub(other.private_bytes);
+    ensure!(cores <= CORES_MAX && bytes <= MEMORY_MAX, "it cost {cores} cores and {bytes} bytes");
+    ensure_served_within(&report, 5000)
+}
+
+/// Every bad vote that the engine complains of has cost it a search among a quorum's votes.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_liar_spoils_one_round_of_votes_and_no_more() -> Result<()> {
+    let attack = Attack::start(BadVotes, &setup(13, 500, &[]), ACCOUNTS).await?;
+    attack.pay(50, 1).await?;
+    attack.until_told(4 * attack.liars.len() as u64).await?;
+    let report = attack.pay(50, 2).await?;
+
+    let searches = |node| attack.network.log(node).matches("a bad vote or certificate").count();
+    let most = attack.honest.clone().map(searches).max().context("none is honest")?;
+    ensure!((1..=attack.liars.len()).contains(&most), "one validator searched {most} times");
+    ensure_served_within(&report, 5000)
+}
+
+/// Batches are written ahead of their block on a fixed credit. Nothing else may be wasted.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn blocks_shown_to_a_minority_do_not_fill_their_disks() -> Result<()> {
+    let setup = Setup { threads: Some(2), ..setup(4, 250, &[]) };
+    let attack = Attack::start(MinorityBlock, &setup, ACCOUNTS).await?;
+    attack.pay(50, 1).await?;
+    // Each is 11 MB. In two steps, since one wait may last only so long.
+    attack.until_told(10).await?;
+    attack.until_told(10).await?;
+
+    let stored = async |node| attack.network.probe(node).count("tollway_store_bytes").await;
+    let wasted = stored(0).await?.saturating_sub(stored(attack.honest.end - 1).await?);
+    let allowed = STORE_STAGING_CREDIT_BYTES as u64 + 20 * MB;
+    ensure!(wasted <= allowed, "the victim stored {wasted} bytes for nothing");
+    Ok(())
+}
+
+/// One gateway gets more at once than a lane's equal part of the pool. A batch that a victim dropped
+/// would wait for 16 blocks, until its gateway offered it again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_pool_full_of_liars_batches_still_takes_a_busy_gateways() -> Result<()> {
+    let setup = setup(31, 1000, &["--block-transfers-max=100000"]);
+    let attack = Attack::start(FillPool, &setup, ACCOUNTS).await?;
+    attack.pay(50, 1).await?;
+    attack.until_told(500).await?;
+    let report = attack.pay_at(iter::repeat_n(0, 40_000), vec![attack.honest.end - 1]).await?;
+    ensure_served_within(&report, 12_000)
+}
+
+/// It takes as many liars as the download has requests under way, and they must answer first.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn slow_liars_delay_a_snapshot_by_one_of_their_answers_at_most() -> Result<()> {
+    const CHUNK_ACCOUNTS: u32 = 1 << 16;
+    let accounts = CHUNK_ACCOUNTS * (CHUNKS_IN_FLIGHT as u32 + 1);
+    // Peers prune as soon as they may, so that a wiped node cannot replay their blocks instead.
+    let arguments = ["--snapshot-interval=500ms", "--lifetime-ms=3000", "--retention=1s"];
+    let setup = setup(3 * CHUNKS_IN_FLIGHT + 4, 500, &arguments);
+    let mut attack = Attack::start(SlowSnapshots, &setup, accounts).await?;
+    for liar in attack.liars.clone() {
+        attack.disturb(liar, Disturbance::default())?;
+    }
+    let is_past_memory =
+        |status: &Status| status.executed_height.0 > STORE_RECENT_BLOCKS_MAX as u64 + 2;
+    for node in 0..attack.liars.end {
+        attack.network.wait_for(node, is_past_memory).await?;
+        let has_pruned = async || {
+            let status = attack.network.probe(node).json::<api::Status>("/v1/status").await;
+            status.is_ok_and(|status| status.earliest_height > Some(Height(1)))
+        };
+        attack.network.until("the first block is pruned", has_pruned).await?;
+    }
+
+    attack.wipe(0)?;
+    let logs = async |words| {
+        attack.network.until(words, async || attack.network.log(0).contains(words)).await
+    };
+    logs("fetching a snapshot").await?;
+    let started = Instant::now();
+    logs("fetched a snapshot").await?;
+    let took = started.elapsed();
+    ensure!(attack.told().await? > 0, "no liar was asked for a chunk");
+    ensure!(took < FETCH_TIMEOUT * 13 / 8, "the download took {took:?}");
+    Ok(())
+}
