@@ -55,3 +55,4 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [sharing-the-cores.md](sharing-the-cores.md) | Keeping executors out of the votes' way, and what small jobs cost |
 | [after-an-outage.md](after-an-outage.md) | Why a backlog kept itself alive |
 | [hundred-validators.md](hundred-validators.md) | The full network on separate machines |
+| [joint-lies.md](joint-lies.md) | Attacks that break no rule, and what each did to the node |
