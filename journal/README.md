@@ -54,5 +54,6 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [one-box.md](one-box.md) | Where a validator's CPU goes, on one machine |
 | [sharing-the-cores.md](sharing-the-cores.md) | Keeping executors out of the votes' way, and what small jobs cost |
 | [after-an-outage.md](after-an-outage.md) | Why a backlog kept itself alive |
+| [starved-cores.md](starved-cores.md) | Why the rate fell after an outage on starved cores, and why P6 breaks there |
 | [hundred-validators.md](hundred-validators.md) | The full network on separate machines |
 | [joint-lies.md](joint-lies.md) | Attacks that break no rule, and what each did to the node |

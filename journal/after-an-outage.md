@@ -23,7 +23,8 @@ Timed alternately on a machine that ran nothing else, with four cores each, 45 s
 | Drained a second, in seconds 38 to 49 | 41,122; 42,922; 47,700 | 64,815; 56,398; 60,622 |
 | Last transfer certified, second | 70, 66, 60 | 55, 57, 55 |
 
-The later commit has other changes too. All eight audits were clean.
+The later commit has other changes too. All eight audits were clean. Searches were later made cheaper, and the rest longer
+([starved-cores.md](starved-cores.md)).
 
 **Not built.** The live ids could answer without the disk for a few seconds after an expiry. But after a restart
 they do not know what they have missed, and a wrong "absent" makes someone pay twice. It would also have left the

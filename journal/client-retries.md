@@ -51,7 +51,7 @@ with transfers that expire in it.
 
 In three pairs of those fault runs, side by side, P6 was broken by 1,408, 617 and 13,237 fares before, and by none after.
 Six runs at once on 20 cores broke it either way, by 57,000 to 82,000: they carried 6,600 to 8,800/s before the outage,
-and 3,300 to 5,400/s after it. We did not look into why it fell.
+and 3,300 to 5,400/s after it. [starved-cores.md](starved-cores.md) says why.
 
 ## One task, not one for each transfer or request
 

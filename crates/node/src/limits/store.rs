@@ -65,8 +65,11 @@ pub const STORE_INQUIRIES_MAX: usize = 1024;
 /// A search takes in no further request once it is for this many transfers.
 pub const STORE_SEARCHED_TRANSFERS: usize = 16_384;
 
-/// The longest rest after a search. A longer search was waiting for the disk, not using a core.
-pub const STORE_SEARCH_REST_MAX: Duration = Duration::from_millis(100);
+/// A search is followed by a rest this many times as long, so searches get a fifth of one thread.
+pub const STORE_SEARCH_REST_FACTOR: u32 = 4;
+
+/// The longest rest. Without it, a process that was paused in a search would rest for minutes.
+pub const STORE_SEARCH_REST_MAX: Duration = Duration::from_secs(1);
 
 /// The blocks that one search looks into at once.
 pub const STORE_SEARCHED_BLOCKS_MAX: usize = 8;

@@ -6,6 +6,7 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc::{Receiver, Sender};
 use tollway_protocol::{
@@ -14,7 +15,7 @@ use tollway_protocol::{
 
 use super::{
     Store,
-    fingerprints::{self, Key, Probe, Table},
+    fingerprints::{self, Key, Table},
     index::{Committed, Window},
     record::Kind,
     writer::Job,
@@ -47,10 +48,15 @@ impl Store {
         let Some(times) = times.reduce(span) else { return Vec::new() };
         let Window { blocks, mut holes } = self.log.state.lock().index.window(times);
 
+        // In this order, the transfers that a block could hold are one slice.
+        let mut by_expiry = group.to_vec();
+        by_expiry.sort_unstable_by_key(|transfer| transfer.expires_at);
+        let by_expiry = &by_expiry;
         let search = |(height, committed): (Height, Committed)| async move {
-            let fits = |transfer: &&Transfer| self.lifetime(transfer).contains(&committed.time);
-            let wanted = group.iter().filter(fits).copied().collect();
-            (height, committed.time, self.search_block(committed, wanted).await)
+            let time = committed.time;
+            let first = by_expiry.partition_point(|it| *self.lifetime(it).end() < time);
+            let end = by_expiry.partition_point(|it| *self.lifetime(it).start() <= time);
+            (height, time, self.search_block(committed, &by_expiry[first..end]).await)
         };
         let mut searched = stream::iter(blocks).map(search).buffered(STORE_SEARCHED_BLOCKS_MAX);
         let mut seen = BTreeMap::<_, Vec<_>>::new();
@@ -84,50 +90,55 @@ impl Store {
     }
 
     /// The block's transfers that share a sender and id with one wanted. `None` if it is missing.
-    async fn search_block(&self, block: Committed, wanted: Vec<Transfer>) -> Option<Vec<Sighting>> {
+    async fn search_block(&self, block: Committed, wanted: &[Transfer]) -> Option<Vec<Sighting>> {
         if block.transfers == 0 || wanted.is_empty() {
             return Some(Vec::new());
         }
         let hash = block.block;
         let table = self.log.state.lock().index.block(hash)?.table;
-        let entries = match table {
-            Some(table) => self.suspects(table, &wanted).await,
+        let suspects = match table {
+            Some(table) => self.suspects(table, wanted).await,
             None => None,
         };
-        match entries {
-            Some(entries) if entries.is_empty() => Some(Vec::new()),
-            Some(entries) => self.search_entries(hash, entries, wanted).await,
-            None => self.search_whole(hash, wanted).await,
+        match suspects {
+            Some(suspects) if suspects.entries.is_empty() => Some(Vec::new()),
+            Some(suspects) => self.search_entries(hash, suspects).await,
+            None => self.search_whole(hash, wanted.to_vec()).await,
         }
     }
 
-    /// The entries that may hold any of the transfers. `None` if the table cannot tell.
-    async fn suspects(&self, table: Table, wanted: &[Transfer]) -> Option<Vec<u32>> {
-        let key = Key::new(table.seed);
-        let probe = |transfer| key.probe(transfer, table.page_count());
-        let mut probes: Vec<Probe> = wanted.iter().map(probe).collect();
-        probes.sort_unstable_by_key(|probe| probe.page);
-        let by_page = || probes.chunk_by(|left, right| left.page == right.page);
-        let addresses: Vec<_> = by_page().map(|probes| table.page(probes[0].page)).collect();
-        let pages = self.log.read(&addresses, Cache::Keep).await?;
-        let mut entries = Vec::new();
-        for (probes, page) in by_page().zip(pages) {
-            let page = page.body(Kind::Page)?;
-            for probe in probes {
-                entries.extend(probe.entries(&page)?);
+    /// `None` if the table cannot tell.
+    ///
+    /// The loops run once for each transfer and block, up to millions of times a search. Hashing a
+    /// transfer twice is much cheaper than keeping its probe and sorting the probes by page.
+    async fn suspects(&self, table: Table, wanted: &[Transfer]) -> Option<Suspects> {
+        let (key, page_count) = (Key::new(table.seed), table.page_count());
+        let mut is_needed = vec![false; page_count];
+        for transfer in wanted {
+            *is_needed.get_mut(key.probe(transfer, page_count).page)? = true;
+        }
+        let needed = || (0..page_count).filter(|&number| is_needed[number]);
+        let addresses: Vec<_> = needed().map(|number| table.page(number)).collect();
+        let records = self.log.read(&addresses, Cache::Keep).await?;
+        let mut pages = vec![Bytes::new(); page_count];
+        for (number, record) in needed().zip(records) {
+            pages[number] = record.body(Kind::Page)?;
+        }
+
+        let mut suspects = Suspects::default();
+        for transfer in wanted {
+            let probe = key.probe(transfer, page_count);
+            let entries = probe.entries(&pages[probe.page])?;
+            if !entries.is_empty() {
+                suspects.transfers.push(*transfer);
+                suspects.entries.extend(entries);
             }
         }
-        entries.sort_unstable();
-        entries.dedup();
-        Some(entries)
+        Some(suspects)
     }
 
-    async fn search_entries(
-        &self,
-        hash: Hash,
-        entries: Vec<u32>,
-        wanted: Vec<Transfer>,
-    ) -> Option<Vec<Sighting>> {
+    async fn search_entries(&self, hash: Hash, suspects: Suspects) -> Option<Vec<Sighting>> {
+        let (entries, wanted) = (Vec::from_iter(suspects.entries), suspects.transfers);
         let (contents, batches) = self.log.batches(hash, Some(&entries)).await?;
         let search = move || {
             let batches = batches.into_iter().map(|bytes| Batch::decode(bytes).ok());
@@ -145,6 +156,13 @@ impl Store {
         let search = move || sightings(block.parts().map(|(e, batch)| (e, &**batch)), &wanted);
         Some(self.log.host.compute(Priority::Background, search).await)
     }
+}
+
+/// The transfers that a block's table does not rule out, and the entries that may hold them.
+#[derive(Default)]
+struct Suspects {
+    transfers: Vec<Transfer>,
+    entries: BTreeSet<u32>,
 }
 
 /// An ordered transfer, and its index in its block.

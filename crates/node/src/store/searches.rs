@@ -1,6 +1,6 @@
 //! Has searches take turns, and share their reads.
 //!
-//! A search reads the tables of a whole lifetime of blocks, and little more for ten thousand
+//! A search reads the tables of a whole lifetime of blocks, and reads little more for ten thousand
 //! transfers than for fifty. Anyone may ask for one, and after an outage everyone does. So one task
 //! makes them all, each time for whoever is waiting.
 
@@ -10,7 +10,7 @@ use tokio::sync::{mpsc, oneshot};
 use tollway_protocol::Transfer;
 
 use super::{Search, Store};
-use crate::limits::{STORE_SEARCH_REST_MAX, STORE_SEARCHED_TRANSFERS};
+use crate::limits::{STORE_SEARCH_REST_FACTOR, STORE_SEARCH_REST_MAX, STORE_SEARCHED_TRANSFERS};
 
 /// Transfers that expire in the same period, which is as long as the longest lifetime.
 pub struct Inquiry {
@@ -65,7 +65,7 @@ impl Store {
         }
     }
 
-    /// Rests for as long again, which gathers the next ones and leaves the core to the chain.
+    /// Rests afterwards, so that more inquiries share the next search and ordering keeps the core.
     async fn answer_together(&self, inquiries: Vec<Inquiry>) {
         let started = self.log.host.clock();
         let all: Vec<_> = inquiries.iter().flat_map(|it| &it.transfers).copied().collect();
@@ -73,6 +73,7 @@ impl Store {
         for Inquiry { transfers, answers, .. } in inquiries {
             let _ = answers.send(found.by_ref().take(transfers.len()).collect());
         }
-        self.log.host.sleep(self.log.host.since(started).min(STORE_SEARCH_REST_MAX)).await;
+        let rest = self.log.host.since(started) * STORE_SEARCH_REST_FACTOR;
+        self.log.host.sleep(rest.min(STORE_SEARCH_REST_MAX)).await;
     }
 }

@@ -1,13 +1,21 @@
+use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
+
+use allocation_counter::measure;
+use commonware_runtime::Supervisor;
 use proptest::{collection::vec, prelude::*};
 use tollway_protocol::{Height, Position, Timestamp, Transfer};
 
 use super::{
     Machine,
-    chain::{batch, batches, chain, child, network, time, transfer},
+    chain::{batch, batches, chain, child, network, network_with, time, transfer},
+    host,
 };
-use crate::store::{
-    Search,
-    fingerprints::{Key, build},
+use crate::{
+    Host, Workers, disk,
+    store::{
+        PARTITION, Search, Sizes, Store,
+        fingerprints::{Key, build},
+    },
 };
 
 fn found(height: u64, index: u32) -> Search {
@@ -135,5 +143,49 @@ fn nothing_is_absent_once_the_highest_blocks_are_gone() {
         assert_eq!(store.find(&transfer(9, 1)).await, Search::Absent);
         store.prune(Height(10)).await;
         assert_eq!(store.find(&transfer(9, 1)).await, Search::Pruned);
+    });
+}
+
+/// After an outage, clients ask about thousands of transfers that any of a hundred blocks could hold,
+/// and the search competes for cores with ordering. Memory allocated stands in here for that work.
+#[test]
+fn a_search_copies_nothing_for_each_transfer_and_block() {
+    const TRANSFERS: u64 = 10_000;
+    let allocated_bytes = |blocks: u64| {
+        let wanted: Vec<_> = (0..TRANSFERS).map(|serial| transfer(blocks, serial)).collect();
+        Machine::new().boot(async |context| {
+            let disk = disk::partition(context.child("store"), PARTITION);
+            let store = Store::on(disk, Sizes::REAL, host(&context), network_with(60_000)).await;
+            store.keep(&chain(blocks, 1, 10)).await;
+            let mut search = pin!(store.find_group(&wanted));
+            let mut bytes = 0;
+            let counted = poll_fn(|waker| {
+                let mut poll = Poll::Pending;
+                bytes += measure(|| poll = search.as_mut().poll(waker)).bytes_total;
+                poll
+            });
+            let answers = counted.await;
+            assert_eq!(answers[9..11], [found(blocks, 9), Search::Absent]);
+            bytes
+        })
+    };
+    let (one, fifty) = (allocated_bytes(1), allocated_bytes(50));
+    assert!(fifty.saturating_sub(one) < 49 * TRANSFERS, "{one} bytes for 1 block, {fifty} for 50");
+}
+
+/// A search is slowest when the cores are busiest, so that is when it must not take most of the time.
+#[test]
+fn slow_searches_take_at_most_a_fifth_of_the_time() {
+    const SEARCH: Duration = Duration::from_millis(200);
+    Machine::new().boot(async |context| {
+        let host = Host::new(context.child("host"), Workers::Simulated(Arc::new(|_| SEARCH)));
+        let disk = disk::partition(context.child("store"), PARTITION);
+        let store = Store::on(disk, Sizes::REAL, host.clone(), network()).await;
+        store.keep(&chain(1, 1, 10)).await;
+        assert_eq!(store.find(&transfer(1, 0)).await, found(1, 0));
+        let first_answered = host.clock();
+        assert_eq!(store.find(&transfer(1, 1)).await, found(1, 1));
+        let between_answers = host.since(first_answered);
+        assert!(between_answers >= 5 * SEARCH, "{between_answers:?}");
     });
 }
