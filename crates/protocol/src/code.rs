@@ -44,6 +44,7 @@ codes! {
     NotReady "not_ready" "the node cannot be sure that it is up to date"
     Pruned "pruned" "the node no longer keeps that height"
     NotFound "not_found" "there is no such thing"
+    ExpiryTooNear "expiry_too_near" "by this node's clock, the transfer may expire before a block"
 }
 
 impl utoipa::ToSchema for Code {}
@@ -83,6 +84,7 @@ impl Code {
         matches!(
             self,
             Self::ExpiryTooFar
+                | Self::ExpiryTooNear
                 | Self::UnknownAccount
                 | Self::InsufficientReserve
                 | Self::Overloaded

@@ -151,9 +151,12 @@ impl Parcel {
         if code.rules_out_this_copy() {
             self.disown_copy();
         }
-        if code != Code::Expired {
-            self.last_refusal = Some(code);
-        }
+        self.last_refusal = match code {
+            Code::Expired => self.last_refusal,
+            // Every retried transfer ends so. An earlier refusal says why it was not taken.
+            Code::ExpiryTooNear => self.last_refusal.or(Some(code)),
+            _ => Some(code),
+        };
     }
 
     fn back_off(&mut self, timing: &Timing) -> Duration {

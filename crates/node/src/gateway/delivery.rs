@@ -88,7 +88,7 @@ impl Gateway {
     }
 
     fn revive(&self, tip: &Tip) {
-        let (time, queued) = (self.next_block_time(tip), self.node.backlog().own);
+        let (time, queued) = (self.block_times(tip).next, self.node.backlog().own);
         let revived = self.pending.lock().revive(&tip.reserve, time, queued);
         if !revived.is_empty() {
             self.metrics.offered_again.inc_by(revived.len() as u64);

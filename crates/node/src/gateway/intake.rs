@@ -5,7 +5,7 @@ use std::{hint::black_box, sync::Arc, time::Duration};
 use foldhash::HashMap;
 use tokio::sync::mpsc;
 use tollway_protocol::{
-    Amount, Code, Height, SignedTransfer, Timestamp, Transfer,
+    Amount, Code, Height, SignedTransfer, Transfer,
     limits::SUBMISSION_TRANSFERS_MAX,
     stream::{Event, Refusal, Row},
 };
@@ -13,6 +13,7 @@ use tollway_protocol::{
 use super::{
     Caller, Events, Gateway, Rejection,
     lag::Lag,
+    lifetime::BlockTimes,
     pending::{Standing, Submitter},
     room::Room,
     senders::Party,
@@ -108,9 +109,8 @@ impl Gateway {
         Ok(tip)
     }
 
-    /// The earliest time that the next block is likely to have.
-    pub(super) fn next_block_time(&self, tip: &Tip) -> Timestamp {
-        self.node.host.now().max(tip.ordered.time.plus(self.rules().block_interval()))
+    pub(super) fn block_times(&self, tip: &Tip) -> BlockTimes {
+        BlockTimes::new(self.rules(), tip.ordered.time, self.node.host.now())
     }
 
     /// Refuses what can be refused unverified. No row counts against another's sender here, or a
@@ -123,7 +123,7 @@ impl Gateway {
         transfers: &[SignedTransfer],
         sorting: &mut Sorting,
     ) -> Vec<Candidate> {
-        let time = self.next_block_time(tip);
+        let times = self.block_times(tip);
         let pending = self.pending.lock();
         let (is_full, is_behind) = (pending.is_full(), pending.is_behind(&tip.reserve));
         let standings: Vec<_> = transfers.iter().map(|t| pending.standing(t, caller)).collect();
@@ -152,9 +152,11 @@ impl Gateway {
             };
             // Debits in flight that may count twice are left for `accept` to weigh.
             let spent = if is_behind { Amount::ZERO } else { standing.spent };
-            let verdict = standing.judge(*places > 0, |_| match is_full {
-                true => Err(Code::Overloaded),
-                false => tip.reserve.judge(&signed.transfer, time, spent),
+            let expires_at = signed.transfer.expires_at;
+            let verdict = standing.judge(*places > 0 && !is_full, |_| {
+                let time = times.judging_time(expires_at);
+                let debit = tip.reserve.judge(&signed.transfer, time, spent)?;
+                times.check_margin(expires_at).map(|()| debit)
             });
             match verdict {
                 Ok(debit) => {
@@ -201,10 +203,11 @@ impl Gateway {
             sorting.refused.extend(verified.iter().map(|c| (c.row, Code::NotReady)));
             return Vec::new();
         };
-        let time = self.next_block_time(&tip);
+        let times = self.block_times(&tip);
         let has_missed_blocks = tip.reserve.height() <= pending.height();
         let is_in_a_missed_block = |transfer: &Transfer| {
             let ordered = || self.node.live_ids.find(transfer.from, transfer.id);
+            let time = times.judging_time(transfer.expires_at);
             has_missed_blocks && ordered().is_some_and(|ordered| ordered.expires_at >= time)
         };
 
@@ -220,14 +223,17 @@ impl Gateway {
             }
             let has_place =
                 has_free_place || pending.places_owed(standing.party, room.capacity) > 0;
+            let expires_at = signed.transfer.expires_at;
             let verdict = standing.judge(has_place, |spent| {
-                if is_in_a_missed_block(&signed.transfer) {
+                let debit = if is_in_a_missed_block(&signed.transfer) {
                     Err(Code::Duplicate)
                 } else if premises == (tip.reserve.height(), spent) {
                     Ok(debit)
                 } else {
-                    tip.reserve.judge(&signed.transfer, time, spent)
-                }
+                    tip.reserve.judge(&signed.transfer, times.judging_time(expires_at), spent)
+                }?;
+                // The wait for the signature check may have used up the margin.
+                times.check_margin(expires_at).map(|()| debit)
             });
             match verdict.and_then(|debit| pending.accept(signed, debit, submitter, row)) {
                 Ok(()) => accepted.push(signed),

@@ -35,7 +35,7 @@ impl Metrics {
                 "gateway_pending",
                 "Accepted transfers that the last block left waiting",
             ),
-            restrained: gauge("gateway_restrained_senders", "Senders held back for overspending"),
+            restrained: gauge("gateway_restrained_senders", "Senders held back for unpaid waste"),
             refused: Code::ALL.iter().map(by_code).collect(),
         }
     }

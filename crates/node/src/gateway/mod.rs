@@ -1,6 +1,6 @@
 //! Where clients meet a node.
 //!
-//! A transfer comes in through `intake`, which asks `room` and `signatures` about it. It waits in
+//! A transfer comes in through `intake`, which asks `room`, `lifetime` and `signatures`. It waits in
 //! `pending` until `delivery` finds it in a committed block, and its certificate goes out through
 //! `events`. Whatever misses that way, or is asked about later, is answered by `inquiry` from
 //! `history`. Only [`http`] knows of sockets, so a simulation calls [`Gateway`] directly.
@@ -16,6 +16,7 @@ pub mod http;
 mod inquiry;
 mod intake;
 mod lag;
+mod lifetime;
 mod metrics;
 mod pending;
 mod reads;

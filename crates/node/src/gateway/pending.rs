@@ -253,19 +253,29 @@ impl Pending {
         };
         let wasted = omitted.iter().filter(|transfer| !would_have_fitted(transfer));
         self.wasted.extend(wasted.map(|transfer| transfer.from));
+        self.expire(header.time, live_ids);
         self.restraints.record(header.height, &self.ordered, &self.wasted);
         self.ordered.clear();
         self.wasted.clear();
         self.spoilers.conclude(header.height);
-
-        self.transfers.retain(|_, carried| {
-            let has_expired = carried.signed.transfer.expires_at < header.time;
-            if has_expired {
-                carried.hand_back(&mut self.senders);
-            }
-            !has_expired
-        });
         self.senders.cool(header.height);
+    }
+
+    /// Hands back what expired before a block of this `time`. What was in flight was spread for no
+    /// fee, and counts against its sender and its source as it would in a spoiled batch.
+    fn expire(&mut self, time: Timestamp, live_ids: &LiveIds) {
+        self.transfers.retain(|&(from, id), carried| {
+            if carried.signed.transfer.expires_at >= time {
+                return true;
+            }
+            // It may be in a block that this gateway missed.
+            if carried.park(&mut self.senders, self.height) && live_ids.find(from, id).is_none() {
+                self.spoilers.blame(carried.submitter.caller.source, self.height);
+                self.wasted.push(from);
+            }
+            carried.hand_back(&mut self.senders);
+            false
+        });
     }
 
     /// Takes the transfers that the reserve refused in a spoiled batch, as if they were omitted.
@@ -300,7 +310,9 @@ impl Pending {
         let first_queued = self.offered.saturating_sub(queued);
         let (mut revived, mut parked) = (Vec::new(), 0);
         self.transfers.retain(|&(from, _), carried| {
-            if !carried.is_due(reserve.height(), first_queued) {
+            // Parking one that is about to expire would hide that it expired in flight.
+            let is_expiring = carried.signed.transfer.expires_at < time;
+            if is_expiring || !carried.is_due(reserve.height(), first_queued) {
                 parked += usize::from(matches!(carried.whereabouts, Whereabouts::Parked));
                 return true;
             }

@@ -1,9 +1,9 @@
-//! Holds back a sender that asks several gateways, together, for more than it can pay.
+//! Holds back a sender whose transfers are spread to every node and then pay no fee.
 //!
-//! Each gateway sees only its own part, which fits. The rest shows when blocks omit that part, and
-//! by then every validator has carried it for no fee. So a sender that wastes more than it gets
-//! ordered is given a window of transfers in flight, which halves while that goes on and grows
-//! with each transfer ordered. The window never closes, so the sender is never starved.
+//! That happens when a sender asks several gateways, together, for more than it can pay, and when
+//! transfers expire in flight. A gateway learns of either only afterwards. So a sender that wastes
+//! more than it gets ordered is given a window of transfers in flight, which halves while that goes
+//! on and grows with each transfer ordered. The window never closes, so the sender is never starved.
 
 use std::collections::BTreeMap;
 
@@ -41,7 +41,7 @@ impl Restraints {
             .is_none_or(|held| height >= held.paused_until && in_flight < held.window)
     }
 
-    /// Takes the sender of each transfer that block `height` ordered, and of each that it had to omit.
+    /// Takes the sender of each transfer that block `height` ordered, and of each that was wasted.
     pub fn record(&mut self, height: Height, ordered: &[AccountId], wasted: &[AccountId]) {
         let mut tallies = BTreeMap::<AccountId, Tally>::new();
         for &sender in wasted {
@@ -56,6 +56,11 @@ impl Restraints {
             if wasted > ordered {
                 let held = self.0.entry(sender).or_default();
                 held.window = (ordered + wasted).div_ceil(2);
+                // What is wasted during a pause was sent before it. Otherwise one backlog, expiring
+                // over several blocks, would earn an honest sender the longest pause.
+                if height < held.paused_until {
+                    continue;
+                }
                 held.paused_until = height.plus(if ordered == 0 { held.pause_blocks } else { 0 });
                 held.pause_blocks = match ordered {
                     0 => (2 * held.pause_blocks).clamp(1, RESTRAINT_PAUSE_BLOCKS_MAX),

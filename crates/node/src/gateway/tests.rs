@@ -308,6 +308,50 @@ fn a_transfer_is_handed_back_only_once_a_block_is_past_its_expiry() {
 }
 
 #[test]
+fn a_transfer_that_expires_in_flight_counts_against_its_sender_and_source_whatever_its_life() {
+    for blocks in 0..2 * LOST_AFTER_BLOCKS {
+        let (mut chain, mut desk) = (Chain::new(), Desk::new());
+        let mut signed = payment(1, 10);
+        signed.transfer.expires_at = Timestamp(chain.next_time().0 + blocks * BLOCK_MS);
+        desk.accept(&chain, signed, 0).unwrap();
+        while desk.handed_back().is_empty() {
+            assert_eq!(desk.pending.restrained_senders(), 0);
+            desk.revive(&chain, 0);
+            chain.run(&mut desk, &[], &[]);
+        }
+        assert_eq!(desk.pending.restrained_senders(), 1, "after {blocks} blocks");
+        assert_eq!(desk.pending.company(TILL.source), Company::Doubtful);
+    }
+}
+
+#[test]
+fn a_sender_whose_backlog_expired_over_many_blocks_soon_has_its_whole_rate_again() {
+    const RATE: u32 = 16;
+    let (mut chain, mut desk) = (Chain::new(), Desk::new());
+    let from_bank = |id, expires_at| {
+        let mut signed = top_up(1);
+        (signed.transfer.id, signed.transfer.expires_at) = (payment(id, 2).transfer.id, expires_at);
+        signed
+    };
+    for id in 0..6 * RATE {
+        let expires_at = Timestamp(BLOCK_MS * u64::from(1 + id / RATE));
+        desk.accept(&chain, from_bank(id, expires_at), 0).unwrap();
+    }
+    while desk.pending.len() > 0 {
+        chain.run(&mut desk, &[], &[]);
+    }
+
+    let mut fresh = (1000..).map(|id| from_bank(id, Timestamp(100 * BLOCK_MS)));
+    let mut run_block = |_| {
+        let mut offered: Vec<_> = fresh.by_ref().take(RATE as usize).collect();
+        offered.retain(|&signed| desk.accept(&chain, signed, 0).is_ok());
+        chain.run(&mut desk, &offered, &[]).len() as u32
+    };
+    let ordered = [(); 5].map(&mut run_block);
+    assert_eq!(ordered, [0, 0, 0, RATE / 2, RATE]);
+}
+
+#[test]
 fn a_sender_that_races_twenty_gateways_soon_wastes_little_and_still_spends_all_its_income() {
     const INCOME: u64 = 100;
     const SETTLING_BLOCKS: u32 = 30;

@@ -8,6 +8,10 @@ use std::time::Duration;
 /// other rides out bursts.
 pub const QUEUE_BLOCKS: u64 = 2;
 
+/// The margin that a transfer's expiry must leave is at most the longest lifetime over this. Clients
+/// sign for half of the longest, and would otherwise all be refused where that is only a few blocks.
+pub const EXPIRY_MARGIN_DIVISOR_MIN: u32 = 4;
+
 /// For this long after a batch is sent, a gateway supposes that the others have not seen it.
 pub const UNSEEN_FOR: Duration = Duration::from_millis(100);
 

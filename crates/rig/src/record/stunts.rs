@@ -73,10 +73,10 @@ fn rivals(recorder: &Recorder, dice: &mut impl Rng) -> (SignedTransfer, SignedTr
     (recorder.sign(one), recorder.sign(other))
 }
 
-/// A transfer that breaks one rule, or expires so soon that it races the next block.
+/// A transfer that breaks one rule, or expires so soon that it races the next few blocks.
 fn oddity(recorder: &Recorder, dice: &mut impl Rng) -> Transfer {
     let (fare, rules) = (recorder.fare(dice), recorder.client.network().rules());
-    let soon = SystemTime::now() + rules.block_interval().mul_f64(dice.random_range(0.0..2.0));
+    let soon = SystemTime::now() + rules.block_interval().mul_f64(dice.random_range(0.0..5.0));
     match dice.random_range(0..14) {
         0 => Transfer { to: Payee::Account(fare.from), ..fare },
         1 => Transfer { amount: Amount::ZERO, ..fare },

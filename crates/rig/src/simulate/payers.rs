@@ -143,7 +143,7 @@ impl World {
                 futures::join!(offer(terms), offer(rival));
             }
             6 => {
-                let expires_at = self.now().plus(self.roll(Duration::ZERO..self.interval() * 2));
+                let expires_at = self.now().plus(self.roll(Duration::ZERO..self.interval() * 5));
                 self.offer_once(vec![self.sign(Transfer { expires_at, ..terms })]).await;
             }
             _ => drop(self.open_and_spend(terms.from).await),

@@ -25,6 +25,7 @@ class Code(StrEnum):
     NOT_READY = auto()
     PRUNED = auto()
     NOT_FOUND = auto()
+    EXPIRY_TOO_NEAR = auto()
 
     @property
     def is_certain(self) -> bool:

@@ -45,6 +45,10 @@ class Parcel:
                 self._refused_by[code].add(node)
                 if len(self._refused_by[code]) > faults:
                     self.outcome = self.outcome or Refused(code)
+            case Refusal(Code.EXPIRY_TOO_NEAR):
+                # Every retried transfer ends so. An earlier refusal says why it was not taken.
+                self._last_refusal = self._last_refusal or Code.EXPIRY_TOO_NEAR
+                return False
             case Refusal(code) if code != Code.EXPIRED:
                 self._last_refusal = code
                 return False

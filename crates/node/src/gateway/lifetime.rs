@@ -1,0 +1,75 @@
+//! Whether a submitted transfer will live long enough to reach a block.
+//!
+//! One that expires unordered pays no fee, though every node has received and checked it. So a
+//! transfer must outlive the next block and a full queue after it. It can then expire on its way
+//! only if blocks are late, or full of transfers that do pay.
+
+use tollway_protocol::{Code, Rules, Timestamp};
+
+use crate::limits::{EXPIRY_MARGIN_DIVISOR_MIN, QUEUE_BLOCKS};
+
+/// What a gateway knows and expects of block times at one moment.
+#[derive(Clone, Copy)]
+pub struct BlockTimes {
+    /// The latest committed block's. Only this shows that a transfer has expired.
+    committed: Timestamp,
+    /// The next block's, by this node's clock, which may be wrong.
+    pub next: Timestamp,
+    /// The earliest expiry that is accepted.
+    expiry_min: Timestamp,
+}
+
+impl BlockTimes {
+    pub fn new(rules: &Rules, committed: Timestamp, now: Timestamp) -> Self {
+        let next = now.max(committed.plus(rules.block_interval()));
+        let margin = (rules.block_interval() * QUEUE_BLOCKS as u32)
+            .min(rules.lifetime_max() / EXPIRY_MARGIN_DIVISOR_MIN);
+        Self { committed, next, expiry_min: next.plus(margin) }
+    }
+
+    /// The block time at which to apply the admission rule. At that time the rule says `Expired`
+    /// only if the committed block is later than the expiry.
+    pub fn judging_time(&self, expires_at: Timestamp) -> Timestamp {
+        expires_at.clamp(self.committed, self.next)
+    }
+
+    pub fn check_margin(&self, expires_at: Timestamp) -> Result<(), Code> {
+        if expires_at < self.expiry_min { Err(Code::ExpiryTooNear) } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const COMMITTED: Timestamp = Timestamp(10_000);
+
+    #[test]
+    fn no_clock_makes_a_transfer_expired_before_a_committed_block_does() {
+        for now in [0, 10_000, 10_600, 15_000, 1_000_000] {
+            let times = BlockTimes::new(&Rules::default(), COMMITTED, Timestamp(now));
+            for expires_at in [0, 9999, 10_000, 10_499, 14_000, 70_000].map(Timestamp) {
+                let is_expired = expires_at < times.judging_time(expires_at);
+                assert_eq!(is_expired, expires_at < COMMITTED, "{expires_at} at {now}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_transfer_must_outlive_the_next_block_and_a_full_queue() {
+        let cases = [
+            // longest lifetime, now, earliest expiry
+            (60_000, 0, 11_500),
+            (60_000, 10_000, 11_500),
+            (60_000, 10_505, 11_505),
+            (60_000, 14_000, 15_000),
+            (1000, 10_000, 10_750),
+        ];
+        for case @ (lifetime_max_ms, now, earliest) in cases {
+            let rules = Rules { lifetime_max_ms, ..Rules::default() };
+            let times = BlockTimes::new(&rules, COMMITTED, Timestamp(now));
+            let verdicts = [earliest - 1, earliest].map(|at| times.check_margin(Timestamp(at)));
+            assert_eq!(verdicts, [Err(Code::ExpiryTooNear), Ok(())], "{case:?}");
+        }
+    }
+}
