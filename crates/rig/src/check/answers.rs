@@ -131,13 +131,9 @@ impl<'a> Answers<'a> {
 
     fn absence(&mut self, exchange: &Exchange, signed: &SignedTransfer) {
         let actual = self.find(signed);
-        let time = self.model.states[self.model.states.len() - 1].time;
-        self.require(
-            exchange,
-            Certainty,
-            actual.is_none() && time >= signed.transfer.expires_at,
-            || format!("expired unordered, but at time {time} it is at {actual:?}: {signed:?}"),
-        );
+        self.require(exchange, Certainty, actual.is_none(), || {
+            format!("expired unordered, but it is at {actual:?}: {signed:?}")
+        });
     }
 
     fn report(

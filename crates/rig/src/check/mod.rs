@@ -6,6 +6,7 @@
 mod admissions;
 mod answers;
 mod blocks;
+mod expiries;
 mod history;
 mod model;
 mod pages;
@@ -38,6 +39,7 @@ pub fn check(history: &History) -> Result<Findings, GenesisError> {
     for diary in &history.diaries {
         admissions::check(&model, diary, &mut findings);
         timing::check(&model, diary, &mut findings);
+        expiries::check(&model, diary, &mut findings);
         spendable::check(&model, diary, &mut findings);
     }
     pages::check(&model, &mut findings);

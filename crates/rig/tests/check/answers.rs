@@ -1,4 +1,6 @@
-use tollway_protocol::{AccountId, Amount, Code, Hash, Height, SignedTransfer, api};
+use tollway_protocol::{
+    AccountId, Amount, Code, Hash, Height, SignedTransfer, Timestamp, Transfer, api,
+};
 use tollway_rig::check::{Cut, Heard, Progress, Promise, Promise::*, Sent, Ticket};
 
 use crate::story::{SECOND, Story, position};
@@ -74,6 +76,7 @@ fn each_false_answer_breaks_its_promise_unless_a_liar_gave_it() {
         (refused(PAID, Code::Overloaded, false, Some(50)), &[]),
         (refused(PAID, Code::Overloaded, false, None), &[Fresh]),
         (refused(UNPAID, Code::Duplicate, false, None), &[Truth]),
+        (refused(PAID, Code::Expired, false, None), &[]),
         (block(hash, Some(states[5].root()), None), &[]),
         (block(hash, Some(states[4].root()), None), &[Roots]),
         (block(hash, None, Some(Hash::ZERO)), &[Saved]),
@@ -123,6 +126,30 @@ fn an_expiry_may_not_be_told_before_a_block_has_reached_it() {
     let (mut story, _) = story();
     story.history.ledger.pop();
     story.hear(1, 0, Heard::Absent(vec![UNPAID])).breaks(&[Certainty]);
+}
+
+#[test]
+fn expired_is_false_if_a_transfer_sent_afterwards_is_in_a_block_that_is_not_past_the_expiry() {
+    let (code, ticket) = (Code::Expired, 0);
+    let refused = Heard::Refused { ticket, code, is_certain: false, retry_after_ms: None };
+    // The transfer expires with block 3. Another is sent at 5 s, and is in the given block.
+    let cases = [
+        (&refused, 4 * SECOND, 3, &[Certainty][..]),
+        (&refused, 4 * SECOND, 4, &[]),
+        (&refused, 6 * SECOND, 3, &[]),
+        (&Heard::Absent(vec![ticket]), 4 * SECOND, 3, &[Certainty]),
+    ];
+    for (heard, heard_at, height, broken) in cases {
+        let mut story = Story::new();
+        let terms = Transfer { expires_at: Timestamp(3000), ..story.terms(1, 2, 1, 1) };
+        story.send(story.sign(terms));
+        let signed = story.pay(3, 2, 1, 1);
+        story.diary().send(Sent { signed, at: 5 * SECOND, pursued_until: None });
+        story.empty_blocks(height - 1).block(&[signed]).empty_blocks(5);
+        story.hear(1, heard_at, heard.clone()).breaks(broken);
+        story.history.liars.insert(1);
+        story.breaks(&[]);
+    }
 }
 
 #[test]
