@@ -70,6 +70,9 @@ pub struct Bench {
     /// Rows to keep signed ahead of their time, so that signing takes no cores from the nodes.
     #[arg(long, value_name = "ROWS", default_value_t = 30_000_000)]
     pub sign_ahead: usize,
+    /// Let `expiring` junk live long enough for so many blocks, to aim past a gateway's margin.
+    #[arg(long, value_name = "BLOCKS", default_value_t = 0)]
+    pub expiring_blocks: u32,
     /// Print each second's figures too.
     #[arg(long)]
     pub timeline: bool,
@@ -147,6 +150,7 @@ impl Bench {
         let options = Options {
             other_senders: lies::accounts(&network.folder().opening_balances()?, liars.len()),
             sign_ahead: self.sign_ahead,
+            expiring_blocks: self.expiring_blocks,
             process_ids: process_ids.collect::<Result<_>>()?,
             ..Options::new(out)
         };

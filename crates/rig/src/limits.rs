@@ -26,6 +26,13 @@ pub const JUNK_ATTEMPTS_MAX: usize = 4;
 /// How long one node has to answer it.
 pub const JUNK_WAIT: Duration = Duration::from_secs(3);
 
+/// How long after a block is due a wave of expiring rows leaves, and the rows in one request.
+pub const EXPIRING_AFTER_DUE: Duration = Duration::from_millis(5);
+pub const EXPIRING_REQUEST_ROWS: usize = 1000;
+
+/// How often a wave asks whether the block that it waits for is committed.
+pub const EXPIRING_POLL: Duration = Duration::from_millis(10);
+
 /// For this long, originals all avoid the same node, and their repeats go to it.
 pub const REPEAT_TURN_US: u64 = 500_000;
 

@@ -54,7 +54,7 @@ impl<'a> Matching<'a> {
 
     pub fn add(&mut self, row: Row, answer: Answer) {
         let Some(position) = answer.outcome.position() else {
-            if row.kind == Kind::Pay {
+            if row.kind.may_commit() {
                 self.uncertified.insert(answer.id.0, (row, answer));
             } else if row.kind == Kind::Repeat && answer.outcome != Outcome::Unknown {
                 self.refused_repeats.insert(answer.id.0, answer);
@@ -67,7 +67,7 @@ impl<'a> Matching<'a> {
             self.findings.add(Wrong::Misplaced, example);
         } else if row.kind == Kind::Forged {
             self.findings.add(Wrong::Forgery, example);
-        } else if row.kind == Kind::Pay && std::mem::replace(self.claim(position), true) {
+        } else if row.kind.may_commit() && std::mem::replace(self.claim(position), true) {
             self.findings.add(Wrong::SharedPosition, example);
         }
     }

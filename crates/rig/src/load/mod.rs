@@ -4,6 +4,7 @@
 //! is due: `payments` through the client, and `junk` past it. Answers land in the `tally`, which
 //! keeps a few bytes a row. The trace is then read once more, to write the outcomes and the record.
 
+mod expiring;
 mod junk;
 mod monitor;
 mod payments;
@@ -33,6 +34,7 @@ use tollway_node::process::read_json;
 use tollway_protocol::{AccountId, Height};
 
 use self::{
+    expiring::Expiring,
     monitor::Monitor,
     payments::Payments,
     script::{Part, Prospect, Script},
@@ -72,6 +74,9 @@ pub struct Options {
     /// Rows to keep signed ahead of their time, at 170 bytes each.
     #[arg(long, value_name = "ROWS", default_value_t = SIGN_AHEAD_ROWS)]
     pub sign_ahead: usize,
+    /// Let `expiring` rows live long enough for so many blocks, to aim past a gateway's margin.
+    #[arg(long, value_name = "BLOCKS", default_value_t = 0)]
+    pub expiring_blocks: u32,
     /// The nodes' process ids, if they are known, to read their usage from the kernel.
     #[arg(skip)]
     pub process_ids: Vec<u32>,
@@ -102,6 +107,7 @@ impl Options {
             nodes: Vec::new(),
             start_at: None,
             sign_ahead: SIGN_AHEAD_ROWS,
+            expiring_blocks: 0,
             process_ids: Vec::new(),
             other_senders: Vec::new(),
         }
@@ -152,7 +158,14 @@ pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<R
     let tally = Arc::new(Mutex::new(Tally::new(zero, fates)));
     let payments = [Prospect::Funded, Prospect::Hopeful, Prospect::Hopeless]
         .map(|prospect| Payments::open(&client, prospect, &signer, &tally));
+    let expiring = Expiring {
+        client: client.clone(),
+        signer: signer.clone(),
+        tally: tally.clone(),
+        blocks: options.expiring_blocks,
+    };
     let sender = Sender {
+        expiring: expiring.start(),
         first_node: options.shard.index as usize,
         intakes: payments.each_ref().map(|payments| payments.intake.clone()),
         tally: tally.clone(),
@@ -259,6 +272,7 @@ fn write_outcomes(
             Part::Payment { prospect: Prospect::Funded, .. } => report::Class::Funded { group },
             Part::Payment { .. } => report::Class::Unfunded,
             Part::Invalid => report::Class::Invalid,
+            Part::Expiring => report::Class::Expiring,
             Part::Forgery => report::Class::Forged,
             Part::Repeat { .. } => report::Class::Repeat,
         };

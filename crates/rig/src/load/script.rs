@@ -33,6 +33,7 @@ pub enum Part {
     Payment { prospect: Prospect, is_repeated: bool },
     Invalid,
     Forgery,
+    Expiring,
     Repeat { original: Slot, original_at_us: u64 },
 }
 
@@ -149,7 +150,7 @@ impl Iterator for Lines {
                 (_, Err(error)) => return Some(Err(error)),
             };
             // Other shards' rows move the same money.
-            let prospect = (row.kind == Kind::Pay).then(|| self.weigh(row)).flatten();
+            let prospect = row.kind.may_commit().then(|| self.weigh(row)).flatten();
             if self.script.shard.holds(&row.terms) {
                 return Some(self.cast(number, row, prospect));
             }
@@ -163,6 +164,7 @@ impl Lines {
         self.slot += 1;
         let (part, id_of) = match row.kind {
             Kind::Forged => (Part::Forgery, *self.forgeries.entry(terms).or_insert(slot)),
+            Kind::Expiring => (Part::Expiring, slot),
             Kind::Repeat => {
                 let original = self.originals.get(&terms);
                 let &Original { slot: original, at_us: original_at_us, id_of } =
@@ -195,7 +197,7 @@ impl Lines {
         let Some(purse) = purse.filter(|purse| payee_exists && debit <= purse.ceiling) else {
             return Some(Prospect::Hopeless);
         };
-        let is_funded = i128::from(debit) <= purse.sure;
+        let is_funded = row.kind == Kind::Pay && i128::from(debit) <= purse.sure;
         let cost = terms.amount.0 + fee.0;
         purse.sure -= i128::from(cost);
         if !is_funded {

@@ -9,7 +9,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::{runtime::Handle, sync::Semaphore};
+use tokio::{
+    runtime::Handle,
+    sync::{Semaphore, mpsc},
+};
 use tollway_client::{Client, Intake, Tag};
 
 use super::{junk, script::Part, signer::Signed, tally::Tally};
@@ -19,6 +22,7 @@ pub struct Sender {
     pub client: Client,
     /// By prospect.
     pub intakes: [Intake; 3],
+    pub expiring: mpsc::UnboundedSender<Signed>,
     pub tally: Arc<Mutex<Tally>>,
     pub zero: Instant,
     /// Where the round of nodes starts, so that shards do not all aim at the same one.
@@ -58,6 +62,7 @@ impl Sender {
                     self.tally.lock().begin_repeat(original);
                     junk.entry(self.node_for_repeats(original_at_us)).or_default().push(row);
                 }
+                Part::Expiring => drop(self.expiring.send(row)),
                 Part::Invalid | Part::Forgery => junk.entry(junk_node).or_default().push(row),
             }
         }

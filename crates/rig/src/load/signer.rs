@@ -52,7 +52,11 @@ impl Signer {
 
     /// Signs `transfer` with an expiry that fits `due`.
     pub fn renew(&self, transfer: Transfer, due: Timestamp) -> SignedTransfer {
-        Transfer { expires_at: due.plus(self.lifetime()), ..transfer }
+        self.sign_until(transfer, due.plus(self.lifetime()))
+    }
+
+    pub fn sign_until(&self, transfer: Transfer, expires_at: Timestamp) -> SignedTransfer {
+        Transfer { expires_at, ..transfer }
             .sign(&self.network, &self.seed.account_key(transfer.from))
     }
 

@@ -41,6 +41,7 @@ pub enum Class {
     Invalid,
     Forged,
     Repeat,
+    Expiring,
 }
 
 /// One node at one moment. What it did not answer is missing.
@@ -155,6 +156,7 @@ impl Class {
             Self::Invalid => "invalid",
             Self::Forged => "forged",
             Self::Repeat => "repeat",
+            Self::Expiring => "expiring",
         }
     }
 }

@@ -15,7 +15,11 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tollway_protocol::{AccountId, Amount};
 
-pub use self::{plan::Plan, shard::Shard, traffic::Traffic};
+pub use self::{
+    plan::Plan,
+    shard::Shard,
+    traffic::{JunkKind, Traffic},
+};
 use crate::table::{self, Fields};
 
 const COLUMNS: &str = "at_us,from,to,amount,fee_limit,kind";
@@ -43,6 +47,8 @@ pub enum Kind {
     Forged,
     /// The signed bytes of the nearest earlier equal `Pay` row.
     Repeat,
+    /// Sent once, with an expiry that no block can meet.
+    Expiring,
 }
 
 /// A trace that can be read any number of times, and is never in memory all at once.
@@ -89,12 +95,20 @@ impl Terms {
     }
 }
 
+impl Kind {
+    /// Whether the row is a transfer of its own that a block may hold, if its terms allow.
+    pub fn may_commit(self) -> bool {
+        matches!(self, Self::Pay | Self::Expiring)
+    }
+}
+
 impl fmt::Display for Kind {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
             Self::Pay => "pay",
             Self::Forged => "forged",
             Self::Repeat => "repeat",
+            Self::Expiring => "expiring",
         })
     }
 }
@@ -111,6 +125,7 @@ fn in_order() -> impl FnMut(&mut Fields<'_>) -> Result<Row> {
             "pay" => Kind::Pay,
             "forged" => Kind::Forged,
             "repeat" => Kind::Repeat,
+            "expiring" => Kind::Expiring,
             other => bail!("`{other}` is no kind of row"),
         };
         Ok(Row { at_us, terms, kind })

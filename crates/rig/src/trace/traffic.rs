@@ -56,16 +56,30 @@ pub struct Traffic {
     /// Ramps and plateaus instead of one rate, such as 10:0-90000,60:90000,5:270000.
     #[arg(long, conflicts_with_all = ["rate", "seconds"])]
     pub plan: Option<Plan>,
-    /// Forged, unfunded and replayed transfers a second, in equal parts.
+    /// Junk transfers a second.
     #[arg(long, default_value_t = 0)]
     pub junk: u32,
+    /// The kinds of junk, which come in equal parts.
+    #[arg(long, value_delimiter = ',', default_value = "replayed,unfunded,forged")]
+    pub junk_kinds: Vec<JunkKind>,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum JunkKind {
+    Replayed,
+    Unfunded,
+    Forged,
+    /// Funded, each from another rider, and expiring just before a block could hold it.
+    Expiring,
+}
+
 impl Traffic {
     pub fn steady(accounts: u32, rate: u32, seconds: u32) -> Self {
-        Self { accounts, rate, seconds, plan: None, junk: 0, seed: 1 }
+        let junk_kinds = vec![JunkKind::Replayed, JunkKind::Unfunded, JunkKind::Forged];
+        Self { accounts, rate, seconds, plan: None, junk: 0, junk_kinds, seed: 1 }
     }
 
     /// Depends on the number of accounts alone, so one network serves any traffic of its size.
@@ -81,6 +95,7 @@ impl Traffic {
         Generator {
             plan: self.plan.clone().unwrap_or_else(|| Plan::steady(self.seconds, self.rate)),
             junk_rate: self.junk.into(),
+            junk_kinds: self.junk_kinds.clone(),
             city: City::of(self.accounts),
             random: Xoshiro256PlusPlus::seed_from_u64(self.seed),
             now_us: 0.0,
@@ -125,6 +140,7 @@ enum Arrival {
 struct Generator {
     plan: Plan,
     junk_rate: f64,
+    junk_kinds: Vec<JunkKind>,
     city: City,
     random: Xoshiro256PlusPlus,
     now_us: f64,
@@ -231,13 +247,18 @@ impl Generator {
     }
 
     fn junk(&mut self) -> (Terms, Kind) {
-        match (self.random.random_range(0..3), self.recall()) {
-            (0, Some(earlier)) => (earlier, Kind::Repeat),
-            (1, _) => {
+        let drawn = self.random.random_range(0..self.junk_kinds.len() as u32);
+        match (self.junk_kinds[drawn as usize], self.recall()) {
+            (JunkKind::Replayed, Some(earlier)) => (earlier, Kind::Repeat),
+            (JunkKind::Expiring, _) => {
+                let sender = self.random.random_range(self.city.riders.clone());
+                (self.terms(sender, COLLECTOR, FARE), Kind::Expiring)
+            }
+            (JunkKind::Unfunded, _) => {
                 let sender = self.random.random_range(self.city.penniless.clone());
                 (self.terms(sender, COLLECTOR, FARE), Kind::Pay)
             }
-            _ => {
+            (JunkKind::Forged, _) | (JunkKind::Replayed, None) => {
                 let victim = self.random.random_range(self.city.riders.clone());
                 let fare = self.terms(victim, COLLECTOR, FARE);
                 if self.random.random_bool(SHADOW_SHARE) {
@@ -279,7 +300,8 @@ mod tests {
 
     #[test]
     fn a_written_trace_reads_back_as_the_rows_that_its_seed_gives() {
-        let traffic = Traffic { junk: 3000, ..Traffic::steady(1000, 2000, 2) };
+        let junk_kinds = <JunkKind as clap::ValueEnum>::value_variants().to_vec();
+        let traffic = Traffic { junk: 3000, junk_kinds, ..Traffic::steady(1000, 2000, 2) };
         let folder = tempfile::tempdir().unwrap();
         let file = Trace::write(&folder.path().join("trace.csv"), traffic.rows()).unwrap();
 

@@ -1,6 +1,7 @@
 //! Loads on networks of real processes, with every answer audited.
 
 mod answers;
+mod expiry;
 mod fairness;
 mod overload;
 mod repeats;
