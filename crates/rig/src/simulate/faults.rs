@@ -72,8 +72,9 @@ impl Saboteur {
         let mut cuts = Vec::new();
         let mut cut = |from: &Group, to: &Group| {
             cuts.push((from.clone(), to.clone(), world.moment()));
-            let (from, to, delay) = (from.clone(), to.clone(), Duration::ZERO);
-            let obstacle = Obstacle { from, to, traffic: Traffic::All, loss: 1.0, delay };
+            let (from, to, delay) = (from.clone(), to.clone(), Duration::ZERO..=Duration::ZERO);
+            let obstacle =
+                Obstacle { from, to, traffic: Traffic::All, loss: 1.0, delay, keeps_order: false };
             world.wires.obstruct(number, obstacle);
         };
         match *fault {
@@ -115,8 +116,21 @@ impl Saboteur {
                 cut(from, to);
             }
             Fault::Hinder { ref from, ref to, traffic, loss, delay } => {
-                let (from, to) = (from.clone(), to.clone());
-                world.wires.obstruct(number, Obstacle { from, to, traffic, loss, delay });
+                let (from, to, delay) = (from.clone(), to.clone(), Duration::ZERO..=delay);
+                let obstacle = Obstacle { from, to, traffic, loss, delay, keeps_order: false };
+                world.wires.obstruct(number, obstacle);
+            }
+            Fault::Delay { least, most } => {
+                let (from, to, delay) = (everyone.clone(), everyone.clone(), least..=most);
+                let obstacle = Obstacle {
+                    from,
+                    to,
+                    traffic: Traffic::All,
+                    loss: 0.0,
+                    delay,
+                    keeps_order: true,
+                };
+                world.wires.obstruct(number, obstacle);
             }
             Fault::SlowExecution { ref machines, delay } => {
                 let slow = |it: &mut Ailments| it.execution_delay += delay;

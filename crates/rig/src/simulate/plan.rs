@@ -116,6 +116,14 @@ pub enum Fault {
         #[serde(with = "humantime_serde")]
         delay: Duration,
     },
+    /// Every message takes longer, but none overtakes another, as on a real connection. No seed
+    /// draws it.
+    Delay {
+        #[serde(with = "humantime_serde")]
+        least: Duration,
+        #[serde(with = "humantime_serde")]
+        most: Duration,
+    },
     SlowExecution {
         machines: Group,
         #[serde(with = "humantime_serde")]

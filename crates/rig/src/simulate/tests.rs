@@ -87,22 +87,33 @@ fn the_second_of_two_stalling_leaders_is_given_less_time() {
 #[test]
 fn a_stalling_leader_costs_distant_honest_ones_no_turn() {
     let latency = Duration::from_millis(260);
-    let gaps = gaps_with_stallers(Plan { latency, ..calm_network(0, Rules::default()) }, 1);
-    assert!(gaps.iter().all(|&(_, skipped)| skipped == 1), "{gaps:?}");
+    for seed in 0..8 {
+        let gaps = gaps_with_stallers(Plan { latency, ..calm_network(seed, Rules::default()) }, 1);
+        assert!(gaps.iter().all(|&(_, skipped)| skipped == 1), "seed {seed}: {gaps:?}");
+    }
+}
+
+/// The sizes of the blocks in 7 s during which every message takes up to 250 ms longer.
+fn block_sizes_with_delay(seed: u64, least: Duration) -> Vec<u32> {
+    let delay = Fault::Delay { least, most: Duration::from_millis(250) };
+    let (episodes, storm) = (vec![between(3000, 12_000, delay)], Duration::from_secs(12));
+    let calm = calm_network(seed, Rules::default());
+    let outcome = run(Plan { validators: 10, episodes, storm, ..calm });
+    assert_eq!(outcome.failures, [""; 0], "seed {seed}");
+
+    let at = |second| Timestamp::from(start_time() + Duration::from_secs(second));
+    let slow = outcome.headers.iter().filter(|header| (at(5)..at(12)).contains(&header.time));
+    slow.map(|header| header.transfers).collect()
 }
 
 #[test]
 fn blocks_do_not_stay_empty_when_reports_reach_their_leaders_late() {
-    let (from, to): (Group, Group) = ((0..10).collect(), (0..10).collect());
-    let (traffic, delay) = (Traffic::All, Duration::from_millis(250));
-    let episodes =
-        vec![between(3000, 12_000, Fault::Hinder { from, to, traffic, loss: 0.0, delay })];
-    let (storm, calm) = (Duration::from_secs(12), calm_network(0, Rules::default()));
-    let outcome = run(Plan { validators: 10, episodes, storm, ..calm });
-    assert_eq!(outcome.failures, [""; 0]);
-
-    let at = |second| Timestamp::from(start_time() + Duration::from_secs(second));
-    let slow = outcome.headers.iter().filter(|header| (at(5)..at(12)).contains(&header.time));
-    let sizes: Vec<_> = slow.map(|header| header.transfers).collect();
-    assert!(sizes.len() >= 5 && !sizes.windows(2).any(|pair| pair == [0, 0]), "{sizes:?}");
+    // Some reports are late, and then all are.
+    for least in [0, 250].map(Duration::from_millis) {
+        for seed in 0..4 {
+            let sizes = block_sizes_with_delay(seed, least);
+            let stays_empty = sizes.windows(2).any(|pair| pair == [0, 0]);
+            assert!(sizes.len() >= 5 && !stays_empty, "seed {seed}, from {least:?}: {sizes:?}");
+        }
+    }
 }

@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -32,8 +33,10 @@ pub struct Obstacle {
     pub to: Group,
     pub traffic: Traffic,
     pub loss: f64,
-    /// The most that it adds to a message that gets through.
-    pub delay: Duration,
+    /// What it adds to a message that gets through.
+    pub delay: RangeInclusive<Duration>,
+    /// Whether a message also waits for those sent before it on its channel.
+    pub keeps_order: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +64,8 @@ struct State {
     bans: BTreeMap<(usize, PeerId), SystemTime>,
     sockets: BTreeMap<usize, Vec<Socket>>,
     under_way: BTreeMap<(SystemTime, u64), (Socket, PeerId, Bytes)>,
+    /// When the last message that was kept in order arrives, by sender, receiver and channel.
+    last_arrivals: BTreeMap<(usize, usize, usize), SystemTime>,
     sent: u64,
 }
 
@@ -77,9 +82,10 @@ impl Wires {
         identities: Vec<PeerId>,
         latency: Duration,
     ) -> Arc<Self> {
-        let (obstacles, bans, sockets, under_way) = Default::default();
+        let (obstacles, bans, sockets, under_way, last_arrivals) = Default::default();
         let dice = ChaCha8Rng::from_rng(&mut clock);
-        let state = Mutex::new(State { dice, obstacles, bans, sockets, under_way, sent: 0 });
+        let state =
+            Mutex::new(State { dice, obstacles, bans, sockets, under_way, last_arrivals, sent: 0 });
         Arc::new(Self { clock, identities, latency, state, posted: Notify::new() })
     }
 
@@ -129,7 +135,8 @@ impl Wires {
     }
 
     fn post(&self, from: usize, to: usize, kinds: [Traffic; 3], channel: Channel, bytes: &Bytes) {
-        let State { dice, obstacles, bans, sockets, under_way, sent } = &mut *self.state.lock();
+        let State { dice, obstacles, bans, sockets, under_way, last_arrivals, sent } =
+            &mut *self.state.lock();
         let (now, sender) = (self.clock.current(), self.identities[from]);
         let is_banned = |ban| bans.get(ban).is_some_and(|&until| now < until);
         if [(from, self.identities[to]), (to, sender)].iter().any(is_banned) {
@@ -142,7 +149,12 @@ impl Wires {
                 if dice.random_bool(obstacle.loss) {
                     return;
                 }
-                arrival += dice.random_range(Duration::ZERO..=obstacle.delay);
+                arrival += dice.random_range(obstacle.delay.clone());
+                if obstacle.keeps_order {
+                    let last = last_arrivals.entry((from, to, channel as usize)).or_insert(now);
+                    arrival = arrival.max(*last);
+                    *last = arrival;
+                }
             }
         }
         if let Some(sockets) = sockets.get(&to) {
