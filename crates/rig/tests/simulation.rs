@@ -23,7 +23,7 @@ fn every_plan_that_once_failed_passes() {
 }
 
 #[test]
-fn ten_liars_of_thirty_one_hold_up_no_commit_and_no_payment_for_five_seconds() {
+fn f_liars_hold_up_no_commit_and_no_payment_for_five_seconds() {
     let plans = (0..ATTACKS.len() as u64).map(|seed| Attack::default().plan(seed));
     let tally = simulate(plans, None, |outcome| {
         for lie in ATTACKS[outcome.seed as usize] {

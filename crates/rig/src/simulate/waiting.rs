@@ -29,13 +29,22 @@ pub const WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// The lies of the first seeds. Each later seed draws its own.
 pub const ATTACKS: &[&[Lie]] = &[
+    &[Bury],
+    &[Scatter],
     &[SlowProposal],
     &[SlowQuorum],
     &[NoVotes, NoHoldings],
     &[SlowAnswers, BareQuorum, NoVotes],
     &[CrumbFlood, DenyHoldings],
-    &[SlowQuorum, SlowAnswers, BareQuorum, CrumbFlood],
+    &[SlowQuorum, SlowProposal, BareQuorum, CrumbFlood],
+    &[Scatter, CrumbFlood, SlowAnswers],
 ];
+
+const VALIDATORS: usize = 31;
+
+/// The fewest whose liars can about fill a report from their lanes. With fewer, `bury` must also
+/// keep its victims' cores busy, and here a check takes as long whatever its size.
+const VALIDATORS_FOR_BURY: usize = 49;
 
 /// Each way, a message takes between half of this and all of it: 20 ms there and back, on average.
 const LATENCY: Duration = Duration::from_micros(13_333);
@@ -46,9 +55,9 @@ const FLOOD_RATE: u32 = 150;
 /// A calm network in which f validators lie.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Attack {
-    /// With `--waiting`: the size of the network.
-    #[arg(long, requires = "waiting", default_value_t = Self::default().validators)]
-    pub validators: usize,
+    /// With `--waiting`: the size of the network. The default is 31, or 49 for `bury`.
+    #[arg(long, requires = "waiting")]
+    pub validators: Option<usize>,
     /// With `--waiting`: the longest row of liars in the leaders' order. There is at least one such.
     #[arg(long, requires = "waiting", default_value_t = Self::default().liars_in_a_row)]
     pub liars_in_a_row: usize,
@@ -59,13 +68,13 @@ pub struct Attack {
 
 impl Default for Attack {
     fn default() -> Self {
-        Self { validators: 31, liars_in_a_row: 2, lies: Vec::new() }
+        Self { validators: None, liars_in_a_row: 2, lies: Vec::new() }
     }
 }
 
 impl Attack {
     pub fn check(&self) -> Result<()> {
-        let liars = self.liars();
+        let liars = liars_among(self.validators.unwrap_or(VALIDATORS));
         ensure!(liars > 0, "it takes 4 validators for one to lie");
         ensure!((1..=liars).contains(&self.liars_in_a_row), "a row has 1 to {liars} liars");
         Ok(())
@@ -73,13 +82,16 @@ impl Attack {
 
     pub fn plan(&self, seed: u64) -> Plan {
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        let lies = self.lies_of(seed, &mut dice);
+        let fewest = if lies.contains(&Bury) { VALIDATORS_FOR_BURY } else { VALIDATORS };
+        let validators = self.validators.unwrap_or(fewest);
         let mut plan = Plan {
             seed,
-            validators: self.validators,
+            validators,
             has_follower: false,
             twins: [].into(),
             liars: [].into(),
-            lies: self.lies_of(seed, &mut dice),
+            lies,
             flood_rate: FLOOD_RATE,
             rules: Rules::default(),
             snapshot_interval: 32,
@@ -87,18 +99,14 @@ impl Attack {
             latency: LATENCY,
             workload: Workload { accounts: 300, rides: 10, hot_debits: 4, reads: 1, stunts: 1 },
             // Every validator leads once in this time, even if each liar uses all of its turn.
-            storm: Duration::from_secs(self.validators as u64),
+            storm: Duration::from_secs(validators as u64),
             episodes: Vec::new(),
             wait_max: Some(WAIT_MAX),
         };
         let leaders = Leaders::new(&network_of(&plan));
-        let turns = self.lying_turns(&mut dice);
+        let turns = self.lying_turns(validators, &mut dice);
         plan.liars = turns.into_iter().map(|turn| leaders.of(turn).index()).collect();
         plan
-    }
-
-    fn liars(&self) -> usize {
-        self.validators.saturating_sub(1) / 3
     }
 
     fn lies_of(&self, seed: u64, dice: &mut ChaCha8Rng) -> Vec<Lie> {
@@ -116,18 +124,22 @@ impl Attack {
     }
 
     /// The views of one round of leaders in which a liar leads.
-    fn lying_turns(&self, dice: &mut ChaCha8Rng) -> Vec<u64> {
+    fn lying_turns(&self, validators: usize, dice: &mut ChaCha8Rng) -> Vec<u64> {
         // The row of liars before each honest leader.
-        let mut rows = vec![0; self.validators - self.liars()];
+        let mut rows = vec![0; validators - liars_among(validators)];
         let places: Vec<_> = (0..rows.len()).collect();
         rows[*places.choose(dice).expect("most are honest")] = self.liars_in_a_row;
-        for _ in self.liars_in_a_row..self.liars() {
+        for _ in self.liars_in_a_row..liars_among(validators) {
             let short = rows.iter_mut().filter(|row| **row < self.liars_in_a_row);
             *short.choose(dice).expect("there are more rows than liars") += 1;
         }
         let lies = rows.into_iter().flat_map(|row| std::iter::repeat_n(true, row).chain([false]));
         (0..).zip(lies).filter_map(|(turn, lies)| lies.then_some(turn)).collect()
     }
+}
+
+fn liars_among(validators: usize) -> usize {
+    validators.saturating_sub(1) / 3
 }
 
 /// When blocks were committed and funded transfers were certified.
@@ -230,7 +242,7 @@ mod tests {
     #[test]
     fn f_validators_lie_and_their_longest_row_is_the_one_asked_for() {
         for (seed, liars_in_a_row) in (0..20).zip((1..=10).cycle()) {
-            let plan = Attack { liars_in_a_row, ..Attack::default() }.plan(seed);
+            let plan = Attack { validators: Some(31), liars_in_a_row, lies: Vec::new() }.plan(seed);
             let leaders = Leaders::new(&network_of(&plan));
             let honest: Vec<_> = (0..62).map(|view| plan.is_honest(leaders.of(view))).collect();
             let longest = honest.split(|&is_honest| is_honest).map(<[_]>::len).max();
