@@ -145,3 +145,14 @@ What went wrong, and what found it.
     batches does that. With 2 s blocks, so that it gathers for longer, 3 of 22 stops panicked without the fix and 0 of 16 with it. With
     500 ms blocks none of 11 did. A unit test shows it every time.
   - It panicked if it could not write its own log of votes, which happened in 5 of 5 starts on a disk that was still full.
+- **Leaders named batches that voters had dropped.** This is why `a_stalling_leader_costs_distant_honest_ones_no_turn` held only for some
+  seeds (it failed in 10 of 144). A node judges a batch only if it arrived before the block's time, so nodes judged at different blocks, and a hot
+  sender's batch could be spoiled on some and payable on others. Those that spoiled it went on reporting it, and dropped it three blocks
+  later. At 130 to 260 ms each way a fetch does not fit in a view, so the view failed, or the next leader lacked its parent. A spoiled batch is
+  now not reported, and is kept as long as any other. The test is unchanged but for running eight seeds. It passes on seeds 0 to 299, and
+  fails on eight of eight if eight views may be hurried.
+- **The test `blocks_do_not_stay_empty_when_reports_reach_their_leaders_late` was wrong,** and failed in 5 of 48 seeds. Its delays let a message
+  overtake an earlier one by up to 250 ms, which a connection cannot do. A validator's later reports name only what is new, so, by reading, one that comes
+  first replaces the fallback report with almost nothing. We first blamed the node for sending the fallback a block too late, but always sending it still
+  failed 5 of 300, and was not kept. With the same delays kept in order, the node passes seeds 0 to 199. That form fails in only 3 of 24 seeds with
+  no fallback at all, so the test now also delays every message by the full 250 ms. That passed 100 seeds of 100, and fails without the fallback.

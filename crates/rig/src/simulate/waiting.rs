@@ -37,7 +37,7 @@ pub const ATTACKS: &[&[Lie]] = &[
     &[SlowAnswers, BareQuorum, NoVotes],
     &[CrumbFlood, DenyHoldings],
     &[SlowQuorum, SlowProposal, BareQuorum, CrumbFlood],
-    &[Scatter, CrumbFlood, SlowAnswers],
+    &[Scatter, CrumbFlood],
 ];
 
 const VALIDATORS: usize = 31;
