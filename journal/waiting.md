@@ -33,6 +33,8 @@ Most real orders have a longer row, so this is a test of everything but the row.
 
 `slow-quorum,slow-answers,bare-quorum` gave one node gaps of 5.1 and 5.6 s, in 17 runs. That node had not yet fetched a notarized block when its child was
 finalized. It then fetches the block as history, giving each peer 0.8 s, and each liar that it asks says "nothing" just inside that.
+Giving each peer 80 ms while the node is current brought the worst gap of 17 runs down to 3.7 s. That has not been tried on real nodes under load,
+where a node that is a few large blocks behind would ask several peers for each.
 
 The same lies gave waits of 4.7 and 4.8 s. By reading, validators that must fetch a liar's block enter the next view late and miss its leader's
 100 ms for reports, so an honest leader between two rows of liars orders little.
