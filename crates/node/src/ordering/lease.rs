@@ -44,8 +44,9 @@ impl Lease {
         Self { host, peers, term, answers: Arc::new(Mutex::new(answers)) }
     }
 
-    /// The lowest height that a quorum had not gone beyond when last asked. Some honest validator
-    /// has committed it. `None` if this node is out of touch with a quorum.
+    /// The lowest height that a quorum had not gone beyond when last asked. A liar can raise it only
+    /// while some honest validator's answer does not count. `None` if this node is out of touch with
+    /// a quorum.
     pub fn quorum_height(&self) -> Option<Height> {
         self.answers.lock().quorum_height(self.host.clock())
     }
