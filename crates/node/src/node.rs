@@ -182,7 +182,7 @@ impl Node {
 
     /// An answer from this height or later is fresh for a read that began before the call.
     pub async fn fresh_height(&self) -> Option<Height> {
-        Some(self.certified_bound().await?.minus(self.network.rules().k))
+        self.ordering.freshness.height().await.filter(|_| !self.is_halted())
     }
 
     /// No block above this had a certificate before the call. It takes a round trip to a quorum.

@@ -62,6 +62,11 @@ impl Freshness {
         vouched.is_open.then_some(vouched.height)
     }
 
+    /// A height whose state, or any later one, is fresh for a read that began before this call.
+    pub async fn height(&self) -> Option<Height> {
+        Some(self.bound().await?.minus(self.network.rules().k))
+    }
+
     /// No block above this had a certificate before the call. `None` if no quorum answers in time.
     pub async fn bound(&self) -> Option<Height> {
         let round = self.rounds.lock().next.get_or_insert_with(|| self.schedule()).clone();
@@ -185,6 +190,16 @@ mod tests {
         ] {
             Testbed::run(4, 3, async |bed| {
                 assert_eq!(among(&bed, ME, says).bound().await, expected.map(Height), "{case}");
+            });
+        }
+    }
+
+    #[test]
+    fn the_fresh_height_is_k_below_the_bound() {
+        for (k, bound, expected) in [(3, 50, 47), (0, 50, 50), (3, 1, 0)] {
+            Testbed::run(4, k, async |bed| {
+                let height = among(&bed, ME, [Some((bound, 0)); 4]).height().await;
+                assert_eq!(height, Some(Height(expected)), "k = {k}, bound {bound}");
             });
         }
     }

@@ -166,6 +166,14 @@ mod tests {
         book.write(Vec::new(), &Covered::of(&[(2, 2)])).unwrap();
         let second = StatementQuery { height: Some(Height(2)), ..Default::default() };
         assert_eq!(all_pages(&book, second), [(2, 0), (2, 1)]);
+        for newest_first in [false, true] {
+            let whole = StatementQuery { newest_first, ..Default::default() };
+            let read = |floor| book.read(AccountId(2), whole, Extent { floor, ..ALL }).unwrap();
+            let page = read(Height(2)).unwrap();
+            let heights: Vec<_> = page.lines.iter().map(|line| line.position.height.0).collect();
+            assert_eq!((page.first_height.0, page.last_height.0, heights), (2, 2, vec![2, 2]));
+            assert_eq!(read(Height(1)).err(), Some(Hole::Filling(Height(1)..=Height(1))));
+        }
         let beyond = StatementQuery { height: Some(Height(9)), ..Default::default() };
         assert_eq!(all_pages(&book, beyond), []);
     }
