@@ -33,6 +33,12 @@ impl BlockTimes {
         expires_at.clamp(self.committed, self.next)
     }
 
+    /// Whether the clock is more than the longest lifetime past the committed block. Then either
+    /// the clock is so fast that every transfer is refused, or no block has ordered any for that long.
+    pub fn is_clock_far_ahead(&self, rules: &Rules) -> bool {
+        self.next.since(self.committed) > rules.lifetime_max()
+    }
+
     pub fn check_margin(&self, expires_at: Timestamp) -> Result<(), Code> {
         if expires_at < self.expiry_min { Err(Code::ExpiryTooNear) } else { Ok(()) }
     }
@@ -52,6 +58,15 @@ mod tests {
                 let is_expired = expires_at < times.judging_time(expires_at);
                 assert_eq!(is_expired, expires_at < COMMITTED, "{expires_at} at {now}");
             }
+        }
+    }
+
+    #[test]
+    fn a_clock_is_far_ahead_once_it_is_a_whole_lifetime_past_the_committed_block() {
+        let rules = Rules::default();
+        for (now, expected) in [(0, false), (15_000, false), (70_000, false), (70_001, true)] {
+            let times = BlockTimes::new(&rules, COMMITTED, Timestamp(now));
+            assert_eq!(times.is_clock_far_ahead(&rules), expected, "at {now}");
         }
     }
 

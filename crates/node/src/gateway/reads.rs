@@ -110,7 +110,9 @@ impl Gateway {
         if let Err(Code::NotReady) = self.open_tip() {
             return Err(self.come_back(Code::NotReady));
         }
-        self.executed_tip().await?;
+        if self.block_times(&*self.executed_tip().await?).is_clock_far_ahead(self.rules()) {
+            return Err(self.come_back(Code::NotReady));
+        }
         Ok(self.status())
     }
 

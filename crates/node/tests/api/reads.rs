@@ -85,6 +85,11 @@ fn a_receipt_names_the_opened_account_and_is_proved_long_after() {
 }
 
 #[test]
+fn a_node_is_not_ready_before_its_first_block() {
+    serve(async |served| assert!(served.gateway.status().ordered_height.0 > 0));
+}
+
+#[test]
 fn a_transfer_never_sent_is_unknown_whatever_its_expiry() {
     serve(async |served| {
         let path = format!("/v1/transfers/1/{}", terms(1, 2, 5).id);
