@@ -19,9 +19,6 @@ pub const UNASKED_BURST_BYTES: usize = 16 << 20;
 /// The least that a message is charged as, since a short one costs a wake-up too.
 pub const MESSAGE_COST_BYTES: usize = 4 << 10;
 
-/// What checking one vote by itself is charged as. It takes about a millisecond.
-pub const VOTE_CHECK_COST_BYTES: usize = 64 << 10;
-
 /// A response this short names a height. Behind bulk data, it would make a busy link look cut.
 pub const URGENT_RESPONSE_BYTES_MAX: usize = 32;
 

@@ -40,8 +40,11 @@ pub const BATCHES_A_BUDGET_MIN: u32 = 16;
 pub const CHECK_TOGETHER_TRANSFERS: usize = 1024;
 
 /// What all the validators' gateways together may have unordered. Each has an equal part as its
-/// window, which among 100 is about what a link of 1 Gbit/s can send to all in a block's time.
-pub const LANE_WINDOWS_TRANSFERS: u64 = 600_000;
+/// window, which among 100 is nearly what a link of 1 Gbit/s can send to all in a block's time.
+pub const LANE_WINDOWS_TRANSFERS: u64 = 480_000;
+
+/// While another gateway's batches wait, a node judges at most a lane's share in this many blocks.
+pub const LANE_JUDGED_IN_BLOCKS: u64 = 32;
 
 /// A short batch is charged to its lane as more transfers than it holds: at least so many, for its
 /// message, and enough that a lane's share has room for at most so many batches.
@@ -75,7 +78,7 @@ pub const PROPOSALS_A_LEADER: usize = 2;
 /// How long the parts of a proposal get to arrive unasked.
 pub const PROPOSAL_GRACE: Duration = Duration::from_millis(40);
 
-/// How long a voter tries to get them before it gives up on the view.
+/// How long a voter tries to get its outline before it gives up on the view.
 pub const PROPOSAL_WAIT: Duration = Duration::from_millis(500);
 
 /// How long one peer has to supply something before a second is asked too.
@@ -90,5 +93,5 @@ pub const FETCH_BYTES: usize = 1 << 20;
 pub const FETCH_BATCHES_MAX: usize = 512;
 pub const FETCH_HEADERS_MAX: u16 = 128;
 
-/// Requests under way for one block.
+/// Requests under way for one block of history. Those for a proposal are all made at once.
 pub const FETCHES_A_BLOCK: usize = 6;

@@ -99,8 +99,9 @@ impl Committer {
         let ordering = self.ordering.clone();
         ordering.fits_own_chain(&lineage).await.then_some(()).ok_or(Missing)?;
         let top = lineage[0].0.height;
+        let below = ordering.need_below(top);
         let blocks = (0..lineage.len()).rev().map(|place| {
-            let need = if place == 0 { Need::Proposal { leader: None } } else { Need::History };
+            let need = if place == 0 { Need::Proposal { leader: None } } else { below };
             (place, lineage[place].0.hash(), need)
         });
         let mut blocks = stream::iter(blocks.collect::<Vec<_>>())

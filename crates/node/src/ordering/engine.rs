@@ -82,7 +82,7 @@ impl Ordering {
         let repairs = channel(&self.peers, Channel::Repairs, repairs);
         let certificates = channel(&self.peers, Channel::Certificates, certificates);
         let votes = self.peers.take_inbox(Channel::Votes);
-        let votes = suspects.screen(&self.host, &self.network, &self.peers, votes);
+        let votes = suspects.screen(&self.host, &self.network, self.spread.view(), votes);
         let votes = channel(&self.peers, Channel::Votes, votes);
         let (storage, sent) = (context.child("last_vote"), votes.0.last_sent.clone());
         self.host.spawn("last_vote", last_vote::keep(storage, self.host.clone(), sent));

@@ -16,6 +16,18 @@ pub struct Missing;
 pub type Lineage = Vec<(Header, Option<Finalization>)>;
 
 impl Ordering {
+    /// How urgently the ancestors of the committed block at `top` are needed. A node that lacks
+    /// only the last few is not catching up: its clients wait for them, and with the patience for
+    /// history each liar that it asked could add most of a second to that wait.
+    pub(super) fn need_below(&self, top: Height) -> Need {
+        let ordered = self.execution.read(|chain| Some(chain.ordered()?.height));
+        let lacking = ordered.map(|ordered| top.above(ordered) as usize);
+        match lacking {
+            Some(1..=limits::CATCH_UP_BLOCKS_AHEAD) => Need::Proposal { leader: None },
+            _ => Need::History,
+        }
+    }
+
     /// Some ancestors of a committed block, from its parent down.
     ///
     /// A block commits with its descendant, so after a crash it may be on a quorum's disks with
@@ -32,7 +44,11 @@ impl Ordering {
         {
             return Ok(committed);
         }
-        let parent = self.spread.outline(child.parent, Need::History).await.ok_or(Missing)?;
+        let parent = self
+            .spread
+            .outline(child.parent, self.need_below(child.height))
+            .await
+            .ok_or(Missing)?;
         Ok(vec![(parent.header, None)])
     }
 
@@ -49,7 +65,8 @@ impl Ordering {
             self.host.compute(Priority::Intake, move || proven(&network, top, hash, headers)).await
         };
         let request = || Request::Headers { top, count: limits::FETCH_HEADERS_MAX };
-        self.peers.fetch(self.peers.shuffled(), request, limits::HISTORY_PATIENCE, accept).await
+        let patience = self.need_below(top.next()).patience();
+        self.peers.fetch(self.peers.shuffled(), request, patience, accept).await
     }
 }
 

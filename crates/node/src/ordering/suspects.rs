@@ -7,7 +7,11 @@
 //! A suspect's sound votes still count, a millisecond late. It may be an honest validator that once
 //! had a damaged disk, and a quorum may need it.
 
-use std::{collections::BTreeSet, future::ready, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::ready,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -18,8 +22,8 @@ use tollway_protocol::Network;
 
 use super::fence::Evidence;
 use crate::{
-    Host, Priority, limits,
-    peers::{Inbox, PeerId, Peers},
+    Host, Priority, Watch, limits,
+    peers::{Inbox, PeerId},
 };
 
 #[derive(Clone, Default)]
@@ -32,22 +36,17 @@ impl Suspects {
     }
 
     /// `votes`, without the wrongly signed ones of suspects. No other vote waits for a check.
-    pub fn screen(self, host: &Host, network: &Arc<Network>, peers: &Peers, votes: Inbox) -> Inbox {
+    pub fn screen(
+        self,
+        host: &Host,
+        network: &Arc<Network>,
+        view: Watch<u64>,
+        votes: Inbox,
+    ) -> Inbox {
         let length = network.validators().len() * limits::VOTES_QUEUED_A_PEER;
-        let (to_check, mut unchecked) = mpsc::channel::<(PeerId, Bytes)>(length);
+        let (to_check, unchecked) = mpsc::channel(length);
         let (checked, mut sound) = mpsc::channel(length);
-        let (checker, network, peers) = (host.clone(), network.clone(), peers.clone());
-        host.spawn("check_votes", async move {
-            while let Some((peer, bytes)) = unchecked.recv().await {
-                if !peers.charge(peer, limits::VOTE_CHECK_COST_BYTES) {
-                    continue;
-                }
-                match is_genuine(&checker, &network, bytes.clone()).await {
-                    true => drop(checked.try_send((peer, bytes))),
-                    false => peers.block(peer, "a wrongly signed vote"),
-                }
-            }
-        });
+        host.spawn("check_votes", check(host.clone(), network.clone(), view, unchecked, checked));
         let trusted = votes.filter(move |vote| {
             let is_suspect = self.0.lock().contains(&vote.0);
             if is_suspect {
@@ -59,11 +58,31 @@ impl Suspects {
     }
 }
 
-async fn is_genuine(host: &Host, network: &Arc<Network>, vote: Bytes) -> bool {
-    let (network, mut rng) = (network.clone(), ChaCha20Rng::seed_from_u64(host.random()));
-    let check =
-        move || Evidence::leading_vote(vote).is_some_and(|v| v.is_genuine(&network, &mut rng));
-    host.compute(Priority::Intake, check).await
+/// Checks only a suspect's first vote of each kind in each view near this node's own. So a suspect
+/// can cause no more checks than an honest validator would.
+async fn check(
+    host: Host,
+    network: Arc<Network>,
+    view: Watch<u64>,
+    mut unchecked: mpsc::Receiver<(PeerId, Bytes)>,
+    checked: mpsc::Sender<(PeerId, Bytes)>,
+) {
+    let mut sound = BTreeMap::<(u64, PeerId, _), Option<Bytes>>::new();
+    while let Some((peer, bytes)) = unchecked.recv().await {
+        let Some(vote) = Evidence::leading_vote(bytes.clone()) else { continue };
+        let (view, key) = (view.get(), (vote.view, peer, vote.kind));
+        let is_near = |other: u64| other.abs_diff(view) <= limits::PROPOSAL_VIEWS_AWAY_MAX;
+        if is_near(vote.view) && !sound.contains_key(&key) {
+            let (network, mut rng) = (network.clone(), ChaCha20Rng::seed_from_u64(host.random()));
+            let is_genuine = move || vote.is_genuine(&network, &mut rng);
+            let is_genuine = host.compute(Priority::Intake, is_genuine).await;
+            sound.retain(|&(other, ..), _| is_near(other));
+            sound.insert(key, is_genuine.then(|| bytes.clone()));
+        }
+        if sound.get(&key).is_some_and(|sound| sound.as_ref() == Some(&bytes)) {
+            let _ = checked.try_send((peer, bytes));
+        }
+    }
 }
 
 #[cfg(test)]
@@ -86,9 +105,10 @@ mod tests {
             };
             let suspects = Suspects::default();
             [1, 2].map(PeerId).into_iter().for_each(|peer| suspects.add(peer));
-            let votes = stream::iter([vote(1, 4), vote(2, 5), vote(3, 5)]).chain(stream::pending());
-            let peers = bed.peers(|_, _| ready(None));
-            let screened = suspects.screen(&bed.host, &bed.network, &peers, votes.boxed());
+            let far = (PeerId(2), Vote::Notarize(bed.notarize(2, 50)).encode());
+            let sent = [vote(1, 4), vote(1, 5), vote(2, 5), vote(2, 4), far, vote(3, 5)];
+            let votes = stream::iter(sent).chain(stream::pending());
+            let screened = suspects.screen(&bed.host, &bed.network, Watch::new(5), votes.boxed());
             let heard = screened.take_until(bed.host.sleep(Duration::from_secs(1)));
             assert_eq!(heard.collect::<Vec<_>>().await, [vote(3, 5), vote(2, 5)]);
         });

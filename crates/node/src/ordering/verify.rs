@@ -4,7 +4,7 @@
 //! base and a time in the future are waited for. Where waiting does not help, or the fault may be
 //! this node's own, as with a root that differs, it abstains.
 
-use std::{sync::Arc, time::SystemTime};
+use std::sync::Arc;
 
 use rayon::prelude::*;
 use tollway_ledger::{Reserve, Summary};
@@ -55,7 +55,9 @@ impl Ordering {
         let (rules, need) = (*self.network.rules(), Need::Proposal { leader });
         self.execution.read(Chain::is_current).then_some(()).ok_or(Objection::Stale)?;
         let started = self.host.clock();
-        let outline = self.persist(started, || self.spread.outline(hash, need)).await?;
+        let outline = self.retry(|| self.spread.outline(hash, need));
+        let outline = self.host.timeout(limits::PROPOSAL_WAIT, outline).await;
+        let outline = outline.ok_or(Objection::Withheld)?;
         check_outline(&rules, view, &self.adopt(parent).await.block, &outline)?;
         let header = outline.header.clone();
         self.metrics.stages.observe("proposal_arrives", self.host.now().since(header.time));
@@ -64,7 +66,8 @@ impl Ordering {
             return Err(Objection::Early);
         }
 
-        let block = self.persist(started, || self.spread.assemble(outline.clone(), need)).await?;
+        // For as long as the view lasts: liars can make an honest leader's batches slow to get.
+        let block = self.retry(|| self.spread.assemble(outline.clone(), need)).await;
         self.metrics.stages.observe("assemble", self.host.since(started));
 
         let started = self.host.clock();
@@ -129,23 +132,16 @@ impl Ordering {
         Ok(admission.summary)
     }
 
-    /// Tries to get part of a proposal that came at `started`. An honest leader names only what a
-    /// quorum holds, so waiting long would mostly be waiting for a liar.
-    async fn persist<T, Attempt: Future<Output = Option<T>>>(
+    async fn retry<T, Attempt: Future<Output = Option<T>>>(
         &self,
-        started: SystemTime,
         attempt: impl Fn() -> Attempt,
-    ) -> Result<T, Objection> {
-        let found = async {
-            loop {
-                if let Some(found) = attempt().await {
-                    return found;
-                }
-                self.host.sleep(limits::FETCH_RETRY).await;
+    ) -> T {
+        loop {
+            if let Some(found) = attempt().await {
+                return found;
             }
-        };
-        let left = limits::PROPOSAL_WAIT.saturating_sub(self.host.since(started));
-        self.host.timeout(left, found).await.ok_or(Objection::Withheld)
+            self.host.sleep(limits::FETCH_RETRY).await;
+        }
     }
 }
 

@@ -193,8 +193,8 @@ where
     B: Blocker<PublicKey = ed25519::PublicKey>,
 {
     fn send(&self, to: To, channel: Channel, bytes: Bytes) {
+        // The transport would panic.
         if bytes.len() > limits::MESSAGE_BYTES_MAX {
-            tracing::error!(?channel, bytes = bytes.len(), "dropped a message too long to send");
             return;
         }
         let key = |peer: PeerId| self.directory.keys[peer.index()].clone();

@@ -1,8 +1,12 @@
 //! What nodes ask one another, and the answers. Nothing in an answer is believed unchecked.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tollway_protocol::{Finality, Finalization, Hash, Header, Height, Outline};
+
+use crate::limits::FETCH_BATCHES_MAX;
 
 /// A request or its response, with the number that pairs them.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -40,13 +44,27 @@ pub enum Request {
     },
 }
 
+impl Request {
+    /// Whether it asks for blocks or state. Such an answer is not charged to its sender, since this
+    /// node asks only for what it lacks. Other questions are put to every peer, again and again.
+    pub(super) fn is_for_bulk(&self) -> bool {
+        matches!(
+            self,
+            Self::Outline(_)
+                | Self::Batches { .. }
+                | Self::Headers { .. }
+                | Self::Snapshot(SnapshotRequest::Chunk { .. })
+        )
+    }
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Response {
     /// The peer does not have it.
     Nothing,
     Outline(Outline),
     /// One for each that was wanted, and empty for each that the peer lacks.
-    Batches(Vec<Bytes>),
+    Batches(#[borsh(deserialize_with = "few_parts")] Vec<Bytes>),
     Headers(Vec<(Header, Option<Finalization>)>),
     Testimony(Testimony),
     Vouched(Height),
@@ -78,5 +96,15 @@ pub struct Testimony {
     /// The highest finalization that it knows.
     pub tip: Option<Finalization>,
     /// Votes and certificates, in the encoding of the engine's journal.
+    #[borsh(deserialize_with = "few_parts")]
     pub exhibits: Vec<Bytes>,
+}
+
+/// A million empty parts would take far more memory and time to decode than to send.
+fn few_parts(reader: &mut impl io::Read) -> io::Result<Vec<Bytes>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > FETCH_BATCHES_MAX {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    (0..count).map(|_| Bytes::deserialize_reader(reader)).collect()
 }

@@ -44,7 +44,7 @@ struct Shared {
     last_heard_ms: Arc<[AtomicU64]>,
     /// When each peer last kept a fetch waiting.
     stalled_at: Mutex<Vec<Option<Timestamp>>>,
-    asked: Mutex<HashMap<(PeerId, u64), oneshot::Sender<Response>>>,
+    asked: Mutex<HashMap<(PeerId, u64), oneshot::Sender<Bytes>>>,
     sent: Counter,
 }
 
@@ -133,6 +133,10 @@ impl Peers {
 
     pub fn send(&self, to: To, channel: Channel, bytes: impl Into<Bytes>) {
         let bytes = bytes.into();
+        if bytes.len() > channel.message_bytes_max() {
+            tracing::error!(?channel, bytes = bytes.len(), "dropped a message too long to send");
+            return;
+        }
         let copies = match &to {
             To::All => self.0.last_heard_ms.len() - 1,
             To::One(_) => 1,
@@ -159,8 +163,11 @@ impl Peers {
         let (answer, response) = oneshot::channel();
         self.0.asked.lock().insert((peer, number), answer);
         let _forget = Asked { peers: self, key: (peer, number) };
+        let is_free = request.is_for_bulk();
         self.send(To::One(peer), Channel::Requests, encode(&Numbered { number, body: request }));
-        self.0.host.timeout(limit, response).await?.ok()
+        let bytes = self.0.host.timeout(limit, response).await?.ok()?;
+        (is_free || self.charge(peer, bytes.len())).then_some(())?;
+        Some(decode(&bytes).unwrap_or(Response::Nothing))
     }
 
     /// Asks node after node until `accept` takes an answer, or all have been asked. `request` is
@@ -208,11 +215,11 @@ impl Peers {
     async fn take_responses(self) {
         let mut inbox = self.take_inbox(Channel::Responses);
         while let Some((peer, bytes)) = inbox.next().await {
-            let asked = bytes.split_first_chunk().and_then(|(number, body)| {
-                Some((self.0.asked.lock().remove(&(peer, u64::from_le_bytes(*number)))?, body))
+            let asker = bytes.first_chunk().and_then(|number| {
+                self.0.asked.lock().remove(&(peer, u64::from_le_bytes(*number)))
             });
-            match asked {
-                Some((asker, body)) => drop(asker.send(decode(body).unwrap_or(Response::Nothing))),
+            match asker {
+                Some(asker) => drop(asker.send(bytes.slice(size_of::<u64>()..))),
                 None => drop(self.charge(peer, bytes.len())),
             }
         }
@@ -239,6 +246,23 @@ mod tests {
 
     use super::*;
     use crate::testbed::Testbed;
+
+    #[test]
+    fn long_answers_to_routine_questions_are_charged_and_countless_parts_are_not_decoded() {
+        Testbed::run(100, 3, async |testbed| {
+            let long = Response::Chunk(vec![0; limits::MESSAGE_BYTES_MAX - 64].into());
+            let parts = Response::Batches(vec![Bytes::new(); limits::FETCH_BATCHES_MAX + 1]);
+            let peers = testbed.peers(move |peer, _| {
+                ready(Some(if peer == PeerId(1) { long.clone() } else { parts.clone() }))
+            });
+            let ask = |peer| peers.ask(PeerId(peer), Request::Committed, limits::FETCH_TIMEOUT);
+            for _ in 0..limits::UNASKED_BURST_BYTES / limits::MESSAGE_BYTES_MAX {
+                assert!(ask(1).await.is_some());
+            }
+            assert!(ask(1).await.is_none());
+            assert!(matches!(ask(2).await, Some(Response::Nothing)));
+        });
+    }
 
     #[test]
     fn peers_that_stall_hold_a_fetch_up_for_less_than_a_timeout_and_only_once() {

@@ -65,10 +65,23 @@ impl Server {
         let share = limits::SERVED_BYTES_A_SECOND / network.validators().len() as f64;
         let mut allowance = Allowance::new(share, limits::SERVED_BURST_BYTES);
         while let Some(Numbered { number, body }) = requests.recv().await {
+            let work = self.work_for(&body);
             let response = self.answer(peer, body).await.unwrap_or(Response::Nothing);
-            let bytes = peers.respond(peer, number, response).max(limits::REQUEST_COST_BYTES);
+            let bytes = peers.respond(peer, number, response).max(work);
             host.sleep(allowance.spend(bytes, host.clock())).await;
         }
+    }
+
+    /// What a request is charged as, however short its answer: what it makes this node read.
+    fn work_for(&self, request: &Request) -> usize {
+        let reading = match request {
+            Request::Headers { count, .. } => {
+                usize::from(limits::FETCH_HEADERS_MAX.min(*count)) * limits::REQUEST_COST_BYTES / 2
+            }
+            Request::Batches { block, .. } => self.ordering.store.contents_bytes(*block),
+            _ => 0,
+        };
+        reading.max(limits::REQUEST_COST_BYTES)
     }
 
     async fn answer(&self, peer: PeerId, request: Request) -> Option<Response> {

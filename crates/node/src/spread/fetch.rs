@@ -31,7 +31,14 @@ impl Need {
         }
     }
 
-    fn patience(self) -> Duration {
+    fn requests_at_once(self) -> usize {
+        match self {
+            Self::Proposal { .. } => usize::MAX,
+            Self::History => limits::FETCHES_A_BLOCK,
+        }
+    }
+
+    pub fn patience(self) -> Duration {
         match self {
             Self::Proposal { .. } => limits::PROPOSAL_PATIENCE,
             Self::History => limits::HISTORY_PATIENCE,
@@ -99,7 +106,7 @@ impl Spread {
         let missing: Vec<_> = (0..batches.len()).filter(|&n| batches[n].is_none()).collect();
         let fetches = stream::iter(requests(&outline, missing.into_iter()))
             .map(async |wanted| self.fetch_batches(&outline.header, wanted, need).await.ok_or(()))
-            .buffer_unordered(limits::FETCHES_A_BLOCK);
+            .buffer_unordered(need.requests_at_once());
         let fetched: Vec<Vec<(u32, Arc<Batch>)>> = select! {
             _ = self.pool.until(|pool| take_from(pool, &mut batches)) => Vec::new(),
             fetched = fetches.try_collect::<Vec<_>>() => fetched.ok()?,

@@ -84,7 +84,7 @@ impl Spread {
                 self.shun(lane, "a malformed batch");
                 continue;
             };
-            if self.pool.read(|pool| pool.was_ordered(batch.name())) {
+            if !self.pool.read(|pool| pool.is_new(lane, batch.name())) {
                 self.peers.charge(lane, batch.bytes().len());
             } else if let Some(known) = self.pool.read(|pool| pool.get(batch.name()).cloned()) {
                 copies.push((lane, known));

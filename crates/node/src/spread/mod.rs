@@ -156,6 +156,11 @@ impl Spread {
         }
     }
 
+    /// The view that ordering is in.
+    pub fn view(&self) -> Watch<u64> {
+        self.view.clone()
+    }
+
     /// Notes that ordering has reached `view`.
     pub fn enter(&self, view: u64) {
         if view > self.view.get() {

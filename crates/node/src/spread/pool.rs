@@ -22,6 +22,8 @@ pub struct LaneLimits {
     /// A node takes a batch only while its lane's [`Load::cost`] is below this.
     pub share: u64,
     batch_cost_min: u64,
+    /// How many validators may lie.
+    liars: u64,
 }
 
 impl LaneLimits {
@@ -30,7 +32,7 @@ impl LaneLimits {
         let share = 2 * (window + BATCH_TRANSFERS_MAX as u64);
         let batch_cost_min = (share / limits::LANE_BATCHES_MAX)
             .clamp(limits::BATCH_COST_TRANSFERS_MIN, BATCH_TRANSFERS_MAX as u64);
-        Self { window, share, batch_cost_min }
+        Self { window, share, batch_cost_min, liars: (validators as u64 - 1) / 3 }
     }
 
     /// How much of its lane's share a batch of this many transfers takes.
@@ -46,8 +48,8 @@ pub struct Pooled {
     pub checked_below: u32,
 }
 
-/// One arrival of a batch. A copy has a slot of its own, so that a lane which relays another's
-/// batch gains no say in what becomes of it.
+/// One arrival of a batch. Each lane that sends it has a slot of its own, so that a lane which
+/// relays another's batch gains no say in what becomes of it.
 struct Slot {
     pooled: Pooled,
     lane: PeerId,
@@ -96,6 +98,8 @@ pub struct Pool {
     numbers: BTreeSet<(Hash, u64)>,
     arrivals: u64,
     lanes: HashMap<PeerId, Load>,
+    /// The transfers judged in each lane that its allowance has yet to make up for.
+    judged: HashMap<PeerId, u64>,
     commits: u64,
     /// The batches of the latest committed blocks, which may yet arrive from a slow gateway.
     ordered: VecDeque<HashSet<Hash>>,
@@ -119,6 +123,7 @@ impl Pool {
             numbers: BTreeSet::new(),
             arrivals: 0,
             lanes: HashMap::default(),
+            judged: HashMap::default(),
             commits: 0,
             ordered: VecDeque::new(),
             fetched: BTreeMap::new(),
@@ -126,14 +131,20 @@ impl Pool {
         }
     }
 
-    pub fn was_ordered(&self, name: Hash) -> bool {
+    fn was_ordered(&self, name: Hash) -> bool {
         self.ordered.iter().any(|names| names.contains(&name))
+    }
+
+    /// Whether the lane has any reason to send the batch: it is neither ordered nor waiting there.
+    pub fn is_new(&self, lane: PeerId, name: Hash) -> bool {
+        let mut slots = self.numbers_of(name).map(|number| &self.slots[&number]);
+        !self.was_ordered(name) && !slots.any(|slot| slot.lane == lane && !slot.is_spoiled)
     }
 
     /// A batch that is spoiled and is sent again waits again: its senders may have been paid since.
     pub fn insert(&mut self, lane: PeerId, pooled: Pooled, now: Timestamp) {
         let (name, length) = (pooled.batch.name(), pooled.batch.transfers().len());
-        if self.was_ordered(name) {
+        if !self.is_new(lane, name) {
             return;
         }
         let (load, cost) = (self.lanes.entry(lane).or_default(), self.limits.cost(length));
@@ -194,21 +205,19 @@ impl Pool {
         self.slots.values().find(|slot| !slot.is_spoiled).is_some_and(|slot| slot.arrived_at < time)
     }
 
-    /// The waiting batches that arrived before `time`, to be judged now: of each lane, those judged
-    /// longest ago, until they cost that lane's `allowance`.
-    pub fn take_to_judge(
-        &mut self,
-        time: Timestamp,
-        allowance: impl Fn(PeerId) -> u64,
-    ) -> Vec<(PeerId, Arc<Batch>)> {
+    /// The waiting batches that arrived before `time`, to be judged now: all of lane `own`, and of
+    /// each other lane those judged longest ago, as far as its allowance for judging goes.
+    pub fn take_to_judge(&mut self, time: Timestamp, own: PeerId) -> Vec<(PeerId, Arc<Batch>)> {
         let slots = self.slots.values_mut();
         let mut due: Vec<_> = slots.filter(|s| !s.is_spoiled && s.arrived_at < time).collect();
         due.sort_by_key(|slot| slot.judged_after);
-        let (mut taken, mut spent) = (Vec::new(), HashMap::<PeerId, u64>::default());
+        let allowance = self.limits.share / limits::LANE_JUDGED_IN_BLOCKS;
+        self.judged.values_mut().for_each(|cost| *cost = cost.saturating_sub(allowance));
+        let mut taken = Vec::new();
         for slot in due {
-            let spent = spent.entry(slot.lane).or_default();
-            if *spent < allowance(slot.lane) {
-                *spent += slot.cost;
+            let judged = self.judged.entry(slot.lane).or_default();
+            if slot.lane == own || *judged < allowance {
+                *judged += limits::BATCH_COST_TRANSFERS_MIN.max(slot.length() as u64);
                 slot.judged_after = self.commits;
                 taken.push((slot.lane, slot.pooled.batch.clone()));
             }
@@ -282,7 +291,8 @@ impl Pool {
         self.commits += 1;
         let is_old = |slot: &Slot| self.commits - slot.arrived_after > limits::POOL_AGE_BLOCKS;
         let old = self.slots.iter().take_while(|(_, slot)| is_old(slot)).map(|(&number, _)| number);
-        let named = block.batches().iter().flat_map(|batch| self.numbers_of(batch.name()));
+        let names: HashSet<Hash> = block.batches().iter().map(|batch| batch.name()).collect();
+        let named = names.into_iter().flat_map(|name| self.numbers_of(name));
         for number in old.chain(named).collect::<BTreeSet<_>>() {
             self.remove(number);
         }
@@ -313,7 +323,7 @@ impl Pool {
         let mut names = HashSet::default();
         queue.retain(|(.., slot)| names.insert(slot.pooled.batch.name()));
 
-        let fit = |queue: &[(u64, u64, &Slot)]| {
+        let fit = |queue: &[(u64, u64, &Slot)], room| {
             let mut transfers = 0;
             let fitting = queue.iter().take(entries).take_while(|(.., slot)| {
                 let is_first = transfers == 0;
@@ -322,13 +332,15 @@ impl Pool {
             });
             fitting.count()
         };
-        let count = fit(&queue);
+        let count = fit(&queue, room);
         let (fitting, rest) = queue.split_at_mut(count);
         fitting.sort_unstable_by_key(|&(_, number, _)| number);
         let list = |queue: &[(u64, u64, &Slot)]| {
             queue.iter().map(|(.., slot)| (slot.lane, slot.pooled.clone())).collect()
         };
-        Candidates { room, fitting: list(fitting), spare: list(&rest[..fit(rest)]) }
+        // A lane's turn can be a whole batch, and all the liars' can be junk that is not yet spoiled.
+        let spare = fit(rest, room + self.limits.liars * BATCH_TRANSFERS_MAX as u64);
+        Candidates { room, fitting: list(fitting), spare: list(&rest[..spare]) }
     }
 }
 
@@ -382,6 +394,7 @@ mod tests {
         let (Samples { block, .. }, mut pool) = (Samples::new(), pool());
         let pooled = Pooled { batch: block.batches()[0].clone(), checked_below: 0 };
         pool.insert(PeerId(1), pooled.clone(), Timestamp(0));
+        pool.insert(PeerId(1), pooled.clone(), Timestamp(0));
         pool.insert(PeerId(2), pooled, Timestamp(1));
         assert!(pool.since(0).map(|(lane, _)| lane.0).eq([1, 2]));
         assert_eq!(pool.select(100, 100, |_| true).fitting.len(), 1);
@@ -391,21 +404,36 @@ mod tests {
 
     #[test]
     fn a_lane_of_hoarded_batches_is_judged_a_little_after_each_commit_and_all_of_it_in_turn() {
-        let (samples, mut pool) = (Samples::new(), pool());
-        let mut signed = samples.transfers()[0];
+        let (mut signed, mut pool) = (Samples::new().transfers()[0], pool());
         for lane in [1, 1, 1, 2] {
             signed.transfer.amount.0 += 1;
-            let pooled = Pooled { batch: Batch::new(&[signed]).into(), checked_below: 0 };
-            pool.insert(PeerId(lane), pooled, Timestamp(0));
+            let batch = Batch::new(&[signed; BATCH_TRANSFERS_MAX]).into();
+            pool.insert(PeerId(lane), Pooled { batch, checked_below: 0 }, Timestamp(0));
         }
-        let mut judged = HashSet::default();
-        for _ in 0..3 {
-            pool.commit(&samples.block);
-            let taken = pool.take_to_judge(Timestamp(1), |_| 1);
-            assert_eq!(taken.len(), 2);
-            judged.extend(taken.iter().map(|(_, batch)| batch.name()));
+        let mut hoarded = Vec::new();
+        for _ in 0..limits::LANE_JUDGED_IN_BLOCKS {
+            pool.commits += 1;
+            let (own, others): (Vec<_>, Vec<_>) =
+                pool.take_to_judge(Timestamp(1), PeerId(2)).into_iter().partition(|it| it.0.0 == 2);
+            assert_eq!(own.len(), 1);
+            hoarded.extend(others.iter().map(|(_, batch)| batch.name()));
         }
-        assert_eq!(judged.len(), 4);
+        assert!(hoarded.len() <= 1 + pool.limits.share as usize / BATCH_TRANSFERS_MAX);
+        assert_eq!(hoarded[..3].iter().collect::<HashSet<_>>().len(), 3);
+    }
+
+    #[test]
+    fn a_full_batch_of_junk_in_every_lying_lane_does_not_hide_younger_batches_from_a_leader() {
+        let (mut signed, mut pool) = (Samples::new().transfers()[0], pool());
+        let junk = (0..33).flat_map(|lane| [(lane, BATCH_TRANSFERS_MAX); 3]);
+        for (lane, length) in junk.chain([(50, 5), (50, 5), (51, 5)]) {
+            signed.transfer.amount.0 += 1;
+            let batch = Batch::new(&vec![signed; length]).into();
+            pool.insert(PeerId(lane), Pooled { batch, checked_below: 0 }, Timestamp(0));
+        }
+        let Candidates { fitting, spare, .. } = pool.select(4000, 8192, |_| true);
+        assert_eq!(fitting.iter().chain(&spare).filter(|(lane, _)| lane.0 >= 50).count(), 3);
+        assert!(spare.len() < 3 + 2 * 33);
     }
 
     #[test]

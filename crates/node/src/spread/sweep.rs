@@ -17,7 +17,7 @@ use tollway_ledger::Reserve;
 use tollway_protocol::{Batch, Code, Hash, Height, SignedTransfer, Timestamp};
 
 use super::Spread;
-use crate::{Priority, Tip, limits};
+use crate::{Priority, Tip};
 
 struct Spoiled {
     name: Hash,
@@ -29,8 +29,6 @@ impl Spread {
     /// Sends the gateway its transfers that were refused. If it misses any, it takes them for lost.
     pub(super) async fn sweep(self, gateway: mpsc::Sender<Vec<SignedTransfer>>) {
         let (tips, interval) = (self.execution.tip(), self.network.rules().block_interval());
-        let part = self.lane_limits.share / limits::POOL_AGE_BLOCKS;
-        let allowance = |lane| if lane == self.peers.me() { u64::MAX } else { part };
         let mut swept = Height::GENESIS;
         loop {
             let is_new = |tip: &Arc<Tip>| {
@@ -39,7 +37,7 @@ impl Spread {
             let tip = tips.find(|tip| tip.clone().filter(is_new)).await;
             swept = tip.ordered.height;
             let passed_over =
-                self.pool.update(|pool| pool.take_to_judge(tip.ordered.time, allowance));
+                self.pool.update(|pool| pool.take_to_judge(tip.ordered.time, self.peers.me()));
             let (own, others): (Vec<_>, Vec<_>) =
                 passed_over.into_iter().partition(|(lane, _)| *lane == self.peers.me());
             // The gateway's own go first, since clients' transfers wait in them.

@@ -310,6 +310,13 @@ impl Store {
         Some(self.log.batches(block, Some(entries)).await?.1)
     }
 
+    /// How much must be read from the disk to find any of the block's batches.
+    pub fn contents_bytes(&self, hash: Hash) -> usize {
+        let state = self.log.state.lock();
+        let on_disk = state.index.block(hash).filter(|_| !state.recent.contains(hash));
+        on_disk.map_or(0, |stored| stored.contents.length as usize)
+    }
+
     fn block_in_memory(&self, hash: Hash) -> Option<Arc<Block>> {
         self.log.state.lock().block_in_memory(hash)
     }

@@ -38,6 +38,7 @@ pub const ATTACKS: &[&[Lie]] = &[
     &[CrumbFlood, DenyHoldings],
     &[SlowQuorum, SlowProposal, BareQuorum, CrumbFlood],
     &[Scatter, CrumbFlood],
+    &[SlowQuorum, SlowAnswers, BareQuorum],
 ];
 
 const VALIDATORS: usize = 31;
