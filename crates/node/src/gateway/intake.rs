@@ -103,7 +103,9 @@ impl Gateway {
         // The tip is read last, so that a block that commits meanwhile is not taken for a lag.
         let quorum = self.node.quorum_height();
         let stored = self.node.store.history().map_or(Height::GENESIS, |kept| *kept.end());
-        let tip = self.node.tip.get().ok_or(Code::NotReady)?;
+        // Before the first block there is no block time to judge an expiry by.
+        let tip = self.node.tip.get().filter(|tip| tip.ordered.height > Height::GENESIS);
+        let tip = tip.ok_or(Code::NotReady)?;
         let (ordered, executed) = (tip.ordered.height, tip.executed.height());
         Lag { quorum, stored, ordered, executed }.check(self.rules().k)?;
         Ok(tip)
