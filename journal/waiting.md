@@ -29,12 +29,14 @@ Most real orders have a longer row, so this is a test of everything but the row.
 - That `bury` would work here as on real nodes. Its burst must queue while the victim checks something long, and a simulated check takes 1 ms
   whatever its size. So it runs with 49 validators, whose liars nearly fill a report without the burst.
 
-## Still open
+## What it found
 
 `slow-quorum,slow-answers,bare-quorum` gave one node gaps of 5.1 and 5.6 s, in 17 runs. That node had not yet fetched a notarized block when its child was
 finalized. It then fetches the block as history, giving each peer 0.8 s, and each liar that it asks says "nothing" just inside that.
-Giving each peer 80 ms while the node is current brought the worst gap of 17 runs down to 3.7 s. That has not been tried on real nodes under load,
-where a node that is a few large blocks behind would ask several peers for each.
+Giving each peer 80 ms while the node is current brought the worst gap of 17 runs down to 3.7 s. But a current node can be many large
+blocks behind, after a pause, and would ask several peers for each. So that patience is used only while it lacks four blocks or fewer.
+
+## Still open
 
 The same lies gave waits of 4.7 and 4.8 s. By reading, validators that must fetch a liar's block enter the next view late and miss its leader's
 100 ms for reports, so an honest leader between two rows of liars orders little.
