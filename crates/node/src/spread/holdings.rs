@@ -118,10 +118,14 @@ impl Reports {
         self.holders.get(&half_name(name)).copied().unwrap_or_default()
     }
 
-    /// The size of block that a quorum can execute, this node's `own` budget among them.
-    pub fn budget(&self, view: u64, own: u32, quorum: usize) -> u32 {
-        let budgets: Vec<u32> =
-            self.of_view(view).map(|report| report.budget).chain([own]).collect();
+    /// The size of block that a quorum of this node and the `others` can execute.
+    ///
+    /// One whose report is late is taken to have this node's `own` budget. Left out, it would make
+    /// the budget of the f liars, who may report none, the one that a quorum can meet.
+    pub fn budget(&self, view: u64, others: &[PeerId], own: u32, quorum: usize) -> u32 {
+        let reported = |peer| self.latest.get(peer).filter(|report| report.view == view);
+        let budgets = others.iter().map(|peer| reported(peer).map_or(own, |report| report.budget));
+        let budgets: Vec<u32> = budgets.chain([own]).collect();
         throttle::agreed(&budgets, quorum.min(budgets.len()))
     }
 
@@ -147,7 +151,7 @@ impl Spread {
         // On a slow network a view's reports come after its proposal, and blocks would stay empty.
         // So while batches are kept waiting, the next leader gets a report to fall back on.
         let long_ago = self.host.now().minus(self.network.rules().block_interval());
-        if self.pool.read(|pool| pool.is_waiting_since(long_ago)) {
+        if self.pool.read(|pool| pool.waiting_since(long_ago).next().is_some()) {
             self.report_to(self.leaders.of(view + 1), view, &mut Reported::default());
         }
         let (leader, mut reported) = (self.leaders.of(view), Reported::default());
@@ -255,7 +259,16 @@ mod tests {
             reports.add(PeerId(1), holdings(7, 50_000, &[]));
             reports.add(PeerId(2), holdings(7, 50_000, &[]));
             reports.add(PeerId(3), holdings(7, lie, &[]));
-            assert_eq!(reports.budget(7, 50_000, 3), 50_000);
+            assert_eq!(reports.budget(7, &[1, 2, 3].map(PeerId), 50_000, 3), 50_000);
         }
+    }
+
+    #[test]
+    fn a_late_report_does_not_let_a_liar_lower_the_budget_but_a_needed_slow_validator_does() {
+        let mut reports = Reports::default();
+        reports.add(PeerId(1), holdings(7, 40_000, &[]));
+        reports.add(PeerId(2), holdings(7, 10, &[]));
+        assert_eq!(reports.budget(7, &[1, 2, 3].map(PeerId), 50_000, 3), 40_000);
+        assert_eq!(reports.budget(7, &[1, 2].map(PeerId), 50_000, 3), 10);
     }
 }

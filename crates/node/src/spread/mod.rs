@@ -178,30 +178,32 @@ impl Spread {
                 chain.lineage(parent).filter(|held| Some(held.block.height()) > ordered);
             unordered.flat_map(|held| held.block.batches()).map(|batch| batch.name()).collect()
         });
-        let (own, quorum) = (self.execution.budget(), self.network.quorum());
-        let room =
-            |budget: u32| u64::from(budget.min(rules.block_transfers_max).unbounded_shr(halvings));
-        let select = |reports: &Reports| {
-            let is_eligible = |name| !named.contains(&name) && reports.holders(name) + 1 >= quorum;
-            let room = room(reports.budget(view, own, quorum));
-            self.pool.read(|pool| pool.select(room, rules.block_batches_max as usize, is_eligible))
-        };
+        let quorum = self.network.quorum();
+        let is_held = |reports: &Reports, name| reports.holders(name) + 1 >= quorum;
+        let others = self.peers.validators().filter(|&peer| peer != self.peers.me());
+        let awake: Vec<_> = others.filter(|&peer| !self.peers.is_silent(peer)).collect();
         let started = self.host.clock();
-        let hear = async |validators| {
-            let heard = self.reports.until(|reports| reports.reporters(view) + 1 >= validators);
+        let hear = async |others| {
+            let heard = self.reports.until(|reports| reports.reporters(view) >= others);
             let wait = limits::HOLDINGS_WAIT.saturating_sub(self.host.since(started));
             self.host.timeout(wait, heard).await;
         };
 
-        hear(quorum).await;
-        let selected = self.reports.read(select);
-        let lengths = selected.fitting.iter().map(|(_, pooled)| pooled.batch.transfers().len());
-        if 2 * lengths.sum::<usize>() as u64 >= self.pool.read(Pool::waiting).min(room(own)) {
-            return selected;
-        }
+        hear(quorum - 1).await;
         // The first quorum to report may take in f liars, who say that they hold nothing.
-        hear(self.peers.validators().filter(|&peer| !self.peers.is_silent(peer)).count()).await;
-        self.reports.read(select)
+        let reported_by = self.host.now().minus(limits::HOLDINGS_LEAD);
+        let due: Vec<_> = self.pool.read(|pool| pool.waiting_since(reported_by).collect());
+        if !self.reports.read(|reports| due.iter().all(|&name| is_held(reports, name))) {
+            hear(awake.len()).await;
+        }
+
+        let own = self.execution.budget();
+        self.reports.read(|reports| {
+            let budget = reports.budget(view, &awake, own, quorum).min(rules.block_transfers_max);
+            let room = budget.unbounded_shr(halvings).into();
+            let is_eligible = |name| !named.contains(&name) && is_held(reports, name);
+            self.pool.read(|pool| pool.select(room, rules.block_batches_max as usize, is_eligible))
+        })
     }
 
     /// Sends out a block that this node proposes.

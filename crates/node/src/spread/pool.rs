@@ -200,9 +200,10 @@ impl Pool {
         recent.filter(|slot| slot.lane == lane).map(|slot| slot.length() as u64).sum()
     }
 
-    /// Whether a batch that arrived before `time` still waits.
-    pub fn is_waiting_since(&self, time: Timestamp) -> bool {
-        self.slots.values().find(|slot| !slot.is_spoiled).is_some_and(|slot| slot.arrived_at < time)
+    /// The waiting batches that arrived before `time`.
+    pub fn waiting_since(&self, time: Timestamp) -> impl Iterator<Item = Hash> {
+        let early = self.slots.values().take_while(move |slot| slot.arrived_at < time);
+        early.filter(|slot| !slot.is_spoiled).map(|slot| slot.pooled.batch.name())
     }
 
     /// The waiting batches that arrived before `time`, to be judged now: all of lane `own`, and of
