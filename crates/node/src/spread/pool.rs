@@ -387,7 +387,8 @@ mod tests {
             assert_eq!((offered(&pool), pool.lane(PeerId(2)).cost), (0, pool.limits.cost(2)));
             pool.commit(&samples.block);
         }
-        assert_eq!((pool.lane(PeerId(2)).in_window(), pool.waiting()), (0, 0));
+        let costs = [1, 2].map(|lane| pool.lane(PeerId(lane))).map(|it| it.cost + it.spoiled_cost);
+        assert_eq!((costs, pool.waiting(), pool.slots.len()), ([0, 0], 0, 0));
     }
 
     #[test]
