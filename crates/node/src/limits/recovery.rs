@@ -32,7 +32,8 @@ pub const OFFERS_TIMEOUT: Duration = Duration::from_secs(1);
 /// How much longer the last f of them have.
 pub const OFFERS_GRACE: Duration = Duration::from_millis(100);
 
-/// Snapshots tried in one attempt, so that false offers cost a bounded time.
+/// Offers of a snapshot, or of one gap's blocks, that are tried in one attempt, so that false offers
+/// cost a bounded time.
 pub const OFFERS_TRIED: usize = 3;
 
 /// Chunks of a snapshot being read or fetched at once, in all and from one peer.

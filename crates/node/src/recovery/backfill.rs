@@ -55,16 +55,21 @@ impl Backfill {
         }
     }
 
-    /// The runs of blocks that peers say they keep.
-    async fn survey(&self, from: Height) -> Vec<Run> {
-        let peers = &self.ordering.peers;
+    /// The runs of blocks that each peer says it keeps. Only a few are tried, so both peers and
+    /// runs are in random order: a true offer is then tried sooner or later.
+    async fn survey(&self, from: Height) -> Vec<Vec<Run>> {
+        let Ordering { host, peers, .. } = &self.ordering;
         let ask = |peer| peers.ask(peer, Request::Kept { from }, limits::OFFERS_TIMEOUT);
         let mut offers = Vec::new();
         for response in join_all(peers.shuffled().into_iter().map(ask)).await {
             let Some(Response::Kept(runs)) = response else { continue };
             let runs = runs.into_iter().take(limits::KEPT_RUNS_MAX);
-            offers.extend(runs.map(|(first, last)| first..=last));
+            let mut runs: Vec<_> = runs.map(|(first, last)| first..=last).collect();
+            runs.sort_by_cached_key(|_| host.random());
+            offers.push(runs);
         }
+        // `shuffled` puts slow peers last, and one of those may be the only one with the blocks.
+        offers.sort_by_cached_key(|_| host.random());
         offers
     }
 
@@ -110,20 +115,28 @@ impl Backfill {
     }
 }
 
-/// The runs to try, each until its first failure: what peers offer of the gaps, oldest first, and
-/// then the gaps themselves, since this node's own disk may have a block whose header was lost.
+/// The runs to try, each until its first failure. The gaps take turns, so that one which nobody
+/// can fill does not hold up the others.
+fn plan(gaps: &[Run], offers: Vec<Vec<Run>>) -> Vec<Run> {
+    let tries: Vec<_> = gaps.iter().map(|gap| tries(gap, &offers)).collect();
+    let turn = |turn| tries.iter().filter_map(move |runs| runs.get(turn).cloned());
+    (0..=limits::OFFERS_TRIED).flat_map(turn).collect()
+}
+
+/// One offered part of `gap` from each of the first few peers that have any, oldest first. Then
+/// the gap itself, since this node's own disk may have a block whose header was lost.
 ///
-/// Offers are not merged, so a false one costs one failure and cannot hide a true one.
-fn plan(gaps: &[Run], offers: Vec<Run>) -> Vec<Run> {
-    let overlap = |gap: &Run, offer: &Run| {
+/// Offers are not merged, or a false one would spoil a true one.
+fn tries(gap: &Run, offers: &[Vec<Run>]) -> Vec<Run> {
+    let overlap = |offer: &Run| {
         let run = *gap.start().max(offer.start())..=*gap.end().min(offer.end());
         (!run.is_empty()).then_some(run)
     };
-    let parts = offers.iter().flat_map(|offer| gaps.iter().filter_map(|gap| overlap(gap, offer)));
-    let mut runs: Vec<Run> = parts.collect();
+    let parts = offers.iter().filter_map(|runs| runs.iter().find_map(overlap));
+    let mut runs: Vec<Run> = parts.take(limits::OFFERS_TRIED).collect();
     runs.sort_by_key(|run| (*run.start(), *run.end()));
     runs.dedup();
-    runs.extend_from_slice(gaps);
+    runs.push(gap.clone());
     runs
 }
 
@@ -131,21 +144,41 @@ fn plan(gaps: &[Run], offers: Vec<Run>) -> Vec<Run> {
 mod tests {
     use super::*;
 
+    type Runs<'a> = &'a [(u64, u64)];
+
+    fn runs(runs: Runs) -> Vec<Run> {
+        runs.iter().map(|&(first, last)| Height(first)..=Height(last)).collect()
+    }
+
     #[test]
-    fn what_peers_offer_of_the_gaps_is_tried_oldest_first_and_then_the_gaps_themselves() {
-        type Runs<'a> = &'a [(u64, u64)];
-        let runs =
-            |runs: Runs| runs.iter().map(|&(a, b)| Height(a)..=Height(b)).collect::<Vec<_>>();
-        let cases: [(Runs, Runs, Runs); 5] = [
-            (&[(10, 20)], &[], &[]),
-            (&[(10, 20)], &[(1, 9), (21, 30), (18, 12)], &[]),
-            (&[(10, 20)], &[(17, 30), (1, 12), (17, 31)], &[(10, 12), (17, 20)]),
-            (&[(10, 20)], &[(15, 30), (0, u64::MAX)], &[(10, 20), (15, 20)]),
-            (&[(3, 4), (10, 20)], &[(4, 11)], &[(4, 4), (10, 11)]),
+    fn gaps_take_turns_and_each_is_tried_where_peers_offer_it_and_then_whole() {
+        // The gaps, each peer's offers, and the plan.
+        let cases: [(Runs, &[Runs], Runs); 7] = [
+            (&[(10, 20)], &[], &[(10, 20)]),
+            (&[(10, 20)], &[&[(1, 9), (21, 30), (18, 12)]], &[(10, 20)]),
+            (&[(10, 20)], &[&[(17, 30)], &[(1, 12)], &[(17, 31)]], &[(10, 12), (17, 20), (10, 20)]),
+            (&[(10, 20)], &[&[(15, 30)], &[(0, u64::MAX)]], &[(10, 20), (15, 20), (10, 20)]),
+            (&[(3, 4), (10, 20)], &[&[(4, 11)]], &[(4, 4), (10, 11), (3, 4), (10, 20)]),
+            (&[(10, 20)], &[&[(1, 2), (14, 14), (12, 12)]], &[(14, 14), (10, 20)]),
+            (
+                &[(1, 9), (20, 30)],
+                &[&[(4, 4)], &[(3, 3)], &[(2, 2)], &[(1, 1), (25, 40)]],
+                &[(2, 2), (25, 30), (3, 3), (20, 30), (4, 4), (1, 9)],
+            ),
         ];
-        for (gaps, offers, offered) in cases {
-            let expected = [runs(offered), runs(gaps)].concat();
-            assert_eq!(plan(&runs(gaps), runs(offers)), expected, "{offers:?}");
+        for (gaps, offers, expected) in cases {
+            let planned = plan(&runs(gaps), offers.iter().copied().map(runs).collect());
+            assert_eq!(planned, runs(expected), "{offers:?}");
         }
+    }
+
+    #[test]
+    fn false_offers_in_an_old_gap_cost_a_newer_one_a_bounded_number_of_fetches() {
+        let heights: Vec<_> = (1..=33 * limits::KEPT_RUNS_MAX as u64).map(|h| (h, h)).collect();
+        let mut offers: Vec<_> = heights.chunks(limits::KEPT_RUNS_MAX).map(runs).collect();
+        offers.push(runs(&[(2050, 3000)]));
+        let planned = plan(&runs(&[(1, 1000), (2000, 2100)]), offers);
+        assert_eq!(planned.iter().position(|run| *run == (Height(2050)..=Height(2100))), Some(1));
+        assert_eq!(planned.len(), limits::OFFERS_TRIED + 3);
     }
 }
