@@ -38,4 +38,15 @@ statement and block 60 are 503, and then the statement has its five lines.
 - Nothing reads old blocks to find damage, so two followers could lose the same block unnoticed.
 - Blocks are asked of peers in random order, though the survey said who has them. With 100 validators that have all pruned, filling
   from one follower will be slow. It was not measured.
-- Each false offer costs one failed fetch. Where the bottom of a gap is gone already, many of them could delay the rest until it is pruned too.
+  Asking the offering peer first was dropped: a liar could offer everything and then answer each request just in time.
+- A round still grows with the number of gaps, and a liar that really has an old gap's blocks can split it by serving only some.
+
+## Corrected after review
+
+**False offers.** Every offer was tried, oldest first. With 33 liars offering 16 runs each inside a gap that nobody can fill,
+528 failed fetches came before a newer gap. Now the gaps take turns, with three offers each from random peers, and one comes
+before it. The price: if one honest peer among those 33 has part of a gap, it is picked about once in 11 rounds.
+
+**Stale statements.** Reaching the height at which the node last caught up was too weak: a follower that was cut off
+said "no more lines" for ever. Losing touch now counts as being away, and statements may trail by at most 30 s of blocks.
+That figure is a guess, six times the lag seen at a third of the peak. A follower that trails by more refuses open-ended statements.

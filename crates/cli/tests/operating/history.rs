@@ -105,3 +105,29 @@ async fn a_followers_statements_add_up_to_the_balances_and_outlast_damage() {
     assert_eq!(refusal.unwrap_err().code(), Some(Code::NotFound));
     assert!(!network.data_path(0).join("statements").exists());
 }
+
+#[tokio::test]
+async fn a_follower_that_is_out_of_touch_gives_only_statements_that_end_within_what_it_has() {
+    let root = tempdir().unwrap();
+    let mut network = running_network(root.path(), "--followers 1").await;
+    let client = traffic::client(network.folder(), [FOLLOWER]);
+    let (follower, account) = (&client.nodes()[0], AccountId(1));
+    let last = traffic::send(network.folder(), &client, 60).await.keys().last().unwrap().height;
+    let lines = statement(follower, account, last).await;
+    assert!(!lines.is_empty());
+
+    (0..4).for_each(|validator| network.kill(validator));
+    let is_cut_off =
+        async || (network.probe(FOLLOWER).count("tollway_in_touch").await.ok()? == 0).then_some(());
+    eventually("the follower is out of touch", is_cut_off).await;
+    let until = |until_height| StatementQuery { until_height, ..Default::default() };
+    let newest_first = StatementQuery { newest_first: true, ..Default::default() };
+    for query in [until(None), until(Some(last.plus(1_000_000))), newest_first] {
+        let refusal = follower.statement(account, query).await.err();
+        assert_eq!(refusal.and_then(|error| error.code()), Some(Code::NotReady), "{query:?}");
+    }
+    assert_eq!(follower.statement(account, until(Some(last))).await.unwrap().lines, lines);
+
+    (0..4).for_each(|validator| network.start(validator).unwrap());
+    assert_eq!(statement(follower, account, last).await, lines);
+}

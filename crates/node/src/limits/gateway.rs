@@ -161,6 +161,10 @@ pub const STATEMENT_BUFFER_BYTES: u64 = 128 << 20;
 
 pub const STATEMENT_CACHE_BYTES: u64 = 64 << 20;
 
+/// How far the statements may trail the chain, in blocks' worth of time, and still be given to
+/// their end. They trail by seconds under load, and should not be refused for that.
+pub const STATEMENT_LAG_MAX: Duration = Duration::from_secs(30);
+
 /// How often to look for a new block once the statements have caught up.
 pub const STATEMENT_PAUSE: Duration = Duration::from_millis(50);
 

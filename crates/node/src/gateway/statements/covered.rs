@@ -17,8 +17,9 @@ pub struct Covered(RangeSet<u64>);
 pub struct Extent {
     /// The lowest block that the node has to keep.
     pub floor: Height,
-    /// The height at which the node last caught up, or `None` while it is catching up. Statements
-    /// may trail the chain, but never leave out the time that the node was away.
+    /// The lowest block at which a statement may say that no lines follow, or `None` while the node
+    /// does not know where the chain ends. Statements may trail the chain by a bounded time, but
+    /// never leave out the time that the node was away.
     pub reach: Option<Height>,
 }
 

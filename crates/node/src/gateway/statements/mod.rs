@@ -12,6 +12,7 @@ use std::{
     convert::Infallible,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -29,20 +30,20 @@ use self::{
 use super::{Gateway, Rejection, feed::ExecutedBlock};
 use crate::{
     Watch,
-    limits::{STATEMENT_PAUSE, STATEMENT_REBUILD_PAUSE},
+    limits::{STATEMENT_LAG_MAX, STATEMENT_PAUSE, STATEMENT_REBUILD_PAUSE},
 };
 
 #[derive(Clone)]
 pub struct Statements {
     /// `None` while it is being opened, and once a read has found it damaged.
     book: Watch<Option<Arc<Book>>>,
-    /// See [`Extent::reach`].
-    reach: Watch<Option<Height>>,
+    /// The node's height when it last came to be current, or `None` while it is not.
+    caught_up_at: Watch<Option<Height>>,
 }
 
 impl Statements {
     pub fn start(gateway: Gateway, folder: PathBuf) -> Self {
-        let statements = Self { book: Watch::default(), reach: Watch::default() };
+        let statements = Self { book: Watch::default(), caught_up_at: Watch::default() };
         let (host, keeper) = (gateway.node.host.clone(), statements.clone());
         let help = "The highest block in the account statements";
         let height = host.metric("statements_height", help, Gauge::default());
@@ -51,7 +52,7 @@ impl Statements {
                 let Err(error) = keeper.keep(&gateway, &folder, &height).await;
                 tracing::warn!(error = format!("{error:#}"), "writing the statements afresh");
                 keeper.book.set(None);
-                keeper.reach.set(None);
+                keeper.caught_up_at.set(None);
                 // Reads in flight let go of the old book meanwhile.
                 host.sleep(STATEMENT_REBUILD_PAUSE).await;
                 if let Err(error) = tokio::fs::remove_dir_all(&folder).await {
@@ -70,7 +71,8 @@ impl Statements {
     ) -> Result<Statement, Rejection> {
         let not_ready = || gateway.come_back(Code::NotReady);
         let book = self.book.get().ok_or_else(not_ready)?;
-        let reach = self.reach.get().filter(|_| gateway.tip().is_ok());
+        let interval = gateway.rules().block_interval();
+        let reach = reach(self.caught_up_at.get(), current_height(gateway), interval);
         let extent = Extent { floor: gateway.node.retention.floor(), reach };
         let read = spawn_blocking(move || book.read(account, query, extent)).await;
         match read.map_err(|_| not_ready())? {
@@ -103,7 +105,8 @@ impl Statements {
         while self.book.read(Option::is_some) {
             shown.set(covered.top().0 as i64);
             let executed = node.tip.get().map(|tip| tip.executed.height());
-            self.reach.update(|reach| *reach = executed.and(reach.or(executed)));
+            let current = current_height(gateway);
+            self.caught_up_at.update(|height| *height = current.and(height.or(current)));
             let next = executed.and_then(|top| tried.next(&node.store.runs(Height(1)), top));
             let Some(height) = next else {
                 tried = covered.clone();
@@ -119,6 +122,22 @@ impl Statements {
         }
         anyhow::bail!("a read found damage")
     }
+}
+
+/// The highest committed block, unless the node is halted, out of touch with a quorum or behind it.
+fn current_height(gateway: &Gateway) -> Option<Height> {
+    let is_current = !matches!(gateway.open_tip(), Err(Code::NotReady));
+    gateway.node.tip.get().filter(|_| is_current).map(|tip| tip.ordered.height)
+}
+
+/// See [`Extent::reach`].
+fn reach(
+    caught_up_at: Option<Height>,
+    current: Option<Height>,
+    block_interval: Duration,
+) -> Option<Height> {
+    let lag_max = STATEMENT_LAG_MAX.div_duration_f64(block_interval) as u64;
+    Some(caught_up_at?.max(current?.minus(lag_max)))
 }
 
 /// The state is looked for first, so that a block is not read again and again in vain.
@@ -150,4 +169,24 @@ fn lines(executed: &ExecutedBlock) -> Vec<(AccountId, StatementLine)> {
         lines.push((AccountId::FEE_COLLECTOR, line(end, Movement::Fees { amount: fees })));
     }
     lines
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn statements_must_cover_the_time_away_and_come_near_the_tip_of_a_current_node() {
+        for (caught_up_at, current, expected) in [
+            (Some(100), None, None),
+            (None, Some(100), None),
+            (Some(1), Some(5), Some(1)),
+            (Some(100), Some(160), Some(100)),
+            (Some(100), Some(1000), Some(940)),
+        ] {
+            let interval = Duration::from_millis(500);
+            let reach = reach(caught_up_at.map(Height), current.map(Height), interval);
+            assert_eq!(reach, expected.map(Height), "from {caught_up_at:?} to {current:?}");
+        }
+    }
 }
