@@ -63,6 +63,9 @@ With that bound the old gateway fails 8 of the simulation's seeds 0 to 12, and t
 
 ## Other uses of a clock
 
+Offering a transfer again went by the clock too. A node that was 4 s fast stopped 4 s early, and then counted the expiry
+against the sender. It now goes by the last committed block's time plus an interval.
+
 `expiry_too_far` also goes by the node's clock, and is retryable. `duplicate`, absences and the status of a transfer go by
 committed blocks. The clients and the command line use their clocks to choose an expiry, and the Rust client to switch from
 submitting to asking. None of them concludes `Expired` without f + 1 signed absences.

@@ -161,3 +161,18 @@ tests:
         exp_alerts:
           - exp_labels: { instance: ill, severity: page }
             exp_annotations: { summary: "The follower lacks blocks that it has to keep." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_ordered_height{instance="well"}', values: 0+120x20 }
+      - { series: 'tollway_ordered_height{instance="stalled"}', values: 0+120x5 600+0x14 }
+      - { series: 'tollway_ordered_height{instance="ill"}', values: 0+120x20 }
+      - { series: 'tollway_gateway_block_age_ms{instance="well"}', values: 200+0x12 9000+0x2 300 9000+0x3 }
+      - { series: 'tollway_gateway_block_age_ms{instance="stalled"}', values: 200+0x4 9000+0x15 }
+      - { series: 'tollway_gateway_block_age_ms{instance="ill"}', values: 200+0x5 3200+0x14 }
+    alert_rule_test:
+      - alertname: ClockAhead
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: ticket }
+            exp_annotations: { summary: "The node's clock is seconds ahead of the blocks that it commits." }

@@ -89,3 +89,12 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "The follower's statements are far behind." }
+
+      # The minimum leaves out blocks that were slow to commit.
+      - alert: ClockAhead
+        expr: >-
+          min_over_time(tollway_gateway_block_age_ms[5m]) > 2000
+          and changes(tollway_ordered_height[2m]) > 0
+        for: 3m
+        labels: { severity: ticket }
+        annotations: { summary: "The node's clock is seconds ahead of the blocks that it commits." }

@@ -24,6 +24,8 @@ impl Gateway {
                 commit = commits.recv() => {
                     let Some(commit) = commit else { return };
                     delivered = commit.block.height();
+                    let (now, time) = (self.node.host.now(), commit.block.header().time);
+                    self.metrics.block_age_ms.set(now.0 as i64 - time.0 as i64);
                     let reserve = reserve.clone().filter(|reserve| reserve.height() == delivered);
                     let committed_at = self.node.host.clock();
                     let deliver = move || gateway.deliver(commit, reserve.as_ref(), committed_at);
@@ -88,8 +90,8 @@ impl Gateway {
     }
 
     fn revive(&self, tip: &Tip) {
-        let (time, queued) = (self.block_times(tip).next, self.node.backlog().own);
-        let revived = self.pending.lock().revive(&tip.reserve, time, queued);
+        let (times, queued) = (self.block_times(tip), self.node.backlog().own);
+        let revived = self.pending.lock().revive(&tip.reserve, times, queued);
         if !revived.is_empty() {
             self.metrics.offered_again.inc_by(revived.len() as u64);
             self.node.offer(revived, Company::Doubtful);

@@ -14,17 +14,20 @@ pub struct BlockTimes {
     /// The latest committed block's. Only this shows that a transfer has expired.
     committed: Timestamp,
     /// The next block's, by this node's clock, which may be wrong.
-    pub next: Timestamp,
+    next: Timestamp,
+    /// The earliest that the next block's can be, whatever any clock says.
+    pub next_min: Timestamp,
     /// The earliest expiry that is accepted.
     expiry_min: Timestamp,
 }
 
 impl BlockTimes {
     pub fn new(rules: &Rules, committed: Timestamp, now: Timestamp) -> Self {
-        let next = now.max(committed.plus(rules.block_interval()));
+        let next_min = committed.plus(rules.block_interval());
+        let next = now.max(next_min);
         let margin = (rules.block_interval() * QUEUE_BLOCKS as u32)
             .min(rules.lifetime_max() / EXPIRY_MARGIN_DIVISOR_MIN);
-        Self { committed, next, expiry_min: next.plus(margin) }
+        Self { committed, next, next_min, expiry_min: next.plus(margin) }
     }
 
     /// The block time at which to apply the admission rule. At that time the rule says `Expired`

@@ -12,6 +12,7 @@ pub struct Metrics {
     pub offered_again: Counter,
     pub pending: Gauge,
     pub restrained: Gauge,
+    pub block_age_ms: Gauge,
     /// In the order of [`Code::ALL`].
     refused: Vec<Counter>,
 }
@@ -36,6 +37,10 @@ impl Metrics {
                 "Accepted transfers that the last block left waiting",
             ),
             restrained: gauge("gateway_restrained_senders", "Senders held back for unpaid waste"),
+            block_age_ms: gauge(
+                "gateway_block_age_ms",
+                "This node's clock less the last block's time, when that block committed here",
+            ),
             refused: Code::ALL.iter().map(by_code).collect(),
         }
     }

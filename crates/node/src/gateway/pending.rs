@@ -16,6 +16,7 @@ use tollway_protocol::{
 
 use super::{
     Caller, Source,
+    lifetime::BlockTimes,
     restraint::Restraints,
     senders::{Booking, Party, Senders},
     spoilers::Spoilers,
@@ -299,14 +300,16 @@ impl Pending {
         self.spoilers.blame_copies(&copied, self.height);
     }
 
-    /// The omitted and lost transfers that `reserve` admits at `time`, to be offered again.
+    /// The omitted and lost transfers that `reserve` admits for the next block, to be offered again.
     /// `queued` is how many transfers are still in this node's lane.
     pub fn revive(
         &mut self,
         reserve: &Reserve,
-        time: Timestamp,
+        times: BlockTimes,
         queued: u64,
     ) -> Vec<SignedTransfer> {
+        // By a fast clock a live transfer would be left to expire, and its sender blamed for that.
+        let time = times.next_min;
         let first_queued = self.offered.saturating_sub(queued);
         let (mut revived, mut parked) = (Vec::new(), 0);
         self.transfers.retain(|&(from, _), carried| {

@@ -12,6 +12,7 @@ use tollway_protocol::{
 
 use super::{
     Caller, Source,
+    lifetime::BlockTimes,
     pending::{Notice, Pending, Submitter},
     restraint::Restraints,
 };
@@ -41,6 +42,7 @@ struct Desk {
     pending: Pending,
     submitter: Arc<Submitter>,
     notices: mpsc::Receiver<Notice>,
+    clock_ahead_ms: u64,
 }
 
 /// Its worst-case debit is `debit`. Nothing here checks signatures.
@@ -130,7 +132,12 @@ impl Desk {
             accepted_at: SystemTime::UNIX_EPOCH,
             notices: sender,
         };
-        Self { pending: Pending::default(), submitter: Arc::new(submitter), notices }
+        Self {
+            pending: Pending::default(),
+            submitter: Arc::new(submitter),
+            notices,
+            clock_ahead_ms: 0,
+        }
     }
 
     fn accept(&mut self, chain: &Chain, signed: SignedTransfer, row: Row) -> Result<(), Code> {
@@ -149,7 +156,9 @@ impl Desk {
     }
 
     fn revive(&mut self, chain: &Chain, queued: u64) -> Vec<SignedTransfer> {
-        self.pending.revive(&chain.reserve(), chain.next_time(), queued)
+        let committed = Timestamp(chain.next_time().0 - BLOCK_MS);
+        let now = Timestamp(committed.0 + self.clock_ahead_ms);
+        self.pending.revive(&chain.reserve(), BlockTimes::new(&chain.rules, committed, now), queued)
     }
 
     /// How many empty blocks pass before anything is offered again.
@@ -281,6 +290,21 @@ fn a_lost_transfer_is_offered_again_ever_more_slowly_and_a_queued_one_is_given_t
     let (mut chain, mut desk) = (Chain::new(), Desk::new());
     desk.accept(&chain, payment(1, 10), 0).unwrap();
     assert_eq!(desk.blocks_until_revival(&mut chain, 1), Some(LOST_IN_QUEUE_AFTER_BLOCKS));
+}
+
+#[test]
+fn a_fast_clock_does_not_stop_a_live_transfer_from_being_offered_again() {
+    let (mut chain, mut desk) = (Chain::new(), Desk::new());
+    desk.clock_ahead_ms = 4000;
+    let mut signed = payment(1, 10);
+    signed.transfer.expires_at = Timestamp(5500);
+    desk.accept(&chain, signed, 0).unwrap();
+    (0..2).for_each(|_| drop(chain.run(&mut desk, &[], &[])));
+    chain.run(&mut desk, &[signed], &[0]);
+    assert_eq!(desk.revive(&chain, 0), [signed]);
+    assert_eq!(desk.blocks_until_revival(&mut chain, 0), Some(LOST_AFTER_BLOCKS));
+    assert_eq!(chain.run(&mut desk, &[signed], &[]), [0]);
+    assert_eq!(desk.pending.restrained_senders(), 0);
 }
 
 #[test]
