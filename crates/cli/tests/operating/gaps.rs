@@ -1,9 +1,9 @@
 //! A follower that was away for longer than validators keep blocks.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, time::Duration};
 
 use tempfile::tempdir;
-use tollway_client::{Error, Node};
+use tollway_client::{Answer, Error, Node};
 use tollway_node::process::Config;
 use tollway_protocol::{
     AccountId, Code, Height, Payee, Position, SignedTransfer, api::StatementQuery,
@@ -94,6 +94,20 @@ fn code<T>(answer: Result<T, Error>) -> Option<Code> {
     answer.err()?.code()
 }
 
+/// The codes with which `/v1/certificates` refuses the transfer. None if it is left pending.
+async fn look_up_refusals(node: &Node, signed: SignedTransfer, wait: Duration) -> Vec<Code> {
+    let mut attempt = match node.look_up(vec![signed], wait).await {
+        Ok(attempt) => attempt,
+        Err(error) => return error.code().into_iter().collect(),
+    };
+    let mut codes = Vec::new();
+    while let Some(answer) = attempt.next().await.unwrap() {
+        let Answer::Refused(refusals) = answer else { panic!("the node lacks the block") };
+        codes.extend(refusals.iter().map(|refusal| refusal.code));
+    }
+    codes
+}
+
 fn until(height: Height) -> StatementQuery {
     StatementQuery { until_height: Some(height), ..Default::default() }
 }
@@ -126,6 +140,9 @@ async fn a_follower_says_that_it_has_a_gap_until_another_follower_fills_it() {
             code(away.statement(ACCOUNT, newest_first).await),
         ];
         assert_eq!(refusals, [Some(Code::NotReady); 6]);
+        for wait in [Duration::ZERO, Duration::from_millis(300)] {
+            assert_eq!(look_up_refusals(away, signed, wait).await, [Code::NotReady], "{wait:?}");
+        }
         let gap = away.status().await.unwrap().gaps[0];
         assert!((gap.first_height..=gap.last_height).contains(&position.height), "{gap}");
         assert!(trial.missing_blocks().await > 0);

@@ -12,7 +12,7 @@ use tollway_protocol::{
     stream::{Event, Refusal, Row},
 };
 
-use super::{Gateway, Rejection, intake::check_length, pending::Notice};
+use super::{Gateway, Rejection, inquiry::Undecided, intake::check_length, pending::Notice};
 
 pub struct Events {
     gateway: Gateway,
@@ -23,6 +23,10 @@ pub struct Events {
     /// after each block.
     watched: Vec<(Row, SignedTransfer)>,
     watched_permit: Option<OwnedSemaphorePermit>,
+    /// The watched rows for which the last look needed a block that it could not read.
+    unreadable: Vec<Row>,
+    /// Silence about a row says "not ordered" in a look-up, and only "accepted" in a submission.
+    is_look_up: bool,
     /// The last block after which all of `watched` were looked for.
     looked: Option<Height>,
     deadline: SystemTime,
@@ -41,6 +45,7 @@ impl Gateway {
         self.tip()?;
         let (_, notices) = mpsc::channel(1);
         let mut events = Events::new(self.clone(), notices, wait);
+        events.is_look_up = true;
         events
             .watch((0..).zip(transfers).collect())
             .map_err(|_| self.come_back(Code::Overloaded))?;
@@ -68,6 +73,8 @@ impl Events {
             notices: Some(notices),
             watched: Vec::new(),
             watched_permit: None,
+            unreadable: Vec::new(),
+            is_look_up: false,
             looked: None,
         }
     }
@@ -97,6 +104,7 @@ impl Events {
         let Rejection { code, retry_after_ms, .. } = rejection;
         let refusal = |(row, _)| Refusal { row, code, retry_after_ms };
         let refusals = self.watched.drain(..).map(refusal).collect();
+        self.unreadable.clear();
         self.announce(Event::Refused(refusals));
         Ok(())
     }
@@ -126,12 +134,24 @@ impl Events {
                 _ = or_never(is_watching.then(|| delivered.until(|&top| Some(top) > looked))) => {
                     self.look().await;
                     if self.ready.is_empty() && left.is_zero() {
-                        return None;
+                        return self.end_wait();
                     }
                 },
-                _ = async { host.sleep(left).await } => return None,
+                _ = async { host.sleep(left).await } => return self.end_wait(),
             }
         }
+    }
+
+    /// Unreadable rows are refused no sooner, since a block is also unreadable for a moment after
+    /// each commit.
+    fn end_wait(&mut self) -> Option<Event> {
+        if !self.is_look_up || self.unreadable.is_empty() {
+            return None;
+        }
+        self.watched.clear();
+        let Rejection { code, retry_after_ms, .. } = self.gateway.come_back(Code::NotReady);
+        let refusal = |row| Refusal { row, code, retry_after_ms };
+        Some(Event::Refused(self.unreadable.drain(..).map(refusal).collect()))
     }
 
     fn take(&mut self, notice: Notice) {
@@ -150,9 +170,11 @@ impl Events {
 
     async fn look(&mut self) {
         let delivered = self.gateway.history.delivered().get();
-        let (events, undecided) = self.gateway.inquire(&self.watched).await;
+        let (events, Undecided { unordered, unreadable }) =
+            self.gateway.inquire(&self.watched).await;
         self.ready.extend(events);
-        (self.watched, self.looked) = (undecided, Some(delivered));
+        self.unreadable = unreadable.iter().map(|&(row, _)| row).collect();
+        (self.watched, self.looked) = ([unordered, unreadable].concat(), Some(delivered));
     }
 }
 

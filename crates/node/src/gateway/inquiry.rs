@@ -26,13 +26,23 @@ struct Findings {
     refused: Vec<Refusal>,
     certified: Vec<Event>,
     absent: Vec<Asked>,
-    undecided: Vec<Asked>,
+    undecided: Undecided,
+}
+
+#[derive(Default)]
+pub(super) struct Undecided {
+    /// In no committed block that this node knows of.
+    pub unordered: Vec<Asked>,
+    /// A committed block that this node cannot read yet holds them, or may.
+    pub unreadable: Vec<Asked>,
 }
 
 impl Gateway {
     /// The events for the rows that are decided, any refusals first, and the rows that are not.
-    pub(super) async fn inquire(&self, rows: &[Asked]) -> (Vec<Event>, Vec<Asked>) {
-        let Some(tip) = self.node.tip.get() else { return (Vec::new(), rows.to_vec()) };
+    pub(super) async fn inquire(&self, rows: &[Asked]) -> (Vec<Event>, Undecided) {
+        let Some(tip) = self.node.tip.get() else {
+            return (Vec::new(), Undecided { unordered: Vec::new(), unreadable: rows.to_vec() });
+        };
         let mut findings = Findings::default();
         let mut expired = Vec::new();
         for &asked @ (_, SignedTransfer { transfer, .. }) in rows {
@@ -42,7 +52,7 @@ impl Gateway {
             } else if let Some(ordered) = ordered.filter(|o| o.expires_at == transfer.expires_at) {
                 findings.lead(ordered.position, asked, false);
             } else {
-                findings.undecided.push(asked);
+                findings.undecided.unordered.push(asked);
             }
         }
         if !expired.is_empty() {
@@ -54,7 +64,7 @@ impl Gateway {
 
         if self.node.is_halted() {
             // They may be on the other chain, and that may be the one that is kept.
-            findings.undecided.append(&mut findings.absent);
+            findings.undecided.unordered.append(&mut findings.absent);
         }
         let Findings { refused, certified, absent, undecided, .. } = findings;
         let refused = (!refused.is_empty()).then_some(Event::Refused(refused));
@@ -70,7 +80,7 @@ impl Gateway {
                 Some(Search::Found(position)) => findings.lead(position, asked, true),
                 Some(Search::Absent) => findings.absent.push(asked),
                 Some(Search::Pruned) => findings.refuse(asked, Code::Pruned),
-                None => findings.undecided.push(asked),
+                None => findings.undecided.unreadable.push(asked),
             }
         }
     }
@@ -105,7 +115,7 @@ impl Gateway {
                 } else if is_last_hope {
                     findings.absent.push(asked);
                 } else {
-                    findings.undecided.push(asked);
+                    findings.undecided.unordered.push(asked);
                 }
             }
             if !rows.is_empty() {
@@ -113,7 +123,7 @@ impl Gateway {
                 findings.certified.push(Event::Certified { rows, inclusion });
             }
         }
-        findings.undecided.extend(leads.map(|lead| lead.asked));
+        findings.undecided.unreadable.extend(leads.map(|lead| lead.asked));
     }
 
     fn declare_absent(&self, mut absent: Vec<Asked>) -> Event {
