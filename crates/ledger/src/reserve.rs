@@ -87,9 +87,15 @@ impl Reserve {
         time: Timestamp,
         spent_earlier: Amount,
     ) -> Result<Amount, Code> {
-        let mut standing = self.standing(transfer);
+        let mut standing = self.standing(transfer, transfer.worst_case_debit(&self.rules));
         standing.reserved = standing.reserved.saturating_add(spent_earlier);
         self.decide(time, transfer, &standing)
+    }
+
+    /// Whether [`Self::judge`] refuses the transfer for a reason that is cheap to find.
+    pub fn plainly_refuses(&self, transfer: &Transfer, time: Timestamp) -> bool {
+        let standing = self.standing(transfer, transfer.debit_if_key_is_sound(&self.rules));
+        self.decide(time, transfer, &standing).is_err()
     }
 
     /// Judges each transfer as if those admitted before it were in the block. A proposer leaves out
@@ -123,10 +129,10 @@ impl Reserve {
     }
 
     /// What the chain up to the parent says about `transfer`.
-    fn standing(&self, transfer: &Transfer) -> Standing {
+    fn standing(&self, transfer: &Transfer, debit: Result<Amount, Code>) -> Standing {
         let balance = self.base.balance(transfer.from).unwrap_or_default();
         let committed = self.live.find_below(transfer.from, transfer.id, self.lowest_ancestor());
-        let mut standing = self.at_base(transfer, balance, committed);
+        let mut standing = self.at_base(debit, balance, committed);
         for ancestor in self.ancestors.iter() {
             standing.include(ancestor.shard(transfer.from), transfer, self.is_above_base(ancestor));
         }
@@ -138,8 +144,9 @@ impl Reserve {
         let senders: Vec<AccountId> = transfers.iter().map(|transfer| transfer.from).collect();
         let balances = self.base.each_balance(&senders).into_iter();
         let found = balances.zip(self.live.find_each(transfers, self.lowest_ancestor()));
-        let at_base =
-            |((balance, committed), &transfer)| self.at_base(transfer, balance, committed);
+        let at_base = |((balance, committed), transfer): (_, &&Transfer)| {
+            self.at_base(transfer.worst_case_debit(&self.rules), balance, committed)
+        };
         let mut standings: Vec<Standing> = found.zip(transfers).map(at_base).collect();
         for ancestor in self.ancestors.iter() {
             let is_above_base = self.is_above_base(ancestor);
@@ -152,12 +159,12 @@ impl Reserve {
 
     fn at_base(
         &self,
-        transfer: &Transfer,
+        debit: Result<Amount, Code>,
         balance: Amount,
         committed: Option<Ordered>,
     ) -> Standing {
         Standing {
-            debit: transfer.worst_case_debit(&self.rules),
+            debit,
             accounts: self.base.accounts(),
             balance,
             reserved: Amount::ZERO,

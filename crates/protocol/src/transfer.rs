@@ -54,9 +54,16 @@ impl Transfer {
     /// The most that the transfer can take from its sender, or why no block may ever hold it.
     pub fn worst_case_debit(&self, rules: &Rules) -> Result<Amount, Code> {
         match self.to {
+            Payee::New(key) if key.is_weak() => Err(Code::WeakKey),
+            _ => self.debit_if_key_is_sound(rules),
+        }
+    }
+
+    /// The same without checking a new account's key, which takes as long as a signature does.
+    pub fn debit_if_key_is_sound(&self, rules: &Rules) -> Result<Amount, Code> {
+        match self.to {
             Payee::Account(to) if to == self.from => return Err(Code::SelfTransfer),
             Payee::Account(_) if self.amount == Amount::ZERO => return Err(Code::ZeroAmount),
-            Payee::New(key) if key.is_weak() => return Err(Code::WeakKey),
             _ => {}
         }
         if self.fee_limit < self.fee(rules) {

@@ -126,6 +126,8 @@ impl Filling<'_> {
 
     fn claims(&self, batch: &Batch) -> Vec<Claim> {
         let claim = |transfer: &Transfer| {
+            // Junk is free, and a leader has no time to check the key of every opening in it.
+            (!self.reserve.plainly_refuses(transfer, self.time)).then_some(())?;
             let available = self.reserve.available(transfer.from)?;
             let debit = self.reserve.judge(transfer, self.time, Amount::ZERO).ok()?;
             Some(Claim { from: transfer.from, id: transfer.id, debit, available })

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use rayon::prelude::*;
 use tollway_ledger::{Reserve, Summary};
 use tollway_protocol::{Block, Code, Hash, Header, Outline, Rules};
@@ -153,6 +154,7 @@ fn check_outline(
     outline: &Outline,
 ) -> Result<(), Objection> {
     let Header { height, time, carried, .. } = outline.header;
+    let batches: HashSet<Hash> = outline.entries.iter().map(|entry| entry.batch).collect();
     let checks = [
         ("view", outline.header.view == view),
         ("parent", outline.header.parent == parent.hash()),
@@ -160,6 +162,7 @@ fn check_outline(
         ("time", time >= parent.header().time.plus(rules.block_interval())),
         ("carried height", carried.height == rules.carried_height(height)),
         ("size or numbering", outline.is_well_formed(rules)),
+        ("list of batches", batches.len() == outline.entries.len()),
         ("share of omissions", outline.is_paid_for()),
     ];
     match checks.into_iter().find(|(_, holds)| !holds) {

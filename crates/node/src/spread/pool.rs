@@ -22,8 +22,7 @@ pub struct LaneLimits {
     /// A node takes a batch only while its lane's [`Load::cost`] is below this.
     pub share: u64,
     batch_cost_min: u64,
-    /// How many validators may lie.
-    liars: u64,
+    validators: u64,
 }
 
 impl LaneLimits {
@@ -32,7 +31,7 @@ impl LaneLimits {
         let share = 2 * (window + BATCH_TRANSFERS_MAX as u64);
         let batch_cost_min = (share / limits::LANE_BATCHES_MAX)
             .clamp(limits::BATCH_COST_TRANSFERS_MIN, BATCH_TRANSFERS_MAX as u64);
-        Self { window, share, batch_cost_min, liars: (validators as u64 - 1) / 3 }
+        Self { window, share, batch_cost_min, validators: validators as u64 }
     }
 
     /// How much of its lane's share a batch of this many transfers takes.
@@ -81,6 +80,8 @@ pub struct Load {
     /// The [`LaneLimits::cost`] of all its batches, and of the spoiled ones among them.
     pub cost: u64,
     pub spoiled_cost: u64,
+    /// How many blocks the pool had seen committed when one last named a batch of the lane.
+    named_after: u64,
 }
 
 impl Load {
@@ -294,14 +295,20 @@ impl Pool {
         let old = self.slots.iter().take_while(|(_, slot)| is_old(slot)).map(|(&number, _)| number);
         let names: HashSet<Hash> = block.batches().iter().map(|batch| batch.name()).collect();
         let named = names.into_iter().flat_map(|name| self.numbers_of(name));
-        for number in old.chain(named).collect::<BTreeSet<_>>() {
-            self.remove(number);
+        let (old, named): (BTreeSet<u64>, BTreeSet<u64>) = (old.collect(), named.collect());
+        for number in &named {
+            self.lanes.entry(self.slots[number].lane).or_default().named_after = self.commits;
         }
+        old.union(&named).for_each(|&number| self.remove(number));
     }
 
     /// Batches for a block, up to `room`, with the lanes taking turns: when there is not room for
     /// everything, each gateway gets an equal part or all that it asked for. The first batch is
     /// taken whatever its size, so that no budget stops the queue.
+    ///
+    /// A batch's turn comes where it would end in its lane, so long ones cannot take the block
+    /// before short ones are looked at. But none counts as longer than an equal part, or it could
+    /// wait for ever. Among equals, the one that has been first in its lane the longest goes first.
     pub fn select(
         &self,
         room: u64,
@@ -309,18 +316,19 @@ impl Pool {
         mut is_eligible: impl FnMut(Hash) -> bool,
     ) -> Candidates {
         // Short batches use up the block's entries, so each costs its lane an entry's worth too.
-        let entry_cost = room / entries as u64;
+        let (entry_cost, equal_part) = (room / entries as u64, room / self.limits.validators);
         let length = |slot: &Slot| slot.length() as u64;
         let mut taken: HashMap<PeerId, u64> = HashMap::default();
         let mut queue: Vec<(u64, u64, &Slot)> = Vec::new();
         for (&number, slot) in &self.slots {
             if !slot.is_spoiled && is_eligible(slot.pooled.batch.name()) {
                 let before = taken.entry(slot.lane).or_default();
-                queue.push((*before, number, slot));
+                queue.push((*before + length(slot).min(equal_part), number, slot));
                 *before += length(slot) + entry_cost;
             }
         }
-        queue.sort_by_key(|&(before, ..)| before);
+        let first_since = |slot: &Slot| slot.arrived_after.max(self.lane(slot.lane).named_after);
+        queue.sort_by_cached_key(|&(turn, _, slot)| (turn, first_since(slot)));
         let mut names = HashSet::default();
         queue.retain(|(.., slot)| names.insert(slot.pooled.batch.name()));
 
@@ -340,7 +348,8 @@ impl Pool {
             queue.iter().map(|(.., slot)| (slot.lane, slot.pooled.clone())).collect()
         };
         // A lane's turn can be a whole batch, and all the liars' can be junk that is not yet spoiled.
-        let spare = fit(rest, room + self.limits.liars * BATCH_TRANSFERS_MAX as u64);
+        let liars = (self.limits.validators - 1) / 3;
+        let spare = fit(rest, room + liars * BATCH_TRANSFERS_MAX as u64);
         Candidates { room, fitting: list(fitting), spare: list(&rest[..spare]) }
     }
 }
@@ -436,6 +445,26 @@ mod tests {
         let Candidates { fitting, spare, .. } = pool.select(4000, 8192, |_| true);
         assert_eq!(fitting.iter().chain(&spare).filter(|(lane, _)| lane.0 >= 50).count(), 3);
         assert!(spare.len() < 3 + 2 * 33);
+    }
+
+    #[test]
+    fn old_long_batches_take_no_short_ones_place_and_a_lane_just_served_waits_for_the_others() {
+        let (mut signed, mut pool) = (Samples::new().transfers()[0], pool());
+        for (lane, length) in [(1, 1024), (1, 1024), (2, 1024), (3, 5), (4, 5)] {
+            signed.transfer.amount.0 += 1;
+            let batch = Batch::new(&vec![signed; length]).into();
+            pool.insert(PeerId(lane), Pooled { batch, checked_below: 0 }, Timestamp(0));
+        }
+        for expected in [[1, 3, 4].as_slice(), &[2], &[1]] {
+            let fitting = pool.select(2000, 8192, |_| true).fitting;
+            assert_eq!(fitting.iter().map(|(lane, _)| lane.0).collect::<Vec<_>>(), expected);
+            let batches: Vec<_> = fitting.into_iter().map(|(_, pooled)| pooled.batch).collect();
+            let mut outline = Samples::new().block.outline().clone();
+            outline.entries = Entry::list(batches.iter().map(|batch| (&**batch, Vec::new())));
+            outline.header.entries = batches.len() as u32;
+            outline.header.entries_root = Entry::tree(&outline.entries).root();
+            pool.commit(&Block::new(outline, batches).unwrap());
+        }
     }
 
     #[test]
