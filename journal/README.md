@@ -19,6 +19,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [block-log.md](block-log.md) | Writing batches ahead of the vote, and finding an old transfer |
 | [connections.md](connections.md) | Who dials, and how a dead connection is noticed |
 | [stalling-leaders.md](stalling-leaders.md) | Shortening the views that follow a skipped one |
+| [attacks.md](attacks.md) | Giving each peer its own part of everything, and what attackers then found |
 | [two-clocks.md](two-clocks.md) | Why timers do not read the time of day |
 
 | Recovery | |
