@@ -80,11 +80,12 @@ Each had not written the code, read it, and ran 100 validators on a Xeon of 32 c
 | 29,000 copies of a batch, named 3,000 times in a block | 1,359 MB | **My own fix:** a slot for every copy | 197 MB |
 | Old junk, and a budget of zero | p99 11 to 13 s | **My own fix:** junk was judged slowly, and 33 batches of it filled all that a leader looked at. One late report made the room zero | 5.1 s |
 | Large scattered batches, no burn | p99 8.7 s | Voters gave up after 0.5 s | 5.4 s, and no view refused |
-| Old paid batches (second attacker) | p99 34 s; 19 s among 16 | Every lane's first batch tied, and the oldest won | RESULT1 |
-| Unpayable openings (second attacker) | p99 9.4 s | **My own fix:** a leader now looked at 33 more batches, and checked every key in them | RESULT2 |
+| Old paid batches (second attacker) | p99 34 s; 19 s among 16 | Every lane's first batch tied, and the oldest won | **16 s;** 1.7 s among 16 |
+| Unpayable openings (second attacker) | p99 9.4 s | **My own fix:** a leader now looked at 33 more batches, and checked every key in them | 4.3 s |
 
-Three of the eight were made by a fix. Where the p99 is still near 5 s, the liars send a burst to all 67 honest nodes at once, and the one
-machine has no idle core. That has not been tried on separate machines. The last two fixes have had no fresh attacker.
+Three of the eight were made by a fix. Where the p99 is still near or over 5 s, the liars send a burst to all 67 honest nodes at once, and the one
+machine has no idle core. In the run of 16 s they also paid for 113,000 transfers, which 100 nodes then executed on it, and reported a budget of
+zero, so that an equal part of a block was probably less than an honest lane needed. None of this has been tried on separate machines. The last two fixes have had no fresh attacker.
 
 ## Left
 
