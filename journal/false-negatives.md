@@ -47,8 +47,8 @@ ordered would be right, and costs disk without bound. So this request no longer 
 
 Those bytes can be miscopied too. They are then truly absent, though the payment was made. A node that finds
 their signature on an ordered transfer now says `duplicate`. A copy whose sender or id is wrong, or whose expiry
-is far off, is still called absent. Checking each signature before an absence would turn that into
-`bad_signature`, which a client also takes for unpaid.
+is far off, is not found that way, and an outside check got `expired` for one. So each signature is now checked before an absence
+is signed. `bad_signature` does not say that the payment was made either, but it tells the caller that its own bytes are wrong.
 
 ## `refused` for a row in the ledger
 

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use tollway_ledger::State;
 use tollway_protocol::{
     Absence, Code, Height, Position, SignedTransfer,
     stream::{Event, Refusal, Row},
 };
 
-use super::Gateway;
+use super::{Gateway, signatures::check_each};
 use crate::store::Search;
 
 type Asked = (Row, SignedTransfer);
@@ -62,6 +63,9 @@ impl Gateway {
             self.follow_leads(height, leads, &mut findings).await;
         }
 
+        if !findings.absent.is_empty() {
+            self.refuse_unsigned(tip.executed.clone(), &mut findings).await;
+        }
         if self.node.is_halted() {
             // They may be on the other chain, and that may be the one that is kept.
             findings.undecided.unordered.append(&mut findings.absent);
@@ -124,6 +128,29 @@ impl Gateway {
             }
         }
         findings.undecided.unreadable.extend(leads.map(|lead| lead.asked));
+    }
+
+    /// Bytes that their sender never signed may be a miscopy of a payment that was made. They are
+    /// in no block, but saying so would invite another payment.
+    async fn refuse_unsigned(&self, keys: State, findings: &mut Findings) {
+        let absent = std::mem::take(&mut findings.absent);
+        let transfers: Vec<_> = absent.iter().map(|&(_, signed)| signed).collect();
+        let network = self.node.network.clone();
+        let check = move || check_each(&network, &keys, &transfers);
+        match self.favours.compute(check).await {
+            Ok(verdicts) => {
+                for (asked, is_signed) in absent.into_iter().zip(verdicts) {
+                    match is_signed {
+                        true => findings.absent.push(asked),
+                        false => findings.refuse(asked, Code::BadSignature),
+                    }
+                }
+            }
+            Err(damage) => {
+                self.node.report_damaged_key(damage);
+                findings.undecided.unreadable.extend(absent);
+            }
+        }
     }
 
     fn declare_absent(&self, mut absent: Vec<Asked>) -> Event {

@@ -145,7 +145,7 @@ impl Signatures {
         for part in parts {
             let verdicts = match all_hold {
                 true => Ok(vec![true; part.transfers.len()]),
-                false => self.check_alone(&part),
+                false => check_each(&self.network, &part.keys, &part.transfers),
             };
             if verdicts.as_ref().is_ok_and(|verdicts| verdicts.contains(&false)) {
                 self.queues.lock().suspect(part.source);
@@ -165,14 +165,19 @@ impl Signatures {
         let transfers = parts.iter().flat_map(|part| &part.transfers);
         keys.is_some_and(|keys| keys.are_signed(&self.network, transfers) == Ok(true))
     }
+}
 
-    /// Halving a failed batch would find one forgery sooner, but many far later.
-    fn check_alone(&self, Part { keys, transfers, .. }: &Part) -> Result<Vec<bool>, DamagedKey> {
-        if transfers.len() > 1 && keys.are_signed(&self.network, transfers)? {
-            return Ok(vec![true; transfers.len()]);
-        }
-        transfers.iter().map(|signed| keys.are_signed(&self.network, [signed])).collect()
+/// Whether each transfer is signed. Halving a failed batch would find one forgery sooner, but many
+/// far later.
+pub(super) fn check_each(
+    network: &Network,
+    keys: &State,
+    transfers: &[SignedTransfer],
+) -> Result<Vec<bool>, DamagedKey> {
+    if transfers.len() > 1 && keys.are_signed(network, transfers)? {
+        return Ok(vec![true; transfers.len()]);
     }
+    transfers.iter().map(|signed| keys.are_signed(network, [signed])).collect()
 }
 
 impl Queues {

@@ -133,6 +133,10 @@ fn a_paid_transfer_asked_about_with_wrong_terms_is_never_called_expired() {
             let answer = served.ask("/v1/certificates?wait_ms=60000", &copy).await;
             assert_eq!(refusal(&answer.results[0]), Some(Code::Duplicate), "{answer:?}");
         }
+        let transfer = Transfer { expires_at: Timestamp(exact - 3_600_000), ..paid.transfer };
+        let copy = [SignedTransfer { transfer, ..paid }];
+        let answer = served.ask("/v1/certificates?wait_ms=60000", &copy).await;
+        assert_eq!(refusal(&answer.results[0]), Some(Code::BadSignature), "{answer:?}");
     });
 }
 
