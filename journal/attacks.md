@@ -44,8 +44,9 @@ disconnect, and only waste may count towards it: an honest lane can be as fast a
 ### Wrongly signed votes
 
 Dropping a suspect's votes would be simplest. But the engine's complaint does not say what it is for, and a validator with a damaged
-disk may be needed for a quorum later. So they are checked alone. Disconnecting the sender of each bad vote was a mistake: it turned liars that
-otherwise behaved into absent leaders, and the p99 under `bad-votes` was no better than before (3.0 to 3.8 s, against 3.0 to 4.2).
+disk may be needed for a quorum later. So they are checked alone. At first each bad vote also got its sender disconnected, and the p99 under
+`bad-votes` was no better than before (3.0 to 3.8 s, against 3.0 to 4.2). I blamed the disconnections, which turn liars into absent leaders, and now only the
+first offence has one. It then gave 2.9 s. In so short a run the 33 first offences may account for that, but no longer run has shown it.
 
 ### Blocks shown to a minority
 
@@ -86,6 +87,13 @@ Each had not written the code, read it, and ran 100 validators on a Xeon of 32 c
 Three of the eight were made by a fix. Where the p99 is still near or over 5 s, the liars send a burst to all 67 honest nodes at once, and the one
 machine has no idle core. In the run of 16 s they also paid for 113,000 transfers, which 100 nodes then executed on it, and reported a budget of
 zero, so that an equal part of a block was probably less than an honest lane needed. None of this has been tried on separate machines. The last two fixes have had no fresh attacker.
+
+## What it costs in calm
+
+At 100 validators the lease's questions and these changes together took a node from 0.22 to 0.25 cores. With 12 million accounts and 3,000 transfers a
+second, that leaves the one machine nothing to spare. On the Xeon, run in turn, the p99 was 875 and 927 ms before, and 905 and 1,279 ms after. On an EPYC the
+new code gave 2.2, 4.4 and 9.9 s, the last two while its host was busy, and **it did not hold its blocks to 500 ms**. The old code's figures from those runs were
+lost to a mistake in the command, so how much of that is new is not known. Nor is the change in the highest rate with no burn, for the same reason.
 
 ## Left
 
