@@ -34,7 +34,8 @@ What was fetched is kept until the next commit.
 
 I expected that keeping it would make failed views converge. **It does not,** since the liars' reports choose which batches the next
 leader names. With large batches views still failed, until a voter stopped giving up after 0.5 s. That limit only ever saved time against
-a leader that withholds, and such a leader can use up its view in other ways.
+a leader that withholds, and such a leader can use up its view in other ways. In the simulation, waiting alone also stops `scatter`:
+the planted bug went uncaught until it undid all three changes.
 
 ### Messages
 
