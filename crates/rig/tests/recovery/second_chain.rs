@@ -326,8 +326,10 @@ impl Nodes {
 
     /// Whether the node says of a transfer that expired long ago that it is in no block.
     async fn calls_absent(&self, node: usize) -> Result<bool> {
-        let mut signed = self.sign(PAYEE)?;
-        signed.transfer.expires_at = signed.transfer.expires_at.minus(Duration::from_hours(1));
+        let mut terms = self.sign(PAYEE)?.transfer;
+        terms.expires_at = terms.expires_at.minus(Duration::from_hours(1));
+        let key = self.network.folder().seed()?.account_key(terms.from);
+        let signed = terms.sign(self.client.network(), &key);
         let count = || self.network.probe(node).count("tollway_gateway_expired_total");
         let before = count().await?;
         self.post(node, "/v1/certificates?wait_ms=100", signed).await?;
