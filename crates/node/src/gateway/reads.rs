@@ -182,7 +182,7 @@ impl Gateway {
         let not_ready = || self.come_back(Code::NotReady);
         let bound = self.node.certified_bound().await.ok_or_else(not_ready)?;
         if height > bound {
-            let detail = format!("no block above {bound} is committed yet");
+            let detail = format!("the highest block so far is at most {bound}");
             return Err(Rejection::because(Code::NotFound, detail));
         }
         let reached = self.node.tip.find(|tip| tip.clone().filter(is_high));
