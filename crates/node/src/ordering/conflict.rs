@@ -166,10 +166,15 @@ impl Ordering {
     }
 
     async fn report_conflict(&self, ours: &Header, theirs: &Header, proof: Option<Finality>) {
-        if !self.halt(ours.height).await {
-            return;
+        if self.halt(ours.height).await {
+            // In a task of its own: the caller may stop waiting, and only the first to halt saves.
+            let save = self.clone().save_evidence(ours.clone(), theirs.clone(), proof);
+            self.host.spawn("save_evidence", save);
         }
-        let own_proof = self.own_finality(ours.height).await.filter(|it| it.header == *ours);
+    }
+
+    async fn save_evidence(self, ours: Header, theirs: Header, proof: Option<Finality>) {
+        let own_proof = self.own_finality(ours.height).await.filter(|it| it.header == ours);
         let describe = |header: &Header, proof: Option<Finality>| {
             let proof = proof.map(|proof| hex::encode(encode(&proof))).unwrap_or_default();
             format!("hash {}\n{header:#?}\nfinality {proof}\n", header.hash())
@@ -177,8 +182,8 @@ impl Ordering {
         let evidence = format!(
             "\nnetwork {}\n\nCommitted here:\n{}\nFinalized elsewhere:\n{}",
             self.network.id(),
-            describe(ours, own_proof),
-            describe(theirs, proof),
+            describe(&ours, own_proof),
+            describe(&theirs, proof),
         );
         let name = format!("block-{}-at-{}", ours.height, self.host.now());
         self.host.leave_note(PARTITION, name, evidence).await;
