@@ -6,7 +6,7 @@ use std::{
 };
 
 use tollway_protocol::{
-    AccountId, Amount, Network, Payee, SignedTransfer, Timestamp, Transfer, TransferId,
+    AccountId, Amount, ChainSpec, Payee, SignedTransfer, Timestamp, Transfer, TransferId,
 };
 
 use crate::{
@@ -18,7 +18,7 @@ use crate::{
 /// Cheap to clone. Clones share connections, batches and what is known of each node's health.
 #[derive(Clone)]
 pub struct Client {
-    network: Arc<Network>,
+    network: Arc<ChainSpec>,
     nodes: Arc<[Node]>,
     /// Started on first use, so that a client can be made outside a runtime.
     courier: Arc<OnceLock<Handle>>,
@@ -33,7 +33,7 @@ impl Client {
     /// Refusals are not signed, so those take it that at most f of the listed nodes lie. To learn
     /// of an expiry while f validators are down, list at least 2f + 1.
     pub fn new(
-        network: Arc<Network>,
+        network: Arc<ChainSpec>,
         addresses: impl IntoIterator<Item = impl AsRef<str>>,
     ) -> Result<Self, Error> {
         let nodes = Node::list(Verifier::new(network.clone()), addresses)?;
@@ -41,7 +41,7 @@ impl Client {
         Ok(Self { network, nodes: nodes.into(), courier: Arc::default(), reader })
     }
 
-    pub fn network(&self) -> &Arc<Network> {
+    pub fn network(&self) -> &Arc<ChainSpec> {
         &self.network
     }
 

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use reqwest::{RequestBuilder, header};
 use tollway_protocol::{
-    AccountId, Amount, Height, Malformed, Network, Position, SignedTransfer, StateSummary,
+    AccountId, Amount, ChainSpec, Height, Malformed, Position, SignedTransfer, StateSummary,
     Timestamp, TransferId,
     api::{self, Hex},
     decode, encode,
@@ -55,11 +55,11 @@ impl Node {
         let url = base_url(address)?;
         let http = http_client(url.starts_with("https"))?;
         let genesis = json(http.get(format!("{url}/v1/genesis")).timeout(limits::READ_TIMEOUT));
-        let network = Network::new(genesis.await?).map_err(|_| Malformed("genesis"))?;
+        let network = ChainSpec::new(genesis.await?).map_err(|_| Malformed("genesis"))?;
         Ok(Self { url, http, verifier: Arc::new(Verifier::new(Arc::new(network))) })
     }
 
-    pub fn network(&self) -> &Network {
+    pub fn network(&self) -> &ChainSpec {
         &self.verifier.network
     }
 

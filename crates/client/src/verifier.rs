@@ -3,16 +3,16 @@
 use std::sync::Arc;
 
 use tokio::sync::{Notify, Semaphore};
-use tollway_protocol::{Finality, Network, ProofError};
+use tollway_protocol::{ChainSpec, Finality, ProofError};
 
 pub(crate) struct Verifier {
-    pub network: Arc<Network>,
+    pub network: Arc<ChainSpec>,
     turn: Arc<Semaphore>,
     checked: Arc<Notify>,
 }
 
 impl Verifier {
-    pub fn new(network: Arc<Network>) -> Self {
+    pub fn new(network: Arc<ChainSpec>) -> Self {
         Self { network, turn: Arc::new(Semaphore::new(1)), checked: Arc::default() }
     }
 

@@ -12,7 +12,7 @@ use std::{
 
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
 use tollway_node::{Host, Pools, Workers, store::Store};
-use tollway_protocol::{Block, Header, Height, Network};
+use tollway_protocol::{Block, ChainSpec, Header, Height};
 
 #[allow(dead_code)]
 #[path = "../src/store/tests/chain.rs"]
@@ -50,7 +50,7 @@ fn main() {
     });
 }
 
-fn with_store<T>(folder: &Path, network: &Arc<Network>, work: impl AsyncFnOnce(Store) -> T) -> T {
+fn with_store<T>(folder: &Path, network: &Arc<ChainSpec>, work: impl AsyncFnOnce(Store) -> T) -> T {
     let workers = Workers::Pools(Arc::new(Pools::start(2).expect("threads")));
     let runner = runtime::Runner::new(runtime::Config::new().with_storage_directory(folder));
     runner.start(|context| async move {

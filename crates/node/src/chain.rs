@@ -276,7 +276,7 @@ impl Chain {
 
 #[cfg(test)]
 mod tests {
-    use tollway_protocol::{Amount, Outline, StateSummary, Timestamp};
+    use tollway_protocol::{Amount, CompactBlock, StateSummary, Timestamp};
 
     use super::*;
 
@@ -291,7 +291,7 @@ mod tests {
             entries_root: Hash::ZERO,
             carried,
         };
-        let block = Block::new(Outline { header, entries: Vec::new() }, Vec::new()).unwrap();
+        let block = Block::new(CompactBlock { header, entries: Vec::new() }, Vec::new()).unwrap();
         Held::vouched(Arc::new(block))
     }
 

@@ -55,7 +55,7 @@ struct Shared {
     context: Box<dyn Context>,
     wall_clock: Box<dyn Fn() -> SystemTime + Send + Sync>,
     workers: Workers,
-    dice: Mutex<ChaCha8Rng>,
+    rng: Mutex<ChaCha8Rng>,
     registry: Mutex<Registry>,
     collected: Mutex<Registry>,
     failure: Watch<Option<String>>,
@@ -75,7 +75,7 @@ impl Host {
         wall_clock: impl Fn() -> SystemTime + Send + Sync + 'static,
     ) -> Self {
         Self(Arc::new(Shared {
-            dice: Mutex::new(ChaCha8Rng::from_rng(&mut context)),
+            rng: Mutex::new(ChaCha8Rng::from_rng(&mut context)),
             context: Box::new(context),
             wall_clock: Box::new(wall_clock),
             workers,
@@ -147,7 +147,7 @@ impl Host {
 
     /// A number that no peer or client can predict.
     pub fn random(&self) -> u64 {
-        self.0.dice.lock().next_u64()
+        self.0.rng.lock().next_u64()
     }
 
     /// Writes and syncs a file for the operator, which the node itself never reads.

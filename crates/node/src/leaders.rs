@@ -8,15 +8,15 @@ use commonware_consensus::{
     types::{Epoch, Round, View},
 };
 use commonware_cryptography::certificate::Scheme;
-use tollway_protocol::{Network, VoteScheme};
+use tollway_protocol::{ChainSpec, VoteScheme};
 
-use crate::peers::{Directory, PeerId};
+use crate::p2p::{Directory, PeerId};
 
 #[derive(Clone)]
 pub struct Leaders(Arc<[PeerId]>);
 
 impl Leaders {
-    pub fn new(network: &Network) -> Self {
+    pub fn new(network: &ChainSpec) -> Self {
         let participants = network.vote_verifier().participants();
         let elector = Config::<VoteScheme>::build(elector(network), participants);
         let directory = Directory::new(network, &[]).expect("genesis was checked");
@@ -34,6 +34,6 @@ impl Leaders {
 }
 
 /// The same order, for the engine.
-pub fn elector(network: &Network) -> RoundRobin {
+pub fn elector(network: &ChainSpec) -> RoundRobin {
     RoundRobin::shuffled(&network.id().0)
 }

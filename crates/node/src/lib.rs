@@ -1,34 +1,34 @@
 //! A Tollway node: a validator, or a follower if its identity is not in genesis.
 
 mod chain;
+mod consensus;
 mod disk;
-mod execution;
+mod executor;
 #[cfg(test)]
 mod fuzz;
-pub mod gateway;
 mod host;
+pub mod lanes;
 mod leaders;
 pub mod limits;
 mod metrics;
 mod node;
-mod ordering;
-pub mod peers;
+pub mod p2p;
 mod pools;
 pub mod process;
 mod reclocked;
-mod recovery;
-pub mod spread;
+pub mod rpc;
 pub mod store;
+mod sync;
 #[cfg(test)]
 mod testbed;
 mod watch;
 
 pub use chain::Tip;
+pub use consensus::{Commit, Journal};
 pub use host::{Host, Priority, Runtime, Workers};
+pub use lanes::{Backlog, Company};
 pub use leaders::Leaders;
 pub use metrics::Stages;
 pub use node::{News, Node, Setup, start};
-pub use ordering::{Commit, Journal};
 pub use pools::Pools;
-pub use spread::{Backlog, Company};
 pub use watch::Watch;

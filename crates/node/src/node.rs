@@ -6,26 +6,26 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tollway_ledger::{DamagedKey, GenesisKeys, LiveIds};
-use tollway_protocol::{Height, Network, SecretKey, SignedTransfer, ValidatorSecret, api};
+use tollway_protocol::{ChainSpec, Height, SecretKey, SignedTransfer, ValidatorSecret, api};
 
 use crate::{
     Host, Runtime, Watch,
     chain::{Chain, Condition, Tip},
+    consensus::{
+        Commit, Committer, Consensus, Freshness, Haste, Journal, Lease, Witness, first_block,
+    },
     disk,
-    execution::Execution,
+    executor::Executor,
+    lanes::{Backlog, Company, Lanes},
     limits,
     metrics::{Metrics, Stages},
-    ordering::{
-        Commit, Committer, Freshness, Haste, Journal, Lease, Ordering, Witness, first_block,
-    },
-    peers::{Link, Peers},
-    recovery::{Backfill, CatchUp, Retention, Snapshots, Upkeep, join, serve},
-    spread::{Backlog, Company, Spread},
+    p2p::{Link, Peers},
     store::Store,
+    sync::{Backfill, CatchUp, Retention, Snapshots, Upkeep, join, serve},
 };
 
 pub struct Setup {
-    pub network: Arc<Network>,
+    pub network: Arc<ChainSpec>,
     pub secret: ValidatorSecret,
     /// The first accounts' keys, which have been compared with genesis.
     pub genesis_keys: GenesisKeys,
@@ -44,7 +44,7 @@ pub struct Setup {
 #[derive(Clone)]
 pub struct Node {
     pub host: Host,
-    pub network: Arc<Network>,
+    pub network: Arc<ChainSpec>,
     pub identity: SecretKey,
     /// This node's number in genesis, unless it is a follower.
     pub validator: Option<u16>,
@@ -54,7 +54,7 @@ pub struct Node {
     /// `None` while the node is recovering or diverged.
     pub tip: Watch<Option<Arc<Tip>>>,
     pub stages: Stages,
-    ordering: Ordering,
+    consensus: Consensus,
     may_begin: Watch<bool>,
     has_joined: Watch<bool>,
     is_behind: Watch<bool>,
@@ -88,16 +88,16 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
 
     let live_ids = Arc::new(LiveIds::default());
     let chain = Chain::new(*network.rules(), live_ids.clone());
-    let (execution, settlements) =
-        Execution::start(host.clone(), *network.rules(), metrics.clone(), chain);
+    let (executor, settlements) =
+        Executor::start(host.clone(), *network.rules(), metrics.clone(), chain);
     let (refusals, refused) = mpsc::channel(limits::COMMITS_QUEUED);
-    let ordering = Ordering {
-        spread: Spread::start(
+    let consensus = Consensus {
+        lanes: Lanes::start(
             host.clone(),
             network.clone(),
             peers.clone(),
             store.clone(),
-            execution.clone(),
+            executor.clone(),
             metrics.clone(),
             refusals,
         ),
@@ -109,38 +109,38 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         network: network.clone(),
         peers,
         store: store.clone(),
-        execution,
+        executor,
         metrics,
         finalized: Watch::default(),
         conflict: Watch::default(),
         first_block: Watch::default(),
     };
     // What the disk proves has to be known before this node testifies, or asks others to.
-    let proofs = [ordering.own_finality(Height(u64::MAX)).await, snapshots.newest_finality()];
+    let proofs = [consensus.own_finality(Height(u64::MAX)).await, snapshots.newest_finality()];
     for proof in proofs.iter().flatten().filter(|proof| proof.verify(&network).is_ok()) {
-        ordering.witness.saw(&proof.finalization);
-        network.decode_finalization(&proof.finalization).iter().for_each(|it| ordering.learn(it));
+        consensus.witness.saw(&proof.finalization);
+        network.decode_finalization(&proof.finalization).iter().for_each(|it| consensus.learn(it));
     }
-    ordering.recall_conflict(&context).await;
+    consensus.recall_conflict(&context).await;
 
     let (committed, commits) = mpsc::channel(limits::COMMITS_QUEUED);
-    let committer = Committer::new(ordering.clone(), live_ids.clone(), committed);
+    let committer = Committer::new(consensus.clone(), live_ids.clone(), committed);
     let (is_informed, has_joined) = (Watch::default(), Watch::default());
     let may_begin = Watch::new(setup.may_begin);
-    let catch_up = CatchUp::new(ordering.clone(), committer, snapshots.clone(), &setup);
+    let catch_up = CatchUp::new(consensus.clone(), committer, snapshots.clone(), &setup);
     let retention = Retention::new(store.clone(), &setup);
-    let upkeep = Upkeep::new(ordering.clone(), snapshots.clone(), retention.clone(), &setup);
-    let backfill = Backfill::new(ordering.clone(), retention.clone());
+    let upkeep = Upkeep::new(consensus.clone(), snapshots.clone(), retention.clone(), &setup);
+    let backfill = Backfill::new(consensus.clone(), retention.clone());
     let signer = network.vote_signer(&setup.secret);
     let node = Node {
         validator: signer.is_some().then_some(me.0),
-        tip: ordering.execution.tip(),
-        stages: ordering.metrics.stages.clone(),
+        tip: consensus.executor.tip(),
+        stages: consensus.metrics.stages.clone(),
         news: Arc::new(Mutex::new(Some(News { commits, refused }))),
         may_begin: may_begin.clone(),
         has_joined: has_joined.clone(),
         is_behind: catch_up.is_behind(),
-        ordering: ordering.clone(),
+        consensus: consensus.clone(),
         host: host.clone(),
         network,
         identity,
@@ -148,17 +148,17 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         retention,
         live_ids,
     };
-    host.spawn("serve", serve(ordering.clone(), snapshots));
-    host.spawn("keep_lease", ordering.clone().keep_lease());
+    host.spawn("serve", serve(consensus.clone(), snapshots));
+    host.spawn("keep_lease", consensus.clone().keep_lease());
     host.spawn("catch_up", catch_up.run(is_informed.clone()));
     host.spawn("snapshot_and_prune", upkeep.snapshot_and_prune(settlements));
     host.spawn("backfill", backfill.run());
     let folder = disk::partition(context.child("first_block"), first_block::PARTITION);
-    host.spawn("keep_first_block", ordering.clone().keep_first_block(folder));
-    host.spawn("compare_chains", ordering.clone().compare_chains());
+    host.spawn("keep_first_block", consensus.clone().keep_first_block(folder));
+    host.spawn("compare_chains", consensus.clone().compare_chains());
     host.spawn(
         "join",
-        join(context, ordering, journal, signer, may_begin, is_informed, has_joined),
+        join(context, consensus, journal, signer, may_begin, is_informed, has_joined),
     );
     host.spawn("show_voting", node.clone().show_voting());
     node
@@ -173,36 +173,36 @@ impl Node {
 
     /// Sends on transfers whose signatures have been checked. They may be left out, or lost.
     pub fn offer(&self, transfers: Vec<SignedTransfer>, company: Company) {
-        self.ordering.spread.offer(transfers, company);
+        self.consensus.lanes.offer(transfers, company);
     }
 
     pub fn backlog(&self) -> Backlog {
-        self.ordering.spread.backlog()
+        self.consensus.lanes.backlog()
     }
 
     /// An answer from this height or later is fresh for a read that began before the call.
     pub async fn fresh_height(&self) -> Option<Height> {
-        self.ordering.freshness.height().await.filter(|_| !self.is_halted())
+        self.consensus.freshness.height().await.filter(|_| !self.is_halted())
     }
 
     /// No block above this had a certificate before the call. It takes a round trip to a quorum.
     pub async fn certified_bound(&self) -> Option<Height> {
-        self.ordering.freshness.bound().await.filter(|_| !self.is_halted())
+        self.consensus.freshness.bound().await.filter(|_| !self.is_halted())
     }
 
     /// How far a quorum had lately committed, at once. `None` if the node is out of touch with one.
     pub fn quorum_height(&self) -> Option<Height> {
-        self.ordering.lease.quorum_height().filter(|_| !self.is_halted())
+        self.consensus.lease.quorum_height().filter(|_| !self.is_halted())
     }
 
     /// Whether the node has met a conflicting chain. If so it only serves the blocks that it has.
     pub fn is_halted(&self) -> bool {
-        self.ordering.is_halted()
+        self.consensus.is_halted()
     }
 
     /// Whether this is a validator that knows of no block, and has no consent to make the first.
     pub fn waits_to_begin(&self) -> bool {
-        self.validator.is_some() && !self.may_begin.get() && self.ordering.finalized_view() == 0
+        self.validator.is_some() && !self.may_begin.get() && self.consensus.finalized_view() == 0
     }
 
     /// Lets the validator begin from genesis, unless some node proves that the chain has begun.
@@ -212,17 +212,17 @@ impl Node {
 
     /// Stops the node voting and answering until it has rebuilt its state.
     pub fn report_damage(&self, evidence: impl ToString) {
-        self.ordering.execution.change(|chain| chain.diverge(evidence.to_string()));
+        self.consensus.executor.change(|chain| chain.diverge(evidence.to_string()));
     }
 
     pub fn report_damaged_key(&self, damage: DamagedKey) {
-        self.ordering.execution.report_damaged_key(damage);
+        self.consensus.executor.report_damaged_key(damage);
     }
 
     /// `pending` is left at 0: only the gateway knows it.
     pub fn status(&self) -> api::Status {
-        let Ordering { execution, peers, spread, .. } = &self.ordering;
-        let (executed, settled, condition) = execution.read(|chain| {
+        let Consensus { executor, peers, lanes, .. } = &self.consensus;
+        let (executed, settled, condition) = executor.read(|chain| {
             let executed = chain.executed().map(|state| state.height());
             let settled = chain.settled().map(|(held, _)| held.block.height());
             (executed, settled, chain.condition.clone())
@@ -251,13 +251,13 @@ impl Node {
                 silent_ms: (heard.0 > 0).then(|| now.since(heard).as_millis() as u64),
                 executed_height: executed
                     .filter(|_| peer == peers.me())
-                    .or(spread.executed_by(peer)),
+                    .or(lanes.executed_by(peer)),
             }
         };
         api::Status {
             network: self.network.id(),
             validator: self.validator,
-            ordered_height: self.ordering.ordered_height(),
+            ordered_height: self.consensus.ordered_height(),
             executed_height: executed.unwrap_or_default(),
             settled_height: settled.unwrap_or_default(),
             earliest_height: history.map(|kept| *kept.start()),
@@ -282,9 +282,9 @@ impl Node {
     /// Whether a validator that has lost votes has every block that it knows of, and so is kept from
     /// being current only by the fence.
     fn lacks_witnesses(&self) -> bool {
-        let Ordering { execution, witness, .. } = &self.ordering;
-        let view = self.ordering.finalized_view();
-        let reached = execution.read(|chain| chain.ordered().map(|header| header.view));
+        let Consensus { executor, witness, .. } = &self.consensus;
+        let view = self.consensus.finalized_view();
+        let reached = executor.read(|chain| chain.ordered().map(|header| header.view));
         self.validator.is_some() && witness.is_forgetful() && view > 0 && reached >= Some(view)
     }
 
@@ -295,13 +295,13 @@ impl Node {
         self.has_joined.get()
             && !self.is_halted()
             && !self.is_behind.get()
-            && self.ordering.execution.read(keeps_up)
+            && self.consensus.executor.read(keeps_up)
     }
 
     async fn show_voting(self) {
         loop {
-            self.ordering.metrics.voting.set(self.is_voting().into());
-            self.ordering.metrics.in_touch.set(self.quorum_height().is_some().into());
+            self.consensus.metrics.voting.set(self.is_voting().into());
+            self.consensus.metrics.in_touch.set(self.quorum_height().is_some().into());
             self.host.sleep(self.network.rules().block_interval()).await;
         }
     }

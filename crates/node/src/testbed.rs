@@ -20,13 +20,13 @@ use commonware_utils::non_empty;
 use futures::{FutureExt, StreamExt, channel::mpsc, future::BoxFuture, stream};
 use tollway_ledger::State;
 use tollway_protocol::{
-    Amount, EngineFinalization, Genesis, Hash, Network, Rules, ValidatorSecret, VoteScheme, decode,
-    encode, limits::PROTOCOL_VERSION,
+    Amount, ChainSpec, EngineFinalization, Genesis, Hash, Rules, ValidatorSecret, VoteScheme,
+    decode, encode, limits::PROTOCOL_VERSION,
 };
 
 use crate::{
     Host, Workers,
-    peers::{Channel, Directory, Link, Numbered, Outbox, PeerId, Peers, Request, Response, To},
+    p2p::{Channel, Directory, Link, Numbered, Outbox, PeerId, Peers, Request, Response, To},
 };
 
 pub const ME: PeerId = PeerId(0);
@@ -35,7 +35,7 @@ const LATENCY: Duration = Duration::from_millis(5);
 pub struct Testbed {
     context: deterministic::Context,
     pub host: Host,
-    pub network: Arc<Network>,
+    pub network: Arc<ChainSpec>,
     signers: Vec<VoteScheme>,
     requests: Arc<AtomicUsize>,
 }
@@ -66,7 +66,7 @@ impl Testbed {
             supply: Amount(1),
             state: *State::genesis(&[Amount(1)], vec![0; 32].into()).summary(),
         };
-        let network = Arc::new(Network::new(genesis).unwrap());
+        let network = Arc::new(ChainSpec::new(genesis).unwrap());
         let signers = secrets.iter().map(|secret| network.vote_signer(secret).unwrap()).collect();
         let workers = Workers::Simulated(Arc::new(|_| Duration::from_millis(1)));
         let host = Host::new(context.child("host"), workers);

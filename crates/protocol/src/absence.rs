@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Network, ProofError, SecretKey, Signature, SignedTransfer, encode};
+use crate::{ChainSpec, ProofError, SecretKey, Signature, SignedTransfer, encode};
 
 /// One validator's word that some transfers expired without being ordered.
 ///
@@ -16,7 +16,7 @@ pub struct Absence {
 
 impl Absence {
     pub fn sign(
-        network: &Network,
+        network: &ChainSpec,
         validator: u16,
         identity: &SecretKey,
         transfers: &[SignedTransfer],
@@ -27,7 +27,7 @@ impl Absence {
 
     pub fn verify(
         &self,
-        network: &Network,
+        network: &ChainSpec,
         transfers: &[SignedTransfer],
     ) -> Result<(), ProofError> {
         let validator = network.validators().get(usize::from(self.validator));

@@ -90,12 +90,12 @@ impl Entry {
 
 /// A block without its batches: all that its leader has to send.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Outline {
+pub struct CompactBlock {
     pub header: Header,
     pub entries: Vec<Entry>,
 }
 
-impl Outline {
+impl CompactBlock {
     /// Whether the entries are the ones that the header vouches for.
     pub fn is_whole(&self) -> bool {
         self.entries.len() == self.header.entries as usize
@@ -133,15 +133,15 @@ impl Outline {
 #[derive(Debug)]
 pub struct Block {
     hash: Hash,
-    outline: Outline,
+    compact: CompactBlock,
     batches: Vec<Arc<Batch>>,
     tree: Tree,
 }
 
 impl Block {
     /// Joins an outline to its batches, checking that the header vouches for every byte.
-    pub fn new(outline: Outline, batches: Vec<Arc<Batch>>) -> Result<Self, Malformed> {
-        let Outline { header, entries } = &outline;
+    pub fn new(compact: CompactBlock, batches: Vec<Arc<Batch>>) -> Result<Self, Malformed> {
+        let CompactBlock { header, entries } = &compact;
         let tree = Entry::tree(entries);
         let names = |(entry, batch): (&Entry, &Arc<Batch>)| {
             entry.batch == batch.name() && usize::from(entry.length) == batch.transfers().len()
@@ -153,7 +153,7 @@ impl Block {
         if !is_whole {
             return Err(Malformed("block"));
         }
-        Ok(Self { hash: header.hash(), outline, batches, tree })
+        Ok(Self { hash: header.hash(), compact, batches, tree })
     }
 
     pub fn hash(&self) -> Hash {
@@ -161,15 +161,15 @@ impl Block {
     }
 
     pub fn header(&self) -> &Header {
-        &self.outline.header
+        &self.compact.header
     }
 
     pub fn height(&self) -> Height {
-        self.outline.header.height
+        self.compact.header.height
     }
 
-    pub fn outline(&self) -> &Outline {
-        &self.outline
+    pub fn compact(&self) -> &CompactBlock {
+        &self.compact
     }
 
     pub fn batches(&self) -> &[Arc<Batch>] {
@@ -178,7 +178,7 @@ impl Block {
 
     /// Each entry with its batch.
     pub fn parts(&self) -> impl Iterator<Item = (&Entry, &Arc<Batch>)> {
-        self.outline.entries.iter().zip(&self.batches)
+        self.compact.entries.iter().zip(&self.batches)
     }
 
     /// The transfers that the block puts in the ledger, by index.
@@ -188,7 +188,7 @@ impl Block {
 
     /// The number of the entry that holds the transfer at `index`, and its place in that batch.
     pub fn locate(&self, index: u32) -> Option<(usize, u16)> {
-        let entries = &self.outline.entries;
+        let entries = &self.compact.entries;
         let number = entries.partition_point(|entry| entry.first_index <= index).checked_sub(1)?;
         let entry = &entries[number];
         Some((number, entry.places().nth((index - entry.first_index) as usize)?))
@@ -198,7 +198,7 @@ impl Block {
     pub fn prove(&self, finality: Finality, number: usize, places: Vec<u16>) -> Inclusion {
         Inclusion {
             finality,
-            entry: self.outline.entries[number].clone(),
+            entry: self.compact.entries[number].clone(),
             entry_number: number as u32,
             entry_siblings: self.tree.prove([number]),
             siblings: self.batches[number].tree().prove(places.iter().map(|&place| place.into())),

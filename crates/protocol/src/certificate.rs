@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{Entry, Hash, Header, Network, Position, SignedTransfer, encode, merkle::root_from};
+use crate::{ChainSpec, Entry, Hash, Header, Position, SignedTransfer, encode, merkle::root_from};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProofError {
@@ -35,7 +35,7 @@ pub struct Finality {
 }
 
 impl Finality {
-    pub fn verify(&self, network: &Network) -> Result<&Header, ProofError> {
+    pub fn verify(&self, network: &ChainSpec) -> Result<&Header, ProofError> {
         let mut hash = self.header.hash();
         for descendant in &self.descendants {
             if descendant.parent != hash {
@@ -66,7 +66,7 @@ impl Inclusion {
     /// The position of each of `transfers`, which are in the order of `places`.
     pub fn verify(
         &self,
-        network: &Network,
+        network: &ChainSpec,
         transfers: &[SignedTransfer],
     ) -> Result<Vec<Position>, ProofError> {
         let header = self.finality.verify(network)?;
@@ -97,7 +97,7 @@ pub struct Certificate {
 }
 
 impl Certificate {
-    pub fn verify(&self, network: &Network) -> Result<Vec<Position>, ProofError> {
+    pub fn verify(&self, network: &ChainSpec) -> Result<Vec<Position>, ProofError> {
         self.inclusion.verify(network, &self.transfers)
     }
 }

@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, Certificate, Finality, Hash, Height, Network, Position, ProofError, encode,
+    AccountId, Amount, Certificate, ChainSpec, Finality, Hash, Height, Position, ProofError,
+    encode,
     limits::{BRANCH_CHILDREN, LEAF_BALANCES},
 };
 
@@ -59,7 +60,7 @@ impl BalanceProof {
     /// The account's balance, and the height after which it held.
     pub fn verify(
         &self,
-        network: &Network,
+        network: &ChainSpec,
         account: AccountId,
     ) -> Result<(Amount, Height), ProofError> {
         let state = &self.finality.verify(network)?.carried;
@@ -111,7 +112,7 @@ pub struct ReceiptProof {
 
 impl ReceiptProof {
     /// A receipt for each of the certificate's transfers.
-    pub fn verify(&self, network: &Network) -> Result<Vec<Receipt>, ProofError> {
+    pub fn verify(&self, network: &ChainSpec) -> Result<Vec<Receipt>, ProofError> {
         let positions = self.certificate.verify(network)?;
         let state = &self.settlement.verify(network)?.carried;
         if state.height != self.certificate.inclusion.finality.header.height

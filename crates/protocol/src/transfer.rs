@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountId, Amount, Code, Network, PublicKey, Rules, SecretKey, Signature, Timestamp, Verifier,
-    encode, hash::hex_bytes,
+    AccountId, Amount, ChainSpec, Code, PublicKey, Rules, SecretKey, Signature, Timestamp,
+    Verifier, encode, hash::hex_bytes,
 };
 
 hex_bytes! {
@@ -38,7 +38,7 @@ pub struct Transfer {
 }
 
 impl Transfer {
-    pub fn sign(self, network: &Network, key: &SecretKey) -> SignedTransfer {
+    pub fn sign(self, network: &ChainSpec, key: &SecretKey) -> SignedTransfer {
         let signature = key.sign(network.transfer_namespace(), &encode(&self));
         SignedTransfer { transfer: self, signature }
     }
@@ -80,13 +80,13 @@ pub struct SignedTransfer {
 }
 
 impl SignedTransfer {
-    pub fn is_signed_by(&self, network: &Network, key: &PublicKey) -> bool {
+    pub fn is_signed_by(&self, network: &ChainSpec, key: &PublicKey) -> bool {
         key.verify(network.transfer_namespace(), &encode(&self.transfer), &self.signature)
     }
 
     /// Whether each transfer is signed by the key beside it.
     pub fn are_signed_by<'a>(
-        network: &Network,
+        network: &ChainSpec,
         claims: impl IntoIterator<Item = (&'a SignedTransfer, PublicKey)>,
     ) -> bool {
         // Most keys are in no cache. Read one right after another, they are fetched together.

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tollway_protocol::{
-    AccountId, Amount, Height, Network, Payee, SecretKey, SignedTransfer, Timestamp, Transfer,
+    AccountId, Amount, ChainSpec, Height, Payee, SecretKey, SignedTransfer, Timestamp, Transfer,
     TransferId, limits::BATCH_TRANSFERS_MAX,
 };
 
@@ -221,7 +221,7 @@ fn run_on(cores: Option<&[usize]>) -> Result<()> {
 }
 
 /// Microseconds a signature in a full batch, each by another key: the median of several trials.
-fn time_signature_check(network: &Network) -> f64 {
+fn time_signature_check(network: &ChainSpec) -> f64 {
     let claim = |number| {
         let (key, one) = (SecretKey::generate(), Amount(1));
         let transfer = Transfer {

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use tollway_node::process::{self, ClusterNode};
-use tollway_protocol::{Network, test_seed::TestSeed};
+use tollway_protocol::{ChainSpec, test_seed::TestSeed};
 
 #[derive(Clone, Debug)]
 pub struct Folder {
@@ -41,7 +41,7 @@ impl Folder {
         self.nodes.iter().map(|node| node.api.clone()).collect()
     }
 
-    pub fn network(&self) -> Result<Network> {
+    pub fn network(&self) -> Result<ChainSpec> {
         self.files.network()
     }
 

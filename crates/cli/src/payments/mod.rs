@@ -11,7 +11,7 @@ use clap::{Args, Subcommand};
 use serde::Serialize;
 use tollway_client::Client;
 use tollway_node::process::{Folder, read_json, secret_file};
-use tollway_protocol::{AccountId, Amount, Network, Payee, PublicKey, SecretKey};
+use tollway_protocol::{AccountId, Amount, ChainSpec, Payee, PublicKey, SecretKey};
 
 use crate::output::Output;
 
@@ -96,9 +96,9 @@ impl Trust {
         self.dir.as_ref().map(Folder::new)
     }
 
-    fn network(&self) -> Result<Network> {
+    fn network(&self) -> Result<ChainSpec> {
         match &self.genesis {
-            Some(path) => Ok(Network::new(read_json(path)?)?),
+            Some(path) => Ok(ChainSpec::new(read_json(path)?)?),
             None => self.folder().context("give --dir or --genesis")?.network(),
         }
     }

@@ -13,7 +13,7 @@ use serde::Serialize;
 use tollway_client::{Client, Outcome};
 use tollway_node::process::secret_file;
 use tollway_protocol::{
-    AccountId, Amount, Code, Network, Payee, Position, SecretKey, SignedTransfer, Timestamp,
+    AccountId, Amount, ChainSpec, Code, Payee, Position, SecretKey, SignedTransfer, Timestamp,
     Transfer, api,
 };
 
@@ -95,7 +95,7 @@ pub async fn resolve(ResolveOptions { file, connection }: ResolveOptions) -> Res
     finish(&client, file, record, timeout, client.resolve(&signed, timeout)).await
 }
 
-pub fn verify(file: PathBuf, network: &Network) -> Result<Paid> {
+pub fn verify(file: PathBuf, network: &ChainSpec) -> Result<Paid> {
     let record = Record::read(&file, network).context(Exit::Unproven)?;
     let position = record.position(network)?;
     let position =

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use tollway_node::process::read_json;
 use tollway_protocol::{
-    Certificate, Hash, Network, Position, SignedTransfer,
+    Certificate, ChainSpec, Hash, Position, SignedTransfer,
     api::{self, Hex},
 };
 
@@ -26,13 +26,13 @@ pub struct Record {
 
 impl Record {
     /// Fails if the file exists: of two commands that race for it, only one may send.
-    pub fn create(path: &Path, network: &Network, signed: SignedTransfer) -> Result<Self> {
+    pub fn create(path: &Path, network: &ChainSpec, signed: SignedTransfer) -> Result<Self> {
         let record = Self { network: network.id(), transfer: signed.into(), certificate: None };
         record.write(path, NamedTempFile::persist_noclobber)?;
         Ok(record)
     }
 
-    pub fn read(path: &Path, network: &Network) -> Result<Self> {
+    pub fn read(path: &Path, network: &ChainSpec) -> Result<Self> {
         let record: Self = read_json(path)?;
         ensure!(record.network == network.id(), "{} is for another network", path.display());
         Ok(record)
@@ -48,7 +48,7 @@ impl Record {
     }
 
     /// The position that the certificate proves, if there is one yet.
-    pub fn position(&self, network: &Network) -> Result<Option<Position>> {
+    pub fn position(&self, network: &ChainSpec) -> Result<Option<Position>> {
         let Some(Hex(certificate)) = &self.certificate else { return Ok(None) };
         let positions = certificate.verify(network).context(Exit::Unproven)?;
         let place = certificate.transfers.iter().position(|signed| *signed == self.signed());

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tollway_node::process::{
     Address, Config, Folder, Peer, consent_to_begin, read_json, secret_file,
 };
-use tollway_protocol::{Amount, Hash, Network, PublicKey, Validator, ValidatorSecret};
+use tollway_protocol::{Amount, ChainSpec, Hash, PublicKey, Validator, ValidatorSecret};
 
 use super::{Accounts, found, is_vacant, node_folder, rules::RuleOptions};
 use crate::output::progress;
@@ -186,7 +186,7 @@ fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
 }
 
 impl Agreement {
-    fn of(network: &Network) -> Self {
+    fn of(network: &ChainSpec) -> Self {
         Self {
             network: network.id(),
             validators: network.validators().len(),

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use tollway_ledger::State;
 use tollway_node::process::Folder;
 use tollway_protocol::{
-    Amount, Genesis, Hash, Network, Rules, Validator, limits::PROTOCOL_VERSION,
+    Amount, ChainSpec, Genesis, Hash, Rules, Validator, limits::PROTOCOL_VERSION,
 };
 
 /// The accounts that a network starts with.
@@ -30,7 +30,7 @@ fn found(
     rules: Rules,
     validators: Vec<Validator>,
     Accounts { keys, balances }: Accounts,
-) -> Result<Network> {
+) -> Result<ChainSpec> {
     let supply = supply(&balances)?;
     let (account_keys, state) = rayon::join(
         || Hash::of(&[&keys]),
@@ -38,7 +38,7 @@ fn found(
     );
     let (version, name) = (PROTOCOL_VERSION, name.into());
     let genesis = Genesis { version, name, rules, validators, account_keys, supply, state };
-    let network = Network::new(genesis)?;
+    let network = ChainSpec::new(genesis)?;
     fs::create_dir_all(folder.path())
         .with_context(|| format!("cannot create {}", folder.path().display()))?;
     folder.write_genesis(network.genesis(), &keys, &balances)?;

@@ -26,7 +26,7 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     time::{MissedTickBehavior, sleep_until},
 };
-use tollway_protocol::{Network, SignedTransfer};
+use tollway_protocol::{ChainSpec, SignedTransfer};
 
 pub(crate) use self::timing::Timing;
 use self::{
@@ -108,7 +108,7 @@ impl Handle {
 }
 
 struct Courier {
-    network: Arc<Network>,
+    network: Arc<ChainSpec>,
     nodes: Vec<Node>,
     timing: Timing,
     roster: Roster,

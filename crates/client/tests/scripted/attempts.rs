@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tollway_client::{Answer, Error};
-use tollway_protocol::{Code, Finalization, Inclusion, Network, ProofError, stream::Event};
+use tollway_protocol::{ChainSpec, Code, Finalization, Inclusion, ProofError, stream::Event};
 
 use crate::server::{PLENTY, Script, Stage};
 
@@ -90,6 +90,6 @@ async fn a_certificate_is_sound_to_keep_even_when_its_own_finalization_went_unch
     let Ok(Some(Answer::Certified { positions, certificate, .. })) = spoiled.next().await else {
         panic!()
     };
-    let stranger = Network::new(client.network().genesis().clone()).unwrap();
+    let stranger = ChainSpec::new(client.network().genesis().clone()).unwrap();
     assert_eq!(certificate.verify(&stranger), Ok(positions));
 }

@@ -13,8 +13,8 @@ use commonware_parallel::Sequential;
 use commonware_utils::non_empty;
 use tollway_ledger::State;
 use tollway_protocol::{
-    Absence, AccountId, Amount, BalanceProof, Batch, Block, Certificate, EngineFinalization, Entry,
-    Finality, Finalization, Genesis, Hash, Header, Height, Network, Outline, Position,
+    Absence, AccountId, Amount, BalanceProof, Batch, Block, Certificate, ChainSpec, CompactBlock,
+    EngineFinalization, Entry, Finality, Finalization, Genesis, Hash, Header, Height, Position,
     ReceiptProof, Rules, SignedTransfer, Timestamp, ValidatorSecret, VoteScheme, limits,
     test_seed::TestSeed,
 };
@@ -24,7 +24,7 @@ pub const ACCOUNTS: u32 = 100;
 pub const OPENING_BALANCE: Amount = Amount(1_000_000_000);
 
 pub struct Chain {
-    pub network: Arc<Network>,
+    pub network: Arc<ChainSpec>,
     secrets: Vec<ValidatorSecret>,
     /// By height, less one.
     blocks: Vec<(Block, Finality)>,
@@ -50,7 +50,7 @@ impl Chain {
             supply: Amount(OPENING_BALANCE.0 * u64::from(ACCOUNTS)),
             state: *state.summary(),
         };
-        let network = Arc::new(Network::new(genesis).unwrap());
+        let network = Arc::new(ChainSpec::new(genesis).unwrap());
         Self { network, secrets, blocks: vec![], states: vec![state], positions: HashMap::new() }
     }
 
@@ -75,7 +75,7 @@ impl Chain {
             entries_root: Entry::tree(&entries).root(),
             carried: *state.summary(),
         };
-        let block = Block::new(Outline { header: header.clone(), entries }, batches).unwrap();
+        let block = Block::new(CompactBlock { header: header.clone(), entries }, batches).unwrap();
         let transfers: Vec<_> = block.transfers().map(|signed| &signed.transfer).collect();
         self.states.push(state.execute(self.network.rules(), &transfers).unwrap());
         for (index, signed) in (0..).zip(block.transfers()) {

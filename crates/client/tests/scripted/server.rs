@@ -18,7 +18,7 @@ use axum::{
 use tokio::{net::TcpListener, sync::mpsc};
 use tollway_client::Client;
 use tollway_protocol::{
-    AccountId, Amount, Code, Height, Network, Payee, SignedTransfer, Timestamp, Transfer,
+    AccountId, Amount, ChainSpec, Code, Height, Payee, SignedTransfer, Timestamp, Transfer,
     TransferId,
     api::{self, Hex},
     decode,
@@ -115,7 +115,7 @@ impl Stage {
 
     /// With a network of its own, so that it remembers nothing that another checked.
     pub fn client_of(&self, nodes: impl IntoIterator<Item = usize>) -> Client {
-        let network = Network::new(self.world().chain.network.genesis().clone()).unwrap();
+        let network = ChainSpec::new(self.world().chain.network.genesis().clone()).unwrap();
         Client::new(network.into(), nodes.into_iter().map(|node| &self.urls[node])).unwrap()
     }
 

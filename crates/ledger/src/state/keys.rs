@@ -8,7 +8,7 @@ use std::{ops::Deref, sync::Arc};
 
 use bytes::Bytes;
 use commonware_cryptography::Crc32;
-use tollway_protocol::{AccountId, Network, PublicKey, SignedTransfer};
+use tollway_protocol::{AccountId, ChainSpec, PublicKey, SignedTransfer};
 
 use super::{KEY_BYTES, LEAF_KEYS, State};
 use crate::{limits::CHECKSUMMED_KEYS, tree::Span};
@@ -80,7 +80,7 @@ impl State {
     /// `Ok(false)` proves a forgery. An error says nothing about the transfers.
     pub fn are_signed<'a>(
         &self,
-        network: &Network,
+        network: &ChainSpec,
         transfers: impl IntoIterator<Item = &'a SignedTransfer>,
     ) -> Result<bool, DamagedKey> {
         let claim = |signed: &'a SignedTransfer| {
@@ -142,7 +142,7 @@ mod tests {
         Transfer { from, to, amount, fee_limit, id, expires_at: Timestamp(0) }
     }
 
-    fn healthy() -> (Network, State) {
+    fn healthy() -> (ChainSpec, State) {
         let keys = (0..FIRST_ACCOUNTS).flat_map(|number| secret(AccountId(number)).public().0);
         let balances = [Amount(1 << 30); FIRST_ACCOUNTS as usize];
         let state = State::genesis(&balances, keys.collect::<Vec<u8>>().into());
@@ -157,7 +157,7 @@ mod tests {
         };
         let opening = terms(AccountId(1), Payee::New(secret(OPENED).public()));
         let state = state.execute(&genesis.rules, &[&opening]).unwrap();
-        (Network::new(genesis).unwrap(), state)
+        (ChainSpec::new(genesis).unwrap(), state)
     }
 
     fn flip_a_bit(state: &mut State, account: AccountId) {

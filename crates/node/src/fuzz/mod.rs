@@ -4,7 +4,7 @@
 //! the input. `TOLLWAY_FUZZ_INPUTS` sets how many inputs each gets, and `TOLLWAY_FUZZ_SEED` which.
 
 mod answers;
-mod peers;
+mod p2p;
 mod requests;
 mod samples;
 
@@ -34,15 +34,15 @@ const WORDS: [&str; 10] =
 pub fn fuzz(name: &str, samples: &[Vec<u8>], mut accepts: impl FnMut(&[u8]) -> bool) {
     let setting = |name| std::env::var(name).ok().map(|value| value.parse().expect("a number"));
     let inputs = setting("TOLLWAY_FUZZ_INPUTS").unwrap_or(INPUTS);
-    let mut dice = ChaCha8Rng::seed_from_u64(setting("TOLLWAY_FUZZ_SEED").unwrap_or(0));
+    let mut rng = ChaCha8Rng::seed_from_u64(setting("TOLLWAY_FUZZ_SEED").unwrap_or(0));
     assert!(samples.iter().all(|sample| accepts(sample)), "{name} refuses a valid input");
 
     let (mut survivors, mut accepted) = (samples.to_vec(), 0);
     for _ in 0..inputs {
-        let parents = if dice.random() { samples } else { &survivors };
-        let mut input = parents.choose(&mut dice).expect("there are samples").clone();
-        for _ in 0..1 << dice.random_range(0..3) {
-            damage(&mut input, samples.choose(&mut dice).expect("as above"), &mut dice);
+        let parents = if rng.random() { samples } else { &survivors };
+        let mut input = parents.choose(&mut rng).expect("there are samples").clone();
+        for _ in 0..1 << rng.random_range(0..3) {
+            damage(&mut input, samples.choose(&mut rng).expect("as above"), &mut rng);
         }
         let mut verdict = None;
         let allocated = allocation_counter::measure(|| {
@@ -56,7 +56,7 @@ pub fn fuzz(name: &str, samples: &[Vec<u8>], mut accepts: impl FnMut(&[u8]) -> b
             accepted += 1;
             survivors.push(input);
             if survivors.len() > SURVIVORS_MAX {
-                survivors.swap_remove(dice.random_range(0..SURVIVORS_MAX));
+                survivors.swap_remove(rng.random_range(0..SURVIVORS_MAX));
             }
         }
     }
@@ -74,27 +74,27 @@ pub fn is_one_in(many: u32, bytes: &[u8]) -> bool {
     commonware_cryptography::Crc32::checksum(bytes).is_multiple_of(many)
 }
 
-fn damage(input: &mut Vec<u8>, donor: &[u8], dice: &mut ChaCha8Rng) {
-    let start = dice.random_range(0..=input.len());
-    let longest = 1 << dice.random_range(0..8);
-    let end = input.len().min(start + dice.random_range(1..=longest));
+fn damage(input: &mut Vec<u8>, donor: &[u8], rng: &mut ChaCha8Rng) {
+    let start = rng.random_range(0..=input.len());
+    let longest = 1 << rng.random_range(0..8);
+    let end = input.len().min(start + rng.random_range(1..=longest));
     let run = &mut input[start..end];
-    match dice.random_range(0..10) {
-        0 | 1 => run.iter_mut().take(1).for_each(|byte| *byte ^= 1 << dice.random_range(0..8)),
+    match rng.random_range(0..10) {
+        0 | 1 => run.iter_mut().take(1).for_each(|byte| *byte ^= 1 << rng.random_range(0..8)),
         2 => run.iter_mut().take(1).for_each(|byte| *byte = byte.wrapping_add(1)),
         3 | 4 => {
-            let edge = EDGES.choose(dice).expect("there are some").to_le_bytes();
-            let width = 1 << dice.random_range(0..4);
+            let edge = EDGES.choose(rng).expect("there are some").to_le_bytes();
+            let width = 1 << rng.random_range(0..4);
             input[start..].iter_mut().zip(&edge[..width]).for_each(|(byte, edge)| *byte = *edge);
         }
-        5 => run.fill_with(|| dice.random()),
-        6 => drop(input.drain(start..if dice.random() { end } else { input.len() })),
+        5 => run.fill_with(|| rng.random()),
+        6 => drop(input.drain(start..if rng.random() { end } else { input.len() })),
         7 => {
-            let copies = run.repeat(dice.random_range(2..5));
+            let copies = run.repeat(rng.random_range(2..5));
             input.splice(start..end, copies);
         }
-        8 => drop(input.splice(start..end, WORDS.choose(dice).expect("there are some").bytes())),
-        _ => drop(input.splice(start.., donor[dice.random_range(0..=donor.len())..].to_vec())),
+        8 => drop(input.splice(start..end, WORDS.choose(rng).expect("there are some").bytes())),
+        _ => drop(input.splice(start.., donor[rng.random_range(0..=donor.len())..].to_vec())),
     }
     input.truncate(INPUT_BYTES_MAX);
 }

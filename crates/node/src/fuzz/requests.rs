@@ -63,7 +63,7 @@ fn genesis_files() {
     genesis.validators.truncate(1);
     fuzz("genesis files", &[serde_json::to_vec(&genesis).unwrap()], |bytes| {
         let Ok(genesis) = serde_json::from_slice::<Genesis>(bytes) else { return false };
-        !is_one_in(256, bytes) || tollway_protocol::Network::new(genesis).is_ok()
+        !is_one_in(256, bytes) || tollway_protocol::ChainSpec::new(genesis).is_ok()
     });
 }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tollway_ledger::State;
 use tollway_protocol::{
-    AccountId, Amount, BalanceProof, Batch, Block, Certificate, Entry, Finality, Header, Height,
-    Network, Outline, Payee, SecretKey, SignedTransfer, Timestamp, Transfer, TransferId,
+    AccountId, Amount, BalanceProof, Batch, Block, Certificate, ChainSpec, CompactBlock, Entry,
+    Finality, Header, Height, Payee, SecretKey, SignedTransfer, Timestamp, Transfer, TransferId,
 };
 
 use crate::testbed::Testbed;
@@ -13,7 +13,7 @@ use crate::testbed::Testbed;
 const ACCOUNTS: u64 = 20;
 
 pub struct Samples {
-    pub network: Arc<Network>,
+    pub network: Arc<ChainSpec>,
     /// Every account's.
     pub key: SecretKey,
     pub before: State,
@@ -63,7 +63,8 @@ impl Samples {
         };
         let finalization = (&testbed.finalization(3, header.hash())).into();
         let finality = Finality { header: header.clone(), descendants: Vec::new(), finalization };
-        let block = Block::new(Outline { header, entries }, batches.map(Arc::new).into()).unwrap();
+        let block =
+            Block::new(CompactBlock { header, entries }, batches.map(Arc::new).into()).unwrap();
         Self { network, key, before, after, block, finality }
     }
 

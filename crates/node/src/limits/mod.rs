@@ -2,12 +2,12 @@
 //!
 //! Each file is named for the module whose bounds it holds.
 
-mod gateway;
-mod ordering;
-mod peers;
+mod consensus;
+mod lanes;
+mod p2p;
 mod process;
-mod recovery;
-mod spread;
+mod rpc;
 mod store;
+mod sync;
 
-pub use self::{gateway::*, ordering::*, peers::*, process::*, recovery::*, spread::*, store::*};
+pub use self::{consensus::*, lanes::*, p2p::*, process::*, rpc::*, store::*, sync::*};

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Deserializer, de::Error};
-use tollway_protocol::{Height, Network, PublicKey};
+use tollway_protocol::{ChainSpec, Height, PublicKey};
 
 use super::Address;
 use crate::limits;
@@ -119,7 +119,7 @@ impl Config {
     }
 
     /// Finds the mistakes that only show beside genesis, or between two settings.
-    pub fn check(&self, network: &Network, me: PublicKey) -> Result<()> {
+    pub fn check(&self, network: &ChainSpec, me: PublicKey) -> Result<()> {
         let mut listed = BTreeSet::new();
         let in_genesis = |identity| network.validators().iter().any(|v| v.identity == identity);
         for &Peer { identity, .. } in &self.validators {

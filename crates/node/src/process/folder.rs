@@ -19,7 +19,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tollway_ledger::GenesisKeys;
 use tollway_protocol::{
-    Amount, Genesis, GenesisError, Hash, Network, limits::PROTOCOL_VERSION, test_seed::TestSeed,
+    Amount, ChainSpec, Genesis, GenesisError, Hash, limits::PROTOCOL_VERSION, test_seed::TestSeed,
 };
 
 use super::secret_file;
@@ -55,7 +55,7 @@ impl Folder {
         &self.0
     }
 
-    pub fn network(&self) -> Result<Network> {
+    pub fn network(&self) -> Result<ChainSpec> {
         #[derive(Deserialize)]
         struct Versioned {
             version: u16,
@@ -63,7 +63,7 @@ impl Folder {
         // The version comes first, since another one may have other fields.
         let Versioned { version } = read_json(&self.0.join(GENESIS))?;
         ensure!(version == PROTOCOL_VERSION, GenesisError::Version(version));
-        Ok(Network::new(read_json(&self.0.join(GENESIS))?)?)
+        Ok(ChainSpec::new(read_json(&self.0.join(GENESIS))?)?)
     }
 
     pub fn cluster(&self) -> Result<Cluster> {

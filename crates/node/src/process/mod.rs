@@ -34,11 +34,10 @@ pub use folder::{Cluster, ClusterNode, Folder, read_json};
 pub use stop::StopSignals;
 
 use crate::{
-    Host, Node, Pools, Setup, Workers,
-    gateway::{Gateway, http, statements::Statements},
-    limits,
-    peers::Link,
+    Host, Node, Pools, Setup, Workers, limits,
+    p2p::Link,
     reclocked::Reclocked,
+    rpc::{Gateway, http, statements::Statements},
 };
 
 #[derive(Clone, Debug, clap::Args)]

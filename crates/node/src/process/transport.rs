@@ -18,12 +18,12 @@ use commonware_stream::{
     sake::{self, Sake},
 };
 use commonware_utils::{NZUsize, ordered::Map};
-use tollway_protocol::{Network, PublicKey, SecretKey};
+use tollway_protocol::{ChainSpec, PublicKey, SecretKey};
 
 use super::Config;
 use crate::{
     Setup, limits,
-    peers::{Channel, Directory, Link, bridge},
+    p2p::{Channel, Directory, Link, bridge},
     reclocked::Reclocked,
 };
 
@@ -101,7 +101,7 @@ fn addresses(
 
 fn settings(
     config: &Config,
-    network: &Network,
+    network: &ChainSpec,
     identity: &SecretKey,
     peer_count: NonZeroUsize,
 ) -> lookup::Config<commonware_stream::SakeCups<ed25519::PrivateKey, ChaCha20Poly1305>> {

@@ -143,7 +143,7 @@ impl Store {
         let search = move || {
             let batches = batches.into_iter().map(|bytes| Batch::decode(bytes).ok());
             let batches: Vec<_> = batches.collect::<Option<_>>()?;
-            let entries = entries.iter().map(|&entry| &contents.outline.entries[entry as usize]);
+            let entries = entries.iter().map(|&entry| &contents.compact.entries[entry as usize]);
             Some(sightings(entries.zip(&batches), &wanted))
         };
         self.log.host.compute(Priority::Intake, search).await

@@ -104,7 +104,7 @@ impl Probe {
 
 /// The pages of `block`'s table.
 pub fn build(block: &Block, seed: u32) -> Vec<Vec<u8>> {
-    let transfers = block.outline().entries.iter().map(|entry| entry.transfers() as usize).sum();
+    let transfers = block.compact().entries.iter().map(|entry| entry.transfers() as usize).sum();
     let slots = PAGE_SLOTS.min(transfers * PAGE_SLOTS / PAGE_TRANSFERS + 1);
     let mut pages = vec![vec![0; slots * SLOT_BYTES]; usize::div_ceil(transfers, PAGE_TRANSFERS)];
     let key = Key::new(seed);

@@ -37,7 +37,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tollway_protocol::{
-    Batch, Block, Finality, Finalization, Hash, Header, Height, Network, Outline, Timestamp,
+    Batch, Block, ChainSpec, CompactBlock, Finality, Finalization, Hash, Header, Height, Timestamp,
 };
 
 pub use self::find::Search;
@@ -72,7 +72,7 @@ pub struct Store {
 /// What the handles share with the store's own tasks.
 struct Log {
     host: Host,
-    network: Arc<Network>,
+    network: Arc<ChainSpec>,
     sizes: Sizes,
     files: Files,
     metrics: Metrics,
@@ -95,11 +95,11 @@ impl Sizes {
 
 impl Store {
     /// Never returns if the log is another version's or network's, or the disk refuses.
-    pub async fn open(context: impl Runtime, host: Host, network: Arc<Network>) -> Self {
+    pub async fn open(context: impl Runtime, host: Host, network: Arc<ChainSpec>) -> Self {
         Self::on(disk::partition(context, PARTITION), Sizes::REAL, host, network).await
     }
 
-    async fn on(disk: Box<dyn Disk>, sizes: Sizes, host: Host, network: Arc<Network>) -> Self {
+    async fn on(disk: Box<dyn Disk>, sizes: Sizes, host: Host, network: Arc<ChainSpec>) -> Self {
         match Self::try_open(disk, sizes, host.clone(), network).await {
             Ok(store) => store,
             Err(error) => {
@@ -113,7 +113,7 @@ impl Store {
         disk: Box<dyn Disk>,
         sizes: Sizes,
         host: Host,
-        network: Arc<Network>,
+        network: Arc<ChainSpec>,
     ) -> Result<Self, OpenError> {
         let names = open::list(&*disk, network.id()).await?;
         let next_number = names.last().map_or(0, |last| last.number.saturating_add(1));
@@ -272,10 +272,10 @@ impl Store {
         Some(Finality { header, descendants, finalization: finalization? })
     }
 
-    pub async fn outline(&self, hash: Hash) -> Option<Outline> {
+    pub async fn compact(&self, hash: Hash) -> Option<CompactBlock> {
         match self.block_in_memory(hash) {
-            Some(block) => Some(block.outline().clone()),
-            None => Some(self.log.contents(hash).await?.0.outline),
+            Some(block) => Some(block.compact().clone()),
+            None => Some(self.log.contents(hash).await?.0.compact),
         }
     }
 

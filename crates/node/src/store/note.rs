@@ -1,14 +1,14 @@
 //! What records say. The index is nothing but the notes, applied in the order they were written.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollway_protocol::{Finalization, Hash, Header, Height, Outline, Timestamp};
+use tollway_protocol::{CompactBlock, Finalization, Hash, Header, Height, Timestamp};
 
 use super::{fingerprints::Table, record::Address, segment::SegmentName};
 
 /// A block's outline, and where the batch of each entry is.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Contents {
-    pub outline: Outline,
+    pub compact: CompactBlock,
     pub batches: Vec<Address>,
 }
 

@@ -85,8 +85,8 @@ impl Log {
         let raw = self.read(&[address], Cache::Keep).await;
         let contents = raw.and_then(|raw| raw[0].decode::<Contents>(Kind::Contents));
         let contents = contents.filter(|contents| {
-            contents.outline.header.hash() == hash
-                && contents.outline.entries.len() == contents.batches.len()
+            contents.compact.header.hash() == hash
+                && contents.compact.entries.len() == contents.batches.len()
         });
         Some((self.or_lose(contents, hash, address)?, address))
     }
@@ -110,10 +110,10 @@ impl Log {
 
     pub(super) async fn block(&self, hash: Hash) -> Option<Arc<Block>> {
         let address = self.state.lock().index.block(hash)?.contents;
-        let (Contents { outline, .. }, batches) = self.batches(hash, None).await?;
+        let (Contents { compact, .. }, batches) = self.batches(hash, None).await?;
         let assemble = move || {
             let batches = batches.into_iter().map(|bytes| Batch::decode(bytes).map(Arc::new));
-            Block::new(outline, batches.collect::<Result<_, _>>().ok()?).ok().map(Arc::new)
+            Block::new(compact, batches.collect::<Result<_, _>>().ok()?).ok().map(Arc::new)
         };
         self.or_lose(self.host.compute(Priority::Background, assemble).await, hash, address)
     }

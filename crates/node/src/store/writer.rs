@@ -182,7 +182,7 @@ impl Writer {
             batches.push(address);
         }
         // The encoding of `Contents`, without cloning the outline into one.
-        let contents = round.append.push(Kind::Contents, encode(&(block.outline(), &batches)));
+        let contents = round.append.push(Kind::Contents, encode(&(block.compact(), &batches)));
         let segments = segments.into_iter().collect();
         round.note(block.height(), block.hash(), News::Stored { contents, segments });
     }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tollway_node::{
     Priority, Tip, Workers,
-    gateway::{Caller, Gateway, Source},
+    rpc::{Caller, Gateway, Source},
 };
 use tollway_protocol::{AccountId, Amount, Code, Transfer, stream::Event};
 

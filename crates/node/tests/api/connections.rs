@@ -4,8 +4,8 @@ use tokio::{
     net::{TcpListener, TcpStream},
 };
 use tollway_node::{
-    gateway::http::{self, Tls},
     limits::LOOKED_UP_TRANSFERS_MAX,
+    rpc::http::{self, Tls},
 };
 use tollway_protocol::{Code, limits::SUBMISSION_TRANSFERS_MAX};
 

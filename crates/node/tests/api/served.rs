@@ -15,11 +15,11 @@ use tokio::net::TcpListener;
 use tollway_ledger::State;
 use tollway_node::{
     Host, Pools, Runtime, Setup, Workers,
-    gateway::{Gateway, http},
-    peers::{Channel, Directory, Link, Outbox, PeerId, To},
+    p2p::{Channel, Directory, Link, Outbox, PeerId, To},
+    rpc::{Gateway, http},
 };
 use tollway_protocol::{
-    AccountId, Amount, Code, Genesis, Hash, Network, Payee, Rules, SignedTransfer, Timestamp,
+    AccountId, Amount, ChainSpec, Code, Genesis, Hash, Payee, Rules, SignedTransfer, Timestamp,
     Transfer, TransferId, ValidatorSecret,
     api::{Answer, Outcome, PROBLEM_CONTENT_TYPE, Problem, Submission},
     encode,
@@ -34,7 +34,7 @@ pub const SEED: TestSeed = TestSeed([7; 32]);
 const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Served {
-    pub network: Arc<Network>,
+    pub network: Arc<ChainSpec>,
     pub gateway: Gateway,
     pub address: SocketAddr,
     pub client: reqwest::Client,
@@ -110,7 +110,7 @@ fn setup(rules: Rules, validators: u16) -> Setup {
         state: *State::genesis(&balances, keys.clone().into()).summary(),
     };
     Setup {
-        network: Arc::new(Network::new(genesis).unwrap()),
+        network: Arc::new(ChainSpec::new(genesis).unwrap()),
         secret: secret(0),
         genesis_keys: keys.into(),
         genesis_balances: encode(&balances).into(),

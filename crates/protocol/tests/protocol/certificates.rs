@@ -7,10 +7,10 @@ use commonware_math::algebra::Additive;
 use commonware_parallel::Sequential;
 use commonware_utils::non_empty;
 use tollway_protocol::{
-    Absence, AccountId, Amount, Batch, Block, Certificate, Entry, Finalization, GenesisError, Hash,
-    Header, Height, Network, Outline, Payee, Position, ProofError, PublicKey, ReceiptProof,
-    Signature, SignedTransfer, StateSummary, Timestamp, Transfer, TransferId, decode, encode,
-    limits::BLOCK_OMISSIONS_FREE,
+    Absence, AccountId, Amount, Batch, Block, Certificate, ChainSpec, CompactBlock, Entry,
+    Finalization, GenesisError, Hash, Header, Height, Payee, Position, ProofError, PublicKey,
+    ReceiptProof, Signature, SignedTransfer, StateSummary, Timestamp, Transfer, TransferId, decode,
+    encode, limits::BLOCK_OMISSIONS_FREE,
 };
 
 use crate::committee::Committee;
@@ -26,7 +26,7 @@ fn transfer(number: u8) -> SignedTransfer {
 }
 
 /// Block 5: transfers 0 to 2, then 10 to 14 without 11, then 20.
-fn block(network: &Network) -> Block {
+fn block(network: &ChainSpec) -> Block {
     let batch =
         |numbers: std::ops::Range<u8>| Batch::new(&numbers.map(transfer).collect::<Vec<_>>());
     let batches = [0..3, 10..15, 20..21].map(batch);
@@ -38,7 +38,7 @@ fn block(network: &Network) -> Block {
         entries_root: Entry::tree(&entries).root(),
         ..network.genesis_header()
     };
-    Block::new(Outline { header, entries }, batches.map(Arc::new).into()).unwrap()
+    Block::new(CompactBlock { header, entries }, batches.map(Arc::new).into()).unwrap()
 }
 
 /// For these places of the second batch.
@@ -176,29 +176,29 @@ fn a_receipt_is_proved_only_by_the_state_after_its_own_block() {
 fn an_outline_whose_header_and_entries_disagree_is_refused() {
     let network = Committee::new(0, 4).network;
     let block = block(&network);
-    let check = |tamper: fn(&mut Outline)| {
-        let mut outline = block.outline().clone();
-        tamper(&mut outline);
-        let is_sound = outline.is_whole();
-        assert_eq!(Block::new(outline.clone(), block.batches().to_vec()).is_ok(), is_sound);
-        (is_sound, outline.is_well_formed(network.rules()))
+    let check = |tamper: fn(&mut CompactBlock)| {
+        let mut compact = block.compact().clone();
+        tamper(&mut compact);
+        let is_sound = compact.is_whole();
+        assert_eq!(Block::new(compact.clone(), block.batches().to_vec()).is_ok(), is_sound);
+        (is_sound, compact.is_well_formed(network.rules()))
     };
     assert_eq!(check(|_| ()), (true, true));
-    assert_eq!(check(|outline| outline.header.transfers += 1), (true, false));
-    assert_eq!(check(|outline| outline.header.entries += 1), (false, true));
-    assert_eq!(check(|outline| outline.header.entries_root = Hash::ZERO), (false, true));
-    assert_eq!(check(|outline| outline.entries[1].first_index += 1), (false, false));
-    assert_eq!(check(|outline| outline.entries[1].omitted = vec![5]), (false, false));
+    assert_eq!(check(|compact| compact.header.transfers += 1), (true, false));
+    assert_eq!(check(|compact| compact.header.entries += 1), (false, true));
+    assert_eq!(check(|compact| compact.header.entries_root = Hash::ZERO), (false, true));
+    assert_eq!(check(|compact| compact.entries[1].first_index += 1), (false, false));
+    assert_eq!(check(|compact| compact.entries[1].omitted = vec![5]), (false, false));
 }
 
 #[test]
 fn a_block_may_leave_out_as_many_as_it_orders_and_an_allowance() {
-    let mut outline = block(&Committee::new(0, 4).network).outline().clone();
-    outline.entries.truncate(1);
-    let allowed = (outline.header.transfers + BLOCK_OMISSIONS_FREE) as u16;
+    let mut compact = block(&Committee::new(0, 4).network).compact().clone();
+    compact.entries.truncate(1);
+    let allowed = (compact.header.transfers + BLOCK_OMISSIONS_FREE) as u16;
     for (omitted, is_paid_for) in [(allowed, true), (allowed + 1, false)] {
-        outline.entries[0].omitted = (0..omitted).collect();
-        assert_eq!(outline.is_paid_for(), is_paid_for);
+        compact.entries[0].omitted = (0..omitted).collect();
+        assert_eq!(compact.is_paid_for(), is_paid_for);
     }
 }
 
@@ -224,6 +224,6 @@ fn a_genesis_with_a_borrowed_vote_key_or_a_repeated_validator_is_refused() {
     borrowed.validators[3].vote_key = honest.validators[0].vote_key;
     borrowed.validators[3].possession = honest.validators[0].possession;
     repeated.validators[3] = honest.validators[0].clone();
-    assert_eq!(Network::new(borrowed).err(), Some(GenesisError::Possession(3)));
-    assert_eq!(Network::new(repeated).err(), Some(GenesisError::SharedKey));
+    assert_eq!(ChainSpec::new(borrowed).err(), Some(GenesisError::Possession(3)));
+    assert_eq!(ChainSpec::new(repeated).err(), Some(GenesisError::SharedKey));
 }

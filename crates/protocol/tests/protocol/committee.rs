@@ -7,12 +7,12 @@ use commonware_consensus::{
 use commonware_parallel::Sequential;
 use commonware_utils::non_empty;
 use tollway_protocol::{
-    Amount, EngineFinalization, Finality, Genesis, Hash, Header, Height, Network, Rules,
+    Amount, ChainSpec, EngineFinalization, Finality, Genesis, Hash, Header, Height, Rules,
     StateSummary, ValidatorSecret, limits::PROTOCOL_VERSION,
 };
 
 pub struct Committee {
-    pub network: Network,
+    pub network: ChainSpec,
     pub secrets: Vec<ValidatorSecret>,
 }
 
@@ -37,7 +37,7 @@ impl Committee {
                 burn: Hash::ZERO,
             },
         };
-        Self { network: Network::new(genesis).unwrap(), secrets }
+        Self { network: ChainSpec::new(genesis).unwrap(), secrets }
     }
 
     /// Finalized by the first quorum of validators.

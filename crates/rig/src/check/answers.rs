@@ -1,7 +1,7 @@
 //! Holds each answer, taken alone, against the ledger.
 
 use foldhash::HashMap;
-use tollway_protocol::{Code, Hash, Height, Network, Position, SignedTransfer};
+use tollway_protocol::{ChainSpec, Code, Hash, Height, Position, SignedTransfer};
 
 use super::{
     Diary, Exchange, Findings, Heard, Progress,
@@ -12,7 +12,7 @@ use super::{
 
 pub struct Answers<'a> {
     model: &'a Model<'a>,
-    network: &'a Network,
+    network: &'a ChainSpec,
     findings: &'a mut Findings,
     /// The first root heard for each block, where no committed block carries one yet.
     roots: HashMap<Height, Hash>,
@@ -20,7 +20,7 @@ pub struct Answers<'a> {
 }
 
 impl<'a> Answers<'a> {
-    pub fn new(model: &'a Model<'a>, network: &'a Network, findings: &'a mut Findings) -> Self {
+    pub fn new(model: &'a Model<'a>, network: &'a ChainSpec, findings: &'a mut Findings) -> Self {
         Self { model, network, findings, roots: HashMap::default(), contents: HashMap::default() }
     }
 

@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 use rayon::prelude::*;
-use tollway_protocol::{AccountId, Network, Position, PublicKey, SignedTransfer};
+use tollway_protocol::{AccountId, ChainSpec, Position, PublicKey, SignedTransfer};
 
 use super::{
     Findings, History, LedgerBlock,
@@ -12,7 +12,7 @@ use super::{
 
 const SIGNATURES_AT_ONCE: usize = 512;
 
-pub fn replay<'a>(history: &'a History, network: &Network, findings: &mut Findings) -> Model<'a> {
+pub fn replay<'a>(history: &'a History, network: &ChainSpec, findings: &mut Findings) -> Model<'a> {
     let mut model = Model::new(history, network.genesis_header().hash());
     let is_genesis = model.states[0].balances_root == history.genesis.state.balances_root;
     findings.require(Roots, is_genesis, || "genesis has the root of other balances".into());
@@ -78,7 +78,7 @@ fn admit<'a>(model: &mut Model<'a>, block: &'a LedgerBlock, findings: &mut Findi
     }
 }
 
-fn signatures(model: &Model, network: &Network, findings: &mut Findings) {
+fn signatures(model: &Model, network: &ChainSpec, findings: &mut Findings) {
     let senders: foldhash::HashSet<_> = model.ids.keys().map(|(from, _)| *from).collect();
     let keys: HashMap<AccountId, PublicKey> =
         senders.into_par_iter().filter_map(|from| Some((from, model.key(from)?))).collect();

@@ -16,7 +16,7 @@ mod tree;
 mod verdict;
 mod votes;
 
-use tollway_protocol::{GenesisError, Network};
+use tollway_protocol::{ChainSpec, GenesisError};
 
 pub use self::{
     history::{
@@ -29,7 +29,7 @@ pub use self::{
 };
 
 pub fn check(history: &History) -> Result<Findings, GenesisError> {
-    let network = Network::new(history.genesis.clone())?;
+    let network = ChainSpec::new(history.genesis.clone())?;
     let mut findings = Findings::new();
     let model = blocks::replay(history, &network, &mut findings);
     let mut answers = answers::Answers::new(&model, &network, &mut findings);

@@ -28,16 +28,16 @@ pub fn copy(from: &Path, to: &Path) -> io::Result<()> {
 
 /// Damages a few files, and says how.
 pub fn corrupt(folder: &Path, seed: u64) -> io::Result<Vec<String>> {
-    let mut dice = ChaCha8Rng::seed_from_u64(seed);
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let mut files = files(folder)?;
     files.retain(|file| file.metadata().is_ok_and(|metadata| metadata.len() > 0));
-    let count = dice.random_range(1..=6);
-    let victims: Vec<_> = files.sample(&mut dice, count).collect();
+    let count = rng.random_range(1..=6);
+    let victims: Vec<_> = files.sample(&mut rng, count).collect();
     let damage = |path: &PathBuf| {
         let file = File::options().read(true).write(true).open(path)?;
         let length = file.metadata()?.len();
-        let offset = dice.random_range(0..length);
-        let what = match dice.random_range(0..6) {
+        let offset = rng.random_range(0..length);
+        let what = match rng.random_range(0..6) {
             0 => fs::remove_file(path).map(|()| "removed")?,
             1 => file.set_len(offset).map(|()| "cut short")?,
             2 => {
@@ -47,7 +47,7 @@ pub fn corrupt(folder: &Path, seed: u64) -> io::Result<Vec<String>> {
             _ => {
                 let mut byte = [0];
                 file.read_exact_at(&mut byte, offset)?;
-                byte[0] ^= 1 << dice.random_range(0..8);
+                byte[0] ^= 1 << rng.random_range(0..8);
                 file.write_all_at(&byte, offset).map(|()| "flipped")?
             }
         };

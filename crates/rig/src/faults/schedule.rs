@@ -73,35 +73,35 @@ pub fn outage(node: usize, start: Duration, lasts: Duration) -> Fault {
 
 /// Faults in the order that they begin. They overlap, and all are over within `length`.
 pub fn draw(seed: u64, validators: usize, length: Duration, kinds: &[Kind]) -> Vec<Fault> {
-    let mut dice = ChaCha8Rng::seed_from_u64(seed);
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let tolerated = ((validators - 1) / 3).max(1);
     let mut faults = Vec::new();
     let mut start = Duration::from_secs(1);
-    while let Some(&kind) = kinds.choose(&mut dice).filter(|_| start < length) {
+    while let Some(&kind) = kinds.choose(&mut rng).filter(|_| start < length) {
         let victims = match kind {
             Kind::KillAll => validators,
-            Kind::Delay | Kind::Loss if dice.random() => validators,
-            _ if kind.loses_data() || dice.random_ratio(3, 4) => dice.random_range(1..=tolerated),
+            Kind::Delay | Kind::Loss if rng.random() => validators,
+            _ if kind.loses_data() || rng.random_ratio(3, 4) => rng.random_range(1..=tolerated),
             _ => (tolerated + 1).max(validators / 2).min(validators),
         };
-        let aim = match victims < validators && dice.random() {
+        let aim = match victims < validators && rng.random() {
             true => Aim::Leaders(victims),
-            false => Aim::Nodes(index::sample(&mut dice, validators, victims).into_vec()),
+            false => Aim::Nodes(index::sample(&mut rng, validators, victims).into_vec()),
         };
         let degree = match kind {
-            Kind::Delay => dice.random_range(20..1200),
-            Kind::Loss => dice.random_range(2..50),
+            Kind::Delay => rng.random_range(20..1200),
+            Kind::Loss => rng.random_range(2..50),
             Kind::Skew => {
-                let sign = if dice.random() { 1 } else { -1 };
-                sign * [150, 600, 3000, 90_000][dice.random_range(0..4)]
+                let sign = if rng.random() { 1 } else { -1 };
+                sign * [150, 600, 3000, 90_000][rng.random_range(0..4)]
             }
             _ => 0,
         };
         // A node that is back within the view that it left is the likeliest to sign twice.
-        let lasts_ms = if dice.random_ratio(1, 3) { 0..400 } else { 400..9000 };
-        let end = length.min(start + Duration::from_millis(dice.random_range(lasts_ms)));
-        faults.push(Fault { during: start..end, kind, aim, degree, seed: dice.random() });
-        start += Duration::from_millis(dice.random_range(200..7000));
+        let lasts_ms = if rng.random_ratio(1, 3) { 0..400 } else { 400..9000 };
+        let end = length.min(start + Duration::from_millis(rng.random_range(lasts_ms)));
+        faults.push(Fault { during: start..end, kind, aim, degree, seed: rng.random() });
+        start += Duration::from_millis(rng.random_range(200..7000));
     }
     faults
 }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tollway_node::{
     limits::{HISTORY_PATIENCE, PROPOSAL_PATIENCE},
-    peers::{Channel, Numbered, Response, Testimony, To},
+    p2p::{Channel, Numbered, Response, Testimony, To},
 };
 use tollway_protocol::{Finalization, Hash, Height, decode, encode};
 
@@ -50,7 +50,9 @@ impl Tactic for Answers {
 /// The least time that a fetch of this gives one peer before it asks another.
 fn patience_for(response: &Response) -> Option<Duration> {
     match response {
-        Response::Nothing | Response::Outline(_) | Response::Batches(_) => Some(PROPOSAL_PATIENCE),
+        Response::Nothing | Response::CompactBlock(_) | Response::Batches(_) => {
+            Some(PROPOSAL_PATIENCE)
+        }
         Response::Headers(_) => Some(HISTORY_PATIENCE),
         _ => None,
     }
@@ -59,10 +61,10 @@ fn patience_for(response: &Response) -> Option<Duration> {
 fn falsify(liar: &Liar, response: &mut Response) {
     let heads = liar.roll(2) == 0;
     match response {
-        Response::Outline(outline) if liar.tells(Lie::FalseHistory) => {
-            match outline.entries.first_mut() {
+        Response::CompactBlock(compact) if liar.tells(Lie::FalseHistory) => {
+            match compact.entries.first_mut() {
                 Some(entry) if heads => entry.omitted.push(entry.length - 1),
-                _ => outline.header.transfers += 1,
+                _ => compact.header.transfers += 1,
             }
         }
         Response::Batches(batches) if liar.tells(Lie::FalseHistory) => {

@@ -3,12 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use tollway_node::{
+    lanes::Proposal,
     limits::{LEADER_GRACE, PROPOSAL_WAIT, VOTING_GRACE},
-    peers::PeerId,
-    spread::Proposal,
+    p2p::PeerId,
 };
 use tollway_protocol::{
-    Batch, Block, Entry, Hash, Header, Outline, SignedTransfer, Transfer,
+    Batch, Block, CompactBlock, Entry, Hash, Header, SignedTransfer, Transfer,
     limits::{BATCH_TRANSFERS_MAX, BLOCK_OMISSIONS_FREE},
 };
 
@@ -60,7 +60,7 @@ impl Draft {
             Lie::Withhold => {
                 self.add(liar.unpayable());
                 self.omit_last();
-                supply = Supply::Outline;
+                supply = Supply::CompactBlock;
             }
             // What the reserve has just refused is the nearest miss that there is.
             Lie::Unpayable => {
@@ -178,6 +178,8 @@ impl Draft {
             ..self.header
         };
         let batches = self.parts.into_iter().map(|(batch, _)| batch).collect();
-        Arc::new(Block::new(Outline { header, entries }, batches).expect("it was made of these"))
+        Arc::new(
+            Block::new(CompactBlock { header, entries }, batches).expect("it was made of these"),
+        )
     }
 }

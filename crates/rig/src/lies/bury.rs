@@ -9,9 +9,9 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tollway_node::{
     Priority,
+    lanes::LaneLimits,
     limits::{CHECK_TOGETHER_TRANSFERS, POOL_AGE_BLOCKS, REPORTED_BATCHES_MAX},
-    peers::{Channel, Link, PeerId, To},
-    spread::LaneLimits,
+    p2p::{Channel, Link, PeerId, To},
 };
 use tollway_protocol::{Batch, SignedTransfer, encode, limits::BATCH_TRANSFERS_MAX};
 

@@ -14,7 +14,7 @@ use commonware_consensus::{
     types::{Epoch, Round, View},
 };
 use commonware_cryptography::sha256::Digest;
-use tollway_node::peers::{Channel, PeerId, To};
+use tollway_node::p2p::{Channel, PeerId, To};
 use tollway_protocol::{Batch, Hash, VoteScheme, decode, encode};
 
 use super::{

@@ -5,9 +5,9 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tollway_node::{
     Priority,
+    lanes::Proposal,
     limits::{FETCH_BATCHES_MAX, FETCH_HEADERS_MAX},
-    peers::{Channel, Numbered, Request, SnapshotRequest, To},
-    spread::Proposal,
+    p2p::{Channel, Numbered, Request, SnapshotRequest, To},
 };
 use tollway_protocol::{
     AccountId, Batch, Height, Signature, SignedTransfer, Transfer, decode, encode,
@@ -111,7 +111,7 @@ impl Flood {
         };
         let top = proposal.map_or(Height(1), |proposal| proposal.header.height.minus(2));
         let body = match liar.roll(7) {
-            0 => Request::Outline(block),
+            0 => Request::CompactBlock(block),
             1 => Request::Batches {
                 block,
                 wanted: vec![(0, block); 1 << liar.roll(FETCH_BATCHES_MAX.ilog2() as usize + 1)],

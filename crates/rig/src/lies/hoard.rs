@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tollway_node::{
     limits::POOL_AGE_BLOCKS,
-    peers::{Channel, Link, To},
+    p2p::{Channel, Link, To},
 };
 use tollway_protocol::limits::BATCH_TRANSFERS_MAX;
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tollway_node::{
-    peers::{Channel, To},
-    spread::Holdings,
+    lanes::Holdings,
+    p2p::{Channel, To},
 };
 use tollway_protocol::{Batch, Height, decode, encode};
 

@@ -7,8 +7,8 @@ use commonware_codec::DecodeExt;
 use parking_lot::Mutex;
 use tollway_node::{
     Priority,
-    peers::{Channel, Numbered, PeerId, Request, Response, To},
-    spread::Proposal,
+    lanes::Proposal,
+    p2p::{Channel, Numbered, PeerId, Request, Response, To},
 };
 use tollway_protocol::{Block, Hash, decode, encode};
 
@@ -34,7 +34,7 @@ pub struct Leader {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Supply {
     Nothing,
-    Outline,
+    CompactBlock,
     Everything,
 }
 
@@ -85,13 +85,13 @@ impl Tactic for Leader {
     fn hear(layer: &Arc<Layer<Self>>, peer: PeerId, channel: Channel, bytes: &Bytes) -> bool {
         let request = (channel == Channel::Requests).then(|| decode::<Numbered<Request>>(bytes));
         let Some(Ok(Numbered { number, body })) = request else { return true };
-        let (Request::Outline(hash) | Request::Batches { block: hash, .. }) = &body else {
+        let (Request::CompactBlock(hash) | Request::Batches { block: hash, .. }) = &body else {
             return true;
         };
         let Some((block, supply)) = layer.tactic.find(*hash) else { return true };
         let body = match (body, supply) {
-            (Request::Outline(_), Supply::Outline | Supply::Everything) => {
-                Response::Outline(block.outline().clone())
+            (Request::CompactBlock(_), Supply::CompactBlock | Supply::Everything) => {
+                Response::CompactBlock(block.compact().clone())
             }
             (Request::Batches { wanted, .. }, Supply::Everything) => {
                 let batches = wanted.iter().filter_map(|&(n, _)| block.batches().get(n as usize));
@@ -131,7 +131,7 @@ async fn lead(layer: Arc<Layer<Leader>>, proposal: Proposal, parent_view: u64) {
     for Showing { block, audience, delay, supply } in showings {
         liar.host.sleep(delay).await;
         tactic.supply(&block, supply);
-        let proposal = encode(&Proposal::from(block.outline()));
+        let proposal = encode(&Proposal::from(block.compact()));
         outbox.send(To::Some(audience), Channel::Proposals, proposal.into());
     }
     liar.count(lie);

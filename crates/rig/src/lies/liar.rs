@@ -12,11 +12,11 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, family::Family};
 use tollway_node::{
     Host, Leaders, Setup, Watch,
-    peers::{Link, Outbox, PeerId},
+    p2p::{Link, Outbox, PeerId},
 };
 use tollway_protocol::{
-    AccountId, Amount, Network, Payee, SecretKey, Signature, SignedTransfer, Transfer, TransferId,
-    VoteScheme, test_seed::TestSeed,
+    AccountId, Amount, ChainSpec, Payee, SecretKey, Signature, SignedTransfer, Transfer,
+    TransferId, VoteScheme, test_seed::TestSeed,
 };
 
 use super::{Lie, Plot, memory::Memory};
@@ -24,7 +24,7 @@ use crate::limits::LIAR_BALANCE_MIN;
 
 pub struct Liar {
     pub(super) host: Host,
-    pub(super) network: Arc<Network>,
+    pub(super) network: Arc<ChainSpec>,
     pub(super) me: PeerId,
     pub(super) lies: Vec<Lie>,
     /// Without this validator.

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
-use tollway_node::peers::Channel;
+use tollway_node::p2p::Channel;
 use tollway_protocol::{Batch, Hash};
 
 use crate::limits::LIAR_BATCH_BYTES_MAX;

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tollway_node::peers::{Channel, Link, PeerId, To};
+use tollway_node::p2p::{Channel, Link, PeerId, To};
 
 use super::{Liar, stock::Stock};
 

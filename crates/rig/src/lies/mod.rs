@@ -26,7 +26,7 @@ mod stuff;
 
 use std::sync::Arc;
 
-use tollway_node::{Host, Setup, peers::Link};
+use tollway_node::{Host, Setup, p2p::Link};
 use tollway_protocol::test_seed::TestSeed;
 
 use self::{

@@ -11,9 +11,9 @@ use commonware_codec::DecodeExt;
 use parking_lot::Mutex;
 use tollway_node::{
     Priority, Watch,
+    lanes::{Holdings, half_name},
     limits::PROPOSAL_PATIENCE,
-    peers::{Channel, Link, Numbered, PeerId, Request, Response, To},
-    spread::{Holdings, half_name},
+    p2p::{Channel, Link, Numbered, PeerId, Request, Response, To},
 };
 use tollway_protocol::{Batch, Hash, SignedTransfer, decode, encode};
 

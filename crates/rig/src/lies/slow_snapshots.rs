@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tollway_node::{
     limits::FETCH_TIMEOUT,
-    peers::{Channel, Numbered, Response, To},
+    p2p::{Channel, Numbered, Response, To},
 };
 use tollway_protocol::decode;
 

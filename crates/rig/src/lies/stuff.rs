@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tollway_node::{
     limits::MESSAGE_BYTES_MAX,
-    peers::{Channel, Link, Numbered, PeerId, Request, To},
+    p2p::{Channel, Link, Numbered, PeerId, Request, To},
 };
 use tollway_protocol::decode;
 

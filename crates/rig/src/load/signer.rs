@@ -8,7 +8,7 @@ use std::{
 use anyhow::Result;
 use rayon::prelude::*;
 use tollway_protocol::{
-    Hash, Network, Payee, SignedTransfer, Timestamp, Transfer, TransferId, test_seed::TestSeed,
+    ChainSpec, Hash, Payee, SignedTransfer, Timestamp, Transfer, TransferId, test_seed::TestSeed,
 };
 
 use super::script::{Line, Lines, Part, Slot};
@@ -27,14 +27,14 @@ pub struct Signed {
 
 #[derive(Clone)]
 pub struct Signer {
-    network: Arc<Network>,
+    network: Arc<ChainSpec>,
     seed: TestSeed,
     /// Keeps this run's ids apart from any other's.
     nonce: [u8; 16],
 }
 
 impl Signer {
-    pub fn new(network: Arc<Network>, seed: TestSeed) -> Self {
+    pub fn new(network: Arc<ChainSpec>, seed: TestSeed) -> Self {
         Self { network, seed, nonce: rand::random() }
     }
 

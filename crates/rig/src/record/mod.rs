@@ -98,19 +98,19 @@ impl Recording {
             highest_view: AtomicU64::new(0),
         });
         let mut seeds = ChaCha8Rng::seed_from_u64(workload.seed);
-        let mut dice = || ChaCha8Rng::from_rng(&mut seeds);
+        let mut rng = || ChaCha8Rng::from_rng(&mut seeds);
         let (mut senders, mut deliveries, mut readers) =
             <(JoinSet<_>, JoinSet<_>, JoinSet<_>)>::default();
         let (courier, outcomes) = riders::Courier::new(&recorder);
-        senders.spawn(riders::ride(courier.clone(), dice()));
-        senders.spawn(riders::open_accounts(courier.clone(), dice()));
-        senders.spawn(stunts::perform(courier, dice()));
+        senders.spawn(riders::ride(courier.clone(), rng()));
+        senders.spawn(riders::open_accounts(courier.clone(), rng()));
+        senders.spawn(stunts::perform(courier, rng()));
         deliveries.spawn(outcomes);
         for node in recorder.nodes() {
-            readers.spawn(readers::read(recorder.clone(), node, dice()));
+            readers.spawn(readers::read(recorder.clone(), node, rng()));
         }
         for node in recorder.nodes() {
-            readers.spawn(pages::read(recorder.clone(), node, dice()));
+            readers.spawn(pages::read(recorder.clone(), node, rng()));
         }
         readers.spawn(ledger::follow(recorder.clone()));
         Ok(Self { recorder, senders, deliveries, readers })

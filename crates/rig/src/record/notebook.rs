@@ -63,9 +63,9 @@ impl Notebook {
     }
 
     /// Some transfer sent earlier, of any age but more often a recent one.
-    pub(super) fn recall(&self, dice: &mut impl Rng) -> Option<(Ticket, SignedTransfer)> {
+    pub(super) fn recall(&self, rng: &mut impl Rng) -> Option<(Ticket, SignedTransfer)> {
         let diary = self.diary.lock();
-        let age = diary.sent.len() as f64 * dice.random::<f64>().powi(3);
+        let age = diary.sent.len() as f64 * rng.random::<f64>().powi(3);
         let ticket = diary.sent.len().checked_sub(age as usize + 1)?;
         Some((ticket as Ticket, diary.sent[ticket].signed))
     }

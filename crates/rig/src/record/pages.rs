@@ -15,21 +15,21 @@ use crate::{
     limits::{PAGE_INTERVAL, PAGE_ROWS_MAX, PAGES_A_READ},
 };
 
-pub async fn read(recorder: Arc<Recorder>, node: NodeNumber, mut dice: ChaCha8Rng) {
+pub async fn read(recorder: Arc<Recorder>, node: NodeNumber, mut rng: ChaCha8Rng) {
     loop {
-        feed(&recorder, node, &mut dice).await;
+        feed(&recorder, node, &mut rng).await;
         if recorder.is_follower(node) {
-            statement(&recorder, node, &mut dice).await;
+            statement(&recorder, node, &mut rng).await;
         }
         sleep(PAGE_INTERVAL).await;
     }
 }
 
 /// Starts at the block that is yet to come, or at one before it, more often a recent one.
-async fn feed(recorder: &Recorder, node: NodeNumber, dice: &mut ChaCha8Rng) -> Option<()> {
-    let mut cursor = Position { height: some_height(recorder, dice), index: 0 };
+async fn feed(recorder: &Recorder, node: NodeNumber, rng: &mut ChaCha8Rng) -> Option<()> {
+    let mut cursor = Position { height: some_height(recorder, rng), index: 0 };
     for _ in 0..PAGES_A_READ {
-        let limit = dice.random_range(1..=PAGE_ROWS_MAX);
+        let limit = rng.random_range(1..=PAGE_ROWS_MAX);
         let request = recorder.node(node).feed(cursor, Some(limit));
         let (began, page) = ask_for_block(recorder, node, cursor.height, request).await?;
         recorder.notebook.hear(node, began, Heard::Feed(FeedPage::new(cursor, limit, &page)));
@@ -56,21 +56,21 @@ pub async fn fees(recorder: &Recorder, node: NodeNumber, height: Height) -> Opti
     }
 }
 
-async fn statement(recorder: &Recorder, node: NodeNumber, dice: &mut ChaCha8Rng) -> Option<()> {
-    let busy = AccountId(dice.random_range(0..FIRST_RIDER));
-    let rider = recorder.notebook.recall(dice).map(|(_, signed)| signed.transfer.from);
+async fn statement(recorder: &Recorder, node: NodeNumber, rng: &mut ChaCha8Rng) -> Option<()> {
+    let busy = AccountId(rng.random_range(0..FIRST_RIDER));
+    let rider = recorder.notebook.recall(rng).map(|(_, signed)| signed.transfer.from);
     let rider = rider.filter(|rider| rider.index() < recorder.first_balances.len());
-    let account = rider.filter(|_| dice.random()).unwrap_or(busy);
-    let (height, index) = (some_height(recorder, dice), dice.random_range(0..PAGE_ROWS_MAX));
-    let mut start = dice.random::<bool>().then_some(Position { height, index });
-    let newest_first = dice.random();
+    let account = rider.filter(|_| rng.random()).unwrap_or(busy);
+    let (height, index) = (some_height(recorder, rng), rng.random_range(0..PAGE_ROWS_MAX));
+    let mut start = rng.random::<bool>().then_some(Position { height, index });
+    let newest_first = rng.random();
     for _ in 0..PAGES_A_READ {
         let query = api::StatementQuery {
             height: start.map(|start| start.height),
             index: start.map(|start| start.index),
             until_height: None,
             newest_first,
-            limit: Some(dice.random_range(1..=PAGE_ROWS_MAX)),
+            limit: Some(rng.random_range(1..=PAGE_ROWS_MAX)),
         };
         start = Some(statement_page(recorder, node, account, query).await?.next?);
     }
@@ -89,7 +89,7 @@ async fn statement_page(
     Some(page)
 }
 
-fn some_height(recorder: &Recorder, dice: &mut ChaCha8Rng) -> Height {
+fn some_height(recorder: &Recorder, rng: &mut ChaCha8Rng) -> Height {
     let next = recorder.notebook.highest_certified().next();
-    next.minus(((next.0 + 1) as f64 * dice.random::<f64>().powi(3)) as u64)
+    next.minus(((next.0 + 1) as f64 * rng.random::<f64>().powi(3)) as u64)
 }

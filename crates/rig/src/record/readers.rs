@@ -13,38 +13,38 @@ use crate::{
     limits::{ATTEMPTS_MAX, DUMPED_ACCOUNTS_MAX, LOOKED_UP_ROWS, READ_INTERVAL, READS_PER_STATUS},
 };
 
-pub async fn read(recorder: Arc<Recorder>, node: NodeNumber, mut dice: ChaCha8Rng) {
+pub async fn read(recorder: Arc<Recorder>, node: NodeNumber, mut rng: ChaCha8Rng) {
     let (mut ticks, mut reads) = (interval(READ_INTERVAL), JoinSet::new());
     for turn in 0_u64.. {
         ticks.tick().await;
         while reads.try_join_next().is_some() {}
         if reads.len() < ATTEMPTS_MAX {
-            let (recorder, dice) = (recorder.clone(), ChaCha8Rng::from_rng(&mut dice));
+            let (recorder, rng) = (recorder.clone(), ChaCha8Rng::from_rng(&mut rng));
             reads.spawn(async move {
                 match turn % READS_PER_STATUS {
                     0 => _ = status(&recorder, node).await,
-                    _ => read_something(&recorder, node, dice).await,
+                    _ => read_something(&recorder, node, rng).await,
                 }
             });
         }
     }
 }
 
-async fn read_something(recorder: &Recorder, node: NodeNumber, mut dice: ChaCha8Rng) {
-    match dice.random_range(0..100) {
+async fn read_something(recorder: &Recorder, node: NodeNumber, mut rng: ChaCha8Rng) {
+    match rng.random_range(0..100) {
         0 if recorder.first_balances.len() <= DUMPED_ACCOUNTS_MAX => {
             _ = state(recorder, node).await
         }
-        0..45 => balance(recorder, node, &mut dice).await,
+        0..45 => balance(recorder, node, &mut rng).await,
         45..75 => {
-            if let Some((ticket, signed)) = recorder.notebook.recall(&mut dice) {
+            if let Some((ticket, signed)) = recorder.notebook.recall(&mut rng) {
                 report(recorder, node, ticket, signed).await;
-                misdated_report(recorder, node, signed, &mut dice).await;
+                misdated_report(recorder, node, signed, &mut rng).await;
             }
         }
-        75..85 => look_up(recorder, node, &mut dice).await,
+        75..85 => look_up(recorder, node, &mut rng).await,
         _ => {
-            let height = recorder.notebook.highest_certified().minus(dice.random_range(0..8));
+            let height = recorder.notebook.highest_certified().minus(rng.random_range(0..8));
             block(recorder, node, height, false).await;
         }
     }
@@ -56,11 +56,11 @@ pub async fn status(recorder: &Recorder, node: NodeNumber) -> Option<api::Status
     Some(status)
 }
 
-async fn balance(recorder: &Recorder, node: NodeNumber, dice: &mut ChaCha8Rng) {
-    let busy = AccountId(dice.random_range(0..FIRST_RIDER));
-    let account = if dice.random_ratio(2, 3) { busy } else { recorder.rider(dice) };
-    let min_height = dice.random_ratio(1, 8).then(|| recorder.notebook.highest_certified());
-    let query = api::AccountQuery { min_height, proof: dice.random() };
+async fn balance(recorder: &Recorder, node: NodeNumber, rng: &mut ChaCha8Rng) {
+    let busy = AccountId(rng.random_range(0..FIRST_RIDER));
+    let account = if rng.random_ratio(2, 3) { busy } else { recorder.rider(rng) };
+    let min_height = rng.random_ratio(1, 8).then(|| recorder.notebook.highest_certified());
+    let query = api::AccountQuery { min_height, proof: rng.random() };
     let request = async {
         match recorder.node(node).account(account, query).await {
             Err(error) if matches!(error.code(), Some(Code::UnknownAccount | Code::NotFound)) => {
@@ -101,15 +101,15 @@ async fn misdated_report(
     recorder: &Recorder,
     node: NodeNumber,
     SignedTransfer { transfer, .. }: SignedTransfer,
-    dice: &mut ChaCha8Rng,
+    rng: &mut ChaCha8Rng,
 ) {
-    let wrong = transfer.expires_at.minus(Duration::from_millis(1 << dice.random_range(0..20)));
+    let wrong = transfer.expires_at.minus(Duration::from_millis(1 << rng.random_range(0..20)));
     ask(recorder, node, recorder.node(node).transfer(transfer.from, transfer.id, Some(wrong)))
         .await;
 }
 
-async fn look_up(recorder: &Recorder, node: NodeNumber, dice: &mut ChaCha8Rng) {
-    let rows = (0..LOOKED_UP_ROWS).filter_map(|_| recorder.notebook.recall(dice));
+async fn look_up(recorder: &Recorder, node: NodeNumber, rng: &mut ChaCha8Rng) {
+    let rows = (0..LOOKED_UP_ROWS).filter_map(|_| recorder.notebook.recall(rng));
     let (tickets, transfers): (Vec<_>, _) = rows.unzip();
     let request = recorder.node(node).look_up(transfers, Duration::from_secs(1));
     let Some((began, mut attempt)) = ask(recorder, node, request).await else { return };

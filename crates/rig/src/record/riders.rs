@@ -58,51 +58,51 @@ impl Recorder {
         Transfer { expires_at, ..self.client.terms(from, to, amount) }
     }
 
-    pub(super) fn rider(&self, dice: &mut impl Rng) -> AccountId {
-        AccountId(dice.random_range(FIRST_RIDER..self.first_balances.len() as u32))
+    pub(super) fn rider(&self, rng: &mut impl Rng) -> AccountId {
+        AccountId(rng.random_range(FIRST_RIDER..self.first_balances.len() as u32))
     }
 
-    pub(super) fn fare(&self, dice: &mut impl Rng) -> Transfer {
-        let (from, friend) = (self.rider(dice), self.rider(dice));
-        let to = if friend == from || dice.random_ratio(1, 3) { COLLECTOR } else { friend };
-        let terms = self.terms(from, Payee::Account(to), Amount(dice.random_range(1..=FARE_MAX)));
-        Transfer { fee_limit: Amount(terms.fee_limit.0 + dice.random_range(0..5)), ..terms }
+    pub(super) fn fare(&self, rng: &mut impl Rng) -> Transfer {
+        let (from, friend) = (self.rider(rng), self.rider(rng));
+        let to = if friend == from || rng.random_ratio(1, 3) { COLLECTOR } else { friend };
+        let terms = self.terms(from, Payee::Account(to), Amount(rng.random_range(1..=FARE_MAX)));
+        Transfer { fee_limit: Amount(terms.fee_limit.0 + rng.random_range(0..5)), ..terms }
     }
 }
 
-pub async fn ride(courier: Courier, mut dice: ChaCha8Rng) {
+pub async fn ride(courier: Courier, mut rng: ChaCha8Rng) {
     let recorder = &courier.recorder;
     let per_tick = f64::from(recorder.workload.rate) * RECORDING_TICK.as_secs_f64();
     let (mut ticks, mut due) = (interval(RECORDING_TICK), 0.0);
     loop {
         ticks.tick().await;
         due += per_tick;
-        let fares = (0..due as usize).map(|_| recorder.sign(recorder.fare(&mut dice))).collect();
+        let fares = (0..due as usize).map(|_| recorder.sign(recorder.fare(&mut rng))).collect();
         due = due.fract();
         courier.pursue(fares).await;
     }
 }
 
-pub async fn open_accounts(courier: Courier, mut dice: ChaCha8Rng) {
+pub async fn open_accounts(courier: Courier, mut rng: ChaCha8Rng) {
     let (mut ticks, mut openings) = (interval(OPENING_INTERVAL), JoinSet::new());
     loop {
         ticks.tick().await;
         while openings.try_join_next().is_some() {}
-        openings.spawn(open_and_spend(courier.clone(), rand::SeedableRng::from_rng(&mut dice)));
+        openings.spawn(open_and_spend(courier.clone(), rand::SeedableRng::from_rng(&mut rng)));
     }
 }
 
 /// The new account spends all that it has as soon as any node tells its number.
-async fn open_and_spend(courier: Courier, mut dice: ChaCha8Rng) {
+async fn open_and_spend(courier: Courier, mut rng: ChaCha8Rng) {
     let recorder = &courier.recorder;
-    let (key, fee) = (SecretKey::from_seed(dice.random()), recorder.client.network().rules().fee);
+    let (key, fee) = (SecretKey::from_seed(rng.random()), recorder.client.network().rules().fee);
     let gift = fee.saturating_add(Amount(FARE_MAX));
-    let terms = recorder.terms(recorder.rider(&mut dice), Payee::New(key.public()), gift);
+    let terms = recorder.terms(recorder.rider(&mut rng), Payee::New(key.public()), gift);
     let signed = recorder.sign(terms);
     let ticket = courier.pursue(vec![signed]).await[0];
     while Timestamp::from(SystemTime::now()) < terms.expires_at {
         tokio::time::sleep(OPENING_INTERVAL).await;
-        let node = dice.random_range(recorder.nodes());
+        let node = rng.random_range(recorder.nodes());
         let progress = readers::report(recorder, node, ticket, signed).await;
         if let Some(Progress::Executed { opened: Some(account), .. }) = progress
             && !recorder.liars.contains(&node)

@@ -19,7 +19,7 @@ use crate::{
 /// From each hot sender, in each request.
 const HOT_TRANSFERS: u64 = 2;
 
-pub async fn perform(courier: Courier, mut dice: ChaCha8Rng) {
+pub async fn perform(courier: Courier, mut rng: ChaCha8Rng) {
     let recorder = &courier.recorder;
     let (mut ticks, mut attempts) = (interval(STUNT_INTERVAL), JoinSet::new());
     loop {
@@ -29,17 +29,17 @@ pub async fn perform(courier: Courier, mut dice: ChaCha8Rng) {
             continue;
         }
         let (began, notebook) = (recorder.notebook.now(), &recorder.notebook);
-        let (one, other) = rivals(recorder, &mut dice);
-        let genuine = recorder.sign(recorder.fare(&mut dice));
+        let (one, other) = rivals(recorder, &mut rng);
+        let genuine = recorder.sign(recorder.fare(&mut rng));
         let mut forged = genuine;
-        forged.signature.0[dice.random_range(0..64)] ^= 1 << dice.random_range(0..8);
-        let odd = recorder.sign(oddity(recorder, &mut dice));
+        forged.signature.0[rng.random_range(0..64)] ^= 1 << rng.random_range(0..8);
+        let odd = recorder.sign(oddity(recorder, &mut rng));
         for firsts in [vec![one, forged], vec![other, odd]] {
             let send =
                 |signed| (notebook.send(Sent { signed, at: began, pursued_until: None }), signed);
-            let mut rows: Vec<_> = notebook.recall(&mut dice).into_iter().collect();
+            let mut rows: Vec<_> = notebook.recall(&mut rng).into_iter().collect();
             rows.extend(firsts.into_iter().chain(hot_transfers(recorder)).map(send));
-            let node = dice.random_range(recorder.nodes());
+            let node = rng.random_range(recorder.nodes());
             attempts.spawn(submit(recorder.clone(), node, began, rows));
         }
         courier.pursue(vec![genuine]).await;
@@ -61,23 +61,23 @@ fn hot_transfers(recorder: &Recorder) -> impl Iterator<Item = SignedTransfer> {
 }
 
 /// Two transfers that no block may hold together.
-fn rivals(recorder: &Recorder, dice: &mut impl Rng) -> (SignedTransfer, SignedTransfer) {
-    let fare = recorder.fare(dice);
-    let (one, other) = if dice.random() {
-        let expires_at = fare.expires_at.minus(Duration::from_secs(dice.random_range(0..5)));
+fn rivals(recorder: &Recorder, rng: &mut impl Rng) -> (SignedTransfer, SignedTransfer) {
+    let fare = recorder.fare(rng);
+    let (one, other) = if rng.random() {
+        let expires_at = fare.expires_at.minus(Duration::from_secs(rng.random_range(0..5)));
         (fare, Transfer { amount: Amount(fare.amount.0 + 1), expires_at, ..fare })
     } else {
         let fee_limit = Amount(recorder.first_balances[fare.from.index()].0 / 3 * 2);
-        (Transfer { fee_limit, ..fare }, Transfer { fee_limit, id: recorder.fare(dice).id, ..fare })
+        (Transfer { fee_limit, ..fare }, Transfer { fee_limit, id: recorder.fare(rng).id, ..fare })
     };
     (recorder.sign(one), recorder.sign(other))
 }
 
 /// A transfer that breaks one rule, or expires so soon that it races the next few blocks.
-fn oddity(recorder: &Recorder, dice: &mut impl Rng) -> Transfer {
-    let (fare, rules) = (recorder.fare(dice), recorder.client.network().rules());
-    let soon = SystemTime::now() + rules.block_interval().mul_f64(dice.random_range(0.0..5.0));
-    match dice.random_range(0..14) {
+fn oddity(recorder: &Recorder, rng: &mut impl Rng) -> Transfer {
+    let (fare, rules) = (recorder.fare(rng), recorder.client.network().rules());
+    let soon = SystemTime::now() + rules.block_interval().mul_f64(rng.random_range(0.0..5.0));
+    match rng.random_range(0..14) {
         0 => Transfer { to: Payee::Account(fare.from), ..fare },
         1 => Transfer { amount: Amount::ZERO, ..fare },
         2 => Transfer { fee_limit: Amount::ZERO, ..fare },

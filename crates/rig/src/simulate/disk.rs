@@ -42,13 +42,13 @@ pub enum Change {
 
 impl Image {
     /// Flips a bit in a few files, or cuts them short.
-    pub fn corrupt(&mut self, dice: &mut ChaCha8Rng) {
+    pub fn corrupt(&mut self, rng: &mut ChaCha8Rng) {
         let mut files: Vec<_> = self.0.values_mut().filter(|file| !file.is_empty()).collect();
-        for _ in 0..dice.random_range(1..=8) {
-            let Some(file) = files.choose_mut(dice).filter(|file| !file.is_empty()) else { return };
-            let place = dice.random_range(0..file.len());
-            match dice.random_bool(0.8) {
-                true => file[place] ^= 1 << dice.random_range(0..8),
+        for _ in 0..rng.random_range(1..=8) {
+            let Some(file) = files.choose_mut(rng).filter(|file| !file.is_empty()) else { return };
+            let place = rng.random_range(0..file.len());
+            match rng.random_bool(0.8) {
+                true => file[place] ^= 1 << rng.random_range(0..8),
                 false => file.truncate(place),
             }
         }
@@ -70,14 +70,14 @@ impl Disk {
     }
 
     /// What was synced by `now`. Each later change is kept, lost or torn.
-    pub fn image_after_power_loss(&self, now: SystemTime, dice: &mut ChaCha8Rng) -> Image {
+    pub fn image_after_power_loss(&self, now: SystemTime, rng: &mut ChaCha8Rng) -> Image {
         self.image_with(|file| {
             let mut bytes = file.durable.clone();
             for (change, durable_at) in &file.unsynced {
-                match dice.random_range(0..4) {
+                match rng.random_range(0..4) {
                     _ if durable_at.is_some_and(|at| at <= now) => change.apply(&mut bytes),
                     0 => change.apply(&mut bytes),
-                    1 => change.torn(dice).apply(&mut bytes),
+                    1 => change.torn(rng).apply(&mut bytes),
                     _ => {}
                 }
             }
@@ -149,11 +149,11 @@ impl Change {
     }
 
     /// The start of a write, or its end.
-    fn torn(&self, dice: &mut ChaCha8Rng) -> Self {
+    fn torn(&self, rng: &mut ChaCha8Rng) -> Self {
         match *self {
             Self::Write { offset, ref bytes } => {
-                let (start, end) = bytes.split_at(dice.random_range(0..=bytes.len()));
-                match dice.random() {
+                let (start, end) = bytes.split_at(rng.random_range(0..=bytes.len()));
+                match rng.random() {
                     true => Self::Write { offset, bytes: start.into() },
                     false => Self::Write { offset: offset + start.len(), bytes: end.into() },
                 }
@@ -181,10 +181,10 @@ mod tests {
             file.lock().change(Change::Write { offset, bytes: bytes.into() });
             file.lock().sync(at(done_at - 1), at(done_at));
         }
-        let mut dice = ChaCha8Rng::seed_from_u64(0);
+        let mut rng = ChaCha8Rng::seed_from_u64(0);
         let mut outcomes = |ms| -> BTreeSet<Vec<u8>> {
             (0..200)
-                .map(|_| disk.image_after_power_loss(at(ms), &mut dice).0[&path].clone())
+                .map(|_| disk.image_after_power_loss(at(ms), &mut rng).0[&path].clone())
                 .collect()
         };
         let torn = [&b"ab"[..], b"abc", b"abcd", b"ab\0d", b"ab\0\0"];

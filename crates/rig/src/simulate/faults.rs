@@ -244,7 +244,7 @@ impl Saboteur {
         let (event, image) = match (fate, old) {
             (Fate::Old(_), Some(old)) => ("disk_old", old),
             (Fate::Corrupt, _) => {
-                image.corrupt(&mut self.world.dice());
+                image.corrupt(&mut self.world.rng());
                 ("disk_corrupt", image)
             }
             _ => ("disk_wiped", Image::default()),

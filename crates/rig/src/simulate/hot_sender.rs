@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use tollway_node::Leaders;
-use tollway_protocol::{Network, Payee, Transfer};
+use tollway_protocol::{ChainSpec, Payee, Transfer};
 
 use super::{payers::HOT_SENDER, plan::Plan, world::Record};
 use crate::check::LedgerBlock;
@@ -13,7 +13,7 @@ use crate::check::LedgerBlock;
 /// The checker shows that a reserve is never too large. Only here, where a block's omissions can
 /// be seen, does it show that one is never too small.
 pub fn omissions(plan: &Plan, Record { history, blocks, .. }: &Record) -> Result<u64, String> {
-    let network = Network::new(history.genesis.clone()).expect("the nodes took this genesis");
+    let network = ChainSpec::new(history.genesis.clone()).expect("the nodes took this genesis");
     let (rules, leaders) = (plan.rules, Leaders::new(&network));
     let worst_case = |transfer: &Transfer| transfer.amount.0 + transfer.fee_limit.0;
     // Both by height.

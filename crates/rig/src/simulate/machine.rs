@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tollway_node::{
     Host, Setup, Workers,
-    gateway::Gateway,
-    peers::{Channel, Link, Outbox, PeerId, To},
-    spread::Proposal,
+    lanes::Proposal,
+    p2p::{Channel, Link, Outbox, PeerId, To},
+    rpc::Gateway,
 };
 use tollway_protocol::{ValidatorSecret, decode};
 
@@ -113,7 +113,7 @@ impl Machine {
         }
         let disk = process.disk.lock();
         match process.died_at.get().filter(|_| loses_power) {
-            Some(died_at) => disk.image_after_power_loss(died_at, &mut world.dice()),
+            Some(died_at) => disk.image_after_power_loss(died_at, &mut world.rng()),
             None => disk.image(),
         }
     }

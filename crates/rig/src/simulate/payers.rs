@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, future::ready, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::RngExt;
-use tollway_node::gateway::{Caller, Gateway, Rejection, Source};
+use tollway_node::rpc::{Caller, Gateway, Rejection, Source};
 use tollway_protocol::{
     AccountId, Amount, Code, Payee, SecretKey, SignedTransfer, Transfer, TransferId,
     stream::{Event, Refusal, Row},
@@ -151,7 +151,7 @@ impl World {
     }
 
     async fn open_and_spend(self: &Arc<Self>, sponsor: AccountId) -> Option<()> {
-        let key = SecretKey::from_seed(self.dice().random());
+        let key = SecretKey::from_seed(self.rng().random());
         let fee = self.plan.rules.opening_fee.0;
         let opening = self.sign(self.terms(sponsor, Payee::New(key.public()), 20, fee));
         self.pursue(opening).await.then_some(())?;
@@ -171,7 +171,7 @@ impl World {
     }
 
     fn terms(&self, from: AccountId, to: Payee, amount: u64, fee_limit: u64) -> Transfer {
-        let id = TransferId(self.dice().random());
+        let id = TransferId(self.rng().random());
         let expires_at = self.now().plus(self.plan.rules.lifetime_max() * 9 / 10);
         Transfer { from, to, amount: Amount(amount), fee_limit: Amount(fee_limit), id, expires_at }
     }

@@ -12,7 +12,7 @@ use ron::ser::PrettyConfig;
 use serde::{Deserialize, Serialize};
 use tollway_node::{
     limits::RETENTION_SLACK,
-    peers::{Channel, PeerId},
+    p2p::{Channel, PeerId},
 };
 use tollway_protocol::{Rules, limits::BATCH_TRANSFERS_MAX};
 
@@ -160,23 +160,23 @@ pub enum Fate {
 }
 
 struct Draw {
-    dice: ChaCha8Rng,
+    rng: ChaCha8Rng,
     machines: usize,
     interval: Duration,
 }
 
 impl Plan {
     pub fn draw(seed: u64) -> Self {
-        let dice = ChaCha8Rng::seed_from_u64(seed);
-        let mut draw = Draw { dice, machines: 0, interval: Duration::ZERO };
+        let rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut draw = Draw { rng, machines: 0, interval: Duration::ZERO };
         // A vote's signature is most of a run's cost, so most networks are small.
-        let validators = match draw.dice.random_range(0..20) {
+        let validators = match draw.rng.random_range(0..20) {
             0 => draw.one_of([8, 9, 10, 10]),
             1..=4 => draw.one_of([5, 6, 7, 7]),
             _ => 4,
         };
-        let twins = if draw.dice.random_bool(0.15) { (validators - 1) / 3 } else { 0 };
-        let twins = (0..validators).sample(&mut draw.dice, twins).into_iter().collect();
+        let twins = if draw.rng.random_bool(0.15) { (validators - 1) / 3 } else { 0 };
+        let twins = (0..validators).sample(&mut draw.rng, twins).into_iter().collect();
         let rules = Rules {
             k: draw.one_of([0, 1, 1, 2, 2, 3, 3, 3, 4, 5, 6, 7, 8]),
             block_interval_ms: draw.one_of([50, 200, 500, 500, 1000, 1000, 2000]),
@@ -186,7 +186,7 @@ impl Plan {
         let mut plan = Self {
             seed,
             validators,
-            has_follower: draw.dice.random_bool(0.15),
+            has_follower: draw.rng.random_bool(0.15),
             twins,
             liars: BTreeSet::new(),
             lies: Vec::new(),
@@ -202,15 +202,15 @@ impl Plan {
                 reads: draw.one_of([1, 3]),
                 stunts: draw.one_of([0, 1, 2]),
             },
-            storm: rules.block_interval() * draw.dice.random_range(20..=50) + WARM_UP,
+            storm: rules.block_interval() * draw.rng.random_range(20..=50) + WARM_UP,
             episodes: Vec::new(),
             wait_max: None,
         };
         (draw.machines, draw.interval) = (plan.identities().len(), rules.block_interval());
-        let episodes = draw.dice.random_range(1..=8);
+        let episodes = draw.rng.random_range(1..=8);
         plan.episodes = (0..episodes).map(|_| draw.episode(plan.storm)).collect();
         plan.episodes.extend(plan.parting_of_twins(&mut draw));
-        if plan.twins.is_empty() && draw.dice.random_bool(0.3) {
+        if plan.twins.is_empty() && draw.rng.random_bool(0.3) {
             plan.add_liars(&mut draw);
         }
         plan.episodes.extend(plan.aftershock(&mut draw));
@@ -244,21 +244,21 @@ impl Plan {
     fn add_liars(&mut self, draw: &mut Draw) {
         let liars =
             draw.one_of([1, self.validators, self.validators]).min((self.validators - 1) / 3);
-        self.liars = (0..self.validators).sample(&mut draw.dice, liars).into_iter().collect();
+        self.liars = (0..self.validators).sample(&mut draw.rng, liars).into_iter().collect();
         let lies = Lie::all().iter().copied();
         let lies = lies.filter(|lie| !matches!(lie.part(), Part::Client | Part::Joint));
-        let count = draw.dice.random_range(1..=5);
-        self.lies = lies.sample(&mut draw.dice, count);
+        let count = draw.rng.random_range(1..=5);
+        self.lies = lies.sample(&mut draw.rng, count);
         // Some lies fill a block.
         self.rules.block_transfers_max = BATCH_TRANSFERS_MAX as u32;
     }
 
     /// A power cut just as the network gets over something else, when most is in the air.
     fn aftershock(&self, draw: &mut Draw) -> Option<Episode> {
-        let start = self.episodes.choose(&mut draw.dice)?.during.end + draw.up_to(draw.interval);
+        let start = self.episodes.choose(&mut draw.rng)?.during.end + draw.up_to(draw.interval);
         let fault = Fault::CrashAll { fuse: draw.fuse(), loses_power: true };
         let during = start..start + draw.up_to(draw.interval);
-        draw.dice.random_bool(0.3).then_some(Episode { during, fault })
+        draw.rng.random_bool(0.3).then_some(Episode { during, fault })
     }
 
     /// Pruning begins late in a run, where few other faults would send a node for a snapshot.
@@ -267,13 +267,13 @@ impl Plan {
         let end = pruning + draw.up_to(self.storm.checked_sub(pruning)?);
         let fault =
             Fault::Crash { victim: draw.aim(), fuse: None, loses_power: true, disk: Fate::Wiped };
-        draw.dice.random_bool(0.7).then_some(Episode { during: end - draw.interval..end, fault })
+        draw.rng.random_bool(0.7).then_some(Episode { during: end - draw.interval..end, fault })
     }
 
     /// Twins do their worst when each has half of the honest validators to itself.
     fn parting_of_twins(&self, draw: &mut Draw) -> Option<Episode> {
         let honest = (0..self.validators).filter(|number| !self.twins.contains(number));
-        let half = honest.sample(&mut draw.dice, (self.validators - self.twins.len()) / 2);
+        let half = honest.sample(&mut draw.rng, (self.validators - self.twins.len()) / 2);
         let side = half.into_iter().chain(self.twins.iter().copied()).collect();
         let fault = Fault::Partition { side, is_one_way: false };
         (!self.twins.is_empty()).then(|| Episode { during: draw.span(self.storm), fault })
@@ -296,9 +296,9 @@ impl Draw {
     }
 
     fn fault(&mut self) -> Fault {
-        let (victim, loses_power) = (self.aim(), self.dice.random_bool(0.7));
+        let (victim, loses_power) = (self.aim(), self.rng.random_bool(0.7));
         let (everyone, never) = ((0..self.machines).collect::<Group>(), Duration::ZERO);
-        match self.dice.random_range(0..22) {
+        match self.rng.random_range(0..22) {
             0..=2 => Fault::Crash { victim, fuse: self.fuse(), loses_power, disk: Fate::Intact },
             3..=6 => {
                 let age = self.up_to(self.interval * 20);
@@ -311,7 +311,7 @@ impl Draw {
                 let (is_deaf, is_mute) = self.one_of([(true, true), (true, false), (false, true)]);
                 Fault::Isolate { victim, is_deaf, is_mute }
             }
-            12 => Fault::Partition { side: self.group(), is_one_way: self.dice.random() },
+            12 => Fault::Partition { side: self.group(), is_one_way: self.rng.random() },
             13 => {
                 let (loss, delay) = (self.one_of([0.0, 0.05, 0.3]), self.up_to(self.interval * 2));
                 let (from, to) = (self.group(), everyone);
@@ -334,33 +334,33 @@ impl Draw {
             19 => Fault::SlowDisk { machines: self.group(), delay: self.up_to(self.interval) },
             20 => {
                 let most = self.one_of([300, 3000, 100_000]);
-                Fault::Skew { victim, ahead_ms: self.dice.random_range(-most..=most) }
+                Fault::Skew { victim, ahead_ms: self.rng.random_range(-most..=most) }
             }
             _ => Fault::Diverge(victim),
         }
     }
 
     fn aim(&mut self) -> Aim {
-        let machine = Aim::Machine(self.dice.random_range(0..self.machines));
+        let machine = Aim::Machine(self.rng.random_range(0..self.machines));
         self.one_of([machine, Aim::NextLeader])
     }
 
     fn fuse(&mut self) -> Option<Fuse> {
-        let on_disk = Fuse { step: Step::ChangedDisk, spared: self.dice.random_range(0..20) };
-        let on_vote = Fuse { step: Step::SentVote, spared: self.dice.random_range(0..3) };
+        let on_disk = Fuse { step: Step::ChangedDisk, spared: self.rng.random_range(0..20) };
+        let on_vote = Fuse { step: Step::SentVote, spared: self.rng.random_range(0..3) };
         self.one_of([None, Some(on_disk), Some(on_vote)])
     }
 
     fn group(&mut self) -> Group {
-        let size = self.dice.random_range(1..=self.machines);
-        (0..self.machines).sample(&mut self.dice, size).into_iter().collect()
+        let size = self.rng.random_range(1..=self.machines);
+        (0..self.machines).sample(&mut self.rng, size).into_iter().collect()
     }
 
     fn up_to(&mut self, most: Duration) -> Duration {
-        Duration::from_millis(self.dice.random_range(0..=most.as_millis() as u64))
+        Duration::from_millis(self.rng.random_range(0..=most.as_millis() as u64))
     }
 
     fn one_of<T: Copy, const N: usize>(&mut self, choices: [T; N]) -> T {
-        *choices.choose(&mut self.dice).expect("there is a choice")
+        *choices.choose(&mut self.rng).expect("there is a choice")
     }
 }

@@ -27,7 +27,7 @@ pub struct Process {
     fuse: Mutex<Option<Fuse>>,
     /// Tasks that were due to run during a pause.
     frozen: Mutex<Vec<Waker>>,
-    dice: Mutex<ChaCha8Rng>,
+    rng: Mutex<ChaCha8Rng>,
 }
 
 /// What is wrong with a machine. It outlasts restarts.
@@ -64,7 +64,7 @@ impl Process {
             machine,
             disk: Mutex::new(Disk::mount(image)),
             died_at: Watch::default(),
-            dice: Mutex::new(ChaCha8Rng::from_rng(&mut true_clock)),
+            rng: Mutex::new(ChaCha8Rng::from_rng(&mut true_clock)),
             true_clock,
             ailments,
             fuse: Mutex::default(),
@@ -139,6 +139,6 @@ impl Process {
     }
 
     fn about(&self, mean_us: u64) -> Duration {
-        Duration::from_micros(self.dice.lock().random_range(0..=2 * mean_us))
+        Duration::from_micros(self.rng.lock().random_range(0..=2 * mean_us))
     }
 }

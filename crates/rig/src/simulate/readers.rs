@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tollway_node::{
     Node,
-    gateway::{Gateway, Rejection},
+    rpc::{Gateway, Rejection},
     store::Store,
 };
 use tollway_protocol::{

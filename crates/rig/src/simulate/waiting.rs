@@ -82,8 +82,8 @@ impl Attack {
     }
 
     pub fn plan(&self, seed: u64) -> Plan {
-        let mut dice = ChaCha8Rng::seed_from_u64(seed);
-        let lies = self.lies_of(seed, &mut dice);
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let lies = self.lies_of(seed, &mut rng);
         let fewest = if lies.contains(&Bury) { VALIDATORS_FOR_BURY } else { VALIDATORS };
         let validators = self.validators.unwrap_or(fewest);
         let mut plan = Plan {
@@ -105,12 +105,12 @@ impl Attack {
             wait_max: Some(WAIT_MAX),
         };
         let leaders = Leaders::new(&network_of(&plan));
-        let turns = self.lying_turns(validators, &mut dice);
+        let turns = self.lying_turns(validators, &mut rng);
         plan.liars = turns.into_iter().map(|turn| leaders.of(turn).index()).collect();
         plan
     }
 
-    fn lies_of(&self, seed: u64, dice: &mut ChaCha8Rng) -> Vec<Lie> {
+    fn lies_of(&self, seed: u64, rng: &mut ChaCha8Rng) -> Vec<Lie> {
         if !self.lies.is_empty() {
             return self.lies.clone();
         }
@@ -120,19 +120,19 @@ impl Attack {
         // Lies to clients are told over HTTP, and most joint ones aim at cores or memory.
         let lies = Lie::all().iter().copied();
         let lies = lies.filter(|lie| !matches!(lie.part(), Part::Client | Part::Joint));
-        let count = dice.random_range(1..=5);
-        lies.sample(dice, count)
+        let count = rng.random_range(1..=5);
+        lies.sample(rng, count)
     }
 
     /// The views of one round of leaders in which a liar leads.
-    fn lying_turns(&self, validators: usize, dice: &mut ChaCha8Rng) -> Vec<u64> {
+    fn lying_turns(&self, validators: usize, rng: &mut ChaCha8Rng) -> Vec<u64> {
         // The row of liars before each honest leader.
         let mut rows = vec![0; validators - liars_among(validators)];
         let places: Vec<_> = (0..rows.len()).collect();
-        rows[*places.choose(dice).expect("most are honest")] = self.liars_in_a_row;
+        rows[*places.choose(rng).expect("most are honest")] = self.liars_in_a_row;
         for _ in self.liars_in_a_row..liars_among(validators) {
             let short = rows.iter_mut().filter(|row| **row < self.liars_in_a_row);
-            *short.choose(dice).expect("there are more rows than liars") += 1;
+            *short.choose(rng).expect("there are more rows than liars") += 1;
         }
         let lies = rows.into_iter().flat_map(|row| std::iter::repeat_n(true, row).chain([false]));
         (0..).zip(lies).filter_map(|(turn, lies)| lies.then_some(turn)).collect()

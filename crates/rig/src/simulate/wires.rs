@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tollway_node::{
     limits::PEER_BAN,
-    peers::{Channel, Directory, Link, Outbox, PeerId, To},
+    p2p::{Channel, Directory, Link, Outbox, PeerId, To},
 };
 
 use super::process::{Process, Step};
@@ -57,7 +57,7 @@ pub struct Wires {
 }
 
 struct State {
-    dice: ChaCha8Rng,
+    rng: ChaCha8Rng,
     /// Each under the number of the fault that put it there.
     obstacles: Vec<(usize, Obstacle)>,
     /// Until when a machine will have nothing to do with a peer.
@@ -83,9 +83,9 @@ impl Wires {
         latency: Duration,
     ) -> Arc<Self> {
         let (obstacles, bans, sockets, under_way, last_arrivals) = Default::default();
-        let dice = ChaCha8Rng::from_rng(&mut clock);
+        let rng = ChaCha8Rng::from_rng(&mut clock);
         let state =
-            Mutex::new(State { dice, obstacles, bans, sockets, under_way, last_arrivals, sent: 0 });
+            Mutex::new(State { rng, obstacles, bans, sockets, under_way, last_arrivals, sent: 0 });
         Arc::new(Self { clock, identities, latency, state, posted: Notify::new() })
     }
 
@@ -135,21 +135,21 @@ impl Wires {
     }
 
     fn post(&self, from: usize, to: usize, kinds: [Traffic; 3], channel: Channel, bytes: &Bytes) {
-        let State { dice, obstacles, bans, sockets, under_way, last_arrivals, sent } =
+        let State { rng, obstacles, bans, sockets, under_way, last_arrivals, sent } =
             &mut *self.state.lock();
         let (now, sender) = (self.clock.current(), self.identities[from]);
         let is_banned = |ban| bans.get(ban).is_some_and(|&until| now < until);
         if [(from, self.identities[to]), (to, sender)].iter().any(is_banned) {
             return;
         }
-        let mut arrival = now + dice.random_range(self.latency / 2..=self.latency);
+        let mut arrival = now + rng.random_range(self.latency / 2..=self.latency);
         for (_, obstacle) in obstacles {
             let is_on_the_way = obstacle.from.contains(&from) && obstacle.to.contains(&to);
             if is_on_the_way && kinds.contains(&obstacle.traffic) {
-                if dice.random_bool(obstacle.loss) {
+                if rng.random_bool(obstacle.loss) {
                     return;
                 }
-                arrival += dice.random_range(obstacle.delay.clone());
+                arrival += rng.random_range(obstacle.delay.clone());
                 if obstacle.keeps_order {
                     let last = last_arrivals.entry((from, to, channel as usize)).or_insert(now);
                     arrival = arrival.max(*last);

@@ -11,9 +11,9 @@ use rand::{
     rngs::ChaCha8Rng,
 };
 use tollway_ledger::State;
-use tollway_node::{Watch, peers::Directory};
+use tollway_node::{Watch, p2p::Directory};
 use tollway_protocol::{
-    AccountId, Amount, Block, Genesis, Hash, Network, Timestamp, ValidatorSecret,
+    AccountId, Amount, Block, ChainSpec, Genesis, Hash, Timestamp, ValidatorSecret,
     limits::PROTOCOL_VERSION, test_seed::TestSeed,
 };
 
@@ -23,7 +23,7 @@ use crate::check::{Diary, Exchange, Heard, History, Moment, NodeNumber, VoteLog,
 pub struct World {
     pub plan: Plan,
     pub context: deterministic::Context,
-    pub network: Arc<Network>,
+    pub network: Arc<ChainSpec>,
     pub directory: Directory,
     pub seed: TestSeed,
     pub genesis_keys: Bytes,
@@ -33,7 +33,7 @@ pub struct World {
     pub record: Arc<Mutex<Record>>,
     /// Payments that their clients are still trying to have ordered.
     pub pursuits: Watch<usize>,
-    dice: Mutex<ChaCha8Rng>,
+    rng: Mutex<ChaCha8Rng>,
 }
 
 pub struct Record {
@@ -51,7 +51,7 @@ pub struct Record {
 }
 
 /// It does not depend on who lies, so a plan can place its liars in the leaders' order.
-pub fn network_of(plan: &Plan) -> Network {
+pub fn network_of(plan: &Plan) -> ChainSpec {
     let (seed, balances, keys) =
         (test_seed(plan), payers::first_balances(plan), genesis_keys(plan));
     let secret = |number: usize| ValidatorSecret::from_seed(seed.node_seed(number as u16));
@@ -64,7 +64,7 @@ pub fn network_of(plan: &Plan) -> Network {
         supply: Amount(balances.iter().map(|balance| balance.0).sum()),
         state: *State::genesis(&balances, keys.into()).summary(),
     };
-    Network::new(genesis).expect("a plan keeps to the ranges")
+    ChainSpec::new(genesis).expect("a plan keeps to the ranges")
 }
 
 fn test_seed(plan: &Plan) -> TestSeed {
@@ -101,7 +101,7 @@ impl World {
             wires: Wires::new(context.child("wires"), identities, plan.latency),
             record: Arc::new(Mutex::new(record)),
             pursuits: Watch::default(),
-            dice: Mutex::new(ChaCha8Rng::from_rng(&mut context)),
+            rng: Mutex::new(ChaCha8Rng::from_rng(&mut context)),
             plan,
             context,
             network,
@@ -139,12 +139,12 @@ impl World {
         self.context.child("rig").spawn(|_| task);
     }
 
-    pub fn dice(&self) -> MutexGuard<'_, ChaCha8Rng> {
-        self.dice.lock()
+    pub fn rng(&self) -> MutexGuard<'_, ChaCha8Rng> {
+        self.rng.lock()
     }
 
     pub fn roll<T: SampleUniform>(&self, range: impl SampleRange<T>) -> T {
-        self.dice().random_range(range)
+        self.rng().random_range(range)
     }
 
     pub fn any_machine(&self) -> &Machine {

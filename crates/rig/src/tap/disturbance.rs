@@ -20,7 +20,7 @@ use tokio::{
 };
 use tollway_node::{
     Host,
-    peers::{Inbox, Link, PeerId},
+    p2p::{Inbox, Link, PeerId},
     process::read_json,
 };
 

@@ -17,7 +17,7 @@ use commonware_cryptography::sha256;
 use parking_lot::Mutex;
 use tollway_node::{
     Node, Setup,
-    peers::{Channel, Link, Outbox, PeerId, To},
+    p2p::{Channel, Link, Outbox, PeerId, To},
 };
 use tollway_protocol::{Hash, VoteScheme, encode};
 
@@ -106,8 +106,8 @@ impl Scribe {
         let Some(node) = self.node.get().cloned() else { return };
         node.host.clone().spawn("scribe_header", async move {
             for _ in 0..HEADER_LOOKS_MAX {
-                if let Some(outline) = node.store.outline(block).await {
-                    return self.note(Act::Saw(Box::new(outline.header)));
+                if let Some(compact) = node.store.compact(block).await {
+                    return self.note(Act::Saw(Box::new(compact.header)));
                 }
                 tokio::time::sleep(CONTROL_POLL).await;
             }

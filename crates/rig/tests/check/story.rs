@@ -1,7 +1,7 @@
 //! A small history that keeps every promise, for tests to spoil.
 
 use tollway_protocol::{
-    AccountId, Amount, Genesis, Hash, Header, Height, Network, Payee, Position, Rules,
+    AccountId, Amount, ChainSpec, Genesis, Hash, Header, Height, Payee, Position, Rules,
     SignedTransfer, StateSummary, Timestamp, Transfer, TransferId, ValidatorSecret,
     limits::PROTOCOL_VERSION, test_seed::TestSeed,
 };
@@ -18,7 +18,7 @@ const ACCOUNTS: usize = 64;
 pub struct Story {
     pub history: History,
     pub states: Vec<StateSummary>,
-    network: Network,
+    network: ChainSpec,
     balances: Vec<Amount>,
     ids: u128,
 }
@@ -39,7 +39,7 @@ impl Story {
         };
         let mut history = History::new(genesis.clone(), SEED, balances.clone());
         history.diaries.push(Diary::default());
-        let network = Network::new(genesis).unwrap();
+        let network = ChainSpec::new(genesis).unwrap();
         Self { history, states: vec![state], network, balances, ids: 0 }
     }
 

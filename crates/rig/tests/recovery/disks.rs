@@ -99,19 +99,19 @@ fn back_up(trial: &Trial, node: usize) -> Result<PathBuf> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_validator_recovers_from_files_cut_short() -> Result<()> {
-    damage_every_file(|file, length, dice| {
-        Ok(file.set_len(length - dice.random_range(1..=length.min(6000)))?)
+    damage_every_file(|file, length, rng| {
+        Ok(file.set_len(length - rng.random_range(1..=length.min(6000)))?)
     })
     .await
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_validator_recovers_from_flipped_bits() -> Result<()> {
-    damage_every_file(|file, length, dice| {
+    damage_every_file(|file, length, rng| {
         for _ in 0..length.div_ceil(100_000) {
-            let (offset, mut byte) = (dice.random_range(0..length), [0]);
+            let (offset, mut byte) = (rng.random_range(0..length), [0]);
             file.read_exact_at(&mut byte, offset)?;
-            file.write_all_at(&[byte[0] ^ (1 << dice.random_range(0..8))], offset)?;
+            file.write_all_at(&[byte[0] ^ (1 << rng.random_range(0..8))], offset)?;
         }
         Ok(())
     })
@@ -130,14 +130,14 @@ async fn damage_every_file(
     damage: impl Fn(&File, u64, &mut ChaCha8Rng) -> Result<()>,
 ) -> Result<()> {
     let mut trial = Trial::begin(3, &[]).await?;
-    let mut dice = ChaCha8Rng::seed_from_u64(1);
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
     trial.certifies(45).await?;
     trial.crash(0).await?;
     for path in trial.files(0)? {
         let file = File::options().read(true).write(true).open(path)?;
         match file.metadata()?.len() {
             0 => {}
-            length => damage(&file, length, &mut dice)?,
+            length => damage(&file, length, &mut rng)?,
         }
     }
     trial.network.start(0)?;

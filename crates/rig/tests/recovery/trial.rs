@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tollway_client::{Client, Node};
-use tollway_protocol::{AccountId, Amount, Height, Network};
+use tollway_protocol::{AccountId, Amount, ChainSpec, Height};
 use tollway_rig::{
     funding::Funding,
     local::{LocalNetwork, Setup},
@@ -36,7 +36,7 @@ pub fn opening_balance(account: AccountId) -> Amount {
 
 pub struct Trial {
     pub network: LocalNetwork,
-    pub genesis: Arc<Network>,
+    pub genesis: Arc<ChainSpec>,
     pub nodes: Vec<Node>,
     pub clients: Clients,
     pub(crate) traffic: Option<Traffic>,

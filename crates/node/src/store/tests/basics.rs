@@ -13,7 +13,7 @@ fn what_was_stored_reads_back_after_a_restart() {
     machine.run(async |store| {
         let block = &blocks[1];
         assert_eq!(store.heights(), Some((1, 3)));
-        assert_eq!(store.outline(block.hash()).await.as_ref(), Some(block.outline()));
+        assert_eq!(store.compact(block.hash()).await.as_ref(), Some(block.compact()));
         let header = (block.header().clone(), Some(finalization(block)));
         assert_eq!(store.header(Height(2)).await, Some(header));
         let wanted = [3, 0, 3].map(|entry| block.batches()[entry].bytes().clone()).to_vec();
@@ -37,7 +37,7 @@ fn every_call_can_be_made_from_a_spawned_task() {
             store.commit(block.header(), None).await;
             store.prune(Height(1)).await;
             let is_read = store.finality(Height(1)).await.is_none()
-                && store.outline(block.hash()).await.is_some()
+                && store.compact(block.hash()).await.is_some()
                 && store.batches(block.hash(), &[0]).await.is_some()
                 && store.block_at(Height(1)).await.is_some();
             done.send((is_read, store.find(&transfer(1, 0)).await)).unwrap();

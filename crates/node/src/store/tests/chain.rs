@@ -3,20 +3,20 @@
 use std::sync::{Arc, LazyLock};
 
 use tollway_protocol::{
-    AccountId, Amount, Batch, Block, Entry, Finalization, Genesis, Hash, Header, Height, Network,
-    Outline, Payee, Rules, Signature, SignedTransfer, StateSummary, Timestamp, Transfer,
+    AccountId, Amount, Batch, Block, ChainSpec, CompactBlock, Entry, Finalization, Genesis, Hash,
+    Header, Height, Payee, Rules, Signature, SignedTransfer, StateSummary, Timestamp, Transfer,
     TransferId, ValidatorSecret, limits::PROTOCOL_VERSION,
 };
 
 /// Blocks are a second apart, so a transfer could be in four of them.
 const LIFETIME_MS: u64 = 3000;
 
-pub fn network() -> Arc<Network> {
-    static NETWORK: LazyLock<Arc<Network>> = LazyLock::new(|| network_with(LIFETIME_MS));
+pub fn network() -> Arc<ChainSpec> {
+    static NETWORK: LazyLock<Arc<ChainSpec>> = LazyLock::new(|| network_with(LIFETIME_MS));
     NETWORK.clone()
 }
 
-pub fn network_with(lifetime_max_ms: u64) -> Arc<Network> {
+pub fn network_with(lifetime_max_ms: u64) -> Arc<ChainSpec> {
     let state = StateSummary {
         height: Height::GENESIS,
         accounts: 1,
@@ -34,7 +34,7 @@ pub fn network_with(lifetime_max_ms: u64) -> Arc<Network> {
         supply: Amount::ZERO,
         state,
     };
-    Arc::new(Network::new(genesis).unwrap())
+    Arc::new(ChainSpec::new(genesis).unwrap())
 }
 
 pub fn time(height: u64) -> Timestamp {
@@ -78,7 +78,7 @@ pub fn child(parent: &Header, view: u64, batches: Vec<Arc<Batch>>, omitted: &[u1
         entries_root: Entry::tree(&entries).root(),
         carried: parent.carried,
     };
-    Arc::new(Block::new(Outline { header, entries }, batches).unwrap())
+    Arc::new(Block::new(CompactBlock { header, entries }, batches).unwrap())
 }
 
 /// The blocks from height 1, each of `count` batches of `length` transfers.

@@ -103,7 +103,7 @@ async fn follow(store: &Store, blocks: &[Arc<Block>], promised: &mut Promised) {
         let junk = batches(100 + height, 1, 2);
         block.batches()[1..].iter().chain(&junk).for_each(|batch| store.stage(batch));
         store.log.host.sleep(Duration::from_millis(20)).await;
-        let is_new = store.outline(block.hash()).await.is_none();
+        let is_new = store.compact(block.hash()).await.is_none();
         store.put(block.clone()).await;
         promised.put = promised.put.max(height);
         if is_new {

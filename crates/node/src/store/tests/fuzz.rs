@@ -26,7 +26,7 @@ fn notes(contents: Address, commit: Address) -> [Note; 3] {
 }
 
 fn contents(samples: &Samples, batch: Address) -> Vec<u8> {
-    encode(&Contents { outline: samples.block.outline().clone(), batches: vec![batch; 2] })
+    encode(&Contents { compact: samples.block.compact().clone(), batches: vec![batch; 2] })
 }
 
 fn commit(Samples { finality, .. }: &Samples) -> Vec<u8> {

@@ -73,7 +73,7 @@ impl Store {
     /// Whether the block reads back. If anything does, it must be right.
     async fn holds(&self, block: &Block) -> bool {
         let Some(read) = self.block(block.hash()).await else { return false };
-        assert_eq!(read.outline(), block.outline());
+        assert_eq!(read.compact(), block.compact());
         assert!(read.transfers().eq(block.transfers()));
         true
     }

@@ -1,0 +1,9 @@
+//! What a Tollway node decides, apart from how it is done.
+//!
+//! Each module is a state machine: it takes an event and the time, and returns actions. Nothing here
+//! locks, waits, reads a clock or does I/O. `tollway-node` owns the machines and carries out their
+//! actions, so every rule can be tested as a table of inputs and outputs.
+
+mod peer;
+
+pub use peer::PeerId;

@@ -1,0 +1,192 @@
+//! Starts the consensus engine, and turns its questions into ours.
+
+use commonware_actor::Feedback;
+use commonware_consensus::{
+    Automaton, CertifiableAutomaton, Relay, Reporter, Viewable,
+    simplex::{
+        Config, Engine, Floor, ForwardPolicy, Plan, SkipBudget, SkipPolicy,
+        types::{Activity, Context},
+    },
+    types::{Epoch, Round, ViewDelta},
+};
+use commonware_cryptography::{ed25519::PublicKey, sha256::Digest};
+use commonware_macros::select;
+use commonware_parallel::Sequential;
+use commonware_runtime::Handle;
+use commonware_utils::NonZeroDuration;
+use tokio::sync::oneshot;
+use tollway_protocol::VoteScheme;
+
+use super::{
+    Consensus,
+    fence::{BLANK_VIEWS, Journal, last_vote},
+    suspects::Suspects,
+    transport::{Complaints, channel},
+};
+use crate::{
+    Runtime,
+    leaders::elector,
+    limits,
+    p2p::{Channel, Inbox},
+    reclocked::Reclocked,
+};
+
+impl Consensus {
+    /// Starts voting, in views after the latest finalization that this node knows.
+    pub fn start_engine(
+        &self,
+        context: impl Runtime,
+        signer: VoteScheme,
+        certificates: Inbox,
+    ) -> Handle<()> {
+        let floor = match self.finalized.get() {
+            Some(latest) => {
+                let decoded = self.network.decode_finalization(&latest.finalization);
+                Floor::Finalized(decoded.expect("it was encoded here"))
+            }
+            None => Floor::Genesis(self.network.genesis_header().hash().into()),
+        };
+        // A leader waits for its block's time inside its view.
+        let leader_timeout = self.network.rules().block_interval() + limits::LEADER_GRACE;
+        let certification_timeout = leader_timeout + limits::VOTING_GRACE;
+        let suspects = Suspects::default();
+        let config = Config {
+            scheme: signer,
+            elector: elector(&self.network),
+            blocker: Complaints::new(self.peers.clone(), suspects.clone()),
+            automaton: self.clone(),
+            relay: self.clone(),
+            reporter: self.clone(),
+            track_historical_votes: false,
+            strategy: Sequential,
+            partition: Journal::PARTITION.into(),
+            mailbox_size: limits::ENGINE_MAILBOX,
+            epoch: Epoch::zero(),
+            floor,
+            replay_buffer: limits::JOURNAL_BUFFER_BYTES,
+            write_buffer: limits::JOURNAL_BUFFER_BYTES,
+            page_cache: Journal::page_cache(),
+            leader_timeout,
+            certification_timeout,
+            timeout_retry: limits::NULLIFY_RETRY,
+            view_retention: ViewDelta::new(limits::VIEWS_RETAINED),
+            skip: SkipPolicy::Enabled {
+                timeout: certification_timeout + limits::SKIP_GRACE,
+                budget: SkipBudget::Participants,
+            },
+            fetch_timeout: NonZeroDuration::new_panic(limits::HISTORY_PATIENCE),
+            fetch_retry_delay: limits::FETCH_RETRY,
+            forward: ForwardPolicy::Disabled,
+        };
+        let repairs = self.peers.take_inbox(Channel::Repairs);
+        let repairs = channel(&self.peers, Channel::Repairs, repairs);
+        let certificates = channel(&self.peers, Channel::Certificates, certificates);
+        let votes = self.peers.take_inbox(Channel::Votes);
+        let votes = suspects.screen(&self.host, &self.network, self.lanes.view(), votes);
+        let votes = channel(&self.peers, Channel::Votes, votes);
+        let (storage, sent) = (context.child("last_vote"), votes.0.last_sent.clone());
+        self.host.spawn("last_vote", last_vote::keep(storage, self.host.clone(), sent));
+        let (host, haste) = (self.host.clone(), self.haste.clone());
+        let context = Reclocked::new(context, move || host.clock() + haste.saved());
+        Engine::new(context, config).start(votes, certificates, repairs)
+    }
+
+    /// Works on an answer for as long as the engine wants one. `None` declines to give any.
+    fn answer<T: Send + 'static>(
+        &self,
+        label: &'static str,
+        work: impl Future<Output = Option<T>> + Send + 'static,
+    ) -> oneshot::Receiver<T> {
+        let (mut asker, answer) = oneshot::channel();
+        self.host.spawn(label, async move {
+            let result = select! {
+                _ = asker.closed() => None,
+                result = work => result,
+            };
+            if let Some(result) = result {
+                let _ = asker.send(result);
+            }
+        });
+        answer
+    }
+}
+
+impl Automaton for Consensus {
+    type Context = Context<Digest, PublicKey>;
+    type Digest = Digest;
+
+    async fn propose(&mut self, context: Self::Context) -> oneshot::Receiver<Digest> {
+        let (consensus, view, parent) = (self.clone(), context.view().get(), context.parent.1);
+        self.answer("propose", async move {
+            (view > BLANK_VIEWS).then_some(())?;
+            Consensus::propose(&consensus, view, parent.into()).await.map(Digest::from)
+        })
+    }
+
+    async fn verify(&mut self, context: Self::Context, payload: Digest) -> oneshot::Receiver<bool> {
+        let (consensus, view, parent) = (self.clone(), context.view().get(), context.parent.1);
+        let leader = self.peers.directory().peer(&context.leader);
+        self.answer("verify", async move {
+            (view > BLANK_VIEWS).then_some(())?;
+            match Consensus::verify(&consensus, view, leader, parent.into(), payload.into()).await {
+                Ok(()) => Some(true),
+                Err(objection) => {
+                    tracing::warn!(view, ?leader, %objection, "not voting for a proposal");
+                    consensus.metrics.event("proposal_refused");
+                    objection.is_invalid().then_some(false)
+                }
+            }
+        })
+    }
+}
+
+impl CertifiableAutomaton for Consensus {
+    /// Never `false` and never declined: either could halt the chain for good.
+    async fn certify(&mut self, _: Round, payload: Digest) -> oneshot::Receiver<bool> {
+        let consensus = self.clone();
+        self.answer("certify", async move {
+            Consensus::certify(&consensus, payload.into()).await;
+            Some(true)
+        })
+    }
+}
+
+impl Relay for Consensus {
+    type Digest = Digest;
+    type PublicKey = PublicKey;
+    type Plan = Plan<PublicKey>;
+
+    /// A proposal is sent as soon as it is made, and a node that misses one asks for it.
+    fn broadcast(&mut self, _: Digest, _: Plan<PublicKey>) -> Feedback {
+        Feedback::Ok
+    }
+}
+
+impl Reporter for Consensus {
+    type Activity = Activity<VoteScheme, Digest>;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        self.witness.observe(&activity);
+        let view = activity.view().get();
+        match &activity {
+            Activity::Certification(_) => {
+                self.haste.note_block(view, self.host.clock());
+                self.lanes.enter(view + 1);
+            }
+            Activity::Nullification(_) => {
+                self.metrics.event("view_skipped");
+                self.haste.note_skip(view, self.host.clock(), self.lanes.next_block_in());
+                self.lanes.enter(view + 1);
+            }
+            Activity::Finalization(finalization) => {
+                self.haste.note_block(view, self.host.clock());
+                self.learn(finalization);
+            }
+            Activity::ConflictingNotarize(_)
+            | Activity::ConflictingFinalize(_)
+            | Activity::NullifyFinalize(_) => self.metrics.event("conflicting_votes_seen"),
+            _ => {}
+        }
+        Feedback::Ok
+    }
+}

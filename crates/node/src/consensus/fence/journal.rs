@@ -1,0 +1,189 @@
+//! The engine's journal of votes, read before the engine is trusted with it.
+//!
+//! The engine panics on a journal that it cannot read, and believes any that it can.
+
+use std::{
+    collections::BTreeSet,
+    num::{NonZeroU16, NonZeroUsize},
+};
+
+use commonware_consensus::{Viewable, types::Participant};
+use commonware_cryptography::certificate::Verifier;
+use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
+use commonware_storage::journal::{self, segmented::variable};
+use tollway_protocol::{ChainSpec, EngineFinalization, Hash};
+
+use super::{
+    evidence::{Artifact, Evidence, Kind, participant},
+    last_vote,
+};
+use crate::{
+    Host, Runtime,
+    disk::{DiskError, is_damage, names, remove, stop},
+    limits::JOURNAL_BUFFER_BYTES,
+    p2p::PeerId,
+};
+
+/// Holds a mark while the journal is being removed. Half a journal could pass for a whole one.
+pub(super) const CONDEMNED: &str = "votes-condemned";
+
+const PAGE_BYTES: NonZeroU16 = NonZeroU16::new(4084).unwrap();
+const CACHED_PAGES: NonZeroUsize = NonZeroUsize::new(64).unwrap();
+
+#[derive(Default)]
+pub struct Journal {
+    /// By view.
+    artifacts: Vec<Artifact>,
+    evidence: Vec<Evidence>,
+    last_vote: Option<Evidence>,
+}
+
+impl Journal {
+    /// Where the engine must keep its journal.
+    pub const PARTITION: &str = "votes";
+
+    /// The cache that the engine must be given, since its page size is part of the format.
+    pub fn page_cache() -> CacheRef {
+        CacheRef::new(PAGE_BYTES, CACHED_PAGES)
+    }
+
+    /// A damaged journal is removed, and is then empty. A failing disk stops the node.
+    pub async fn inspect(
+        mut context: impl Runtime,
+        host: &Host,
+        network: &ChainSpec,
+        me: PeerId,
+    ) -> Self {
+        let flaw = match Self::read(&context, network).await {
+            Ok(journal) => match journal.flaw(network, participant(network, me), &mut context) {
+                Some(flaw) => flaw.to_owned(),
+                None => return journal,
+            },
+            Err(journal::Error::Runtime(error)) if !is_damage(&error) => {
+                return stop(host, "read the vote journal", error).await;
+            }
+            Err(error) => error.to_string(),
+        };
+        tracing::warn!(flaw, "the vote journal is damaged: carrying on as if it were lost");
+        Self::discard(&context, host).await;
+        Self::default()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.evidence.is_empty()
+    }
+
+    /// The highest one.
+    pub fn finalization(&self) -> Option<&EngineFinalization> {
+        self.evidence.iter().rev().find_map(Evidence::finalization)
+    }
+
+    /// The blocks above [`Self::finalization`] that this node voted to finalize, or that the engine
+    /// may vote to finalize without asking again.
+    pub fn pledged(&self) -> Vec<Hash> {
+        let certified = |artifact: &Artifact| match artifact {
+            Artifact::Certification(round, true) => Some(round.view()),
+            _ => None,
+        };
+        let certified: BTreeSet<_> = self.artifacts.iter().filter_map(certified).collect();
+        let proposals = self.artifacts.iter().filter_map(|artifact| match artifact {
+            Artifact::Finalize(vote) => Some(&vote.proposal),
+            Artifact::Notarization(notarization) if certified.contains(&notarization.view()) => {
+                Some(&notarization.proposal)
+            }
+            _ => None,
+        });
+        let finalized_view = self.finalized_view();
+        let open = proposals.filter(|proposal| proposal.view().get() > finalized_view);
+        let mut hashes: Vec<Hash> = open.map(|proposal| proposal.payload.into()).collect();
+        hashes.dedup();
+        hashes
+    }
+
+    pub(super) fn evidence(&self) -> impl Iterator<Item = &Evidence> {
+        self.evidence.iter()
+    }
+
+    /// Whether the engine, started on this journal, would not know that it had cast this vote.
+    pub(super) fn lacks_vote(&self, view: u64, kind: Kind) -> bool {
+        let is_it = |own: &Evidence| !own.is_certificate() && (own.view, own.kind) == (view, kind);
+        view > self.finalized_view() && !self.evidence.iter().any(is_it)
+    }
+
+    pub(super) async fn discard(context: &impl Runtime, host: &Host) {
+        let removed: Result<(), DiskError> = async {
+            if names(context, CONDEMNED).await?.is_empty() {
+                context.open(CONDEMNED, b"mark").await?;
+            }
+            remove(context, Self::PARTITION, None).await?;
+            remove(context, last_vote::PARTITION, None).await?;
+            remove(context, CONDEMNED, None).await
+        }
+        .await;
+        if let Err(error) = removed {
+            stop(host, "remove the vote journal", error).await
+        }
+    }
+
+    async fn read(context: &impl Runtime, network: &ChainSpec) -> Result<Self, journal::Error> {
+        if !names(context, CONDEMNED).await?.is_empty() {
+            return Err(journal::Error::Corruption("its removal was interrupted".into()));
+        }
+        let config = variable::Config {
+            partition: Self::PARTITION.into(),
+            compression: None,
+            codec_config: network.vote_verifier().certificate_codec_config(),
+            page_cache: Self::page_cache(),
+            write_buffer: JOURNAL_BUFFER_BYTES,
+        };
+        let log = variable::Journal::<_, Artifact>::init(context.child("votes"), config).await?;
+        let mut replay = log.replay(0, 0, JOURNAL_BUFFER_BYTES, ReadOptions::default()).await?;
+        let mut artifacts = Vec::new();
+        while let Some(item) = replay.next().await {
+            let (section, _, _, artifact) = item?;
+            if artifact.view().get() != section {
+                return Err(journal::Error::Corruption("a file holds another view".into()));
+            }
+            artifacts.push(artifact);
+        }
+        // A killed process leaves writes that read back but are not yet on the disk.
+        replay.finish()?.sync_all().await?;
+        let evidence = artifacts.iter().cloned().filter_map(Evidence::new).collect();
+        Ok(Self { artifacts, evidence, last_vote: last_vote::read(context).await? })
+    }
+
+    fn finalized_view(&self) -> u64 {
+        self.finalization().map_or(0, |finalization| finalization.view().get())
+    }
+
+    /// What shows that this node's engine did not leave the journal as it is. A bad page is cut off
+    /// silently as a torn write, so damage may show only by what is missing.
+    fn flaw(
+        &self,
+        network: &ChainSpec,
+        me: Option<Participant>,
+        rng: &mut impl rand::CryptoRng,
+    ) -> Option<&'static str> {
+        let (certificates, votes): (Vec<_>, Vec<_>) =
+            self.evidence.iter().partition(|evidence| evidence.is_certificate());
+        let certified: BTreeSet<u64> = certificates.iter().map(|evidence| evidence.view).collect();
+        let first_open_view = self.finalized_view().saturating_add(1);
+        let is_groundless = |vote: &&Evidence| {
+            let grounds = if vote.kind == Kind::Finalize { vote.view } else { vote.view - 1 };
+            !certified.contains(&grounds)
+        };
+        let forgotten =
+            self.last_vote.as_ref().filter(|vote| self.lacks_vote(vote.view, vote.kind));
+        if votes.iter().any(|vote| vote.voter() != me) {
+            Some("it is another validator's")
+        } else if self.evidence.last().is_some_and(|last| !last.is_genuine(network, rng)) {
+            Some("it is another network's")
+        } else if votes.iter().filter(|vote| vote.view > first_open_view).any(is_groundless) {
+            Some("it lacks the certificate behind one of its votes")
+        } else if forgotten.is_some_and(|vote| vote.is_genuine(network, rng)) {
+            Some("it lacks the last vote that was sent")
+        } else {
+            None
+        }
+    }
+}

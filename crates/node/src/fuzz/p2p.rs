@@ -1,0 +1,135 @@
+//! What a peer sends, and the checks that it then goes through.
+
+use bytes::Bytes;
+use commonware_codec::{Copying, Decode, DecodeExt, Encode};
+use commonware_consensus::simplex::types::{Certificate, Vote};
+use commonware_cryptography::{certificate::Verifier, sha256::Digest};
+use tollway_ledger::Restore;
+use tollway_protocol::{Batch, Block, CompactBlock, Entry, Hash, Height, VoteScheme, encode};
+
+use super::{Samples, decode_exactly, fuzz};
+use crate::{
+    lanes::Holdings,
+    p2p::{Numbered, Request, Response, SnapshotRequest, Testimony},
+    testbed::Testbed,
+};
+
+#[test]
+fn batches() {
+    let samples = Samples::new();
+    let valid = &samples.block.batches()[0];
+    fuzz("batches", &[valid.bytes().to_vec()], |bytes| {
+        let Ok(batch) = Batch::decode(bytes.to_vec().into()) else { return false };
+        assert!(batch.transfers().iter().flat_map(encode).eq(bytes.iter().copied()));
+        assert_eq!(batch.name() == valid.name(), bytes == valid.bytes());
+        true
+    });
+}
+
+/// A leader can sign any entries, so the header is made to vouch for the damaged ones.
+#[test]
+fn compacts() {
+    let Samples { network, block, finality, .. } = Samples::new();
+    fuzz("outlines", &[encode(block.compact())], |bytes| {
+        let Some(mut compact) = decode_exactly::<CompactBlock>(bytes) else { return false };
+        compact.header.entries_root = Entry::tree(&compact.entries).root();
+        let is_sound = compact.is_well_formed(network.rules());
+        let block = Block::new(compact, block.batches().to_vec());
+        let Some(block) = block.ok().filter(|_| is_sound) else { return false };
+        assert_eq!(block.transfers().count(), block.header().transfers as usize);
+        for index in 0..block.header().transfers {
+            let (number, place) = block.locate(index).unwrap();
+            let proof = block.prove(finality.clone(), number, vec![place]);
+            assert_eq!(proof.entry.index_of(place), Some(index));
+        }
+        true
+    });
+}
+
+#[test]
+fn holdings() {
+    let valid = Holdings { view: 3, executed: Height(1), budget: 9, batches: vec![[7; 16]; 3] };
+    fuzz("holdings", &[encode(&valid)], |bytes| decode_exactly::<Holdings>(bytes).is_some());
+}
+
+#[test]
+fn requests() {
+    let valid = [
+        Request::CompactBlock(Hash::ZERO),
+        Request::Batches { block: Hash::ZERO, wanted: vec![(0, Hash::ZERO), (1, Hash::ZERO)] },
+        Request::Headers { top: Height(9), count: 3 },
+        Request::Testimony,
+        Request::Vouched,
+        Request::FirstBlock,
+        Request::Compare(Box::new(Samples::new().finality)),
+        Request::Committed,
+        Request::Kept { from: Height(3) },
+        Request::Snapshot(SnapshotRequest::Offers),
+        Request::Snapshot(SnapshotRequest::Chunk { height: Height(9), number: 1 }),
+    ];
+    let valid = valid.map(|body| encode(&Numbered { number: 1, body }));
+    fuzz("requests", &valid, |bytes| decode_exactly::<Numbered<Request>>(bytes).is_some());
+}
+
+#[test]
+fn responses() {
+    let Samples { block, finality, .. } = Samples::new();
+    let (tip, bytes) = (Some(finality.finalization.clone()), Bytes::from_static(b"checked later"));
+    let valid = [
+        Response::CompactBlock(block.compact().clone()),
+        Response::Batches(vec![bytes.clone(), Bytes::new()]),
+        Response::Headers(vec![(block.header().clone(), tip.clone())]),
+        Response::Testimony(Testimony {
+            tip,
+            exhibits: vec![bytes.clone()],
+            ..Testimony::default()
+        }),
+        Response::Vouched(Height(9)),
+        Response::Compared(Box::new(finality.clone())),
+        Response::Committed(Height(9)),
+        Response::Kept(vec![(Height(3), Height(9))]),
+        Response::Offers(vec![finality]),
+        Response::Chunk(bytes),
+    ];
+    let valid = valid.map(|response| encode(&response));
+    fuzz("responses", &valid, |bytes| decode_exactly::<Response>(bytes).is_some());
+}
+
+#[test]
+fn chunks_of_snapshots() {
+    let Samples { after, key, before, .. } = Samples::new();
+    let keys = key.public().0.repeat(before.accounts() as usize);
+    let restore = Restore::new(*after.summary(), keys.into());
+    let valid: Vec<_> = (0..after.chunks()).map(|n| after.chunk(n).unwrap().to_vec()).collect();
+    fuzz("chunks of snapshots", &valid, |bytes| {
+        for number in 0..=after.chunks() {
+            let is_genuine = valid.get(number as usize).is_some_and(|valid| valid == bytes);
+            assert_eq!(restore.check(number, bytes.to_vec().into()).is_ok(), is_genuine);
+        }
+        valid.iter().any(|valid| valid == bytes)
+    });
+}
+
+#[test]
+fn votes_and_their_certificates() {
+    Testbed::run(4, 1, async |testbed| {
+        let votes: [Vote<VoteScheme, Digest>; _] = [
+            Vote::Notarize(testbed.notarize(0, 3)),
+            Vote::Nullify(testbed.nullify(1, 3)),
+            Vote::Finalize(testbed.finalize(2, 3)),
+        ];
+        fuzz("votes", &votes.map(|vote| vote.encode().to_vec()), |bytes| {
+            Vote::<VoteScheme, Digest>::decode(Copying(bytes)).is_ok()
+        });
+
+        let certificates = [
+            Certificate::Notarization(testbed.notarization(&[0, 1, 2], 3)),
+            Certificate::Nullification(testbed.nullification(&[1, 2, 3], 3)),
+            Certificate::Finalization(testbed.finalization(3, Hash::ZERO)),
+        ];
+        let bounds = testbed.network.vote_verifier().certificate_codec_config();
+        fuzz("certificates of votes", &certificates.map(|one| one.encode().to_vec()), |bytes| {
+            Certificate::<VoteScheme, Digest>::decode_cfg(Copying(bytes), &bounds).is_ok()
+        });
+    });
+}

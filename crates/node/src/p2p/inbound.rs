@@ -1,0 +1,150 @@
+//! Bounds what each peer's messages can cost this node, before anything decodes them.
+//!
+//! The transport counts messages and not bytes, and queues them until they are read. So every
+//! channel is read all the time, each has a longest message, and each peer has an allowance of
+//! bytes. Only closing the connection stops the cost of receiving, so that is the penalty.
+
+use std::{future::ready, sync::Arc, time::SystemTime};
+
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use super::{Allowance, Channel, Inbox, Outbox, PeerId};
+use crate::{Host, limits};
+
+#[derive(Clone)]
+pub struct Inbound {
+    host: Host,
+    outbox: Arc<dyn Outbox>,
+    /// By [`PeerId`].
+    accounts: Arc<[Mutex<Account>]>,
+}
+
+struct Account {
+    allowance: Allowance,
+    blocked_until: SystemTime,
+}
+
+impl Inbound {
+    pub fn new(host: Host, outbox: Arc<dyn Outbox>, peers: usize, validators: usize) -> Self {
+        let rate = limits::UNASKED_BYTES_A_SECOND / validators as f64;
+        let allowance = Allowance::new(rate, limits::UNASKED_BURST_BYTES);
+        let account = |_| Mutex::new(Account { allowance, blocked_until: SystemTime::UNIX_EPOCH });
+        Self { host, outbox, accounts: (0..peers).map(account).collect() }
+    }
+
+    /// The messages of `inbox` that are within their sender's bounds.
+    pub fn screen(&self, channel: Channel, inbox: Inbox) -> Inbox {
+        let this = self.clone();
+        let inbox =
+            inbox.filter(move |(peer, bytes)| ready(this.admits(*peer, channel, bytes.len())));
+        match channel {
+            Channel::Votes | Channel::Certificates | Channel::Repairs => self.queue(inbox.boxed()),
+            _ => inbox.boxed(),
+        }
+    }
+
+    /// Takes a message of this length out of the peer's allowance. Returns whether it fitted.
+    pub fn charge(&self, peer: PeerId, bytes: usize) -> bool {
+        if self.is_blocked(peer) {
+            return false;
+        }
+        let cost = bytes.max(limits::MESSAGE_COST_BYTES);
+        let overdraft = self.accounts[peer.index()].lock().allowance.spend(cost, self.host.clock());
+        if !overdraft.is_zero() {
+            self.block(peer, "more messages than an honest node sends");
+        }
+        overdraft.is_zero()
+    }
+
+    /// Disconnects the peer for a while, and drops what it has sent already.
+    pub fn block(&self, peer: PeerId, offence: &str) {
+        if !self.is_blocked(peer) {
+            tracing::warn!(%peer, offence, "disconnecting a peer for a while");
+            self.accounts[peer.index()].lock().blocked_until = self.host.clock() + limits::PEER_BAN;
+            self.outbox.block(peer);
+        }
+    }
+
+    fn is_blocked(&self, peer: PeerId) -> bool {
+        self.host.clock() < self.accounts[peer.index()].lock().blocked_until
+    }
+
+    fn admits(&self, peer: PeerId, channel: Channel, bytes: usize) -> bool {
+        if bytes > channel.message_bytes_max() {
+            self.block(peer, "a message too long for its channel");
+        }
+        // Bulk data has bounds of its own, and its reader charges for what it throws away.
+        !self.is_blocked(peer) && (channel.is_bulk() || self.charge(peer, bytes))
+    }
+
+    /// Reads a channel of the engine, which on a follower never runs, into a queue of short
+    /// messages. What does not fit is dropped, as the transport would drop it.
+    fn queue(&self, mut inbox: Inbox) -> Inbox {
+        let (sender, mut queue) = mpsc::channel(self.accounts.len() * limits::VOTES_QUEUED_A_PEER);
+        self.host.spawn("inbound", async move {
+            while let Some(message) = inbox.next().await {
+                let _ = sender.try_send(message);
+            }
+        });
+        let this = self.clone();
+        let queued = stream::poll_fn(move |context| queue.poll_recv(context));
+        queued.filter(move |(peer, _)| ready(!this.is_blocked(*peer))).boxed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use bytes::Bytes;
+    use futures::{FutureExt, channel::mpsc::unbounded};
+
+    use super::*;
+    use crate::{p2p::To, testbed::Testbed};
+
+    #[derive(Default)]
+    struct Blocked(Mutex<Vec<PeerId>>);
+
+    impl Outbox for Blocked {
+        fn send(&self, _: To, _: Channel, _: Bytes) {}
+
+        fn block(&self, peer: PeerId) {
+            self.0.lock().push(peer);
+        }
+    }
+
+    /// Sends messages of these lengths before anything reads them. Returns the senders of those
+    /// that are then read, and who was disconnected.
+    async fn deliver(bed: &Testbed, channel: Channel, sent: &[(u16, usize)]) -> [Vec<PeerId>; 2] {
+        let (blocked, (wire, inbox)) = (Arc::new(Blocked::default()), unbounded());
+        let inbound = Inbound::new(bed.host.clone(), blocked.clone(), 100, 100);
+        let mut inbox = inbound.screen(channel, inbox.boxed());
+        for &(peer, bytes) in sent {
+            wire.unbounded_send((PeerId(peer), Bytes::from(vec![0; bytes]))).unwrap();
+        }
+        bed.host.sleep(Duration::from_millis(10)).await;
+        let read = std::iter::from_fn(|| Some(inbox.next().now_or_never()??.0)).collect();
+        [read, blocked.0.lock().clone()]
+    }
+
+    #[test]
+    fn a_long_message_on_a_channel_that_nobody_reads_yet_is_not_kept_nor_is_its_senders_backlog() {
+        Testbed::run(4, 3, async |bed| {
+            let sent = [(1, 100), (2, 100), (1, limits::MESSAGE_BYTES_MAX), (1, 100)];
+            assert_eq!(deliver(&bed, Channel::Votes, &sent).await, [[PeerId(2)], [PeerId(1)]]);
+        });
+    }
+
+    #[test]
+    fn a_flood_of_short_messages_is_cut_off_at_the_allowance_and_other_peers_are_still_heard() {
+        Testbed::run(4, 3, async |bed| {
+            let allowed = limits::UNASKED_BURST_BYTES / limits::MESSAGE_COST_BYTES;
+            let sent = [vec![(1, 1); 2 * allowed], vec![(2, 1)]].concat();
+            let [read, blocked] = deliver(&bed, Channel::Requests, &sent).await;
+            assert_eq!((read.len(), read.last()), (allowed + 1, Some(&PeerId(2))));
+            assert_eq!(blocked, [PeerId(1)]);
+        });
+    }
+}

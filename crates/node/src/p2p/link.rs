@@ -1,0 +1,198 @@
+//! A node's connection to its peers, as bytes in and bytes out.
+//!
+//! A [`Link`] is a plain value, so whoever starts a node can put something in between.
+
+use std::{collections::HashMap, num::NonZeroU32, sync::Arc};
+
+use bytes::Bytes;
+use commonware_codec::{Copying, DecodeExt};
+use commonware_cryptography::ed25519;
+use commonware_p2p::{Blocker, Receiver, Recipients, Sender};
+use commonware_runtime::Quota;
+use futures::{StreamExt, stream::BoxStream};
+use parking_lot::Mutex;
+pub use tollway_core::PeerId;
+use tollway_protocol::{
+    ChainSpec, PublicKey,
+    limits::{BATCH_TRANSFERS_MAX, TRANSFER_BYTES_MAX},
+};
+
+use crate::limits;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum To {
+    All,
+    One(PeerId),
+    Some(Vec<PeerId>),
+}
+
+/// Each has its own queue and quota, so that a flood on one does not crowd out another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Channel {
+    /// The engine's votes.
+    Votes,
+    /// The engine's notarizations, nullifications and finalizations.
+    Certificates,
+    /// The engine's requests for certificates that it missed, and their answers.
+    Repairs,
+    Proposals,
+    Batches,
+    Holdings,
+    Requests,
+    Responses,
+}
+
+impl Channel {
+    pub const ALL: [Self; 8] = [
+        Self::Votes,
+        Self::Certificates,
+        Self::Repairs,
+        Self::Proposals,
+        Self::Batches,
+        Self::Holdings,
+        Self::Requests,
+        Self::Responses,
+    ];
+
+    /// Messages from one peer. Far above honest need, since the transport drops what is over.
+    /// It sizes its queues by the burst.
+    pub fn quota(self) -> Quota {
+        let (per_second, burst) = match self {
+            Self::Votes | Self::Certificates | Self::Repairs | Self::Proposals => (512, 64),
+            Self::Holdings => (1024, 64),
+            Self::Batches | Self::Requests | Self::Responses => (4096, 256),
+        };
+        let count = |count| NonZeroU32::new(count).expect("no quota is zero");
+        Quota::per_second(count(per_second)).allow_burst(count(burst))
+    }
+
+    /// No honest node sends a longer one.
+    pub fn message_bytes_max(self) -> usize {
+        match self {
+            Self::Votes | Self::Certificates | Self::Repairs => limits::ENGINE_MESSAGE_BYTES_MAX,
+            Self::Batches => BATCH_TRANSFERS_MAX * TRANSFER_BYTES_MAX,
+            Self::Holdings => limits::REPORT_BYTES_MAX,
+            Self::Requests => limits::REQUEST_BYTES_MAX,
+            Self::Proposals | Self::Responses => limits::MESSAGE_BYTES_MAX,
+        }
+    }
+
+    /// Whether it carries transfers and states.
+    pub(super) fn is_bulk(self) -> bool {
+        matches!(self, Self::Batches | Self::Responses)
+    }
+
+    /// Whether a message of this length is sent ahead of bulk data.
+    fn is_urgent(self, bytes: usize) -> bool {
+        !self.is_bulk() || (self == Self::Responses && bytes <= limits::URGENT_RESPONSE_BYTES_MAX)
+    }
+}
+
+pub type Inbox = BoxStream<'static, (PeerId, Bytes)>;
+
+/// Sends without waiting, and without promise of delivery.
+pub trait Outbox: Send + Sync {
+    fn send(&self, to: To, channel: Channel, bytes: Bytes);
+
+    /// Disconnects a peer that provably misbehaved, for a while.
+    fn block(&self, peer: PeerId);
+}
+
+pub struct Link {
+    pub directory: Directory,
+    pub outbox: Arc<dyn Outbox>,
+    /// In the order of [`Channel::ALL`].
+    pub inboxes: [Inbox; Channel::ALL.len()],
+}
+
+/// Every node that this one may talk to.
+#[derive(Clone)]
+pub struct Directory {
+    keys: Arc<[ed25519::PublicKey]>,
+    peers: Arc<HashMap<ed25519::PublicKey, PeerId>>,
+}
+
+impl Directory {
+    /// A follower lists itself among `followers`. `None` if one of them is not a valid key.
+    pub fn new(network: &ChainSpec, followers: &[PublicKey]) -> Option<Self> {
+        let identities = network.validators().iter().map(|validator| &validator.identity);
+        let keys = identities.chain(followers).map(transport_key).collect::<Option<Arc<[_]>>>()?;
+        let peers = keys.iter().cloned().zip((0..).map(PeerId)).collect();
+        Some(Self { keys, peers: Arc::new(peers) })
+    }
+
+    /// By [`PeerId`].
+    pub fn keys(&self) -> &[ed25519::PublicKey] {
+        &self.keys
+    }
+
+    pub fn peer(&self, key: &ed25519::PublicKey) -> Option<PeerId> {
+        self.peers.get(key).copied()
+    }
+
+    pub fn peer_with_identity(&self, identity: &PublicKey) -> Option<PeerId> {
+        self.peer(&transport_key(identity)?)
+    }
+}
+
+fn transport_key(identity: &PublicKey) -> Option<ed25519::PublicKey> {
+    DecodeExt::decode(Copying(&identity.0[..])).ok()
+}
+
+/// Makes a [`Link`] of a Commonware network's channels, given in the order of [`Channel::ALL`].
+pub fn bridge<S, R, B>(
+    directory: Directory,
+    channels: [(S, R); Channel::ALL.len()],
+    blocker: B,
+) -> Link
+where
+    S: Sender<PublicKey = ed25519::PublicKey>,
+    R: Receiver<PublicKey = ed25519::PublicKey>,
+    B: Blocker<PublicKey = ed25519::PublicKey>,
+{
+    let mut senders = Vec::new();
+    let inboxes = channels.map(|(sender, receiver)| {
+        senders.push(Mutex::new(sender));
+        let directory = directory.clone();
+        let messages = futures::stream::unfold(receiver, async |mut receiver| {
+            Some((receiver.recv().await.ok()?, receiver))
+        });
+        let known = messages.filter_map(move |(key, bytes)| {
+            std::future::ready(directory.peer(&key).map(|peer| (peer, Bytes::from(bytes))))
+        });
+        known.fuse().boxed()
+    });
+    let outbox = Transport { directory: directory.clone(), senders, blocker: Mutex::new(blocker) };
+    Link { directory, outbox: Arc::new(outbox), inboxes }
+}
+
+struct Transport<S, B> {
+    directory: Directory,
+    senders: Vec<Mutex<S>>,
+    blocker: Mutex<B>,
+}
+
+impl<S, B> Outbox for Transport<S, B>
+where
+    S: Sender<PublicKey = ed25519::PublicKey>,
+    B: Blocker<PublicKey = ed25519::PublicKey>,
+{
+    fn send(&self, to: To, channel: Channel, bytes: Bytes) {
+        // The transport would panic.
+        if bytes.len() > limits::MESSAGE_BYTES_MAX {
+            return;
+        }
+        let key = |peer: PeerId| self.directory.keys[peer.index()].clone();
+        let recipients = match to {
+            To::All => Recipients::All,
+            To::One(peer) => Recipients::One(key(peer)),
+            To::Some(peers) => Recipients::Some(peers.into_iter().map(key).collect()),
+        };
+        let is_urgent = channel.is_urgent(bytes.len());
+        self.senders[channel as usize].lock().send(recipients, bytes, is_urgent);
+    }
+
+    fn block(&self, peer: PeerId) {
+        self.blocker.lock().block(self.directory.keys[peer.index()].clone());
+    }
+}

@@ -1,0 +1,110 @@
+//! What nodes ask one another, and the answers. Nothing in an answer is believed unchecked.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tollway_protocol::{CompactBlock, Finality, Finalization, Hash, Header, Height};
+
+use crate::limits::FETCH_BATCHES_MAX;
+
+/// A request or its response, with the number that pairs them.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Numbered<T> {
+    pub number: u64,
+    pub body: T,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    CompactBlock(Hash),
+    /// Batches of a block, each by the number of its entry and by its name, in ascending order.
+    Batches {
+        block: Hash,
+        wanted: Vec<(u32, Hash)>,
+    },
+    /// Committed headers, from `top` downwards.
+    Headers {
+        top: Height,
+        count: u16,
+    },
+    /// The highest certificates that the peer knows, and the asker's latest votes.
+    Testimony,
+    /// The height above which the peer has voted to finalize nothing.
+    Vouched,
+    Snapshot(SnapshotRequest),
+    /// One of the asker's committed blocks, for the peer to hold against its own chain.
+    Compare(Box<Finality>),
+    FirstBlock,
+    /// The height of the peer's highest committed block.
+    Committed,
+    /// Which committed blocks the peer keeps, from this height up.
+    Kept {
+        from: Height,
+    },
+}
+
+impl Request {
+    /// Whether it asks for blocks or state. Such an answer is not charged to its sender, since this
+    /// node asks only for what it lacks. Other questions are put to every peer, again and again.
+    pub(super) fn is_for_bulk(&self) -> bool {
+        matches!(
+            self,
+            Self::CompactBlock(_)
+                | Self::Batches { .. }
+                | Self::Headers { .. }
+                | Self::Snapshot(SnapshotRequest::Chunk { .. })
+        )
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    /// The peer does not have it.
+    Nothing,
+    CompactBlock(CompactBlock),
+    /// One for each that was wanted, and empty for each that the peer lacks.
+    Batches(#[borsh(deserialize_with = "few_parts")] Vec<Bytes>),
+    Headers(Vec<(Header, Option<Finalization>)>),
+    Testimony(Testimony),
+    Vouched(Height),
+    /// For each snapshot that the peer has, oldest first, the block that carries its state.
+    Offers(Vec<Finality>),
+    Chunk(Bytes),
+    /// The highest block that the peer can prove, at or below the height in question.
+    Compared(Box<Finality>),
+    Committed(Height),
+    /// The first and last height of each unbroken run, ascending.
+    Kept(Vec<(Height, Height)>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SnapshotRequest {
+    /// Which snapshots the peer has.
+    Offers,
+    /// A chunk of the state at `height`.
+    Chunk { height: Height, number: u32 },
+}
+
+/// What a node knows of the votes so far, for a validator that may have forgotten its own.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Testimony {
+    /// The witness lost its own journal, and may once have known more than it shows.
+    pub is_forgetful: bool,
+    /// The witness has passed its own fence since it last started.
+    pub is_voting: bool,
+    /// The highest finalization that it knows.
+    pub tip: Option<Finalization>,
+    /// Votes and certificates, in the encoding of the engine's journal.
+    #[borsh(deserialize_with = "few_parts")]
+    pub exhibits: Vec<Bytes>,
+}
+
+/// A million empty parts would take far more memory and time to decode than to send.
+fn few_parts(reader: &mut impl io::Read) -> io::Result<Vec<Bytes>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > FETCH_BATCHES_MAX {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    (0..count).map(|_| Bytes::deserialize_reader(reader)).collect()
+}

@@ -1,0 +1,195 @@
+//! Committed blocks as the gateway reads them: the last few from memory, older ones from the store.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tollway_protocol::{
+    Batch, Block, Code, Entry, Finality, Height, Inclusion, SignedTransfer, Transfer,
+};
+
+use crate::{
+    Commit, Host, Priority, Watch,
+    limits::{HISTORY_READS_MAX, RECENT_BLOCKS_MAX, RECENT_TRANSFERS_MAX},
+    store::{Search, Store},
+    sync::Retention,
+};
+
+pub struct History {
+    host: Host,
+    store: Store,
+    retention: Retention,
+    recent: Mutex<VecDeque<Arc<Commit>>>,
+    delivered: Watch<Height>,
+    /// Keeps clients from taking the disk away from votes.
+    reads: Semaphore,
+}
+
+/// One entry of a committed block, with all that it takes to prove its transfers.
+pub struct Excerpt {
+    batch: Arc<Batch>,
+    /// The places of the transfers that are in the ledger.
+    places: Vec<u16>,
+    /// The proof of no transfer.
+    blank: Inclusion,
+}
+
+impl History {
+    pub fn new(host: Host, store: Store, retention: Retention) -> Self {
+        let reads = Semaphore::new(HISTORY_READS_MAX);
+        Self {
+            host,
+            store,
+            retention,
+            recent: Mutex::default(),
+            delivered: Watch::default(),
+            reads,
+        }
+    }
+
+    /// The height of the last block remembered. Its transfers are no longer pending.
+    pub fn delivered(&self) -> &Watch<Height> {
+        &self.delivered
+    }
+
+    pub fn remember(&self, commit: Commit) {
+        let height = commit.block.height();
+        let mut recent = self.recent.lock();
+        recent.push_back(Arc::new(commit));
+        let mut transfers = 0;
+        let fits = |commit: &&Arc<Commit>| {
+            transfers += commit.block.header().transfers as usize;
+            transfers <= RECENT_TRANSFERS_MAX
+        };
+        let kept = recent.iter().rev().take_while(fits).count().clamp(1, RECENT_BLOCKS_MAX);
+        let surplus = recent.len() - kept;
+        let forgotten: Vec<_> = recent.drain(..surplus).collect();
+        drop(recent);
+        self.delivered.set(height);
+        // Freeing a block takes long enough to keep out of the lock, and out of the waiters' way.
+        drop(forgotten);
+    }
+
+    /// The blocks that are in memory, ascending.
+    pub fn recent_blocks(&self) -> Vec<Arc<Block>> {
+        self.recent.lock().iter().map(|commit| commit.block.clone()).collect()
+    }
+
+    pub async fn finality(&self, height: Height) -> Result<Finality, Code> {
+        if let Some(commit) = self.recent(height) {
+            return Ok(commit.finality.clone());
+        }
+        let _turn = self.turn().await;
+        self.store.finality(height).await.ok_or_else(|| self.why_missing(height))
+    }
+
+    pub async fn block(&self, height: Height) -> Result<Arc<Block>, Code> {
+        if let Some(commit) = self.recent(height) {
+            return Ok(commit.block.clone());
+        }
+        let _turn = self.turn().await;
+        self.store.block_at(height).await.ok_or_else(|| self.why_missing(height))
+    }
+
+    /// The entries of block `height` that hold the transfers at `indexes`, which ascend.
+    pub async fn excerpts(&self, height: Height, indexes: &[u32]) -> Result<Vec<Excerpt>, Code> {
+        let Some(commit) = self.recent(height) else {
+            let _turn = self.turn().await;
+            return self
+                .read_excerpts(height, indexes)
+                .await
+                .ok_or_else(|| self.why_missing(height));
+        };
+        let Commit { block, finality } = &*commit;
+        let excerpt = |number: u32| {
+            let blank = block.prove(finality.clone(), number as usize, Vec::new());
+            Excerpt::new(block.batches()[number as usize].clone(), blank)
+        };
+        Ok(entries_holding(&block.compact().entries, indexes).into_iter().map(excerpt).collect())
+    }
+
+    /// What the store says of each transfer, or `None` where that may yet change.
+    ///
+    /// It is final once the unbroken history reaches a block later than the transfer's expiry,
+    /// unless a block that could hold it may still be fetched.
+    pub async fn search(&self, transfers: &[Transfer]) -> Vec<Option<Search>> {
+        // Read before the search, so that the search takes in every block up to this one.
+        let reach = self.store.history_reach().unwrap_or_default();
+        // The search may find damage, and a gap that it met may be filled before it ends.
+        let had_gaps = !self.retention.gaps().is_empty();
+        let found = self.store.find_all(transfers).await;
+        let has_gaps = had_gaps || !self.retention.gaps().is_empty();
+        let is_final = |(transfer, found): (&Transfer, Search)| {
+            let may_be_fetched = has_gaps
+                && found == Search::Pruned
+                && self.retention.covers_time(transfer.expires_at);
+            (transfer.expires_at < reach && !may_be_fetched).then_some(found)
+        };
+        transfers.iter().zip(found).map(is_final).collect()
+    }
+
+    fn recent(&self, height: Height) -> Option<Arc<Commit>> {
+        self.recent.lock().iter().rfind(|commit| commit.block.height() == height).cloned()
+    }
+
+    async fn turn(&self) -> SemaphorePermit<'_> {
+        self.reads.acquire().await.expect("the semaphore is never closed")
+    }
+
+    /// A committed block that the node has to keep is damaged, or not written or fetched yet.
+    fn why_missing(&self, height: Height) -> Code {
+        if height < self.retention.floor() { Code::Pruned } else { Code::NotReady }
+    }
+
+    async fn read_excerpts(&self, height: Height, indexes: &[u32]) -> Option<Vec<Excerpt>> {
+        let finality = self.store.finality(height).await?;
+        let hash = finality.header.hash();
+        let entries = self.store.compact(hash).await?.entries;
+        let numbers = entries_holding(&entries, indexes);
+        let batches = self.store.batches(hash, &numbers).await?;
+        let assemble = move || {
+            let tree = Entry::tree(&entries);
+            let excerpt = |(entry_number, bytes): (u32, _)| {
+                let entry = entries[entry_number as usize].clone();
+                let batch =
+                    Batch::decode(bytes).ok().filter(|batch| batch.name() == entry.batch)?;
+                let blank = Inclusion {
+                    finality: finality.clone(),
+                    entry,
+                    entry_number,
+                    entry_siblings: tree.prove([entry_number as usize]),
+                    places: Vec::new(),
+                    siblings: Vec::new(),
+                };
+                Some(Excerpt::new(Arc::new(batch), blank))
+            };
+            numbers.into_iter().zip(batches).map(excerpt).collect()
+        };
+        self.host.compute(Priority::Intake, assemble).await
+    }
+}
+
+impl Excerpt {
+    fn new(batch: Arc<Batch>, blank: Inclusion) -> Self {
+        Self { batch, places: blank.entry.places().collect(), blank }
+    }
+
+    /// The place and the transfer at `index` in the block, if this entry holds it.
+    pub fn at(&self, index: u32) -> Option<(u16, &SignedTransfer)> {
+        let place = *self.places.get(index.checked_sub(self.blank.entry.first_index)? as usize)?;
+        Some((place, &self.batch.transfers()[usize::from(place)]))
+    }
+
+    /// `places` ascend.
+    pub fn prove(&self, places: Vec<u16>) -> Inclusion {
+        let siblings = self.batch.tree().prove(places.iter().map(|&place| place.into()));
+        Inclusion { places, siblings, ..self.blank.clone() }
+    }
+}
+
+fn entries_holding(entries: &[Entry], indexes: &[u32]) -> Vec<u32> {
+    let holder = |&index: &u32| entries.partition_point(|e| e.first_index <= index).checked_sub(1);
+    let mut numbers: Vec<u32> = indexes.iter().filter_map(holder).map(|n| n as u32).collect();
+    numbers.dedup();
+    numbers
+}

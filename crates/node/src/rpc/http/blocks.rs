@@ -1,0 +1,128 @@
+//! Committed blocks and their transfers.
+
+use std::{convert::Infallible, sync::Arc};
+
+use axum::{
+    Json,
+    body::Body,
+    extract::State,
+    http::{
+        HeaderMap,
+        header::{ACCEPT, CONTENT_TYPE},
+    },
+    response::{IntoResponse, Response},
+};
+use borsh::BorshSerialize;
+use futures::stream::iter;
+use tollway_protocol::{
+    Height,
+    api::{Block, BlockTransfers, PAGE_TRANSFERS_MAX, Page},
+    encode, stream,
+};
+
+use super::{Api, Parameters, Segments, allowance::Share, problem::Problems};
+use crate::{
+    limits::DOWNLOAD_PIECE_BYTES,
+    rpc::{Gateway, Rejection, Source},
+};
+
+/// A committed block
+///
+/// `not_found` means that the block had no certificate when the request began. A node that cannot
+/// be sure says `not_ready`.
+#[utoipa::path(
+    get, path = "/v1/blocks/{height}", params(("height" = u64, Path)),
+    responses((status = 200, description = "The block", body = Block), Problems),
+)]
+pub(super) async fn block(
+    State(gateway): State<Gateway>,
+    Segments(height): Segments<Height>,
+) -> Result<Json<Block>, Rejection> {
+    gateway.block(height).await.map(Json)
+}
+
+/// A block's transfers, in order
+///
+/// With `Accept: application/octet-stream` they come all at once, in their binary encoding.
+#[utoipa::path(
+    get, path = "/v1/blocks/{height}/transfers", params(("height" = u64, Path), Page),
+    responses((status = 200, description = "One page", body = BlockTransfers), Problems),
+)]
+pub(super) async fn transfers(
+    State(api): State<Api>,
+    Segments(height): Segments<Height>,
+    Parameters(Page { start, limit }): Parameters<Page>,
+    source: Source,
+    headers: HeaderMap,
+) -> Result<Response, Rejection> {
+    let share = api.take(&api.bounds.downloads, source, 1)?;
+    let block = api.gateway.block_contents(height).await?;
+    let accept = headers.get(ACCEPT).and_then(|accept| accept.to_str().ok());
+    if accept.is_some_and(|accept| accept.contains(stream::CONTENT_TYPE)) {
+        return Ok(([(CONTENT_TYPE, stream::CONTENT_TYPE)], binary(block, share)).into_response());
+    }
+    let limit = limit.unwrap_or(PAGE_TRANSFERS_MAX).clamp(1, PAGE_TRANSFERS_MAX);
+    let all = block.iter().flat_map(|block| block.transfers());
+    let transfers = all.skip(start as usize).take(limit as usize).map(|&t| t.into()).collect();
+    let total = block.as_ref().map_or(0, |block| block.header().transfers);
+    let next = start.checked_add(limit).filter(|&next| next < total);
+    Ok(Json(BlockTransfers { height, start, transfers, next }).into_response())
+}
+
+/// Encodes a few entries at a time, as the client takes them. A piece for each entry could be tiny
+/// or empty, and HTTP/2 clients take many such frames for an attack.
+fn binary(block: Option<Arc<tollway_protocol::Block>>, share: Share) -> Body {
+    let Some(block) = block else { return encode(&0_u32).into() };
+    let mut bytes = encode(&block.header().transfers);
+    let mut numbers = 0..block.batches().len();
+    let pieces = std::iter::from_fn(move || {
+        let _held_until_the_end = &share;
+        while bytes.len() < DOWNLOAD_PIECE_BYTES
+            && let Some(number) = numbers.next()
+        {
+            let (entry, batch) = (&block.compact().entries[number], &block.batches()[number]);
+            for signed in entry.kept(batch) {
+                signed.serialize(&mut bytes).expect("writing to memory cannot fail");
+            }
+        }
+        (!bytes.is_empty()).then(|| std::mem::take(&mut bytes))
+    });
+    Body::from_stream(iter(pieces.map(Ok::<_, Infallible>)))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{TryStreamExt, executor::block_on};
+    use tollway_protocol::{Batch, CompactBlock, Entry, Header};
+
+    use super::{super::allowance::Allowance, *};
+    use crate::fuzz::Samples;
+
+    /// The Rust client closes its connection at the 101st empty frame, so no node could serve it
+    /// such a block.
+    #[test]
+    fn entries_that_order_nothing_are_not_sent_as_empty_frames() {
+        let samples = Samples::new();
+        let mut signed = samples.transfers()[0];
+        let next_batch = || {
+            signed.transfer.amount.0 += 1;
+            Arc::new(Batch::new(&[signed]))
+        };
+        let batches: Vec<_> = std::iter::repeat_with(next_batch).take(151).collect();
+        let omitted = std::iter::repeat_n(vec![0], 150).chain([Vec::new()]);
+        let entries = Entry::list(batches.iter().map(Arc::as_ref).zip(omitted));
+        let header = Header {
+            transfers: 1,
+            entries: 151,
+            entries_root: Entry::tree(&entries).root(),
+            ..samples.block.header().clone()
+        };
+        let block =
+            tollway_protocol::Block::new(CompactBlock { header, entries }, batches).unwrap();
+
+        let body = binary(Some(Arc::new(block)), Allowance::new(2).take(Source(1), 1).unwrap());
+        let frames: Vec<_> = block_on(body.into_data_stream().try_collect()).unwrap();
+        assert!(frames.iter().all(|frame| !frame.is_empty()));
+        assert_eq!(frames.concat(), encode(&vec![signed]));
+    }
+}

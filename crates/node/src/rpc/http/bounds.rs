@@ -1,0 +1,107 @@
+//! Everything that requests can make the node hold, from their bodies to their unsent answers.
+
+use std::convert::Infallible;
+
+use axum::{
+    body::{Body, Bytes, HttpBody, to_bytes},
+    extract::{FromRequestParts, Request, State},
+    http::request::Parts,
+    middleware::Next,
+    response::Response,
+};
+use tollway_protocol::Code;
+
+use super::{
+    Api,
+    allowance::{Allowance, Share},
+};
+use crate::{
+    limits::{
+        BODIES_BYTES_MAX, DOWNLOADS_MAX, LOOKED_UP_TRANSFERS_MAX, READS_MAX, UNSENT_BYTES_MAX,
+        WAITING_REQUESTS_MAX, WAITING_TRANSFERS_MAX,
+    },
+    rpc::{Caller, Rejection, Source},
+};
+
+pub struct Bounds {
+    pub body_bytes: Allowance,
+    pub waiting_requests: Allowance,
+    pub submitted_transfers: Allowance,
+    /// Apart from those submitted, since waiting for a transfer that never comes is free.
+    pub looked_up_transfers: Allowance,
+    pub downloads: Allowance,
+    reads: Allowance,
+    unsent_bytes: Allowance,
+}
+
+impl Default for Bounds {
+    fn default() -> Self {
+        Self {
+            body_bytes: Allowance::new(BODIES_BYTES_MAX),
+            waiting_requests: Allowance::new(WAITING_REQUESTS_MAX),
+            submitted_transfers: Allowance::new(WAITING_TRANSFERS_MAX),
+            looked_up_transfers: Allowance::new(LOOKED_UP_TRANSFERS_MAX),
+            downloads: Allowance::new(DOWNLOADS_MAX),
+            reads: Allowance::new(READS_MAX),
+            unsent_bytes: Allowance::new(UNSENT_BYTES_MAX),
+        }
+    }
+}
+
+impl Api {
+    pub fn take(&self, from: &Allowance, source: Source, size: usize) -> Result<Share, Rejection> {
+        from.take(source, size).ok_or_else(|| self.gateway.come_back(Code::Overloaded))
+    }
+}
+
+impl Caller {
+    pub(super) fn of(request: &Parts) -> Self {
+        request.extensions.get().copied().unwrap_or_default()
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Source {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        Ok(Caller::of(parts).source)
+    }
+}
+
+pub async fn limit_reads(
+    State(api): State<Api>,
+    source: Source,
+    request: Request,
+    next: Next,
+) -> Result<Response, Rejection> {
+    let _share = api.take(&api.bounds.reads, source, 1)?;
+    Ok(next.run(request).await)
+}
+
+/// Charges an answer to its source until the last byte has left, or a client that asks and never
+/// reads could fill the memory. A streamed answer is made only as fast as it is read.
+pub async fn limit_unsent(
+    State(api): State<Api>,
+    source: Source,
+    request: Request,
+    next: Next,
+) -> Result<Response, Rejection> {
+    let (head, body) = next.run(request).await.into_parts();
+    let Some(size) = body.size_hint().exact() else {
+        return Ok(Response::from_parts(head, body));
+    };
+    let _share = api.take(&api.bounds.unsent_bytes, source, size as usize)?;
+    let bytes = to_bytes(body, usize::MAX).await.expect("an answer of known size is in memory");
+    Ok(Response::from_parts(head, Body::from(Bytes::from_owner(Charged { bytes, _share }))))
+}
+
+struct Charged {
+    bytes: Bytes,
+    _share: Share,
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}

@@ -1,0 +1,133 @@
+//! Accounts, transfers and the node itself.
+
+use std::convert::Infallible;
+
+use axum::{
+    Json,
+    body::Body,
+    extract::State,
+    http::header::CONTENT_TYPE,
+    response::{IntoResponse, Response},
+};
+use futures::{StreamExt, stream::iter};
+use tollway_protocol::{
+    AccountId, Genesis, TransferId,
+    api::{Account, AccountQuery, Activity, Status, TransferQuery, TransferReport},
+    encode, stream,
+};
+
+use super::{Api, Parameters, Segments, problem::Problems};
+use crate::{
+    limits::DOWNLOAD_PIECE_BALANCES,
+    rpc::{Gateway, Rejection, Source},
+};
+
+/// An account's balance, and what it can spend now
+///
+/// Never more than k blocks behind a certificate that any client held when the request began.
+#[utoipa::path(
+    get, path = "/v1/accounts/{number}", params(("number" = u32, Path), AccountQuery),
+    responses((status = 200, description = "The account", body = Account), Problems),
+)]
+pub(super) async fn account(
+    State(gateway): State<Gateway>,
+    Segments(number): Segments<AccountId>,
+    Parameters(query): Parameters<AccountQuery>,
+) -> Result<Json<Account>, Rejection> {
+    gateway.account(number, query).await.map(Json)
+}
+
+/// A transfer's status, certificate and receipt
+#[utoipa::path(
+    get, path = "/v1/transfers/{from}/{id}",
+    params(("from" = u32, Path), ("id" = TransferId, Path), TransferQuery),
+    responses((status = 200, description = "How far it has come", body = TransferReport), Problems),
+)]
+pub(super) async fn transfer(
+    State(gateway): State<Gateway>,
+    Segments((from, id)): Segments<(AccountId, TransferId)>,
+    Parameters(query): Parameters<TransferQuery>,
+) -> Result<Json<TransferReport>, Rejection> {
+    gateway.transfer(from, id, query.expires_at).await.map(Json)
+}
+
+/// Every balance after one executed block
+#[utoipa::path(
+    get, path = "/v1/balances",
+    responses(
+        (
+            status = 200, content_type = "application/octet-stream",
+            description = "The state's summary, then a little-endian u64 for each account",
+        ),
+        Problems,
+    ),
+)]
+pub(super) async fn balances(
+    State(api): State<Api>,
+    source: Source,
+) -> Result<Response, Rejection> {
+    let share = api.take(&api.bounds.downloads, source, 1)?;
+    let state = api.gateway.whole_state().await?;
+    let summary = encode(state.summary());
+    let starts = (0..state.accounts()).step_by(DOWNLOAD_PIECE_BALANCES as usize);
+    let pieces = iter(starts).then(move |start| {
+        let _held_until_the_end = &share;
+        let (gateway, state) = (api.gateway.clone(), state.clone());
+        let accounts = (start..start + DOWNLOAD_PIECE_BALANCES).map(AccountId);
+        let balances = accounts.map_while(move |account| state.balance(account));
+        let encode = move || balances.flat_map(|balance| balance.0.to_le_bytes()).collect();
+        async move { gateway.favours.compute(encode).await }
+    });
+    let body = Body::from_stream(iter([summary]).chain(pieces).map(Ok::<_, Infallible>));
+    Ok(([(CONTENT_TYPE, stream::CONTENT_TYPE)], body).into_response())
+}
+
+/// The latest blocks, and the reserves of their busiest senders
+///
+/// As fresh as an account's balance.
+#[utoipa::path(
+    get, path = "/v1/activity",
+    responses((status = 200, description = "The activity", body = Activity), Problems),
+)]
+pub(super) async fn activity(State(gateway): State<Gateway>) -> Result<Json<Activity>, Rejection> {
+    gateway.activity().await.map(Json)
+}
+
+/// The node's own view, which may be stale
+#[utoipa::path(
+    get, path = "/v1/status",
+    responses((status = 200, description = "The status", body = Status)),
+)]
+pub(super) async fn status(State(gateway): State<Gateway>) -> Json<Status> {
+    Json(gateway.status())
+}
+
+/// Whether the node can give fresh answers and take submissions
+#[utoipa::path(
+    get, path = "/v1/ready",
+    responses((status = 200, description = "It can", body = Status), Problems),
+)]
+pub(super) async fn ready(State(gateway): State<Gateway>) -> Result<Json<Status>, Rejection> {
+    gateway.ready().await.map(Json)
+}
+
+/// The network's genesis
+///
+/// Certificates are checked against it, so compare it with a copy from a source that you trust.
+#[utoipa::path(
+    get, path = "/v1/genesis",
+    responses((status = 200, description = "The genesis", body = Object)),
+)]
+pub(super) async fn genesis(State(gateway): State<Gateway>) -> Json<Genesis> {
+    Json(gateway.node.network.genesis().clone())
+}
+
+/// Metrics for Prometheus
+#[utoipa::path(
+    get, path = "/metrics",
+    responses((status = 200, description = "The metrics", content_type = "application/openmetrics-text")),
+)]
+pub(super) async fn metrics(State(gateway): State<Gateway>) -> impl IntoResponse {
+    const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    ([(CONTENT_TYPE, OPEN_METRICS)], gateway.node.host.metrics_text())
+}

@@ -1,0 +1,120 @@
+//! Takes connections, of HTTP/1.1 or HTTP/2, and closes those that only take up a place.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use axum::{Router, extract::Request};
+use hyper::{body::Incoming, service::service_fn};
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+    server::conn::auto::Builder,
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpStream},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tower_service::Service;
+
+use super::{Tls, allowance::Allowance};
+use crate::{
+    limits::{
+        ACCEPT_PAUSE, CONNECTION_IDLE_MAX, CONNECTION_WINDOW_BYTES, CONNECTIONS_MAX,
+        HEAD_BYTES_MAX, HEAD_TIMEOUT, STREAM_WINDOW_BYTES, STREAMS_MAX, WAIT_GRACE,
+    },
+    rpc::Caller,
+};
+
+/// Serves `router` until dropped, which closes every connection.
+pub async fn serve(router: Router, listener: TcpListener, tls: Option<Tls>) {
+    let places = Allowance::new(CONNECTIONS_MAX);
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            accepted = listener.accept() => match accepted {
+                Ok((socket, address)) => {
+                    let caller = Caller::from(address);
+                    // One too many is closed at once, so that its client turns to another node.
+                    let Some(place) = places.take(caller.source, 1) else { continue };
+                    let connection = greet(socket, caller, router.clone(), tls.clone());
+                    connections.spawn(async move { (connection.await, place) });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "could not accept a client's connection");
+                    sleep(ACCEPT_PAUSE).await;
+                }
+            },
+            Some(_) = connections.join_next() => {}
+        }
+    }
+}
+
+async fn greet(
+    socket: TcpStream,
+    caller: Caller,
+    router: Router,
+    tls: Option<Tls>,
+) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    match tls {
+        Some(Tls(acceptor)) => {
+            converse(timeout(HEAD_TIMEOUT, acceptor.accept(socket)).await??, caller, router).await;
+        }
+        None => converse(socket, caller, router).await,
+    }
+    Ok(())
+}
+
+async fn converse(
+    socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    caller: Caller,
+    router: Router,
+) {
+    let was_asked = Arc::new(AtomicBool::new(false));
+    let asked = was_asked.clone();
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        asked.store(true, Ordering::Relaxed);
+        request.extensions_mut().insert(caller);
+        router.clone().call(request)
+    });
+    let builder = protocols();
+    let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(socket), service));
+
+    // A connection that breaks is its client's to report.
+    let mut patience = HEAD_TIMEOUT;
+    while timeout(patience, &mut connection).await.is_err() {
+        if was_asked.swap(false, Ordering::Relaxed) {
+            patience = CONNECTION_IDLE_MAX;
+            continue;
+        }
+        if patience == CONNECTION_IDLE_MAX {
+            connection.as_mut().graceful_shutdown();
+            let _ = timeout(WAIT_GRACE, connection).await;
+        }
+        return;
+    }
+}
+
+fn protocols() -> Builder<TokioExecutor> {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(CONNECTION_IDLE_MAX)
+        .max_buf_size(HEAD_BYTES_MAX as usize);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .max_concurrent_streams(STREAMS_MAX)
+        .max_pending_accept_reset_streams(STREAMS_MAX as usize)
+        .max_header_list_size(HEAD_BYTES_MAX)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+    builder
+}

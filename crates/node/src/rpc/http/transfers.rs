@@ -1,0 +1,201 @@
+//! Submitting transfers and asking after them, in JSON or in the binary form.
+
+use std::{convert::Infallible, time::Duration};
+
+use axum::{
+    Json,
+    body::{Body, Bytes, HttpBody},
+    extract::{FromRequest, FromRequestParts, Request, State},
+    http::header::CONTENT_TYPE,
+    response::{IntoResponse, Response},
+};
+use futures::{StreamExt, stream::unfold};
+use tollway_protocol::{
+    Certificate, Code, Position, SignedTransfer,
+    api::{self, Answer, Hex, Outcome, Problem, Submission, WAIT_DEFAULT_MS, WAIT_MAX_MS, Wait},
+    decode,
+    limits::{SUBMISSION_TRANSFERS_MAX, TRANSFER_BYTES_MAX},
+    stream::{self, Event, Refusal},
+};
+
+use super::{
+    Api, Parameters,
+    allowance::{Allowance, Share},
+    problem::{Problems, malformed},
+};
+use crate::{
+    limits::{BODY_TIMEOUT, JSON_BYTES_MAX},
+    rpc::{Caller, Events, Gateway, Rejection, Source, intake::check_length},
+};
+
+const BINARY_BYTES_MAX: usize = 64 + SUBMISSION_TRANSFERS_MAX * TRANSFER_BYTES_MAX;
+
+/// Submit transfers and wait for their certificates
+///
+/// Each transfer gets a result of its own. One that is accepted is ordered or expires, whether or
+/// not the request waits for that. Sending the same bytes again, to any node, is always safe.
+#[utoipa::path(
+    post, path = "/v1/transfers", params(Wait), request_body = Submission,
+    responses((status = 200, description = "A result for each transfer", body = Answer), Problems),
+)]
+pub(super) async fn submit(State(api): State<Api>, posted: Posted) -> Result<Response, Rejection> {
+    let reply = posted.reply(&api, &api.bounds.submitted_transfers)?;
+    let events = api.gateway.submit(posted.caller, posted.transfers, posted.wait).await?;
+    Ok(reply.tell(&api.gateway, events).await)
+}
+
+/// Find out what became of transfers
+///
+/// Submits nothing. A transfer is `pending` here if it is neither ordered nor expired. A node that
+/// cannot be sure of that, to within k blocks, says `not_ready`.
+#[utoipa::path(
+    post, path = "/v1/certificates", params(Wait), request_body = Submission,
+    responses((status = 200, description = "A result for each transfer", body = Answer), Problems),
+)]
+pub(super) async fn certificates(
+    State(api): State<Api>,
+    posted: Posted,
+) -> Result<Response, Rejection> {
+    let reply = posted.reply(&api, &api.bounds.looked_up_transfers)?;
+    let events = api.gateway.look_up(posted.transfers, posted.wait).await?;
+    Ok(reply.tell(&api.gateway, events).await)
+}
+
+pub(super) struct Posted {
+    caller: Caller,
+    transfers: Vec<SignedTransfer>,
+    wait: Duration,
+    is_binary: bool,
+}
+
+struct Reply {
+    /// The transfers again, if the answer is to be JSON, whose certificates repeat them.
+    json: Option<Vec<SignedTransfer>>,
+    _shares: [Share; 2],
+}
+
+impl Posted {
+    fn reply(&self, api: &Api, transfers: &Allowance) -> Result<Reply, Rejection> {
+        let _shares = [
+            api.take(&api.bounds.waiting_requests, self.caller.source, 1)?,
+            api.take(transfers, self.caller.source, self.transfers.len())?,
+        ];
+        Ok(Reply { json: (!self.is_binary).then(|| self.transfers.clone()), _shares })
+    }
+}
+
+impl FromRequest<Api> for Posted {
+    type Rejection = Rejection;
+
+    async fn from_request(request: Request, api: &Api) -> Result<Self, Rejection> {
+        let (mut head, body) = request.into_parts();
+        let Parameters(Wait { wait_ms }) = Parameters::from_request_parts(&mut head, api).await?;
+        let caller = Caller::of(&head);
+        let content_type = head.headers.get(CONTENT_TYPE).map(|value| value.as_bytes());
+        let is_binary =
+            content_type.is_some_and(|t| t.starts_with(stream::CONTENT_TYPE.as_bytes()));
+
+        let limit = if is_binary { BINARY_BYTES_MAX } else { JSON_BYTES_MAX };
+        let bytes =
+            tokio::time::timeout(BODY_TIMEOUT, receive(api, caller.source, body, limit)).await;
+        let bytes = bytes.map_err(|_| malformed("the body came too slowly"))??;
+        let stream::Submission { network, transfers } = parse(&bytes, is_binary)?;
+        let ours = api.gateway.node.network.id();
+        if network != ours {
+            return Err(Rejection::because(Code::WrongNetwork, format!("this network is {ours}")));
+        }
+        check_length(&transfers)?;
+        let wait = Duration::from_millis(wait_ms.unwrap_or(WAIT_DEFAULT_MS).min(WAIT_MAX_MS));
+        Ok(Self { caller, transfers, wait, is_binary })
+    }
+}
+
+/// Memory is charged as bytes arrive, so that announcing a large body reserves nothing.
+async fn receive(
+    api: &Api,
+    source: Source,
+    body: Body,
+    limit: usize,
+) -> Result<Vec<u8>, Rejection> {
+    let oversized = || Rejection::because(Code::Oversized, format!("the limit is {limit} bytes"));
+    if body.size_hint().lower() > limit as u64 {
+        return Err(oversized());
+    }
+    let (mut bytes, mut share) = (Vec::new(), api.take(&api.bounds.body_bytes, source, 0)?);
+    let mut chunks = body.into_data_stream();
+    while let Some(chunk) = chunks.next().await.transpose().map_err(malformed)? {
+        if bytes.len() + chunk.len() > limit {
+            return Err(oversized());
+        }
+        if !share.grow(chunk.len()) {
+            return Err(api.gateway.come_back(Code::Overloaded));
+        }
+        bytes.extend_from_slice(&chunk);
+    }
+    Ok(bytes)
+}
+
+fn parse(bytes: &[u8], is_binary: bool) -> Result<stream::Submission, Rejection> {
+    if is_binary {
+        return decode(bytes).map_err(malformed);
+    }
+    let Submission { network, transfers } = serde_json::from_slice(bytes).map_err(malformed)?;
+    Ok(stream::Submission { network, transfers: transfers.into_iter().map(Into::into).collect() })
+}
+
+impl Reply {
+    async fn tell(self, gateway: &Gateway, mut events: Events) -> Response {
+        let Some(transfers) = &self.json else {
+            let frames = unfold((events, self), async |(mut events, reply)| {
+                let frame: Bytes = events.next().await?.frame();
+                Some((Ok::<_, Infallible>(frame), (events, reply)))
+            });
+            return ([(CONTENT_TYPE, stream::CONTENT_TYPE)], Body::from_stream(frames))
+                .into_response();
+        };
+        let results = vec![Outcome::Pending; transfers.len()];
+        let mut answer = Answer { results, ..Answer::default() };
+        while let Some(event) = events.next().await {
+            record(gateway, transfers, event, &mut answer);
+        }
+        Json(answer).into_response()
+    }
+}
+
+fn record(gateway: &Gateway, transfers: &[SignedTransfer], event: Event, answer: &mut Answer) {
+    match event {
+        Event::Refused(refusals) => {
+            for Refusal { row, code, retry_after_ms } in refusals {
+                let transfer = &transfers[row as usize].transfer;
+                let namesake = || gateway.node.live_ids.find(transfer.from, transfer.id);
+                let position =
+                    (code == Code::Duplicate).then(namesake).flatten().map(|o| o.position);
+                let problem = Problem::new(code, retry_after_ms);
+                answer.results[row as usize] = Outcome::Refused { problem, position };
+            }
+        }
+        Event::Certified { rows, inclusion } => {
+            let (height, certificate) =
+                (inclusion.finality.header.height, answer.certificates.len());
+            for (&row, &place) in rows.iter().zip(&inclusion.places) {
+                let index =
+                    inclusion.entry.index_of(place).expect("only what is ordered is proved");
+                let position = Position { height, index };
+                answer.results[row as usize] = Outcome::Ordered { position, certificate };
+            }
+            let transfers = rows.iter().map(|&row| transfers[row as usize]).collect();
+            answer.certificates.push(Hex(Certificate { transfers, inclusion: *inclusion }));
+        }
+        Event::Expired { rows, absence } => {
+            let number = absence.is_some().then_some(answer.absences.len());
+            for &row in &rows {
+                answer.results[row as usize] = Outcome::Expired { absence: number };
+            }
+            answer.absences.extend(absence.map(|word| api::Absence {
+                rows,
+                validator: word.validator,
+                signature: word.signature,
+            }));
+        }
+    }
+}

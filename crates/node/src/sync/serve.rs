@@ -1,0 +1,155 @@
+//! Answers peers' requests. Each peer has its own queue and its own share of the link, so that no
+//! few of them can use up either.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use tokio::sync::mpsc;
+use tollway_protocol::{Hash, Height, Timestamp, decode};
+
+use super::Snapshots;
+use crate::{
+    consensus::Consensus,
+    limits,
+    p2p::{Allowance, Channel, Numbered, PeerId, Request, Response, Testimony},
+};
+
+pub async fn serve(consensus: Consensus, snapshots: Snapshots) {
+    let Consensus { host, peers, witness, freshness, .. } = &consensus;
+    let open_queue = |peer| {
+        let (queue, requests) = mpsc::channel(limits::REQUESTS_A_PEER);
+        let server = Server { consensus: consensus.clone(), snapshots: snapshots.clone() };
+        host.spawn("serve_peer", server.serve_peer(PeerId(peer as u16), requests));
+        queue
+    };
+    let queues: Vec<_> = (0..peers.directory().keys().len()).map(open_queue).collect();
+
+    let mut testified_at = vec![Timestamp(0); queues.len()];
+
+    let mut inbox = peers.take_inbox(Channel::Requests);
+    while let Some((peer, bytes)) = inbox.next().await {
+        let Ok(Numbered { number, body }) = decode(&bytes) else { continue };
+        let response = match body {
+            Request::Testimony => {
+                let (now, last) = (host.now(), &mut testified_at[peer.index()]);
+                if (*last..last.plus(limits::TESTIMONY_GAP)).contains(&now) {
+                    continue;
+                }
+                *last = now;
+                let is_voting = freshness.answer().is_some();
+                Response::Testimony(Testimony { is_voting, ..witness.testify(peer) })
+            }
+            Request::Vouched if consensus.is_halted() => Response::Nothing,
+            Request::Vouched => freshness.answer().map_or(Response::Nothing, Response::Vouched),
+            Request::Committed => {
+                consensus.committed_answer().map_or(Response::Nothing, Response::Committed)
+            }
+            body => match queues[peer.index()].try_send(Numbered { number, body }) {
+                Ok(()) => continue,
+                Err(_) => Response::Nothing,
+            },
+        };
+        peers.respond(peer, number, response);
+    }
+}
+
+struct Server {
+    consensus: Consensus,
+    snapshots: Snapshots,
+}
+
+impl Server {
+    async fn serve_peer(self, peer: PeerId, mut requests: mpsc::Receiver<Numbered<Request>>) {
+        let Consensus { host, peers, network, .. } = &self.consensus;
+        let share = limits::SERVED_BYTES_A_SECOND / network.validators().len() as f64;
+        let mut allowance = Allowance::new(share, limits::SERVED_BURST_BYTES);
+        while let Some(Numbered { number, body }) = requests.recv().await {
+            let work = self.work_for(&body);
+            let response = self.answer(peer, body).await.unwrap_or(Response::Nothing);
+            let bytes = peers.respond(peer, number, response).max(work);
+            host.sleep(allowance.spend(bytes, host.clock())).await;
+        }
+    }
+
+    /// What a request is charged as, however short its answer: what it makes this node read.
+    fn work_for(&self, request: &Request) -> usize {
+        let reading = match request {
+            Request::Headers { count, .. } => {
+                usize::from(limits::FETCH_HEADERS_MAX.min(*count)) * limits::REQUEST_COST_BYTES / 2
+            }
+            Request::Batches { block, .. } => self.consensus.store.contents_bytes(*block),
+            _ => 0,
+        };
+        reading.max(limits::REQUEST_COST_BYTES)
+    }
+
+    async fn answer(&self, peer: PeerId, request: Request) -> Option<Response> {
+        match request {
+            Request::CompactBlock(hash) => {
+                self.consensus.lanes.own_compact(hash).await.map(Response::CompactBlock)
+            }
+            Request::Batches { block, wanted } => {
+                self.batches(peer, block, wanted).await.map(Response::Batches)
+            }
+            Request::Headers { top, count } => Some(self.headers(top, count).await),
+            Request::Snapshot(request) => Some(self.snapshots.serve(request).await),
+            Request::Compare(theirs) => {
+                let ours = self.consensus.answer_comparison(peer, *theirs).await?;
+                Some(Response::Compared(Box::new(ours)))
+            }
+            Request::FirstBlock => {
+                self.consensus.first_block.get().map(Box::new).map(Response::Compared)
+            }
+            Request::Kept { from } => Some(self.kept(from)),
+            Request::Testimony | Request::Vouched | Request::Committed => None,
+        }
+    }
+
+    async fn batches(
+        &self,
+        peer: PeerId,
+        block: Hash,
+        wanted: Vec<(u32, Hash)>,
+    ) -> Option<Vec<Bytes>> {
+        let Consensus { peers, lanes, executor, store, .. } = &self.consensus;
+        let numbers: Vec<u32> = wanted.iter().map(|&(number, _)| number).collect();
+        numbers.is_sorted_by(|earlier, later| earlier < later).then_some(())?;
+        let fits = |batches: &[Bytes]| {
+            batches.iter().map(Bytes::len).sum::<usize>() <= limits::FETCH_BYTES
+        };
+
+        let mut found = lanes.pooled(wanted.iter().map(|&(_, name)| name));
+        if let Some(block) = executor.read(|chain| Some(chain.get(block)?.block.clone())) {
+            let batch = |&number: &u32| Some(block.batches().get(number as usize)?.bytes().clone());
+            found = numbers.iter().map(batch).collect();
+        }
+        if found.contains(&None)
+            && let Some(stored) = store.batches(block, &numbers).await
+        {
+            // The outline told the asker how much this was, and a refusal would be a free read.
+            if fits(&stored) {
+                return Some(stored);
+            }
+            peers.block(peer, "a request for more than an answer holds");
+            return None;
+        }
+        let batches: Vec<_> = found.into_iter().map(Option::unwrap_or_default).collect();
+        fits(&batches).then_some(batches)
+    }
+
+    /// The asker moves `from` up as it fills its gaps, and so learns of the runs left out here.
+    fn kept(&self, from: Height) -> Response {
+        let runs = self.consensus.store.runs(from).into_iter().take(limits::KEPT_RUNS_MAX);
+        Response::Kept(runs.map(RangeInclusive::into_inner).collect())
+    }
+
+    async fn headers(&self, top: Height, count: u16) -> Response {
+        let mut headers = Vec::new();
+        for height in (1..=top.0).rev().take(count.min(limits::FETCH_HEADERS_MAX).into()) {
+            let Some(header) = self.consensus.store.header(Height(height)).await else { break };
+            headers.push(header);
+        }
+        Response::Headers(headers)
+    }
+}

@@ -1,0 +1,195 @@
+//! Fetching a snapshot from peers, any of whom may lie, stall or drop it meanwhile.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use tollway_ledger::{Chunk, Restore, State};
+use tollway_protocol::{Finality, Hash, Height};
+
+use super::Snapshots;
+use crate::{
+    Priority, limits,
+    p2p::{PeerId, Peers, Request, Response, SnapshotRequest},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FetchProgress {
+    /// The height of the state being fetched.
+    pub height: Height,
+    pub chunks_done: u32,
+    pub chunks: u32,
+}
+
+/// A state that a committed block carries, and the peers that say they have it.
+struct Offer {
+    finality: Finality,
+    holders: Vec<PeerId>,
+}
+
+/// The chunks of one state that have passed their checks.
+struct Download {
+    height: Height,
+    restore: Arc<Restore>,
+    chunks: BTreeMap<u32, Chunk>,
+}
+
+impl Snapshots {
+    /// A state above `above`, which is not saved here. `None` if no peer hands one over for now.
+    pub async fn fetch(
+        &self,
+        peers: &Peers,
+        above: Height,
+        report: impl Fn(FetchProgress),
+    ) -> Option<(State, Finality)> {
+        let began = self.0.host.clock();
+        let mut unfinished: Option<Download> = None;
+        'survey: loop {
+            for Offer { finality, holders } in self.offers(peers, above).await {
+                let height = finality.header.carried.height;
+                let resumed = unfinished.take_if(|download| download.height == height);
+                let mut download = resumed.unwrap_or_else(|| Download {
+                    height,
+                    restore: self.restorer(&finality),
+                    chunks: BTreeMap::new(),
+                });
+                tracing::info!(%height, peers = holders.len(), "fetching a snapshot");
+                let had = download.chunks.len();
+                self.download(peers, &holders, &mut download, &report).await;
+                if download.chunks.len() == download.restore.chunks() as usize {
+                    let chunks = download.chunks.into_values().collect();
+                    let state = self.assemble(download.restore, chunks).await?;
+                    tracing::info!(%height, took = ?self.0.host.since(began), "fetched a snapshot");
+                    return Some((state, finality));
+                }
+                // An offer that only liars hold must not be able to keep this loop going.
+                if download.chunks.len() > had && self.has_honest(peers, &holders) {
+                    unfinished = Some(download);
+                    continue 'survey;
+                }
+            }
+            return None;
+        }
+    }
+
+    /// Best first. Anyone can prove any committed state without having it, so the newest is best
+    /// only among those that an honest validator is sure to hold.
+    async fn offers(&self, peers: &Peers, above: Height) -> Vec<Offer> {
+        let mut offers: BTreeMap<Hash, Offer> = BTreeMap::new();
+        for (peer, response) in self.survey(peers).await {
+            let Some(Response::Offers(finalities)) = response else { continue };
+            let newest = finalities.into_iter().rev().take(limits::SNAPSHOTS_KEPT);
+            for finality in newest.filter(|finality| finality.header.carried.height > above) {
+                let hash = finality.header.hash();
+                if let Some(offer) = offers.get_mut(&hash) {
+                    offer.holders.push(peer);
+                    offer.holders.dedup();
+                } else if let Some(finality) = self.verified(finality).await {
+                    offers.insert(hash, Offer { finality, holders: vec![peer] });
+                }
+            }
+        }
+        let mut offers: Vec<_> = offers.into_values().collect();
+        offers.sort_by_key(|Offer { finality, holders }| {
+            let backing = if self.has_honest(peers, holders) { usize::MAX } else { holders.len() };
+            Reverse((backing, finality.header.height))
+        });
+        offers.truncate(limits::OFFERS_TRIED);
+        offers
+    }
+
+    /// Peers drop their snapshots as they make new ones. So once all but f have said
+    /// which they hold, the rest are not waited for long: those answers would go stale.
+    async fn survey(&self, peers: &Peers) -> Vec<(PeerId, Option<Response>)> {
+        let ask = |peer| async move {
+            let request = Request::Snapshot(SnapshotRequest::Offers);
+            (peer, peers.ask(peer, request, limits::OFFERS_TIMEOUT).await)
+        };
+        let mut unheard: FuturesUnordered<_> = peers.shuffled().into_iter().map(ask).collect();
+        let mut answers = Vec::new();
+        while unheard.len() > self.0.network.faults() {
+            answers.extend(unheard.next().await);
+        }
+        let late = unheard.take_until(self.0.host.sleep(limits::OFFERS_GRACE));
+        answers.extend(late.collect::<Vec<_>>().await);
+        answers
+    }
+
+    fn has_honest(&self, peers: &Peers, holders: &[PeerId]) -> bool {
+        holders.iter().filter(|&&peer| peers.is_validator(peer)).count() > self.0.network.faults()
+    }
+
+    async fn verified(&self, finality: Finality) -> Option<Finality> {
+        let network = self.0.network.clone();
+        let check = move || finality.verify(&network).is_ok().then_some(finality);
+        self.0.host.compute(Priority::Background, check).await
+    }
+
+    /// Returns once every chunk is in, or every holder has failed too often.
+    ///
+    /// Each holder has a few turns. It gets a turn back, at the front of the line, by delivering, so
+    /// the work drifts to honest and fast peers. Missing chunks are asked for in rotation, even if
+    /// someone has been asked already, so the end never waits on one that stalls.
+    async fn download(
+        &self,
+        peers: &Peers,
+        holders: &[PeerId],
+        download: &mut Download,
+        report: &impl Fn(FetchProgress),
+    ) {
+        let Download { height, restore, chunks } = download;
+        let (height, restore, total) = (*height, &*restore, restore.chunks());
+        let mut missing: VecDeque<u32> = (0..total).filter(|n| !chunks.contains_key(n)).collect();
+        // In the order in which they made their offers, liars could be first and take every turn.
+        let mut line = peers.shuffled();
+        line.retain(|peer| holders.contains(peer));
+        let mut turns = VecDeque::from(line.repeat(limits::CHUNKS_A_PEER));
+        let mut asked = FuturesUnordered::new();
+        report(FetchProgress { height, chunks_done: chunks.len() as u32, chunks: total });
+        while !missing.is_empty() {
+            while asked.len() < limits::CHUNKS_IN_FLIGHT
+                && let Some(peer) = turns.pop_front()
+            {
+                let number = missing[0];
+                missing.rotate_left(1);
+                asked.push(async move {
+                    (peer, number, self.chunk_from(peers, peer, restore, height, number).await)
+                });
+            }
+            let Some((peer, number, chunk)) = asked.next().await else { return };
+            let Some(chunk) = chunk else { continue };
+            turns.push_front(peer);
+            if chunks.insert(number, chunk).is_none() {
+                missing.retain(|&other| other != number);
+                let chunks_done = chunks.len() as u32;
+                report(FetchProgress { height, chunks_done, chunks: total });
+                if chunks_done.is_multiple_of(limits::CHUNKS_A_LOG) {
+                    tracing::info!(%height, chunks_done, chunks = total, "fetching a snapshot");
+                }
+            }
+        }
+    }
+
+    async fn chunk_from(
+        &self,
+        peers: &Peers,
+        peer: PeerId,
+        restore: &Arc<Restore>,
+        height: Height,
+        number: u32,
+    ) -> Option<Chunk> {
+        let request = Request::Snapshot(SnapshotRequest::Chunk { height, number });
+        let Response::Chunk(bytes) = peers.ask(peer, request, limits::FETCH_TIMEOUT).await? else {
+            return None;
+        };
+        let chunk = self.check(restore, number, bytes).await;
+        if chunk.is_none() {
+            // Its disk may have rotted, so this is no proof of lying.
+            tracing::warn!(%peer, %height, number, "a peer sent a false chunk of a snapshot");
+        }
+        chunk
+    }
+}

@@ -1,0 +1,190 @@
+//! Settled states, saved so that a restart replays little and a peer can start from nothing.
+//!
+//! A snapshot comes with proof that a committed block carries its root, and each of its chunks can
+//! be checked alone against that root. So neither the disk nor a peer has to be trusted.
+
+mod fetch;
+mod file;
+#[cfg(test)]
+mod fuzz;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tollway_ledger::{Chunk, Damaged, GenesisKeys, Restore, State};
+use tollway_protocol::{ChainSpec, Finality, Height};
+
+pub use self::fetch::FetchProgress;
+use self::file::{Draft, Snapshot};
+use crate::{
+    Host, Priority, Runtime,
+    disk::{self, Disk, DiskError, is_damage, stop},
+    limits,
+    p2p::{Response, SnapshotRequest},
+};
+
+#[derive(Clone)]
+pub struct Snapshots(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    network: Arc<ChainSpec>,
+    genesis_keys: GenesisKeys,
+    disk: Box<dyn Disk>,
+    kept: Mutex<BTreeMap<Height, Arc<Snapshot>>>,
+    /// Held while a snapshot is written, so that the disk sees one at a time.
+    writing: tokio::sync::Mutex<()>,
+}
+
+impl Snapshots {
+    /// Removes what was left unfinished. A failing disk stops the node, here and in every method.
+    pub async fn open(
+        context: impl Runtime,
+        host: Host,
+        network: Arc<ChainSpec>,
+        genesis_keys: GenesisKeys,
+    ) -> Self {
+        let snapshots = Self::empty(context, host, network, genesis_keys);
+        let Shared { disk, network, kept, .. } = &*snapshots.0;
+        for height in snapshots.must("list the snapshots", file::heights(&**disk)).await {
+            let opening = async {
+                match Snapshot::open(&**disk, height).await {
+                    Err(error) if is_damage(&error) => Ok(None),
+                    opened => opened,
+                }
+            };
+            match snapshots.must("open a snapshot", opening).await {
+                Some(snapshot) if snapshot.finality().verify(network).is_ok() => {
+                    kept.lock().insert(height, Arc::new(snapshot));
+                }
+                _ => snapshots.discard(height).await,
+            }
+        }
+        snapshots
+    }
+
+    fn empty(
+        context: impl Runtime,
+        host: Host,
+        network: Arc<ChainSpec>,
+        genesis_keys: GenesisKeys,
+    ) -> Self {
+        let disk = disk::partition(context, file::PARTITION);
+        let (kept, writing) = (Mutex::default(), Default::default());
+        Self(Arc::new(Shared { host, network, genesis_keys, disk, kept, writing }))
+    }
+
+    /// The heights of the states that are saved, ascending.
+    pub fn heights(&self) -> Vec<Height> {
+        self.0.kept.lock().keys().copied().collect()
+    }
+
+    /// The proof of the newest state that is saved.
+    pub fn newest_finality(&self) -> Option<Finality> {
+        Some(self.0.kept.lock().last_key_value()?.1.finality().clone())
+    }
+
+    /// Saves a settled state, and then drops the oldest snapshots. `finality` is of the block that
+    /// carries it. This takes seconds, on purpose: votes share the disk.
+    pub async fn save(&self, state: State, finality: Finality) -> Result<(), Damaged> {
+        assert_eq!(*state.summary(), finality.header.carried, "only a settled state is saved");
+        let Shared { host, disk, kept, writing, .. } = &*self.0;
+        let _one_at_a_time = writing.lock().await;
+        let (height, began) = (state.height(), host.clock());
+        if kept.lock().contains_key(&height) {
+            return Ok(());
+        }
+        let mut draft = self.must("begin a snapshot", Draft::begin(&**disk, height)).await;
+        for number in 0..state.chunks() {
+            let state = state.clone();
+            // In the executor's pool, each of these short jobs would wait for a whole block.
+            let chunk = match host.compute(Priority::Intake, move || state.chunk(number)).await {
+                Ok(chunk) => chunk,
+                Err(damaged) => {
+                    self.discard(height).await;
+                    return Err(damaged);
+                }
+            };
+            let write_began = host.clock();
+            self.must("write a snapshot", draft.append(chunk)).await;
+            host.sleep(limits::SNAPSHOT_REST + host.since(write_began)).await;
+        }
+        let snapshot = self.must("write a snapshot", draft.finish(finality)).await;
+        kept.lock().insert(height, Arc::new(snapshot));
+        for old in self.heights().into_iter().rev().skip(limits::SNAPSHOTS_KEPT) {
+            self.discard(old).await;
+        }
+        tracing::debug!(%height, took = ?host.since(began), "saved a snapshot");
+        Ok(())
+    }
+
+    /// The newest saved state that is sound. Newer ones that are not are removed.
+    pub async fn load(&self) -> Option<(State, Finality)> {
+        loop {
+            let snapshot = self.0.kept.lock().last_key_value()?.1.clone();
+            if let Some(state) = self.restore(&snapshot).await {
+                return Some((state, snapshot.finality().clone()));
+            }
+            tracing::warn!(height = %snapshot.height(), "a snapshot is damaged: doing without it");
+            self.discard(snapshot.height()).await;
+        }
+    }
+
+    pub async fn serve(&self, request: SnapshotRequest) -> Response {
+        match request {
+            SnapshotRequest::Offers => {
+                let kept = self.0.kept.lock();
+                Response::Offers(kept.values().map(|kept| kept.finality().clone()).collect())
+            }
+            SnapshotRequest::Chunk { height, number } => {
+                let Some(snapshot) = self.0.kept.lock().get(&height).cloned() else {
+                    return Response::Nothing;
+                };
+                snapshot.chunk(number).await.map_or(Response::Nothing, Response::Chunk)
+            }
+        }
+    }
+
+    async fn restore(&self, snapshot: &Snapshot) -> Option<State> {
+        let restore = self.restorer(snapshot.finality());
+        let read = |number| {
+            let restore = &restore;
+            async move {
+                let bytes = snapshot.chunk(number).await.ok_or(())?;
+                self.check(restore, number, bytes).await.ok_or(())
+            }
+        };
+        let chunks = stream::iter(0..restore.chunks()).map(read);
+        let chunks = chunks.buffered(limits::CHUNKS_IN_FLIGHT).try_collect().await.ok()?;
+        self.assemble(restore, chunks).await
+    }
+
+    fn restorer(&self, finality: &Finality) -> Arc<Restore> {
+        Arc::new(Restore::new(finality.header.carried, self.0.genesis_keys.clone()))
+    }
+
+    async fn check(&self, restore: &Arc<Restore>, number: u32, bytes: Bytes) -> Option<Chunk> {
+        let restore = restore.clone();
+        self.0.host.compute(Priority::Background, move || restore.check(number, bytes).ok()).await
+    }
+
+    async fn assemble(&self, restore: Arc<Restore>, chunks: Vec<Chunk>) -> Option<State> {
+        self.0.host.compute(Priority::Background, move || restore.finish(chunks).ok()).await
+    }
+
+    async fn discard(&self, height: Height) {
+        self.0.kept.lock().remove(&height);
+        self.must("remove a snapshot", file::remove(&*self.0.disk, height)).await;
+    }
+
+    async fn must<T>(&self, attempt: &str, work: impl Future<Output = Result<T, DiskError>>) -> T {
+        match work.await {
+            Ok(done) => done,
+            Err(error) => stop(&self.0.host, attempt, error).await,
+        }
+    }
+}

@@ -1,0 +1,197 @@
+use std::{
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::Duration,
+};
+
+use commonware_runtime::{Blob, Storage, WriteOptions};
+use tollway_protocol::{AccountId, Amount, Header, Rules};
+
+use super::*;
+use crate::{
+    p2p::{PeerId, Peers, Request},
+    testbed::Testbed,
+};
+
+/// Enough for five chunks.
+const ACCOUNTS: usize = 300_000;
+
+type Settled = (State, Finality);
+
+fn keys() -> tollway_ledger::GenesisKeys {
+    vec![0; ACCOUNTS * 32].into()
+}
+
+impl Testbed {
+    /// A state whose balances differ from those at every other height.
+    fn settled(&self, height: u64) -> Settled {
+        let balances: Vec<_> = (0..ACCOUNTS as u64).map(|number| Amount(number + height)).collect();
+        let next = |state: State, _| state.execute(&Rules::default(), &[]).unwrap();
+        let state = (0..height).fold(State::genesis(&balances, keys()), next);
+        let header = Header {
+            height: Height(height + 3),
+            carried: *state.summary(),
+            ..self.network.genesis_header()
+        };
+        let finalization = (&self.finalization(height + 3, header.hash())).into();
+        (state, Finality { header, descendants: Vec::new(), finalization })
+    }
+
+    async fn snapshots(&self) -> Snapshots {
+        Snapshots::open(self.context(), self.host.clone(), self.network.clone(), keys()).await
+    }
+
+    async fn save(&self, heights: &[u64]) -> Snapshots {
+        let snapshots = self.snapshots().await;
+        for &height in heights {
+            let (state, finality) = self.settled(height);
+            snapshots.save(state, finality).await.unwrap();
+        }
+        snapshots
+    }
+
+    async fn load(&self) -> Option<u64> {
+        self.snapshots().await.load().await.map(checked_height)
+    }
+
+    async fn fetch(&self, peers: &Peers, above: u64) -> Option<u64> {
+        let empty =
+            Snapshots::empty(self.context(), self.host.clone(), self.network.clone(), keys());
+        empty.fetch(peers, Height(above), |_| ()).await.map(checked_height)
+    }
+
+    /// Peers that serve `snapshots`, and then pass each answer through `twist`.
+    fn serving(
+        &self,
+        snapshots: &Snapshots,
+        twist: impl Fn(PeerId, Response) -> Option<Response> + Clone + Send + Sync + 'static,
+    ) -> Peers {
+        let snapshots = snapshots.clone();
+        self.peers(move |peer, request| {
+            let (snapshots, twist) = (snapshots.clone(), twist.clone());
+            async move {
+                let Request::Snapshot(request) = request else { return None };
+                twist(peer, snapshots.serve(request).await)
+            }
+        })
+    }
+}
+
+fn checked_height((state, finality): Settled) -> u64 {
+    let (height, last) = (state.height().0, ACCOUNTS as u32 - 1);
+    assert_eq!(*state.summary(), finality.header.carried);
+    assert_eq!(state.balance(AccountId(last)), Some(Amount(u64::from(last) + height)));
+    height
+}
+
+#[test]
+fn the_latest_two_survive_a_restart() {
+    Testbed::run(4, 3, async |bed| {
+        assert_eq!(bed.load().await, None);
+        bed.save(&[10, 20, 30]).await;
+        assert_eq!(bed.snapshots().await.heights(), [Height(20), Height(30)]);
+        assert_eq!(bed.load().await, Some(30));
+    });
+}
+
+#[test]
+fn a_save_cut_short_leaves_the_earlier_ones() {
+    Testbed::run(4, 3, async |bed| {
+        let snapshots = bed.save(&[10, 20]).await;
+        let (state, finality) = bed.settled(30);
+        let cut = bed.host.timeout(limits::SNAPSHOT_REST * 2, snapshots.save(state, finality));
+        assert!(cut.await.is_none());
+        drop(snapshots);
+        assert_eq!(bed.snapshots().await.heights(), [Height(10), Height(20)]);
+        assert_eq!(bed.context().scan("snapshots").await.unwrap().len(), 2);
+    });
+}
+
+#[test]
+fn damage_anywhere_in_the_newest_falls_back_to_the_older() {
+    Testbed::run(4, 3, async |bed| {
+        bed.save(&[10]).await;
+        for bytes_from_end in [2, 9, 45, 200, 1_000_000] {
+            bed.save(&[20]).await;
+            let (file, length) =
+                bed.context().open("snapshots", &20_u64.to_be_bytes()).await.unwrap();
+            let garbage = vec![0xA5, 0x5A];
+            file.write_at(length - bytes_from_end, garbage, WriteOptions::SYNC).await.unwrap();
+            drop(file);
+            assert_eq!(bed.load().await, Some(10), "{bytes_from_end} bytes from the end");
+        }
+    });
+}
+
+#[test]
+fn only_a_snapshot_above_the_given_height_is_fetched() {
+    Testbed::run(4, 3, async |bed| {
+        let peers = bed.serving(&bed.save(&[10, 20]).await, |_, response| Some(response));
+        assert_eq!(bed.fetch(&peers, 0).await, Some(20));
+        assert_eq!(bed.fetch(&peers, 20).await, None);
+    });
+}
+
+#[test]
+fn liars_neither_spoil_a_fetch_nor_hold_it_up() {
+    Testbed::run(10, 3, async |bed| {
+        let (_, never_served) = bed.settled(90);
+        let (_, forged) = bed.other_network().settled(99);
+        let peers =
+            bed.serving(&bed.save(&[20]).await, move |peer, response| match (peer.0, response) {
+                (1..=3, Response::Offers(mut offers)) => {
+                    offers.push(if peer.0 == 1 { forged.clone() } else { never_served.clone() });
+                    Some(Response::Offers(offers))
+                }
+                (1, Response::Chunk(bytes)) => {
+                    let mut bytes = bytes.to_vec();
+                    bytes[1000] ^= 1;
+                    Some(Response::Chunk(bytes.into()))
+                }
+                (2 | 3, _) => None,
+                (_, response) => Some(response),
+            });
+        let fetched = bed.host.timeout(limits::FETCH_TIMEOUT, bed.fetch(&peers, 0)).await;
+        assert_eq!(fetched, Some(Some(20)));
+    });
+}
+
+#[test]
+fn a_fetch_that_nobody_serves_gives_up() {
+    Testbed::run(4, 3, async |bed| {
+        let peers = bed.serving(&bed.save(&[20]).await, |_, response| {
+            matches!(response, Response::Offers(_)).then_some(response)
+        });
+        assert_eq!(
+            bed.host.timeout(Duration::from_secs(60), bed.fetch(&peers, 0)).await,
+            Some(None)
+        );
+    });
+}
+
+#[test]
+fn a_fetch_moves_on_when_peers_drop_its_snapshot() {
+    Testbed::run(4, 3, async |bed| {
+        let chunks_served = Arc::new(AtomicU32::new(0));
+        let (_, old) = bed.settled(10);
+        let snapshots = bed.save(&[10, 30]).await;
+        let peers = bed.peers(move |_, request| {
+            let (snapshots, old) = (snapshots.clone(), old.clone());
+            let chunks_served = chunks_served.clone();
+            async move {
+                let Request::Snapshot(request) = request else { return None };
+                Some(match request {
+                    SnapshotRequest::Offers if chunks_served.load(Relaxed) == 0 => {
+                        Response::Offers(vec![old])
+                    }
+                    SnapshotRequest::Chunk { height: Height(10), .. }
+                        if chunks_served.fetch_add(1, Relaxed) >= 2 =>
+                    {
+                        Response::Nothing
+                    }
+                    request => snapshots.serve(request).await,
+                })
+            }
+        });
+        assert_eq!(bed.fetch(&peers, 0).await, Some(30));
+    });
+}
