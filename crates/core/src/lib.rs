@@ -4,6 +4,8 @@
 //! locks, waits, reads a clock or does I/O. `tollway-node` owns the machines and carries out their
 //! actions, so every rule can be tested as a table of inputs and outputs.
 
+pub mod lanes;
 mod peer;
+pub mod proposer;
 
 pub use peer::PeerId;

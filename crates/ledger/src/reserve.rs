@@ -64,6 +64,10 @@ impl Reserve {
         self.height
     }
 
+    pub fn rules(&self) -> &Rules {
+        &self.rules
+    }
+
     pub fn base(&self) -> &State {
         &self.base
     }
@@ -87,15 +91,9 @@ impl Reserve {
         time: Timestamp,
         spent_earlier: Amount,
     ) -> Result<Amount, Code> {
-        let mut standing = self.standing(transfer, transfer.worst_case_debit(&self.rules));
+        let mut standing = self.standing(transfer);
         standing.reserved = standing.reserved.saturating_add(spent_earlier);
         self.decide(time, transfer, &standing)
-    }
-
-    /// Whether [`Self::judge`] refuses the transfer for a reason that is cheap to find.
-    pub fn plainly_refuses(&self, transfer: &Transfer, time: Timestamp) -> bool {
-        let standing = self.standing(transfer, transfer.debit_if_key_is_sound(&self.rules));
-        self.decide(time, transfer, &standing).is_err()
     }
 
     /// Judges each transfer as if those admitted before it were in the block. A proposer leaves out
@@ -104,17 +102,15 @@ impl Reserve {
         // The lookups are the slow part, and need no order. Apart from the rest, they are spread
         // evenly even when one sender fills the block.
         let tasks = transfers.par_chunks(TASK_ITEMS_MIN).with_min_len(2);
-        let standings: Vec<Vec<Standing>> = tasks.map(|task| self.standings(task)).collect();
+        let standings: Vec<Vec<Standing>> =
+            tasks.map(|task| self.standings(task, Transfer::worst_case_debit)).collect();
 
         let (shards, refused) = by_sender(transfers, |earlier, indexes| {
             let mut refused = Vec::new();
             for index in indexes.iter().map(|&index| index as usize) {
-                let transfer = transfers[index];
-                let mut standing = standings[index / TASK_ITEMS_MIN][index % TASK_ITEMS_MIN];
-                standing.include(earlier, transfer, true);
-                match self.decide(time, transfer, &standing) {
-                    Ok(_) => earlier.add(transfer),
-                    Err(code) => refused.push((index, code)),
+                let standing = standings[index / TASK_ITEMS_MIN][index % TASK_ITEMS_MIN];
+                if let Err(code) = self.admit_next(time, transfers[index], standing, earlier) {
+                    refused.push((index, code));
                 }
             }
             refused
@@ -128,8 +124,21 @@ impl Reserve {
         Admission { summary: Summary::new(self.height, shards, &kept), refused }
     }
 
+    /// Judges a transfer after the `earlier` ones of its block, and adds it to them if it passes.
+    pub(crate) fn admit_next(
+        &self,
+        time: Timestamp,
+        transfer: &Transfer,
+        mut standing: Standing,
+        earlier: &mut Shard,
+    ) -> Result<(), Code> {
+        standing.include(earlier, transfer, true);
+        self.decide(time, transfer, &standing).map(|_| earlier.add(transfer))
+    }
+
     /// What the chain up to the parent says about `transfer`.
-    fn standing(&self, transfer: &Transfer, debit: Result<Amount, Code>) -> Standing {
+    fn standing(&self, transfer: &Transfer) -> Standing {
+        let debit = transfer.worst_case_debit(&self.rules);
         let balance = self.base.balance(transfer.from).unwrap_or_default();
         let committed = self.live.find_below(transfer.from, transfer.id, self.lowest_ancestor());
         let mut standing = self.at_base(debit, balance, committed);
@@ -140,12 +149,16 @@ impl Reserve {
     }
 
     /// [`Self::standing`] of each transfer, in half the time: one kind of lookup after another.
-    fn standings(&self, transfers: &[&Transfer]) -> Vec<Standing> {
+    pub(crate) fn standings(
+        &self,
+        transfers: &[&Transfer],
+        debit: impl Fn(&Transfer, &Rules) -> Result<Amount, Code>,
+    ) -> Vec<Standing> {
         let senders: Vec<AccountId> = transfers.iter().map(|transfer| transfer.from).collect();
         let balances = self.base.each_balance(&senders).into_iter();
         let found = balances.zip(self.live.find_each(transfers, self.lowest_ancestor()));
         let at_base = |((balance, committed), transfer): (_, &&Transfer)| {
-            self.at_base(transfer.worst_case_debit(&self.rules), balance, committed)
+            self.at_base(debit(transfer, &self.rules), balance, committed)
         };
         let mut standings: Vec<Standing> = found.zip(transfers).map(at_base).collect();
         for ancestor in self.ancestors.iter() {
@@ -172,7 +185,7 @@ impl Reserve {
         }
     }
 
-    fn decide(
+    pub(crate) fn decide(
         &self,
         time: Timestamp,
         transfer: &Transfer,
@@ -198,7 +211,7 @@ impl Reserve {
 
 impl Standing {
     /// Takes in what one more block says about `transfer`.
-    fn include(&mut self, block: &Shard, transfer: &Transfer, is_above_base: bool) {
+    pub(crate) fn include(&mut self, block: &Shard, transfer: &Transfer, is_above_base: bool) {
         let Some(debits) = block.debits(transfer.from) else { return };
         if is_above_base {
             self.reserved = self.reserved.saturating_add(debits);

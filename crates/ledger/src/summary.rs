@@ -55,6 +55,15 @@ impl Summary {
         self.claims.len() as u32
     }
 
+    /// For a [`Draft`](crate::Draft), whose summary no one else has seen yet.
+    pub(crate) fn extend<'a>(&mut self, transfers: impl Iterator<Item = &'a Transfer>) {
+        let (claims, count) = (Arc::make_mut(&mut self.claims), self.shards.len());
+        for transfer @ &Transfer { from, id, expires_at, .. } in transfers {
+            self.shards[shard_of(from, count)].add(transfer);
+            claims.push(Claim { from, id, expires_at });
+        }
+    }
+
     pub(crate) fn claims(&self) -> &Arc<Vec<Claim>> {
         &self.claims
     }
@@ -71,6 +80,13 @@ impl fmt::Debug for Summary {
 }
 
 impl Shard {
+    pub fn with_capacity(transfers: usize) -> Self {
+        Self {
+            debits: HashMap::with_capacity(transfers),
+            expiries: HashMap::with_capacity(transfers),
+        }
+    }
+
     pub fn add(&mut self, transfer: &Transfer) {
         let total = self.debits.entry(transfer.from).or_default();
         *total = total.saturating_add(transfer.amount).saturating_add(transfer.fee_limit);
@@ -98,8 +114,7 @@ pub(crate) fn by_sender<T: Send>(
         indexes[shard_of(transfer.from, count)].push(index);
     }
     let make = |indexes: Vec<u32>| {
-        let debits = HashMap::with_capacity(indexes.len());
-        let mut shard = Shard { debits, expiries: HashMap::with_capacity(indexes.len()) };
+        let mut shard = Shard::with_capacity(indexes.len());
         let result = fill(&mut shard, &indexes);
         (shard, result)
     };

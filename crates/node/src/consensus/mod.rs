@@ -15,12 +15,10 @@
 //! from signing twice, and `freshness`, which tells a read how far the chain can have got.
 //! The `lease` tells a gateway whether to take submissions.
 
-mod allowances;
 mod commit;
 mod conflict;
 mod engine;
 pub mod fence;
-mod fill;
 pub mod first_block;
 mod freshness;
 mod haste;

@@ -2,13 +2,11 @@
 
 use std::sync::Arc;
 
+use tollway_core::proposer::{Body, fill};
 use tollway_ledger::{Reserve, Summary};
 use tollway_protocol::{Block, CompactBlock, Entry, Hash, Header, Timestamp};
 
-use super::{
-    Consensus,
-    fill::{Body, Filling},
-};
+use super::Consensus;
 use crate::{
     Priority,
     chain::{Chain, Held},
@@ -96,7 +94,6 @@ impl Consensus {
             }
             are_signed == Ok(true)
         };
-        let (rules, lanes) = (self.network.rules(), self.peers.directory().keys().len());
-        Filling { rules, reserve, time, lanes }.fill(candidates, is_sound)
+        fill(reserve, time, candidates, is_sound)
     }
 }

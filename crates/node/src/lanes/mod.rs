@@ -22,13 +22,14 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
+pub use tollway_core::lanes::{Candidates, Pooled};
 use tollway_protocol::{Block, ChainSpec, Hash, Height, SignedTransfer, Timestamp, encode};
 
 use self::{arrivals::Arrivals, holdings::Reports, pool::Pool, proposals::Proposals};
 pub use self::{
     fetch::Need,
     holdings::{Holdings, half_name},
-    pool::{Candidates, LaneLimits, Pooled},
+    pool::LaneLimits,
     proposals::Proposal,
 };
 use crate::{
@@ -202,7 +203,9 @@ impl Lanes {
             let budget = reports.budget(view, &awake, own, quorum).min(rules.block_transfers_max);
             let room = budget.unbounded_shr(halvings).into();
             let is_eligible = |name| !named.contains(&name) && is_held(reports, name);
-            self.pool.read(|pool| pool.select(room, rules.block_batches_max as usize, is_eligible))
+            let (entries, lanes) =
+                (rules.block_batches_max as usize, self.peers.directory().keys().len());
+            self.pool.read(|pool| pool.select(room, entries, lanes, is_eligible))
         })
     }
 

@@ -10,6 +10,7 @@ use std::{
 };
 
 use foldhash::{HashMap, HashSet};
+use tollway_core::lanes::{Candidates, Pooled};
 use tollway_protocol::{Batch, Block, Hash, Timestamp, limits::BATCH_TRANSFERS_MAX};
 
 use crate::{limits, p2p::PeerId};
@@ -40,13 +41,6 @@ impl LaneLimits {
     }
 }
 
-#[derive(Clone)]
-pub struct Pooled {
-    pub batch: Arc<Batch>,
-    /// The signatures of the senders numbered below this were checked, and hold.
-    pub checked_below: u32,
-}
-
 /// One arrival of a batch. Each lane that sends it has a slot of its own, so that a lane which
 /// relays another's batch gains no say in what becomes of it.
 struct Slot {
@@ -60,16 +54,6 @@ struct Slot {
     judged_after: u64,
     /// Whether the batch was found to be mostly refused.
     is_spoiled: bool,
-}
-
-/// What a leader makes a block of, each batch with its lane.
-pub struct Candidates {
-    /// How many transfers the block may order.
-    pub room: u64,
-    /// Oldest first, so that a copy is refused rather than its original.
-    pub fitting: Vec<(PeerId, Pooled)>,
-    /// The next in turn, for the room that refusals leave.
-    pub spare: Vec<(PeerId, Pooled)>,
 }
 
 /// What one lane has in the pool.
@@ -313,6 +297,7 @@ impl Pool {
         &self,
         room: u64,
         entries: usize,
+        lanes: usize,
         mut is_eligible: impl FnMut(Hash) -> bool,
     ) -> Candidates {
         // Short batches use up the block's entries, so each costs its lane an entry's worth too.
@@ -350,7 +335,7 @@ impl Pool {
         // A lane's turn can be a whole batch, and all the liars' can be junk that is not yet spoiled.
         let liars = (self.limits.validators - 1) / 3;
         let spare = fit(rest, room + liars * BATCH_TRANSFERS_MAX as u64);
-        Candidates { room, fitting: list(fitting), spare: list(&rest[..spare]) }
+        Candidates { room, lanes, fitting: list(fitting), spare: list(&rest[..spare]) }
     }
 }
 
@@ -375,7 +360,7 @@ mod tests {
                 pool.insert(PeerId(lane), Pooled { batch, checked_below: 0 }, Timestamp(0));
             }
         }
-        let chosen = pool.select(100_000, 64, |_| true).fitting;
+        let chosen = pool.select(100_000, 64, 100, |_| true).fitting;
         let long = chosen.iter().filter(|(_, pooled)| pooled.batch.transfers().len() > 1);
         assert_eq!((chosen.len(), long.count()), (64, 20));
     }
@@ -385,7 +370,7 @@ mod tests {
         let (samples, mut pool) = (Samples::new(), pool());
         let batch = Arc::new(Batch::new(&samples.transfers()));
         let pooled = Pooled { batch: batch.clone(), checked_below: 0 };
-        let offered = |pool: &Pool| pool.select(100, 100, |_| true).fitting.len();
+        let offered = |pool: &Pool| pool.select(100, 100, 100, |_| true).fitting.len();
         pool.insert(PeerId(1), pooled.clone(), Timestamp(0));
         assert_eq!((pool.spoil(batch.name()), pool.spoil(batch.name())), (vec![PeerId(1)], vec![]));
         pool.insert(PeerId(2), pooled, Timestamp(1));
@@ -408,7 +393,7 @@ mod tests {
         pool.insert(PeerId(1), pooled.clone(), Timestamp(0));
         pool.insert(PeerId(2), pooled, Timestamp(1));
         assert!(pool.since(0).map(|(lane, _)| lane.0).eq([1, 2]));
-        assert_eq!(pool.select(100, 100, |_| true).fitting.len(), 1);
+        assert_eq!(pool.select(100, 100, 100, |_| true).fitting.len(), 1);
         pool.commit(&block);
         assert_eq!(pool.waiting(), 0);
     }
@@ -442,7 +427,7 @@ mod tests {
             let batch = Batch::new(&vec![signed; length]).into();
             pool.insert(PeerId(lane), Pooled { batch, checked_below: 0 }, Timestamp(0));
         }
-        let Candidates { fitting, spare, .. } = pool.select(4000, 8192, |_| true);
+        let Candidates { fitting, spare, .. } = pool.select(4000, 8192, 100, |_| true);
         assert_eq!(fitting.iter().chain(&spare).filter(|(lane, _)| lane.0 >= 50).count(), 3);
         assert!(spare.len() < 3 + 2 * 33);
     }
@@ -456,7 +441,7 @@ mod tests {
             pool.insert(PeerId(lane), Pooled { batch, checked_below: 0 }, Timestamp(0));
         }
         for expected in [[1, 3, 4].as_slice(), &[2], &[1]] {
-            let fitting = pool.select(2000, 8192, |_| true).fitting;
+            let fitting = pool.select(2000, 8192, 100, |_| true).fitting;
             assert_eq!(fitting.iter().map(|(lane, _)| lane.0).collect::<Vec<_>>(), expected);
             let batches: Vec<_> = fitting.into_iter().map(|(_, pooled)| pooled.batch).collect();
             let mut compact = Samples::new().block.compact().clone();

@@ -28,14 +28,6 @@ pub const LATENESS_DIVISOR: u32 = 5;
 pub const HALVING_AFTER: Duration = Duration::from_secs(3);
 pub const HALVINGS_MAX: u128 = 5;
 
-/// A leader fills its block a second time if refusals take more than one in so many of its places.
-pub const REFILL_ONE_IN: u64 = 16;
-
-/// The fund for lanes that waste more than they pay for grows by one omission for every so many
-/// transfers ordered. A batch may draw on it if one in so many of its own transfers is ordered.
-pub const FUND_GROWS_ONE_IN: usize = 4;
-pub const FUND_BATCH_PAYS_ONE_IN: usize = 16;
-
 /// Views below the latest finalized one that the engine still tracks.
 pub const VIEWS_RETAINED: u64 = 8;
 

@@ -1,0 +1,5 @@
+//! A leader's turn.
+
+mod fill;
+
+pub use fill::{Body, fill};
