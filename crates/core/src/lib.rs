@@ -5,7 +5,9 @@
 //! actions, so every rule can be tested as a table of inputs and outputs.
 
 pub mod lanes;
+mod limit;
 mod peer;
 pub mod proposer;
 
+pub use limit::Limit;
 pub use peer::PeerId;

@@ -3,67 +3,52 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
-use tollway_ledger::Reserve;
 use tollway_protocol::{
-    AccountId, Block, Height,
+    AccountId, Amount, Block, Code, Height,
     api::{Activity, HotSender, RecentBlock},
 };
 
-use super::{Gateway, Rejection};
+use super::{History, ReadLimiter, accounts::damaged, tips};
 use crate::{
-    Tip,
+    Node, Tip,
     limits::{HOT_SENDER_SAMPLE_MAX, HOT_SENDER_SHARE_MIN_PER_MILLE, HOT_SENDERS_MAX},
 };
 
-impl Gateway {
-    /// It gives balances, so it is fresh or refused like any other read (P4).
-    pub async fn activity(&self) -> Result<Activity, Rejection> {
-        let base_height = |tip: &Tip| Some(tip.reserve.base().height());
-        self.fresh_tip(Height::GENESIS, base_height).await?;
+/// The activity and the tip that it was read from. It does not allow for pending transfers.
+///
+/// It gives balances, so it is fresh or refused like any other read (P4).
+pub async fn read(
+    node: &Node,
+    history: &History,
+    limiter: &ReadLimiter,
+) -> Result<(Activity, Arc<Tip>), Code> {
+    tips::fresh(node, Height::GENESIS, |tip| Some(tip.reserve.base().height())).await?;
+    let recent = history.recent_blocks();
+    let describe = |block: &Arc<Block>| RecentBlock {
+        height: block.height(),
+        time_ms: block.header().time,
+        transfers: block.header().transfers,
+    };
+    let blocks = recent.iter().map(describe).collect();
+    let hottest = limiter.compute(move || busiest(sample(&recent))).await;
 
-        let blocks = self.history.recent_blocks();
-        let compacts = blocks.iter().map(|block| RecentBlock {
-            height: block.height(),
-            time_ms: block.header().time,
-            transfers: block.header().transfers,
-        });
-        let compacts = compacts.collect();
-        let hottest = self.favours.compute(move || busiest(sample(&blocks))).await;
-
-        // Taken after the wait, so that the reserve and the pending debits are of one moment.
-        let tip = self.tip()?;
-        let mut senders = Vec::new();
-        for (account, share_per_mille) in hottest {
-            senders.extend(self.hot_sender(&tip.reserve, account, share_per_mille)?);
-        }
-        Ok(Activity {
-            blocks: compacts,
-            reserve_height: tip.reserve.height(),
-            base_height: tip.reserve.base().height(),
-            senders,
-        })
+    // Taken after the wait, so that the caller's pending debits are of the same moment.
+    let tip = tips::current(node)?;
+    let (reserve, base, mut senders) = (&tip.reserve, tip.reserve.base(), Vec::new());
+    for (account, share_per_mille) in hottest {
+        base.prove(account).map_err(|damage| damaged(node, damage))?;
+        let amounts = base.balance(account).zip(reserve.available(account));
+        senders.extend(amounts.map(|(balance, spendable)| HotSender {
+            account,
+            share_per_mille,
+            balance,
+            committed: balance.checked_sub(spendable).unwrap_or_default(),
+            pending: Amount::ZERO,
+            spendable,
+        }));
     }
-
-    fn hot_sender(
-        &self,
-        reserve: &Reserve,
-        account: AccountId,
-        share_per_mille: u32,
-    ) -> Result<Option<HotSender>, Rejection> {
-        reserve.base().prove(account).map_err(|damage| self.damaged(damage))?;
-        let amounts = reserve.base().balance(account).zip(reserve.available(account));
-        Ok(amounts.map(|(balance, available)| {
-            let pending = self.pending.lock().spent(account).min(available);
-            HotSender {
-                account,
-                share_per_mille,
-                balance,
-                committed: balance.checked_sub(available).unwrap_or_default(),
-                pending,
-                spendable: available.checked_sub(pending).unwrap_or_default(),
-            }
-        }))
-    }
+    let (reserve_height, base_height) = (reserve.height(), base.height());
+    Ok((Activity { blocks, reserve_height, base_height, senders }, tip))
 }
 
 /// The senders of evenly spaced transfers. A hot sender is one that a sample cannot miss.
@@ -96,7 +81,7 @@ mod tests {
     }
 
     #[test]
-    fn riders_are_not_hot_however_few_they_are() {
+    fn occasional_senders_are_not_hot_however_few_they_are() {
         assert_eq!(busiest_of([]), []);
         assert_eq!(busiest_of([7, 8]), []);
         assert_eq!(busiest_of((0..500).chain(0..500)), []);

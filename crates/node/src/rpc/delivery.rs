@@ -4,9 +4,9 @@ use std::time::SystemTime;
 
 use commonware_macros::select;
 use tollway_ledger::Reserve;
-use tollway_protocol::{Height, stream::Event};
+use tollway_protocol::{AccountId, Amount, Height, stream::Event};
 
-use super::{Gateway, pending::Notice};
+use super::{Gateway, events::Notice};
 use crate::{Commit, Company, News, Priority, Tip, limits::READ_WAIT_MAX};
 
 impl Gateway {
@@ -49,6 +49,13 @@ impl Gateway {
                 },
             }
         }
+    }
+
+    pub(super) async fn pending_debits(&self, account: AccountId, tip: &Tip) -> Amount {
+        if self.pending.lock().spent(account) > Amount::ZERO {
+            self.await_delivery(tip).await;
+        }
+        self.pending.lock().spent(account)
     }
 
     /// Waits for the tip's block to be delivered. Until then its transfers are pending as well as

@@ -2,73 +2,84 @@
 
 use std::{
     collections::VecDeque,
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use commonware_macros::select;
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tollway_core::Limit;
 use tollway_protocol::{
     Code, Height, SignedTransfer,
     stream::{Event, Refusal, Row},
 };
 
-use super::{Gateway, Rejection, inquiry::Undecided, intake::check_length, pending::Notice};
+use super::{
+    History, Rejection, Rejections,
+    lookup::{Asked, Lookup, Outcome},
+    tips,
+};
+use crate::{Node, limits::WATCHED_TRANSFERS_MAX};
+
+/// What the write path tells a request about rows that it accepted.
+pub enum Notice {
+    Certified {
+        event: Event,
+        committed_at: SystemTime,
+    },
+    /// The gateway no longer holds the transfer. The committed blocks say what becomes of it.
+    Over(Row, SignedTransfer),
+}
+
+/// What all requests share in order to watch for transfers in committed blocks.
+pub struct Watcher {
+    node: Arc<Node>,
+    history: Arc<History>,
+    lookup: Lookup,
+    rejections: Rejections,
+    /// One for each transfer that is being watched for.
+    permits: Arc<Semaphore>,
+}
 
 pub struct Events {
-    gateway: Gateway,
+    watcher: Arc<Watcher>,
     ready: VecDeque<Event>,
-    /// About the rows that the gateway carries for this request, while there are any.
+    /// About the rows that the gateway holds for this request, while there are any.
     notices: Option<mpsc::Receiver<Notice>>,
-    /// The other rows. They cost the gateway's hot path nothing: the request looks for them itself
-    /// after each block.
-    watched: Vec<(Row, SignedTransfer)>,
+    /// The other rows. The request looks them up itself after each block, so that they cost the
+    /// write path nothing.
+    watched: Vec<Asked>,
     watched_permit: Option<OwnedSemaphorePermit>,
     /// The watched rows for which the last look needed a block that it could not read.
     unreadable: Vec<Row>,
     /// Silence about a row says "not ordered" in a look-up, and only "accepted" in a submission.
     is_look_up: bool,
-    /// The last block after which all of `watched` were looked for.
+    /// The last block after which all of `watched` were looked up.
     looked: Option<Height>,
     deadline: SystemTime,
 }
 
-impl Gateway {
-    /// Tells what became of `transfers`, and what becomes of them for as long as `wait`.
-    ///
-    /// Silence about a row says that it is not ordered, so it must be as fresh as any read (P4).
-    pub async fn look_up(
-        &self,
-        transfers: Vec<SignedTransfer>,
-        wait: Duration,
-    ) -> Result<Events, Rejection> {
-        check_length(&transfers)?;
-        self.tip()?;
-        let (_, notices) = mpsc::channel(1);
-        let mut events = Events::new(self.clone(), notices, wait);
-        events.is_look_up = true;
-        events
-            .watch((0..).zip(transfers).collect())
-            .map_err(|_| self.come_back(Code::Overloaded))?;
-        events.look().await;
-        if !events.watched.is_empty() {
-            let is_fresh = self.executed_tip().await.is_ok();
-            events.look().await;
-            if !is_fresh || self.tip().is_err() {
-                events.refuse_watched(self.come_back(Code::NotReady))?;
-            }
-        }
-        if !matches!(events.ready.front(), Some(Event::Refused(_))) {
-            events.announce(Event::Refused(Vec::new()));
-        }
-        Ok(events)
+impl Watcher {
+    pub fn new(
+        node: Arc<Node>,
+        history: Arc<History>,
+        lookup: Lookup,
+        rejections: Rejections,
+    ) -> Self {
+        let permits = Arc::new(Semaphore::new(WATCHED_TRANSFERS_MAX));
+        Self { node, history, lookup, rejections, permits }
     }
 }
 
 impl Events {
-    pub(super) fn new(gateway: Gateway, notices: mpsc::Receiver<Notice>, wait: Duration) -> Self {
+    pub(super) fn new(
+        watcher: Arc<Watcher>,
+        notices: mpsc::Receiver<Notice>,
+        wait: Duration,
+    ) -> Self {
         Self {
-            deadline: gateway.node.host.clock() + wait,
-            gateway,
+            deadline: watcher.node.host.clock() + wait,
+            watcher,
             ready: VecDeque::new(),
             notices: Some(notices),
             watched: Vec::new(),
@@ -79,16 +90,43 @@ impl Events {
         }
     }
 
+    /// Silence about a row says that it is not ordered, so it must be as fresh as any read (P4).
+    pub(super) async fn look_up(
+        watcher: &Arc<Watcher>,
+        transfers: Vec<SignedTransfer>,
+        wait: Duration,
+    ) -> Result<Self, Rejection> {
+        let Watcher { node, rejections, .. } = &**watcher;
+        tips::current(node).map_err(|code| rejections.retry(code))?;
+        let no_notices = mpsc::channel(1).1;
+        let mut events = Self { is_look_up: true, ..Self::new(watcher.clone(), no_notices, wait) };
+        if events.watch((0..).zip(transfers).collect()).is_err() {
+            return Err(rejections.overloaded(Limit::WatchedTransfers));
+        }
+        events.look().await;
+        if !events.watched.is_empty() {
+            let is_fresh = tips::executed(node).await.is_ok();
+            events.look().await;
+            if !is_fresh || tips::current(node).is_err() {
+                events.refuse_watched(rejections.retry(Code::NotReady))?;
+            }
+        }
+        if !matches!(events.ready.front(), Some(Event::Refused(_))) {
+            events.announce(Event::Refused(Vec::new()));
+        }
+        Ok(events)
+    }
+
     pub(super) fn announce(&mut self, first: Event) {
         self.ready.push_front(first);
     }
 
-    /// Gives the rows back if the gateway is watching all that it can.
-    pub(super) fn watch(&mut self, rows: Vec<(Row, SignedTransfer)>) -> Result<(), Vec<Row>> {
+    /// Gives the rows back if they would exceed [`Limit::WatchedTransfers`].
+    pub(super) fn watch(&mut self, rows: Vec<Asked>) -> Result<(), Vec<Row>> {
         if rows.is_empty() {
             return Ok(());
         }
-        let Ok(permit) = self.gateway.watchers.clone().try_acquire_many_owned(rows.len() as u32)
+        let Ok(permit) = self.watcher.permits.clone().try_acquire_many_owned(rows.len() as u32)
         else {
             return Err(rows.into_iter().map(|(row, _)| row).collect());
         };
@@ -120,7 +158,7 @@ impl Events {
             if let Some(event) = self.ready.pop_front() {
                 return Some(event);
             }
-            let (host, delivered) = (&self.gateway.node.host, self.gateway.history.delivered());
+            let (host, delivered) = (&self.watcher.node.host, self.watcher.history.delivered());
             let (looked, is_watching) = (self.looked, !self.watched.is_empty());
             if self.notices.is_none() && !is_watching {
                 return None;
@@ -149,7 +187,7 @@ impl Events {
             return None;
         }
         self.watched.clear();
-        let Rejection { code, retry_after_ms, .. } = self.gateway.come_back(Code::NotReady);
+        let Rejection { code, retry_after_ms, .. } = self.watcher.rejections.retry(Code::NotReady);
         let refusal = |row| Refusal { row, code, retry_after_ms };
         Some(Event::Refused(self.unreadable.drain(..).map(refusal).collect()))
     }
@@ -157,7 +195,7 @@ impl Events {
     fn take(&mut self, notice: Notice) {
         match notice {
             Notice::Certified { event, committed_at } => {
-                let node = &self.gateway.node;
+                let node = &self.watcher.node;
                 node.stages.observe("certificate", node.host.since(committed_at));
                 self.ready.push_back(event);
             }
@@ -169,9 +207,9 @@ impl Events {
     }
 
     async fn look(&mut self) {
-        let delivered = self.gateway.history.delivered().get();
-        let (events, Undecided { unordered, unreadable }) =
-            self.gateway.inquire(&self.watched).await;
+        let delivered = self.watcher.history.delivered().get();
+        let Outcome { events, unordered, unreadable } =
+            self.watcher.lookup.run(&self.watched).await;
         self.ready.extend(events);
         self.unreadable = unreadable.iter().map(|&(row, _)| row).collect();
         (self.watched, self.looked) = ([unordered, unreadable].concat(), Some(delivered));

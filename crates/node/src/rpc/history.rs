@@ -5,11 +5,13 @@ use std::{collections::VecDeque, sync::Arc};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tollway_protocol::{
-    Batch, Block, Code, Entry, Finality, Height, Inclusion, SignedTransfer, Transfer,
+    Batch, Block, ChainSpec, Code, Entry, Finality, Height, Inclusion, Payee, SignedTransfer,
+    StateSummary, Transfer, api::Gap,
 };
 
+use super::Rejection;
 use crate::{
-    Commit, Host, Priority, Watch,
+    Commit, Host, Node, Priority, Tip, Watch,
     limits::{HISTORY_READS_MAX, RECENT_BLOCKS_MAX, RECENT_TRANSFERS_MAX},
     store::{Search, Store},
     sync::Retention,
@@ -17,6 +19,7 @@ use crate::{
 
 pub struct History {
     host: Host,
+    spec: Arc<ChainSpec>,
     store: Store,
     retention: Retention,
     recent: Mutex<VecDeque<Arc<Commit>>>,
@@ -35,15 +38,15 @@ pub struct Excerpt {
 }
 
 impl History {
-    pub fn new(host: Host, store: Store, retention: Retention) -> Self {
-        let reads = Semaphore::new(HISTORY_READS_MAX);
+    pub fn new(node: &Node) -> Self {
         Self {
-            host,
-            store,
-            retention,
+            host: node.host.clone(),
+            spec: node.network.clone(),
+            store: node.store.clone(),
+            retention: node.retention.clone(),
             recent: Mutex::default(),
             delivered: Watch::default(),
-            reads,
+            reads: Semaphore::new(HISTORY_READS_MAX),
         }
     }
 
@@ -75,7 +78,7 @@ impl History {
         self.recent.lock().iter().map(|commit| commit.block.clone()).collect()
     }
 
-    pub async fn finality(&self, height: Height) -> Result<Finality, Code> {
+    pub async fn finality(&self, height: Height) -> Result<Finality, Rejection> {
         if let Some(commit) = self.recent(height) {
             return Ok(commit.finality.clone());
         }
@@ -83,7 +86,7 @@ impl History {
         self.store.finality(height).await.ok_or_else(|| self.why_missing(height))
     }
 
-    pub async fn block(&self, height: Height) -> Result<Arc<Block>, Code> {
+    pub async fn block(&self, height: Height) -> Result<Arc<Block>, Rejection> {
         if let Some(commit) = self.recent(height) {
             return Ok(commit.block.clone());
         }
@@ -91,8 +94,45 @@ impl History {
         self.store.block_at(height).await.ok_or_else(|| self.why_missing(height))
     }
 
+    /// The state after committed block `height` if it is known, and the committed block that
+    /// carries it if there is one.
+    pub async fn state_after(
+        &self,
+        height: Height,
+        tip: &Tip,
+    ) -> Result<Option<(StateSummary, Option<Finality>)>, Rejection> {
+        if height == Height::GENESIS {
+            return Ok(Some((self.spec.genesis().state, None)));
+        }
+        let carrier = height.plus(self.spec.rules().k);
+        let executed = tip.recent.iter().find(|state| state.height() == height);
+        let executed = executed.map(|state| (*state.summary(), None));
+        if carrier > tip.ordered.height {
+            return Ok(executed);
+        }
+        match self.finality(carrier).await {
+            Ok(finality) => Ok(Some((finality.header.carried, Some(finality)))),
+            Err(missing) => executed.map(Some).ok_or(missing),
+        }
+    }
+
+    /// The indexes of the transfers that opened accounts in the block that led to `state`.
+    pub async fn openings(&self, state: &StateSummary) -> Result<Vec<u32>, Rejection> {
+        if state.openings == StateSummary::hash_openings(&[]) {
+            return Ok(Vec::new());
+        }
+        let block = self.block(state.height).await?;
+        let transfers = (0..).zip(block.transfers());
+        let openings = transfers.filter(|(_, signed)| matches!(signed.transfer.to, Payee::New(_)));
+        Ok(openings.map(|(index, _)| index).collect())
+    }
+
     /// The entries of block `height` that hold the transfers at `indexes`, which ascend.
-    pub async fn excerpts(&self, height: Height, indexes: &[u32]) -> Result<Vec<Excerpt>, Code> {
+    pub async fn excerpts(
+        &self,
+        height: Height,
+        indexes: &[u32],
+    ) -> Result<Vec<Excerpt>, Rejection> {
         let Some(commit) = self.recent(height) else {
             let _turn = self.turn().await;
             return self
@@ -137,8 +177,11 @@ impl History {
     }
 
     /// A committed block that the node has to keep is damaged, or not written or fetched yet.
-    fn why_missing(&self, height: Height) -> Code {
-        if height < self.retention.floor() { Code::Pruned } else { Code::NotReady }
+    fn why_missing(&self, height: Height) -> Rejection {
+        let code = if height < self.retention.floor() { Code::Pruned } else { Code::NotReady };
+        let gap = self.retention.gaps().into_iter().find(|gap| gap.contains(&height));
+        let describe = |gap| format!("the node lacks {}, and is fetching them", Gap::from(gap));
+        Rejection { detail: gap.map(describe), ..code.into() }
     }
 
     async fn read_excerpts(&self, height: Height, indexes: &[u32]) -> Option<Vec<Excerpt>> {

@@ -1,20 +1,25 @@
 //! A submission's way in: cheap refusals, then signatures, then the lane.
 
-use std::{hint::black_box, sync::Arc, time::Duration};
+use std::{
+    hint::black_box,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use foldhash::HashMap;
 use tokio::sync::mpsc;
 use tollway_protocol::{
     Amount, Code, Height, SignedTransfer, Transfer,
-    limits::SUBMISSION_TRANSFERS_MAX,
     stream::{Event, Refusal, Row},
 };
 
 use super::{
     Caller, Events, Gateway, Rejection,
+    accounts::damaged,
     lag::Lag,
     lifetime::BlockTimes,
     pending::{Standing, Submitter},
+    rejection::check_length,
     room::Room,
     senders::Party,
 };
@@ -52,7 +57,7 @@ impl Gateway {
         check_length(&transfers)?;
         let refused = |code| {
             self.metrics.count_refused(code, transfers.len());
-            self.come_back(code)
+            self.rejections.retry(code)
         };
         let arrived_at = self.node.host.clock();
         let tip = self.open_tip().map_err(refused)?;
@@ -65,7 +70,10 @@ impl Gateway {
         self.confirm_a_balance(&tip, &transfers, &sorting.refused)?;
         let unchecked: Vec<_> = candidates.iter().map(|c| transfers[c.row as usize]).collect();
         let verdicts = self.signatures.check(caller.source, tip.reserve.base(), &unchecked).await;
-        let verdicts = verdicts.map_err(|damage| self.damaged_key(damage))?;
+        let verdicts = verdicts.map_err(|damage| {
+            self.node.report_damaged_key(damage);
+            self.rejections.retry(Code::NotReady)
+        })?;
         let mut verified = Vec::with_capacity(candidates.len());
         for (candidate, is_signed) in candidates.into_iter().zip(verdicts) {
             match is_signed {
@@ -76,8 +84,12 @@ impl Gateway {
 
         let (notices, inbox) = mpsc::channel(transfers.len());
         let accepted_at = self.node.host.clock();
-        let submitter =
-            Arc::new(Submitter { number: self.number_request(), caller, accepted_at, notices });
+        let submitter = Arc::new(Submitter {
+            number: self.requests.fetch_add(1, Ordering::Relaxed),
+            caller,
+            accepted_at,
+            notices,
+        });
         let mut accept = |rows| self.accept(room, &transfers, rows, &submitter, &mut sorting);
         let mut undecided = accept(verified);
         if !undecided.is_empty()
@@ -90,7 +102,7 @@ impl Gateway {
         self.node.stages.observe("intake", self.node.host.since(arrived_at));
 
         let Sorting { mut refused, repeated } = sorting;
-        let mut events = Events::new(self.clone(), inbox, wait);
+        let mut events = Events::new(self.watcher.clone(), inbox, wait);
         if let Err(rows) = events.watch(repeated) {
             refused.extend(rows.into_iter().map(|row| (row, Code::Overloaded)));
         }
@@ -107,12 +119,12 @@ impl Gateway {
         let tip = self.node.tip.get().filter(|tip| tip.ordered.height > Height::GENESIS);
         let tip = tip.ok_or(Code::NotReady)?;
         let (ordered, executed) = (tip.ordered.height, tip.executed.height());
-        Lag { quorum, stored, ordered, executed }.check(self.rules().k)?;
+        Lag { quorum, stored, ordered, executed }.check(self.node.network.rules().k)?;
         Ok(tip)
     }
 
     pub(super) fn block_times(&self, tip: &Tip) -> BlockTimes {
-        BlockTimes::new(self.rules(), tip.ordered.time, self.node.host.now())
+        BlockTimes::new(self.node.network.rules(), tip.ordered.time, self.node.host.now())
     }
 
     /// Refuses what can be refused unverified. No row counts against another's sender here, or a
@@ -183,7 +195,10 @@ impl Gateway {
         if let Some(&(row, _)) = refused.iter().find(|(_, code)| *code == Code::InsufficientReserve)
         {
             let sender = transfers[row as usize].transfer.from;
-            tip.reserve.base().prove(sender).map_err(|damage| self.damaged(damage))?;
+            tip.reserve
+                .base()
+                .prove(sender)
+                .map_err(|damage| self.rejections.retry(damaged(&self.node, damage)))?;
         }
         Ok(())
     }
@@ -259,27 +274,16 @@ impl Gateway {
         }
         for code in [Code::Overloaded, Code::NotReady] {
             if refused.len() == rows && refused.iter().all(|&(_, refusal)| refusal == code) {
-                return Err(self.come_back(code));
+                return Err(self.rejections.retry(code));
             }
         }
         refused.sort_unstable();
-        let hint_ms = if refused.is_empty() { 0 } else { self.retry_hint_ms() };
+        let hint_ms = if refused.is_empty() { 0 } else { self.rejections.hint_ms() };
         let refusal = |(row, code): (Row, Code)| Refusal {
             row,
             code,
             retry_after_ms: if code.is_retryable() { hint_ms } else { 0 },
         };
         Ok(Event::Refused(refused.into_iter().map(refusal).collect()))
-    }
-}
-
-pub(super) fn check_length(transfers: &[SignedTransfer]) -> Result<(), Rejection> {
-    match transfers.len() {
-        0 => Err(Rejection::because(Code::Malformed, "there are no transfers")),
-        1..=SUBMISSION_TRANSFERS_MAX => Ok(()),
-        _ => Err(Rejection::because(
-            Code::Oversized,
-            format!("a request holds at most {SUBMISSION_TRANSFERS_MAX} transfers"),
-        )),
     }
 }

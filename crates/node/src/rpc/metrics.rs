@@ -8,7 +8,6 @@ use crate::Host;
 pub struct Metrics {
     pub accepted: Counter,
     pub ordered: Counter,
-    pub expired: Counter,
     pub offered_again: Counter,
     pub pending: Gauge,
     pub restrained: Gauge,
@@ -27,7 +26,6 @@ impl Metrics {
         Self {
             accepted: counter("gateway_accepted", "Transfers accepted"),
             ordered: counter("gateway_ordered", "Accepted transfers seen in a committed block"),
-            expired: counter("gateway_expired", "Transfers reported to have expired unordered"),
             offered_again: counter(
                 "gateway_offered_again",
                 "Omitted or lost transfers offered anew",

@@ -2,25 +2,26 @@
 //!
 //! A transfer comes in through `intake`, which asks `room`, `lifetime` and `signatures`. It waits in
 //! `pending` until `delivery` finds it in a committed block, and its certificate goes out through
-//! `events`. Whatever misses that way, or is asked about later, is answered by `inquiry` from
+//! `events`. Whatever misses that way, or is asked about later, is answered by `lookup` from
 //! `history`. Only [`http`] knows of sockets, so a simulation calls [`Gateway`] directly.
 
+mod accounts;
 mod activity;
+mod blocks;
 mod caller;
 mod delivery;
 mod events;
-mod favours;
-mod feed;
 mod history;
 pub mod http;
-mod inquiry;
 mod intake;
 mod lag;
 mod lifetime;
+mod lookup;
 mod metrics;
 mod pending;
-mod reads;
+mod read_limiter;
 mod receipts;
+mod rejection;
 mod restraint;
 mod riders;
 mod room;
@@ -28,114 +29,159 @@ mod senders;
 mod signatures;
 mod spoilers;
 pub(crate) mod statements;
+mod tips;
 
 use std::{
-    ops::Deref,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
-use tollway_protocol::{Code, Height, Rules, api::Gap};
+use tollway_ledger::State;
+use tollway_protocol::{
+    AccountId, Block, Code, Height, SignedTransfer, Timestamp, TransferId, api,
+};
 
 pub use self::{
     caller::{Caller, Source},
     events::Events,
+    rejection::Rejection,
 };
 use self::{
-    favours::Favours, history::History, metrics::Metrics, pending::Pending, signatures::Signatures,
+    events::Watcher, history::History, lookup::Lookup, metrics::Metrics, pending::Pending,
+    read_limiter::ReadLimiter, rejection::Rejections, signatures::Signatures,
 };
-use crate::{
-    Node,
-    limits::{RETRY_HINT_MIN, WATCHED_TRANSFERS_MAX},
-};
+use crate::Node;
 
 #[derive(Clone)]
-pub struct Gateway(Arc<Shared>);
-
-/// What every clone of a [`Gateway`] refers to.
-pub struct Shared {
-    pub node: Node,
+pub struct Gateway {
+    pub node: Arc<Node>,
+    history: Arc<History>,
+    watcher: Arc<Watcher>,
+    limiter: ReadLimiter,
+    rejections: Rejections,
     signatures: Arc<Signatures>,
-    pending: Mutex<Pending>,
-    history: History,
-    favours: Favours,
-    /// A permit for each transfer that a request is looking out for.
-    watchers: Arc<Semaphore>,
-    requests: AtomicU64,
-    metrics: Metrics,
-}
-
-/// Why a request was refused as a whole.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{code}")]
-pub struct Rejection {
-    pub code: Code,
-    /// How long to wait before asking again, if [`Code::is_retryable`].
-    pub retry_after_ms: u32,
-    pub detail: Option<String>,
-}
-
-impl Rejection {
-    pub fn because(code: Code, detail: impl ToString) -> Self {
-        Self { code, retry_after_ms: 0, detail: Some(detail.to_string()) }
-    }
+    pending: Arc<Mutex<Pending>>,
+    requests: Arc<AtomicU64>,
+    metrics: Arc<Metrics>,
 }
 
 impl Gateway {
     pub fn start(node: Node) -> Self {
-        let (host, news) = (node.host.clone(), node.news());
-        let gateway = Self(Arc::new(Shared {
+        let (host, news, node) = (node.host.clone(), node.news(), Arc::new(node));
+        let (history, limiter) = (Arc::new(History::new(&node)), ReadLimiter::new(host.clone()));
+        let rejections = Rejections::new(&host, node.network.rules());
+        let lookup = Lookup::new(node.clone(), history.clone(), limiter.clone());
+        let gateway = Self {
+            watcher: Arc::new(Watcher::new(
+                node.clone(),
+                history.clone(),
+                lookup,
+                rejections.clone(),
+            )),
             signatures: Signatures::start(host.clone(), node.network.clone()),
-            pending: Mutex::default(),
-            history: History::new(host.clone(), node.store.clone(), node.retention.clone()),
-            favours: Favours::new(host.clone()),
-            watchers: Arc::new(Semaphore::new(WATCHED_TRANSFERS_MAX)),
-            requests: AtomicU64::new(0),
-            metrics: Metrics::new(&host),
+            pending: Arc::default(),
+            requests: Arc::default(),
+            metrics: Arc::new(Metrics::new(&host)),
             node,
-        }));
+            history,
+            limiter,
+            rejections,
+        };
         host.spawn("delivery", gateway.clone().follow(news));
         gateway
     }
 
-    /// A rejection with a hint of when to try again, for the codes where that can help.
-    pub fn come_back(&self, code: Code) -> Rejection {
-        Rejection { code, retry_after_ms: self.retry_hint_ms(), detail: None }
+    /// Tells what became of `transfers`, and what becomes of them for as long as `wait`.
+    pub async fn look_up(
+        &self,
+        transfers: Vec<SignedTransfer>,
+        wait: Duration,
+    ) -> Result<Events, Rejection> {
+        rejection::check_length(&transfers)?;
+        Events::look_up(&self.watcher, transfers, wait).await
     }
 
-    /// The refusal for a committed block that could not be read. It names the gap, if in one.
-    fn lacks_block(&self, height: Height, code: Code) -> Rejection {
-        let gap = self.node.retention.gaps().into_iter().find(|gap| gap.contains(&height));
-        let detail =
-            gap.map(|gap| format!("the node lacks {}, and is fetching them", Gap::from(gap)));
-        Rejection { detail, ..self.come_back(code) }
+    pub async fn transfer(
+        &self,
+        from: AccountId,
+        id: TransferId,
+        expires_at: Option<Timestamp>,
+    ) -> Result<api::TransferReport, Rejection> {
+        let pending = async { self.pending.lock().get(from, id).copied() };
+        let report = receipts::report(&self.node, &self.history, (from, id), expires_at, pending);
+        self.hinted(report.await)
     }
 
-    /// Room and reserves change once a block. Hints spread evenly over one block's time, so that
-    /// the refused do not all return together.
-    fn retry_hint_ms(&self) -> u32 {
-        let spread_ms = self.rules().block_interval().max(RETRY_HINT_MIN).as_millis() as u64;
-        (spread_ms / 2 + self.node.host.random() % spread_ms) as u32
+    pub async fn account(
+        &self,
+        account: AccountId,
+        query: api::AccountQuery,
+    ) -> Result<api::Account, Rejection> {
+        let (mut answer, tip) = self.hinted(accounts::read(&self.node, account, query).await)?;
+        let pending = self.pending_debits(account, &tip).await;
+        answer.spendable = answer.spendable.checked_sub(pending).unwrap_or_default();
+        Ok(answer)
     }
 
-    fn rules(&self) -> &Rules {
-        self.node.network.rules()
+    pub async fn activity(&self) -> Result<api::Activity, Rejection> {
+        let read = activity::read(&self.node, &self.history, &self.limiter).await;
+        let (mut activity, tip) = self.hinted(read)?;
+        for sender in &mut activity.senders {
+            sender.pending = self.pending_debits(sender.account, &tip).await.min(sender.spendable);
+            sender.spendable = sender.spendable.checked_sub(sender.pending).unwrap_or_default();
+        }
+        Ok(activity)
     }
 
-    fn number_request(&self) -> u64 {
-        self.requests.fetch_add(1, Ordering::Relaxed)
+    pub async fn whole_state(&self) -> Result<State, Rejection> {
+        self.hinted(accounts::whole_state(&self.node, &self.limiter).await)
     }
-}
 
-impl Deref for Gateway {
-    type Target = Shared;
+    pub async fn block(&self, height: Height) -> Result<api::Block, Rejection> {
+        self.hinted(blocks::summary(&self.node, &self.history, height).await)
+    }
 
-    fn deref(&self) -> &Shared {
-        &self.0
+    /// `None` for genesis, which holds no transfers.
+    pub async fn block_contents(&self, height: Height) -> Result<Option<Arc<Block>>, Rejection> {
+        self.hinted(blocks::contents(&self.node, &self.history, height).await)
+    }
+
+    /// Waits a little for `height` to be executed, if it is ordered or is the next to be.
+    pub async fn await_execution(&self, height: Height) -> Result<(), Rejection> {
+        self.hinted(tips::reaching(&self.node, height.minus(1)).await)?;
+        let executed = tips::wait_for(&self.node, |tip| tip.executed.height() >= height);
+        self.hinted(executed.await.map(drop))
+    }
+
+    pub async fn feed(&self, query: api::FeedQuery) -> Result<api::FeedPage, Rejection> {
+        self.hinted(blocks::feed(&self.node, &self.history, query).await)
+    }
+
+    pub fn status(&self) -> api::Status {
+        let pending = self.pending.lock().len() as u64;
+        api::Status { pending, ..self.node.status() }
+    }
+
+    /// The status, if the node can give a fresh answer and, load apart, would take a submission.
+    pub async fn ready(&self) -> Result<api::Status, Rejection> {
+        if !self.is_current() {
+            return self.hinted(Err(Code::NotReady));
+        }
+        let tip = self.hinted(tips::executed(&self.node).await)?;
+        if self.block_times(&tip).is_clock_far_ahead(self.node.network.rules()) {
+            return self.hinted(Err(Code::NotReady));
+        }
+        Ok(self.status())
+    }
+
+    /// Whether the node is in touch with a quorum, has nearly all of its blocks, and is not halted.
+    fn is_current(&self) -> bool {
+        !matches!(self.open_tip(), Err(Code::NotReady))
+    }
+
+    fn hinted<T>(&self, result: Result<T, impl Into<Rejection>>) -> Result<T, Rejection> {
+        result.map_err(|rejection| self.rejections.retry(rejection))
     }
 }
 

@@ -11,11 +11,12 @@ use tokio::sync::mpsc;
 use tollway_ledger::{LiveIds, Reserve};
 use tollway_protocol::{
     AccountId, Amount, Block, Code, Height, SignedTransfer, Timestamp, Transfer, TransferId,
-    stream::{Event, Row},
+    stream::Row,
 };
 
 use super::{
     Caller, Source,
+    events::Notice,
     lifetime::BlockTimes,
     restraint::Restraints,
     senders::{Booking, Party, Senders},
@@ -37,16 +38,6 @@ pub struct Submitter {
     pub accepted_at: SystemTime,
     /// Has room for one notice a row, so sending fails only if the request has gone.
     pub notices: mpsc::Sender<Notice>,
-}
-
-pub enum Notice {
-    Certified {
-        event: Event,
-        committed_at: SystemTime,
-    },
-    /// The transfer has expired, its id is in the ledger, or there is no room for it to wait for its
-    /// sender to be paid. History says what becomes of it.
-    Over(Row, SignedTransfer),
 }
 
 /// A pending transfer that a block holds.

@@ -12,8 +12,9 @@ use tollway_protocol::{
 
 use super::{
     Caller, Source,
+    events::Notice,
     lifetime::BlockTimes,
-    pending::{Notice, Pending, Submitter},
+    pending::{Pending, Submitter},
     restraint::Restraints,
 };
 use crate::{

@@ -20,7 +20,7 @@ use tollway_protocol::{
     encode, stream,
 };
 
-use super::{Api, Parameters, Segments, allowance::Share, problem::Problems};
+use super::{Api, Parameters, Segments, problem::Problems, quota::Permit};
 use crate::{
     limits::DOWNLOAD_PIECE_BYTES,
     rpc::{Gateway, Rejection, Source},
@@ -35,7 +35,7 @@ use crate::{
     responses((status = 200, description = "The block", body = Block), Problems),
 )]
 pub(super) async fn block(
-    State(gateway): State<Gateway>,
+    State(gateway): State<Arc<Gateway>>,
     Segments(height): Segments<Height>,
 ) -> Result<Json<Block>, Rejection> {
     gateway.block(height).await.map(Json)
@@ -55,11 +55,11 @@ pub(super) async fn transfers(
     source: Source,
     headers: HeaderMap,
 ) -> Result<Response, Rejection> {
-    let share = api.take(&api.bounds.downloads, source, 1)?;
+    let permit = api.take(&api.quotas.downloads, source, 1)?;
     let block = api.gateway.block_contents(height).await?;
     let accept = headers.get(ACCEPT).and_then(|accept| accept.to_str().ok());
     if accept.is_some_and(|accept| accept.contains(stream::CONTENT_TYPE)) {
-        return Ok(([(CONTENT_TYPE, stream::CONTENT_TYPE)], binary(block, share)).into_response());
+        return Ok(([(CONTENT_TYPE, stream::CONTENT_TYPE)], binary(block, permit)).into_response());
     }
     let limit = limit.unwrap_or(PAGE_TRANSFERS_MAX).clamp(1, PAGE_TRANSFERS_MAX);
     let all = block.iter().flat_map(|block| block.transfers());
@@ -71,12 +71,12 @@ pub(super) async fn transfers(
 
 /// Encodes a few entries at a time, as the client takes them. A piece for each entry could be tiny
 /// or empty, and HTTP/2 clients take many such frames for an attack.
-fn binary(block: Option<Arc<tollway_protocol::Block>>, share: Share) -> Body {
+fn binary(block: Option<Arc<tollway_protocol::Block>>, permit: Permit) -> Body {
     let Some(block) = block else { return encode(&0_u32).into() };
     let mut bytes = encode(&block.header().transfers);
     let mut numbers = 0..block.batches().len();
     let pieces = std::iter::from_fn(move || {
-        let _held_until_the_end = &share;
+        let _held_until_the_end = &permit;
         while bytes.len() < DOWNLOAD_PIECE_BYTES
             && let Some(number) = numbers.next()
         {
@@ -93,9 +93,10 @@ fn binary(block: Option<Arc<tollway_protocol::Block>>, share: Share) -> Body {
 #[cfg(test)]
 mod tests {
     use futures::{TryStreamExt, executor::block_on};
+    use tollway_core::Limit;
     use tollway_protocol::{Batch, CompactBlock, Entry, Header};
 
-    use super::{super::allowance::Allowance, *};
+    use super::{super::quota::Quota, *};
     use crate::fuzz::Samples;
 
     /// The Rust client closes its connection at the 101st empty frame, so no node could serve it
@@ -120,7 +121,10 @@ mod tests {
         let block =
             tollway_protocol::Block::new(CompactBlock { header, entries }, batches).unwrap();
 
-        let body = binary(Some(Arc::new(block)), Allowance::new(2).take(Source(1), 1).unwrap());
+        let body = binary(
+            Some(Arc::new(block)),
+            Quota::new(Limit::Downloads, 2).take(Source(1), 1).unwrap(),
+        );
         let frames: Vec<_> = block_on(body.into_data_stream().try_collect()).unwrap();
         assert!(frames.iter().all(|frame| !frame.is_empty()));
         assert_eq!(frames.concat(), encode(&vec![signed]));

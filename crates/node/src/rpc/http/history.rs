@@ -1,5 +1,7 @@
 //! The ledger in order: the feed, and statements.
 
+use std::sync::Arc;
+
 use axum::{
     Extension, Json,
     extract::State,
@@ -26,13 +28,13 @@ pub(super) async fn feed(
     Parameters(query): Parameters<FeedQuery>,
     source: Source,
 ) -> Result<Response, Rejection> {
-    let _waiting = api.take(&api.bounds.waiting_requests, source, 1)?;
+    let _waiting = api.take(&api.quotas.waiting_requests, source, 1)?;
     api.gateway.await_execution(query.height).await?;
-    let _downloading = api.take(&api.bounds.downloads, source, 1)?;
+    let _downloading = api.take(&api.quotas.downloads, source, 1)?;
     let page = api.gateway.feed(query).await?;
     // Megabytes of JSON would hold up the sockets that carry votes.
     let write = move || Json(page).into_response();
-    Ok(api.gateway.favours.compute(write).await)
+    Ok(api.gateway.limiter.compute(write).await)
 }
 
 /// An account's statement, a page at a time
@@ -44,7 +46,7 @@ pub(super) async fn feed(
     responses((status = 200, description = "One page", body = Statement), Problems),
 )]
 pub(super) async fn statement(
-    State(gateway): State<Gateway>,
+    State(gateway): State<Arc<Gateway>>,
     statements: Option<Extension<Statements>>,
     Segments(account): Segments<AccountId>,
     Parameters(query): Parameters<StatementQuery>,

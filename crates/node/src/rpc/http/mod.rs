@@ -2,13 +2,13 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_macros, reason = "never simulated")]
 
-mod allowance;
 mod blocks;
-mod bounds;
 mod dashboard;
 mod document;
 mod history;
 mod problem;
+mod quota;
+mod quotas;
 mod reads;
 mod server;
 mod tls;
@@ -23,7 +23,7 @@ use tollway_protocol::Code;
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use self::bounds::{Bounds, limit_reads, limit_unsent};
+use self::quotas::{Quotas, limit_reads, limit_unsent};
 pub use self::{
     problem::{Parameters, Segments},
     server::serve,
@@ -33,12 +33,12 @@ use super::{Gateway, Rejection};
 
 #[derive(Clone)]
 struct Api {
-    gateway: Gateway,
-    bounds: Arc<Bounds>,
+    gateway: Arc<Gateway>,
+    quotas: Arc<Quotas>,
 }
 
 pub fn router(gateway: Gateway) -> Router {
-    let api = Api { gateway, bounds: Arc::default() };
+    let api = Api { gateway: Arc::new(gateway), quotas: Arc::default() };
     let (router, document) = OpenApiRouter::with_openapi(document::Document::openapi())
         .routes(routes!(reads::account))
         .routes(routes!(reads::transfer))
@@ -69,7 +69,7 @@ pub fn router(gateway: Gateway) -> Router {
         .with_state(api)
 }
 
-impl FromRef<Api> for Gateway {
+impl FromRef<Api> for Arc<Gateway> {
     fn from_ref(api: &Api) -> Self {
         api.gateway.clone()
     }

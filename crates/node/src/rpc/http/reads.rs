@@ -1,6 +1,6 @@
 //! Accounts, transfers and the node itself.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, sync::Arc};
 
 use axum::{
     Json,
@@ -30,7 +30,7 @@ use crate::{
     responses((status = 200, description = "The account", body = Account), Problems),
 )]
 pub(super) async fn account(
-    State(gateway): State<Gateway>,
+    State(gateway): State<Arc<Gateway>>,
     Segments(number): Segments<AccountId>,
     Parameters(query): Parameters<AccountQuery>,
 ) -> Result<Json<Account>, Rejection> {
@@ -44,7 +44,7 @@ pub(super) async fn account(
     responses((status = 200, description = "How far it has come", body = TransferReport), Problems),
 )]
 pub(super) async fn transfer(
-    State(gateway): State<Gateway>,
+    State(gateway): State<Arc<Gateway>>,
     Segments((from, id)): Segments<(AccountId, TransferId)>,
     Parameters(query): Parameters<TransferQuery>,
 ) -> Result<Json<TransferReport>, Rejection> {
@@ -66,17 +66,17 @@ pub(super) async fn balances(
     State(api): State<Api>,
     source: Source,
 ) -> Result<Response, Rejection> {
-    let share = api.take(&api.bounds.downloads, source, 1)?;
+    let permit = api.take(&api.quotas.downloads, source, 1)?;
     let state = api.gateway.whole_state().await?;
     let summary = encode(state.summary());
     let starts = (0..state.accounts()).step_by(DOWNLOAD_PIECE_BALANCES as usize);
     let pieces = iter(starts).then(move |start| {
-        let _held_until_the_end = &share;
+        let _held_until_the_end = &permit;
         let (gateway, state) = (api.gateway.clone(), state.clone());
         let accounts = (start..start + DOWNLOAD_PIECE_BALANCES).map(AccountId);
         let balances = accounts.map_while(move |account| state.balance(account));
         let encode = move || balances.flat_map(|balance| balance.0.to_le_bytes()).collect();
-        async move { gateway.favours.compute(encode).await }
+        async move { gateway.limiter.compute(encode).await }
     });
     let body = Body::from_stream(iter([summary]).chain(pieces).map(Ok::<_, Infallible>));
     Ok(([(CONTENT_TYPE, stream::CONTENT_TYPE)], body).into_response())
@@ -89,7 +89,9 @@ pub(super) async fn balances(
     get, path = "/v1/activity",
     responses((status = 200, description = "The activity", body = Activity), Problems),
 )]
-pub(super) async fn activity(State(gateway): State<Gateway>) -> Result<Json<Activity>, Rejection> {
+pub(super) async fn activity(
+    State(gateway): State<Arc<Gateway>>,
+) -> Result<Json<Activity>, Rejection> {
     gateway.activity().await.map(Json)
 }
 
@@ -98,7 +100,7 @@ pub(super) async fn activity(State(gateway): State<Gateway>) -> Result<Json<Acti
     get, path = "/v1/status",
     responses((status = 200, description = "The status", body = Status)),
 )]
-pub(super) async fn status(State(gateway): State<Gateway>) -> Json<Status> {
+pub(super) async fn status(State(gateway): State<Arc<Gateway>>) -> Json<Status> {
     Json(gateway.status())
 }
 
@@ -107,7 +109,7 @@ pub(super) async fn status(State(gateway): State<Gateway>) -> Json<Status> {
     get, path = "/v1/ready",
     responses((status = 200, description = "It can", body = Status), Problems),
 )]
-pub(super) async fn ready(State(gateway): State<Gateway>) -> Result<Json<Status>, Rejection> {
+pub(super) async fn ready(State(gateway): State<Arc<Gateway>>) -> Result<Json<Status>, Rejection> {
     gateway.ready().await.map(Json)
 }
 
@@ -118,7 +120,7 @@ pub(super) async fn ready(State(gateway): State<Gateway>) -> Result<Json<Status>
     get, path = "/v1/genesis",
     responses((status = 200, description = "The genesis", body = Object)),
 )]
-pub(super) async fn genesis(State(gateway): State<Gateway>) -> Json<Genesis> {
+pub(super) async fn genesis(State(gateway): State<Arc<Gateway>>) -> Json<Genesis> {
     Json(gateway.node.network.genesis().clone())
 }
 
@@ -127,7 +129,7 @@ pub(super) async fn genesis(State(gateway): State<Gateway>) -> Json<Genesis> {
     get, path = "/metrics",
     responses((status = 200, description = "The metrics", content_type = "application/openmetrics-text")),
 )]
-pub(super) async fn metrics(State(gateway): State<Gateway>) -> impl IntoResponse {
+pub(super) async fn metrics(State(gateway): State<Arc<Gateway>>) -> impl IntoResponse {
     const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
     ([(CONTENT_TYPE, OPEN_METRICS)], gateway.node.host.metrics_text())
 }

@@ -1,4 +1,4 @@
-//! Takes connections, of HTTP/1.1 or HTTP/2, and closes those that only take up a place.
+//! Takes connections, of HTTP/1.1 or HTTP/2, and closes those that are idle.
 
 use std::{
     io,
@@ -20,9 +20,10 @@ use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
 };
+use tollway_core::Limit;
 use tower_service::Service;
 
-use super::{Tls, allowance::Allowance};
+use super::{Tls, quota::Quota};
 use crate::{
     limits::{
         ACCEPT_PAUSE, CONNECTION_IDLE_MAX, CONNECTION_WINDOW_BYTES, CONNECTIONS_MAX,
@@ -33,7 +34,7 @@ use crate::{
 
 /// Serves `router` until dropped, which closes every connection.
 pub async fn serve(router: Router, listener: TcpListener, tls: Option<Tls>) {
-    let places = Allowance::new(CONNECTIONS_MAX);
+    let quota = Quota::new(Limit::Connections, CONNECTIONS_MAX);
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
@@ -41,9 +42,9 @@ pub async fn serve(router: Router, listener: TcpListener, tls: Option<Tls>) {
                 Ok((socket, address)) => {
                     let caller = Caller::from(address);
                     // One too many is closed at once, so that its client turns to another node.
-                    let Some(place) = places.take(caller.source, 1) else { continue };
-                    let connection = greet(socket, caller, router.clone(), tls.clone());
-                    connections.spawn(async move { (connection.await, place) });
+                    let Ok(permit) = quota.take(caller.source, 1) else { continue };
+                    let connection = handshake(socket, caller, router.clone(), tls.clone());
+                    connections.spawn(async move { (connection.await, permit) });
                 }
                 Err(error) => {
                     tracing::warn!(%error, "could not accept a client's connection");
@@ -55,7 +56,7 @@ pub async fn serve(router: Router, listener: TcpListener, tls: Option<Tls>) {
     }
 }
 
-async fn greet(
+async fn handshake(
     socket: TcpStream,
     caller: Caller,
     router: Router,
@@ -64,14 +65,15 @@ async fn greet(
     socket.set_nodelay(true)?;
     match tls {
         Some(Tls(acceptor)) => {
-            converse(timeout(HEAD_TIMEOUT, acceptor.accept(socket)).await??, caller, router).await;
+            serve_requests(timeout(HEAD_TIMEOUT, acceptor.accept(socket)).await??, caller, router)
+                .await;
         }
-        None => converse(socket, caller, router).await,
+        None => serve_requests(socket, caller, router).await,
     }
     Ok(())
 }
 
-async fn converse(
+async fn serve_requests(
     socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     caller: Caller,
     router: Router,
@@ -87,13 +89,13 @@ async fn converse(
     let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(socket), service));
 
     // A connection that breaks is its client's to report.
-    let mut patience = HEAD_TIMEOUT;
-    while timeout(patience, &mut connection).await.is_err() {
+    let mut idle_limit = HEAD_TIMEOUT;
+    while timeout(idle_limit, &mut connection).await.is_err() {
         if was_asked.swap(false, Ordering::Relaxed) {
-            patience = CONNECTION_IDLE_MAX;
+            idle_limit = CONNECTION_IDLE_MAX;
             continue;
         }
-        if patience == CONNECTION_IDLE_MAX {
+        if idle_limit == CONNECTION_IDLE_MAX {
             connection.as_mut().graceful_shutdown();
             let _ = timeout(WAIT_GRACE, connection).await;
         }

@@ -20,12 +20,12 @@ use tollway_protocol::{
 
 use super::{
     Api, Parameters,
-    allowance::{Allowance, Share},
     problem::{Problems, malformed},
+    quota::{Permit, Quota},
 };
 use crate::{
     limits::{BODY_TIMEOUT, JSON_BYTES_MAX},
-    rpc::{Caller, Events, Gateway, Rejection, Source, intake::check_length},
+    rpc::{Caller, Events, Gateway, Rejection, Source, rejection::check_length},
 };
 
 const BINARY_BYTES_MAX: usize = 64 + SUBMISSION_TRANSFERS_MAX * TRANSFER_BYTES_MAX;
@@ -39,9 +39,9 @@ const BINARY_BYTES_MAX: usize = 64 + SUBMISSION_TRANSFERS_MAX * TRANSFER_BYTES_M
     responses((status = 200, description = "A result for each transfer", body = Answer), Problems),
 )]
 pub(super) async fn submit(State(api): State<Api>, posted: Posted) -> Result<Response, Rejection> {
-    let reply = posted.reply(&api, &api.bounds.submitted_transfers)?;
+    let reply = posted.reply(&api, &api.quotas.submitted_transfers)?;
     let events = api.gateway.submit(posted.caller, posted.transfers, posted.wait).await?;
-    Ok(reply.tell(&api.gateway, events).await)
+    Ok(reply.send(&api.gateway, events).await)
 }
 
 /// Find out what became of transfers
@@ -56,9 +56,9 @@ pub(super) async fn certificates(
     State(api): State<Api>,
     posted: Posted,
 ) -> Result<Response, Rejection> {
-    let reply = posted.reply(&api, &api.bounds.looked_up_transfers)?;
+    let reply = posted.reply(&api, &api.quotas.looked_up_transfers)?;
     let events = api.gateway.look_up(posted.transfers, posted.wait).await?;
-    Ok(reply.tell(&api.gateway, events).await)
+    Ok(reply.send(&api.gateway, events).await)
 }
 
 pub(super) struct Posted {
@@ -71,16 +71,16 @@ pub(super) struct Posted {
 struct Reply {
     /// The transfers again, if the answer is to be JSON, whose certificates repeat them.
     json: Option<Vec<SignedTransfer>>,
-    _shares: [Share; 2],
+    _permits: [Permit; 2],
 }
 
 impl Posted {
-    fn reply(&self, api: &Api, transfers: &Allowance) -> Result<Reply, Rejection> {
-        let _shares = [
-            api.take(&api.bounds.waiting_requests, self.caller.source, 1)?,
+    fn reply(&self, api: &Api, transfers: &Quota) -> Result<Reply, Rejection> {
+        let _permits = [
+            api.take(&api.quotas.waiting_requests, self.caller.source, 1)?,
             api.take(transfers, self.caller.source, self.transfers.len())?,
         ];
-        Ok(Reply { json: (!self.is_binary).then(|| self.transfers.clone()), _shares })
+        Ok(Reply { json: (!self.is_binary).then(|| self.transfers.clone()), _permits })
     }
 }
 
@@ -121,15 +121,13 @@ async fn receive(
     if body.size_hint().lower() > limit as u64 {
         return Err(oversized());
     }
-    let (mut bytes, mut share) = (Vec::new(), api.take(&api.bounds.body_bytes, source, 0)?);
+    let (mut bytes, mut permit) = (Vec::new(), api.take(&api.quotas.body_bytes, source, 0)?);
     let mut chunks = body.into_data_stream();
     while let Some(chunk) = chunks.next().await.transpose().map_err(malformed)? {
         if bytes.len() + chunk.len() > limit {
             return Err(oversized());
         }
-        if !share.grow(chunk.len()) {
-            return Err(api.gateway.come_back(Code::Overloaded));
-        }
+        permit.grow(chunk.len()).map_err(|limit| api.gateway.rejections.overloaded(limit))?;
         bytes.extend_from_slice(&chunk);
     }
     Ok(bytes)
@@ -144,7 +142,7 @@ fn parse(bytes: &[u8], is_binary: bool) -> Result<stream::Submission, Rejection>
 }
 
 impl Reply {
-    async fn tell(self, gateway: &Gateway, mut events: Events) -> Response {
+    async fn send(self, gateway: &Gateway, mut events: Events) -> Response {
         let Some(transfers) = &self.json else {
             let frames = unfold((events, self), async |(mut events, reply)| {
                 let frame: Bytes = events.next().await?.frame();
@@ -167,9 +165,9 @@ fn record(gateway: &Gateway, transfers: &[SignedTransfer], event: Event, answer:
         Event::Refused(refusals) => {
             for Refusal { row, code, retry_after_ms } in refusals {
                 let transfer = &transfers[row as usize].transfer;
-                let namesake = || gateway.node.live_ids.find(transfer.from, transfer.id);
+                let same_id = || gateway.node.live_ids.find(transfer.from, transfer.id);
                 let position =
-                    (code == Code::Duplicate).then(namesake).flatten().map(|o| o.position);
+                    (code == Code::Duplicate).then(same_id).flatten().map(|o| o.position);
                 let problem = Problem::new(code, retry_after_ms);
                 answer.results[row as usize] = Outcome::Refused { problem, position };
             }
@@ -191,10 +189,10 @@ fn record(gateway: &Gateway, transfers: &[SignedTransfer], event: Event, answer:
             for &row in &rows {
                 answer.results[row as usize] = Outcome::Expired { absence: number };
             }
-            answer.absences.extend(absence.map(|word| api::Absence {
+            answer.absences.extend(absence.map(|absence| api::Absence {
                 rows,
-                validator: word.validator,
-                signature: word.signature,
+                validator: absence.validator,
+                signature: absence.signature,
             }));
         }
     }

@@ -8,7 +8,7 @@ use tollway_protocol::{Height, api::StatementQuery, decode, encode};
 
 type Run = RangeInclusive<Height>;
 
-/// The blocks whose lines are all in the book. A block is never taken out.
+/// The blocks whose lines are all in the index. A block is never taken out.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Covered(RangeSet<u64>);
 
@@ -23,7 +23,7 @@ pub struct Extent {
     pub reach: Option<Height>,
 }
 
-/// Blocks that a query needs and the book lacks.
+/// Blocks that a query needs and the index lacks.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Hole {
     /// They will be entered.
@@ -90,7 +90,7 @@ impl Covered {
             (_, None) => return Err(Hole::Unknown),
             (to, Some(reach)) => reach.max(self.top()).min(to.unwrap_or(Height(u64::MAX))),
         };
-        // The book may reach further back than the blocks do.
+        // The index may reach further back than the blocks do.
         let earliest = self.run_at(extent.floor.minus(1)).map_or(extent.floor, |run| *run.start());
         let low = from.unwrap_or(if high >= earliest { earliest } else { Height(1) });
         let low = low.max(Height(1));
@@ -160,7 +160,7 @@ mod tests {
     }
 
     #[test]
-    fn a_query_stops_at_the_first_block_that_the_book_lacks() {
+    fn a_query_stops_at_the_first_block_that_the_index_lacks() {
         const UP: bool = false;
         const DOWN: bool = true;
         let filling = |blocks| Hole::Filling(run(blocks));

@@ -5,8 +5,8 @@
 
 #![allow(clippy::disallowed_methods, reason = "only a real process keeps statements")]
 
-mod book;
 mod covered;
+mod index;
 
 use std::{
     convert::Infallible,
@@ -24,10 +24,14 @@ use tollway_protocol::{
 };
 
 use self::{
-    book::Book,
     covered::{Extent, Hole},
+    index::Index,
 };
-use super::{Gateway, Rejection, feed::ExecutedBlock};
+use super::{
+    Gateway, Rejection,
+    blocks::{self, ExecutedBlock},
+    tips,
+};
 use crate::{
     Watch,
     limits::{STATEMENT_LAG_MAX, STATEMENT_PAUSE, STATEMENT_REBUILD_PAUSE},
@@ -36,14 +40,14 @@ use crate::{
 #[derive(Clone)]
 pub struct Statements {
     /// `None` while it is being opened, and once a read has found it damaged.
-    book: Watch<Option<Arc<Book>>>,
+    index: Watch<Option<Arc<Index>>>,
     /// The node's height when it last came to be current, or `None` while it is not.
     caught_up_at: Watch<Option<Height>>,
 }
 
 impl Statements {
     pub fn start(gateway: Gateway, folder: PathBuf) -> Self {
-        let statements = Self { book: Watch::default(), caught_up_at: Watch::default() };
+        let statements = Self { index: Watch::default(), caught_up_at: Watch::default() };
         let (host, keeper) = (gateway.node.host.clone(), statements.clone());
         let help = "The highest block in the account statements";
         let height = host.metric("statements_height", help, Gauge::default());
@@ -51,9 +55,9 @@ impl Statements {
             loop {
                 let Err(error) = keeper.keep(&gateway, &folder, &height).await;
                 tracing::warn!(error = format!("{error:#}"), "writing the statements afresh");
-                keeper.book.set(None);
+                keeper.index.set(None);
                 keeper.caught_up_at.set(None);
-                // Reads in flight let go of the old book meanwhile.
+                // Reads in flight let go of the old index meanwhile.
                 host.sleep(STATEMENT_REBUILD_PAUSE).await;
                 if let Err(error) = tokio::fs::remove_dir_all(&folder).await {
                     tracing::warn!(%error, "could not remove the old statements");
@@ -69,12 +73,12 @@ impl Statements {
         account: AccountId,
         query: StatementQuery,
     ) -> Result<Statement, Rejection> {
-        let not_ready = || gateway.come_back(Code::NotReady);
-        let book = self.book.get().ok_or_else(not_ready)?;
-        let interval = gateway.rules().block_interval();
+        let not_ready = || gateway.rejections.retry(Code::NotReady);
+        let index = self.index.get().ok_or_else(not_ready)?;
+        let interval = gateway.node.network.rules().block_interval();
         let reach = reach(self.caught_up_at.get(), current_height(gateway), interval);
         let extent = Extent { floor: gateway.node.retention.floor(), reach };
-        let read = spawn_blocking(move || book.read(account, query, extent)).await;
+        let read = spawn_blocking(move || index.read(account, query, extent)).await;
         match read.map_err(|_| not_ready())? {
             Ok(Ok(statement)) => Ok(statement),
             Ok(Err(Hole::Unknown)) => Err(not_ready()),
@@ -88,7 +92,7 @@ impl Statements {
             }
             Err(error) => {
                 tracing::warn!(error = format!("{error:#}"), "could not read a statement");
-                self.book.set(None);
+                self.index.set(None);
                 Err(not_ready())
             }
         }
@@ -96,13 +100,13 @@ impl Statements {
 
     async fn keep(&self, gateway: &Gateway, folder: &Path, shown: &Gauge) -> Result<Infallible> {
         let (node, folder) = (&gateway.node, folder.to_owned());
-        let book = Arc::new(spawn_blocking(move || Book::open(&folder)).await??);
-        let mut covered = book.covered()?;
-        self.book.set(Some(book.clone()));
+        let index = Arc::new(spawn_blocking(move || Index::open(&folder)).await??);
+        let mut covered = index.covered()?;
+        self.index.set(Some(index.clone()));
         // Blocks that could not be read are put off until there is nothing else to enter. The
         // last few below a gap are such, since their receipts depend on headers in the gap.
         let mut tried = covered.clone();
-        while self.book.read(Option::is_some) {
+        while self.index.read(Option::is_some) {
             shown.set(covered.top().0 as i64);
             let executed = node.tip.get().map(|tip| tip.executed.height());
             let current = current_height(gateway);
@@ -116,8 +120,8 @@ impl Statements {
             tried.insert(height);
             if let Some(block) = read_block(gateway, height).await {
                 covered.insert(height);
-                let (book, covered) = (book.clone(), covered.clone());
-                spawn_blocking(move || book.write(lines(&block), &covered)).await??;
+                let (index, covered) = (index.clone(), covered.clone());
+                spawn_blocking(move || index.write(lines(&block), &covered)).await??;
             }
         }
         anyhow::bail!("a read found damage")
@@ -126,8 +130,7 @@ impl Statements {
 
 /// The highest committed block, unless the node is halted, out of touch with a quorum or behind it.
 fn current_height(gateway: &Gateway) -> Option<Height> {
-    let is_current = !matches!(gateway.open_tip(), Err(Code::NotReady));
-    gateway.node.tip.get().filter(|_| is_current).map(|tip| tip.ordered.height)
+    gateway.node.tip.get().filter(|_| gateway.is_current()).map(|tip| tip.ordered.height)
 }
 
 /// See [`Extent::reach`].
@@ -142,8 +145,9 @@ fn reach(
 
 /// The state is looked for first, so that a block is not read again and again in vain.
 async fn read_block(gateway: &Gateway, height: Height) -> Option<ExecutedBlock> {
-    gateway.state_after(height, &*gateway.tip().ok()?).await.ok()?;
-    gateway.executed_block(height).await.ok()?
+    let Gateway { node, history, .. } = gateway;
+    history.state_after(height, &*tips::current(node).ok()?).await.ok()?;
+    blocks::executed(node, history, height).await.ok()?
 }
 
 fn lines(executed: &ExecutedBlock) -> Vec<(AccountId, StatementLine)> {

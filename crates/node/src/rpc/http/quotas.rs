@@ -9,11 +9,11 @@ use axum::{
     middleware::Next,
     response::Response,
 };
-use tollway_protocol::Code;
+use tollway_core::Limit;
 
 use super::{
     Api,
-    allowance::{Allowance, Share},
+    quota::{Permit, Quota},
 };
 use crate::{
     limits::{
@@ -23,34 +23,34 @@ use crate::{
     rpc::{Caller, Rejection, Source},
 };
 
-pub struct Bounds {
-    pub body_bytes: Allowance,
-    pub waiting_requests: Allowance,
-    pub submitted_transfers: Allowance,
+pub struct Quotas {
+    pub body_bytes: Quota,
+    pub waiting_requests: Quota,
+    pub submitted_transfers: Quota,
     /// Apart from those submitted, since waiting for a transfer that never comes is free.
-    pub looked_up_transfers: Allowance,
-    pub downloads: Allowance,
-    reads: Allowance,
-    unsent_bytes: Allowance,
+    pub looked_up_transfers: Quota,
+    pub downloads: Quota,
+    reads: Quota,
+    unsent_bytes: Quota,
 }
 
-impl Default for Bounds {
+impl Default for Quotas {
     fn default() -> Self {
         Self {
-            body_bytes: Allowance::new(BODIES_BYTES_MAX),
-            waiting_requests: Allowance::new(WAITING_REQUESTS_MAX),
-            submitted_transfers: Allowance::new(WAITING_TRANSFERS_MAX),
-            looked_up_transfers: Allowance::new(LOOKED_UP_TRANSFERS_MAX),
-            downloads: Allowance::new(DOWNLOADS_MAX),
-            reads: Allowance::new(READS_MAX),
-            unsent_bytes: Allowance::new(UNSENT_BYTES_MAX),
+            body_bytes: Quota::new(Limit::BodyBytes, BODIES_BYTES_MAX),
+            waiting_requests: Quota::new(Limit::WaitingRequests, WAITING_REQUESTS_MAX),
+            submitted_transfers: Quota::new(Limit::SubmittedTransfers, WAITING_TRANSFERS_MAX),
+            looked_up_transfers: Quota::new(Limit::LookedUpTransfers, LOOKED_UP_TRANSFERS_MAX),
+            downloads: Quota::new(Limit::Downloads, DOWNLOADS_MAX),
+            reads: Quota::new(Limit::Reads, READS_MAX),
+            unsent_bytes: Quota::new(Limit::UnsentBytes, UNSENT_BYTES_MAX),
         }
     }
 }
 
 impl Api {
-    pub fn take(&self, from: &Allowance, source: Source, size: usize) -> Result<Share, Rejection> {
-        from.take(source, size).ok_or_else(|| self.gateway.come_back(Code::Overloaded))
+    pub fn take(&self, from: &Quota, source: Source, size: usize) -> Result<Permit, Rejection> {
+        from.take(source, size).map_err(|limit| self.gateway.rejections.overloaded(limit))
     }
 }
 
@@ -74,7 +74,7 @@ pub async fn limit_reads(
     request: Request,
     next: Next,
 ) -> Result<Response, Rejection> {
-    let _share = api.take(&api.bounds.reads, source, 1)?;
+    let _permit = api.take(&api.quotas.reads, source, 1)?;
     Ok(next.run(request).await)
 }
 
@@ -90,14 +90,14 @@ pub async fn limit_unsent(
     let Some(size) = body.size_hint().exact() else {
         return Ok(Response::from_parts(head, body));
     };
-    let _share = api.take(&api.bounds.unsent_bytes, source, size as usize)?;
+    let _permit = api.take(&api.quotas.unsent_bytes, source, size as usize)?;
     let bytes = to_bytes(body, usize::MAX).await.expect("an answer of known size is in memory");
-    Ok(Response::from_parts(head, Body::from(Bytes::from_owner(Charged { bytes, _share }))))
+    Ok(Response::from_parts(head, Body::from(Bytes::from_owner(Charged { bytes, _permit }))))
 }
 
 struct Charged {
     bytes: Bytes,
-    _share: Share,
+    _permit: Permit,
 }
 
 impl AsRef<[u8]> for Charged {

@@ -13,19 +13,19 @@ use tollway_protocol::{
 use super::covered::{Covered, Extent, Hole};
 use crate::limits::{STATEMENT_BUFFER_BYTES, STATEMENT_CACHE_BYTES};
 
-/// The name carries the version of the layout. A book of another version is written afresh.
+/// The name carries the version of the layout. An index of another version is written afresh.
 const KEYSPACE: &str = "lines-1";
 
 /// It sorts after every line, since no account has a number this high. Being in the same tree and
 /// the same atomic write as the lines, it is never ahead of them.
 const COVERED_KEY: [u8; 4] = [0xff; 4];
 
-pub struct Book {
+pub struct Index {
     database: Database,
     lines: Keyspace,
 }
 
-impl Book {
+impl Index {
     pub fn open(folder: &Path) -> Result<Self> {
         let database =
             Database::builder(folder).cache_size(STATEMENT_CACHE_BYTES).worker_threads(3).open()?;
@@ -118,8 +118,8 @@ mod tests {
     const ALL: Extent = Extent { floor: Height(1), reach: Some(Height(1)) };
 
     /// Accounts 1 to 3 each have lines at indexes 0 and 1 of blocks 1 to 3.
-    fn filled(folder: &Path) -> Book {
-        let book = Book::open(folder).unwrap();
+    fn filled(folder: &Path) -> Index {
+        let statements = Index::open(folder).unwrap();
         for height in (1..=3).map(Height) {
             let line = |(account, index)| {
                 let movement = Movement::Fees { amount: Amount(u64::from(account)) };
@@ -127,15 +127,15 @@ mod tests {
                 (AccountId(account), StatementLine { position, time_ms: Timestamp(7), movement })
             };
             let lines = (1..=3).flat_map(|account| [(account, 0), (account, 1)]).map(line);
-            book.write(lines.collect(), &Covered::of(&[(1, height.0)])).unwrap();
+            statements.write(lines.collect(), &Covered::of(&[(1, height.0)])).unwrap();
         }
-        book
+        statements
     }
 
-    fn all_pages(book: &Book, mut query: StatementQuery) -> Vec<(u64, u32)> {
+    fn all_pages(statements: &Index, mut query: StatementQuery) -> Vec<(u64, u32)> {
         let mut positions = Vec::new();
         loop {
-            let page = book.read(AccountId(2), query, ALL).unwrap().unwrap();
+            let page = statements.read(AccountId(2), query, ALL).unwrap().unwrap();
             for line in page.lines {
                 assert_eq!(line.movement, Movement::Fees { amount: Amount(2) });
                 positions.push((line.position.height.0, line.position.index));
@@ -148,12 +148,12 @@ mod tests {
     #[test]
     fn pages_of_any_size_give_each_line_once_in_either_order() {
         let folder = tempfile::tempdir().unwrap();
-        let book = filled(folder.path());
+        let statements = filled(folder.path());
         let mut expected = vec![(1, 0), (1, 1), (2, 0), (2, 1), (3, 0), (3, 1)];
         for newest_first in [false, true] {
             for limit in (0..8).map(Some) {
                 let query = StatementQuery { newest_first, limit, ..Default::default() };
-                assert_eq!(all_pages(&book, query), expected);
+                assert_eq!(all_pages(&statements, query), expected);
             }
             expected.reverse();
         }
@@ -162,31 +162,32 @@ mod tests {
     #[test]
     fn a_statement_holds_only_the_blocks_that_it_says_it_covers() {
         let folder = tempfile::tempdir().unwrap();
-        let book = filled(folder.path());
-        book.write(Vec::new(), &Covered::of(&[(2, 2)])).unwrap();
+        let statements = filled(folder.path());
+        statements.write(Vec::new(), &Covered::of(&[(2, 2)])).unwrap();
         let second = StatementQuery { height: Some(Height(2)), ..Default::default() };
-        assert_eq!(all_pages(&book, second), [(2, 0), (2, 1)]);
+        assert_eq!(all_pages(&statements, second), [(2, 0), (2, 1)]);
         for newest_first in [false, true] {
             let whole = StatementQuery { newest_first, ..Default::default() };
-            let read = |floor| book.read(AccountId(2), whole, Extent { floor, ..ALL }).unwrap();
+            let read =
+                |floor| statements.read(AccountId(2), whole, Extent { floor, ..ALL }).unwrap();
             let page = read(Height(2)).unwrap();
             let heights: Vec<_> = page.lines.iter().map(|line| line.position.height.0).collect();
             assert_eq!((page.first_height.0, page.last_height.0, heights), (2, 2, vec![2, 2]));
             assert_eq!(read(Height(1)).err(), Some(Hole::Filling(Height(1)..=Height(1))));
         }
         let beyond = StatementQuery { height: Some(Height(9)), ..Default::default() };
-        assert_eq!(all_pages(&book, beyond), []);
+        assert_eq!(all_pages(&statements, beyond), []);
     }
 
     #[test]
     fn a_page_is_given_only_if_it_ends_before_the_hole() {
         let folder = tempfile::tempdir().unwrap();
-        let book = filled(folder.path());
-        book.write(Vec::new(), &Covered::of(&[(1, 1), (3, 3)])).unwrap();
+        let statements = filled(folder.path());
+        statements.write(Vec::new(), &Covered::of(&[(1, 1), (3, 3)])).unwrap();
         for newest_first in [false, true] {
             let lines = |limit| {
                 let query = StatementQuery { newest_first, limit, ..Default::default() };
-                book.read(AccountId(2), query, ALL).unwrap().map(|page| page.lines.len())
+                statements.read(AccountId(2), query, ALL).unwrap().map(|page| page.lines.len())
             };
             let hole = Err(Hole::Filling(Height(2)..=Height(2)));
             assert_eq!([Some(1), Some(2), None].map(lines), [Ok(1), hole.clone(), hole]);
@@ -194,10 +195,10 @@ mod tests {
     }
 
     #[test]
-    fn a_book_goes_on_from_where_it_was_closed() {
+    fn an_index_goes_on_from_where_it_was_closed() {
         let folder = tempfile::tempdir().unwrap();
         drop(filled(folder.path()));
-        let book = Book::open(folder.path()).unwrap();
-        assert_eq!(book.covered().unwrap(), Covered::of(&[(1, 3)]));
+        let statements = Index::open(folder.path()).unwrap();
+        assert_eq!(statements.covered().unwrap(), Covered::of(&[(1, 3)]));
     }
 }

@@ -1,48 +1,66 @@
-//! What became of transfers that this gateway is not carrying, going by the committed blocks.
+//! Looks signed transfers up in the committed blocks: each is certified, expired, or undecided.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
+use prometheus_client::metrics::counter::Counter;
 use tollway_ledger::State;
 use tollway_protocol::{
     Absence, Code, Height, Position, SignedTransfer,
     stream::{Event, Refusal, Row},
 };
 
-use super::{Gateway, signatures::check_each};
-use crate::store::Search;
+use super::{History, ReadLimiter, signatures::check_each};
+use crate::{Node, store::Search};
 
-type Asked = (Row, SignedTransfer);
+/// A transfer, and its row in the request.
+pub type Asked = (Row, SignedTransfer);
 
-/// A row whose sender and id are at a known position, perhaps with other terms.
-struct Lead {
-    index: u32,
-    asked: Asked,
-    /// Whether the transfer is certain to be nowhere else.
-    is_last_hope: bool,
+pub struct Lookup {
+    node: Arc<Node>,
+    history: Arc<History>,
+    limiter: ReadLimiter,
+    expired: Counter,
 }
 
 #[derive(Default)]
-struct Findings {
-    leads: BTreeMap<Height, Vec<Lead>>,
-    refused: Vec<Refusal>,
-    certified: Vec<Event>,
-    absent: Vec<Asked>,
-    undecided: Undecided,
-}
-
-#[derive(Default)]
-pub(super) struct Undecided {
+pub struct Outcome {
+    /// For the rows that are decided, any refusals first.
+    pub events: Vec<Event>,
     /// In no committed block that this node knows of.
     pub unordered: Vec<Asked>,
     /// A committed block that this node cannot read yet holds them, or may.
     pub unreadable: Vec<Asked>,
 }
 
-impl Gateway {
-    /// The events for the rows that are decided, any refusals first, and the rows that are not.
-    pub(super) async fn inquire(&self, rows: &[Asked]) -> (Vec<Event>, Undecided) {
+/// A row whose sender and id are at `index` in a block, perhaps in a different transfer.
+struct Candidate {
+    index: u32,
+    asked: Asked,
+    /// If so, and the transfer there is a different one, this one will never be ordered.
+    has_expired: bool,
+}
+
+/// An [`Outcome`] in the making.
+#[derive(Default)]
+struct Findings {
+    candidates: BTreeMap<Height, Vec<Candidate>>,
+    refused: Vec<Refusal>,
+    certified: Vec<Event>,
+    absent: Vec<Asked>,
+    unordered: Vec<Asked>,
+    unreadable: Vec<Asked>,
+}
+
+impl Lookup {
+    pub fn new(node: Arc<Node>, history: Arc<History>, limiter: ReadLimiter) -> Self {
+        let help = "Transfers reported to have expired unordered";
+        let expired = node.host.metric("gateway_expired", help, Counter::default());
+        Self { node, history, limiter, expired }
+    }
+
+    pub async fn run(&self, rows: &[Asked]) -> Outcome {
         let Some(tip) = self.node.tip.get() else {
-            return (Vec::new(), Undecided { unordered: Vec::new(), unreadable: rows.to_vec() });
+            return Outcome { unreadable: rows.to_vec(), ..Outcome::default() };
         };
         let mut findings = Findings::default();
         let mut expired = Vec::new();
@@ -51,29 +69,30 @@ impl Gateway {
             if transfer.expires_at < tip.ordered.time {
                 expired.push(asked);
             } else if let Some(ordered) = ordered.filter(|o| o.expires_at == transfer.expires_at) {
-                findings.lead(ordered.position, asked, false);
+                findings.locate(ordered.position, asked, false);
             } else {
-                findings.undecided.unordered.push(asked);
+                findings.unordered.push(asked);
             }
         }
         if !expired.is_empty() {
             self.search(expired, &mut findings).await;
         }
-        for (height, leads) in std::mem::take(&mut findings.leads) {
-            self.follow_leads(height, leads, &mut findings).await;
+        for (height, candidates) in std::mem::take(&mut findings.candidates) {
+            self.certify(height, candidates, &mut findings).await;
         }
 
         if !findings.absent.is_empty() {
             self.refuse_unsigned(tip.executed.clone(), &mut findings).await;
         }
         if self.node.is_halted() {
-            // They may be on the other chain, and that may be the one that is kept.
-            findings.undecided.unordered.append(&mut findings.absent);
+            // They may be in the conflicting chain, which the operators may choose to keep.
+            findings.unordered.append(&mut findings.absent);
         }
-        let Findings { refused, certified, absent, undecided, .. } = findings;
+        let Findings { refused, certified, absent, unordered, unreadable, .. } = findings;
         let refused = (!refused.is_empty()).then_some(Event::Refused(refused));
         let expired = (!absent.is_empty()).then(|| self.declare_absent(absent));
-        (refused.into_iter().chain(certified).chain(expired).collect(), undecided)
+        let events = refused.into_iter().chain(certified).chain(expired).collect();
+        Outcome { events, unordered, unreadable }
     }
 
     /// Live ids forget what has expired, so only the store can say that a transfer is in no block.
@@ -81,30 +100,35 @@ impl Gateway {
         let transfers: Vec<_> = expired.iter().map(|(_, signed)| signed.transfer).collect();
         for (asked, found) in expired.into_iter().zip(self.history.search(&transfers).await) {
             match found {
-                Some(Search::Found(position)) => findings.lead(position, asked, true),
+                Some(Search::Found(position)) => findings.locate(position, asked, true),
                 Some(Search::Absent) => findings.absent.push(asked),
                 Some(Search::Pruned) => findings.refuse(asked, Code::Pruned),
-                None => findings.undecided.unreadable.push(asked),
+                None => findings.unreadable.push(asked),
             }
         }
     }
 
-    async fn follow_leads(&self, height: Height, mut leads: Vec<Lead>, findings: &mut Findings) {
-        leads.sort_by_key(|lead| lead.index);
-        let indexes: Vec<u32> = leads.iter().map(|lead| lead.index).collect();
+    async fn certify(
+        &self,
+        height: Height,
+        mut candidates: Vec<Candidate>,
+        findings: &mut Findings,
+    ) {
+        candidates.sort_by_key(|it| it.index);
+        let indexes: Vec<u32> = candidates.iter().map(|it| it.index).collect();
         let excerpts = match self.history.excerpts(height, &indexes).await {
             Ok(excerpts) => excerpts,
-            Err(Code::Pruned) => {
-                return leads.iter().for_each(|lead| findings.refuse(lead.asked, Code::Pruned));
+            Err(missing) if missing.code == Code::Pruned => {
+                return candidates.iter().for_each(|it| findings.refuse(it.asked, Code::Pruned));
             }
             Err(_) => Vec::new(),
         };
-        let mut leads = leads.into_iter().peekable();
+        let mut candidates = candidates.into_iter().peekable();
         for excerpt in excerpts {
             let (mut rows, mut places) = (Vec::new(), Vec::new());
-            while let Some((place, found)) = leads.peek().and_then(|lead| excerpt.at(lead.index)) {
-                let Lead { asked: asked @ (row, signed), is_last_hope, .. } =
-                    leads.next().expect("just seen");
+            while let Some((place, found)) = candidates.peek().and_then(|it| excerpt.at(it.index)) {
+                let Candidate { asked: asked @ (row, signed), has_expired, .. } =
+                    candidates.next().expect("just seen");
                 if *found == signed && places.last() == Some(&place) {
                     // A proof names a place once, and the request has these bytes twice.
                     let inclusion = Box::new(excerpt.prove(vec![place]));
@@ -116,10 +140,10 @@ impl Gateway {
                     // The payment was made, and this is a wrong copy of it or another signature
                     // of its terms. Calling it absent would invite a second payment.
                     findings.refuse(asked, Code::Duplicate);
-                } else if is_last_hope {
+                } else if has_expired {
                     findings.absent.push(asked);
                 } else {
-                    findings.undecided.unordered.push(asked);
+                    findings.unordered.push(asked);
                 }
             }
             if !rows.is_empty() {
@@ -127,7 +151,7 @@ impl Gateway {
                 findings.certified.push(Event::Certified { rows, inclusion });
             }
         }
-        findings.undecided.unreadable.extend(leads.map(|lead| lead.asked));
+        findings.unreadable.extend(candidates.map(|it| it.asked));
     }
 
     /// Bytes that their sender never signed may be a miscopy of a payment that was made. They are
@@ -137,7 +161,7 @@ impl Gateway {
         let transfers: Vec<_> = absent.iter().map(|&(_, signed)| signed).collect();
         let network = self.node.network.clone();
         let check = move || check_each(&network, &keys, &transfers);
-        match self.favours.compute(check).await {
+        match self.limiter.compute(check).await {
             Ok(verdicts) => {
                 for (asked, is_signed) in absent.into_iter().zip(verdicts) {
                     match is_signed {
@@ -148,14 +172,14 @@ impl Gateway {
             }
             Err(damage) => {
                 self.node.report_damaged_key(damage);
-                findings.undecided.unreadable.extend(absent);
+                findings.unreadable.extend(absent);
             }
         }
     }
 
     fn declare_absent(&self, mut absent: Vec<Asked>) -> Event {
         absent.sort_by_key(|&(row, _)| row);
-        self.metrics.expired.inc_by(absent.len() as u64);
+        self.expired.inc_by(absent.len() as u64);
         let (rows, transfers): (Vec<_>, Vec<_>) = absent.into_iter().unzip();
         let node = &self.node;
         let sign = |validator| Absence::sign(&node.network, validator, &node.identity, &transfers);
@@ -164,8 +188,8 @@ impl Gateway {
 }
 
 impl Findings {
-    fn lead(&mut self, Position { height, index }: Position, asked: Asked, is_last_hope: bool) {
-        self.leads.entry(height).or_default().push(Lead { index, asked, is_last_hope });
+    fn locate(&mut self, Position { height, index }: Position, asked: Asked, has_expired: bool) {
+        self.candidates.entry(height).or_default().push(Candidate { index, asked, has_expired });
     }
 
     fn refuse(&mut self, (row, _): Asked, code: Code) {

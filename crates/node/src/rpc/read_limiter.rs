@@ -1,4 +1,4 @@
-//! Computing for clients' reads. It pays no fee and runs on the cores that execute, so it gets few.
+//! Limits the cores that clients' reads may use. Reads pay no fee, and compete with execution.
 
 use std::sync::Arc;
 
@@ -6,21 +6,22 @@ use tokio::sync::Semaphore;
 
 use crate::{Host, Priority, limits::READ_CORES_ONE_IN};
 
-pub struct Favours {
+#[derive(Clone)]
+pub struct ReadLimiter {
     host: Host,
-    turns: Arc<Semaphore>,
+    permits: Arc<Semaphore>,
 }
 
-impl Favours {
+impl ReadLimiter {
     pub fn new(host: Host) -> Self {
         let cores = host.parallelism().div_ceil(READ_CORES_ONE_IN);
-        Self { host, turns: Arc::new(Semaphore::new(cores)) }
+        Self { host, permits: Arc::new(Semaphore::new(cores)) }
     }
 
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let turn = self.turns.clone().acquire_owned().await.expect("it is never closed");
-        // The work holds the turn, since it goes on if its client hangs up.
-        let (result, _) = self.host.compute(Priority::Background, move || (work(), turn)).await;
+        let permit = self.permits.clone().acquire_owned().await.expect("it is never closed");
+        // The work holds the permit, since it goes on if its client hangs up.
+        let (result, _) = self.host.compute(Priority::Background, move || (work(), permit)).await;
         result
     }
 }
@@ -35,10 +36,10 @@ mod tests {
     #[test]
     fn reads_on_a_small_node_are_computed_one_after_another() {
         Testbed::run(4, 3, async |Testbed { host, .. }| {
-            let favours = Favours::new(host.clone());
+            let limiter = ReadLimiter::new(host.clone());
             let read = |_| {
                 let host = host.clone();
-                favours.compute(move || host.clock())
+                limiter.compute(move || host.clock())
             };
             let times = join_all((0..10).map(read)).await;
             assert!(times.is_sorted_by(|earlier, later| earlier < later));

@@ -1,0 +1,63 @@
+//! Balances. Each is checked against the state's root before it is given out.
+
+use std::sync::Arc;
+
+use tollway_ledger::State;
+use tollway_protocol::{
+    AccountId, BalanceProof, Code, Height,
+    api::{Account, AccountQuery, Hex},
+};
+
+use super::{ReadLimiter, tips};
+use crate::{Node, Tip};
+
+/// The account and the tip that it was read from. `spendable` does not allow for pending transfers.
+pub async fn read(
+    node: &Node,
+    account: AccountId,
+    query: AccountQuery,
+) -> Result<(Account, Arc<Tip>), Code> {
+    let state_of = |tip: &Tip| match query.proof {
+        true => tip.settled.clone().map(|(state, finality)| (state, Some(finality))),
+        false => Some((tip.executed.clone(), None)),
+    };
+    let height_of = |tip: &Tip| state_of(tip).map(|(state, _)| state.height());
+    let tip = tips::fresh(node, query.min_height.unwrap_or_default(), height_of).await?;
+    let (state, finality) = state_of(&tip).expect("the tip was chosen for having it");
+
+    let path = state.prove(account).map_err(|damage| damaged(node, damage))?;
+    let key = state.key(account).map_err(|damage| node.report_damaged_key(damage));
+    let key = key.map_err(|()| Code::NotReady)?;
+    let (Some(path), Some(balance), Some(key)) = (path, state.balance(account), key) else {
+        return Err(Code::UnknownAccount);
+    };
+    let settled_height = tip.settled.as_ref().map_or(Height::GENESIS, |(state, _)| state.height());
+    let prove = |finality| BalanceProof { finality, leaf: path.leaf, siblings: path.siblings };
+    let answer = Account {
+        account,
+        key,
+        balance,
+        height: state.height(),
+        settled: state.height() <= settled_height,
+        spendable: tip.reserve.available(account).unwrap_or_default(),
+        proof: finality.map(prove).map(Hex),
+    };
+    Ok((answer, tip))
+}
+
+/// The state after the highest executed block, hashed afresh to show that it is undamaged.
+pub async fn whole_state(node: &Node, limiter: &ReadLimiter) -> Result<State, Code> {
+    let state = tips::executed(node).await?.executed.clone();
+    for number in 0..state.chunks() {
+        let state = state.clone();
+        let chunk = limiter.compute(move || state.chunk(number));
+        chunk.await.map_err(|damage| damaged(node, damage))?;
+    }
+    Ok(state)
+}
+
+/// Has the node rebuild its state, and returns what to tell the client meanwhile.
+pub fn damaged(node: &Node, damage: impl ToString) -> Code {
+    node.report_damage(damage);
+    Code::NotReady
+}

@@ -1,0 +1,53 @@
+//! The tip that a read may answer from. Whatever can go stale is fresh or refused (P4).
+
+use std::sync::Arc;
+
+use tollway_protocol::{Code, Height};
+
+use super::Rejection;
+use crate::{Node, Tip, limits::READ_WAIT_MAX};
+
+/// The node's own tip, which may be stale.
+pub fn current(node: &Node) -> Result<Arc<Tip>, Code> {
+    node.tip.get().ok_or(Code::NotReady)
+}
+
+/// A tip whose `height_of` is at least `min_height`, and fresh for a read that begins now.
+pub async fn fresh(
+    node: &Node,
+    min_height: Height,
+    height_of: impl Fn(&Tip) -> Option<Height>,
+) -> Result<Arc<Tip>, Code> {
+    current(node)?;
+    let fresh = async {
+        let floor = node.fresh_height().await?.max(min_height);
+        let is_high = |tip: &Arc<Tip>| height_of(tip) >= Some(floor);
+        Some(node.tip.find(|tip| tip.clone().filter(is_high)).await)
+    };
+    node.host.timeout(READ_WAIT_MAX, fresh).await.flatten().ok_or(Code::NotReady)
+}
+
+/// A tip whose executed state is fresh.
+pub async fn executed(node: &Node) -> Result<Arc<Tip>, Code> {
+    fresh(node, Height::GENESIS, |tip| Some(tip.executed.height())).await
+}
+
+/// The tip, if `height` is committed. Only a quorum can say that it is not.
+pub async fn reaching(node: &Node, height: Height) -> Result<Arc<Tip>, Rejection> {
+    let tip = current(node)?;
+    if tip.ordered.height >= height {
+        return Ok(tip);
+    }
+    let bound = node.certified_bound().await.ok_or(Code::NotReady)?;
+    if height > bound {
+        let detail = format!("the highest block so far is at most {bound}");
+        return Err(Rejection::because(Code::NotFound, detail));
+    }
+    Ok(wait_for(node, |tip| tip.ordered.height >= height).await?)
+}
+
+/// Waits a little for a tip of which `holds` is true.
+pub async fn wait_for(node: &Node, holds: impl Fn(&Tip) -> bool) -> Result<Arc<Tip>, Code> {
+    let found = node.tip.find(|tip| tip.clone().filter(|tip| holds(tip)));
+    node.host.timeout(READ_WAIT_MAX, found).await.ok_or(Code::NotReady)
+}
