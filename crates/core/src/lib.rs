@@ -4,10 +4,12 @@
 //! locks, waits, reads a clock or does I/O. `tollway-node` owns the machines and carries out their
 //! actions, so every rule can be tested as a table of inputs and outputs.
 
+pub mod chain;
 pub mod lanes;
 mod limit;
 mod peer;
 pub mod proposer;
+pub mod voter;
 
 pub use limit::Limit;
 pub use peer::PeerId;

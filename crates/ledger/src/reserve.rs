@@ -44,10 +44,24 @@ impl Reserve {
         rules: Rules,
         height: Height,
         base: State,
-        mut ancestors: Vec<Arc<Summary>>,
+        ancestors: Vec<Arc<Summary>>,
         live: Arc<LiveIds>,
     ) -> Self {
         assert_eq!(base.height(), rules.base_height(height), "the base is exactly k blocks back");
+        Self::cautious(rules, height, base, ancestors, live)
+    }
+
+    /// A reserve on a base that may be older, for a gateway whose execution lags. It counts fewer
+    /// credits and more worst cases, so it admits nothing that the exact one refuses. No block may be
+    /// judged by it.
+    pub fn cautious(
+        rules: Rules,
+        height: Height,
+        base: State,
+        mut ancestors: Vec<Arc<Summary>>,
+        live: Arc<LiveIds>,
+    ) -> Self {
+        assert!(base.height() <= rules.base_height(height), "recent credits would count");
         ancestors.sort_by_key(|ancestor| Reverse(ancestor.height()));
         let mut lowest = height;
         ancestors.retain(|ancestor| {
@@ -66,6 +80,11 @@ impl Reserve {
 
     pub fn rules(&self) -> &Rules {
         &self.rules
+    }
+
+    /// Whether its base is the one that every node judges the block by.
+    pub fn is_exact(&self) -> bool {
+        self.base.height() == self.rules.base_height(self.height)
     }
 
     pub fn base(&self) -> &State {

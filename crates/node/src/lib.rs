@@ -23,12 +23,12 @@ mod sync;
 mod testbed;
 mod watch;
 
-pub use chain::Tip;
-pub use consensus::{Commit, Journal};
+pub use consensus::Journal;
 pub use host::{Host, Priority, Runtime, Workers};
 pub use lanes::{Backlog, Company};
 pub use leaders::Leaders;
 pub use metrics::Stages;
-pub use node::{News, Node, Setup, start};
+pub use node::{Node, Setup, start};
 pub use pools::Pools;
+pub use tollway_core::chain::{Commit, Tip};
 pub use watch::Watch;

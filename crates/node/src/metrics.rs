@@ -9,7 +9,10 @@ use prometheus_client::metrics::{
     histogram::{Histogram, exponential_buckets},
 };
 
-use crate::{Host, chain::Chain};
+use tollway_core::chain::{Chain, Commit, Update};
+use tollway_protocol::Timestamp;
+
+use crate::Host;
 
 type Label = [(&'static str, &'static str); 1];
 
@@ -26,8 +29,8 @@ impl Stages {
 #[derive(Clone)]
 pub struct Metrics {
     pub stages: Stages,
-    pub ordered_transfers: Counter,
-    pub omitted_transfers: Counter,
+    ordered_transfers: Counter,
+    omitted_transfers: Counter,
     pub spoiled_transfers: Counter,
     pub executed_transfers: Counter,
     pub budget: Gauge,
@@ -76,13 +79,27 @@ impl Metrics {
         self.events.get_or_create(&[("kind", kind)]).inc();
     }
 
-    pub fn record_chain(&self, chain: &Chain) {
-        if let (Some(ordered), Some(executed), Some((settled, _))) =
-            (chain.ordered(), chain.executed(), chain.settled())
-        {
-            self.ordered_height.set(ordered.height.0 as i64);
-            self.executed_height.set(executed.height().0 as i64);
-            self.settled_height.set(settled.block.height().0 as i64);
+    /// Notes what one event changed.
+    pub fn record_chain(&self, old: &Chain, new: &Chain, update: Option<&Update>, now: Timestamp) {
+        let (Some(ordered), Some(executed), Some(settled)) =
+            (new.ordered(), new.executed(), new.settled_height())
+        else {
+            return;
+        };
+        self.ordered_height.set(ordered.height.0 as i64);
+        self.executed_height.set(executed.height().0 as i64);
+        self.settled_height.set(settled.0 as i64);
+        (old.rollbacks()..new.rollbacks()).for_each(|_| self.event("executed_block_rolled_back"));
+        let top = |chain: &Chain| Some(chain.entries().last()?.header().height);
+        if top(new) > top(old).max(Some(ordered.height.plus(new.rules().k.max(1)))) {
+            self.event("more_than_k_unfinalized");
+        }
+        if let Some(Update { commit: Some(Commit { block, .. }), tip, .. }) = update {
+            self.ordered_transfers.inc_by(block.header().transfers.into());
+            self.omitted_transfers.inc_by(block.compact().omissions());
+            if tip.is_some() {
+                self.stages.observe("block_time_to_commit", now.since(block.header().time));
+            }
         }
     }
 }

@@ -5,14 +5,16 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tollway_ledger::{DamagedKey, GenesisKeys, LiveIds};
+use tollway_core::chain::{Chain, SyncStatus, Tip, Update};
+use tollway_ledger::{DamagedKey, GenesisKeys, LiveIds, State};
 use tollway_protocol::{ChainSpec, Height, SecretKey, SignedTransfer, ValidatorSecret, api};
 
 use crate::{
     Host, Runtime, Watch,
-    chain::{Chain, Condition, Tip},
+    chain::ChainHandle,
     consensus::{
-        Commit, Committer, Consensus, Freshness, Haste, Journal, Lease, Witness, first_block,
+        Committer, Consensus, Freshness, Haste, Journal, Lease, Proposer, Voter, Witness,
+        first_block,
     },
     disk,
     executor::Executor,
@@ -58,15 +60,7 @@ pub struct Node {
     may_begin: Watch<bool>,
     has_joined: Watch<bool>,
     is_behind: Watch<bool>,
-    news: Arc<Mutex<Option<News>>>,
-}
-
-/// What becomes of transfers. Some is skipped in a recovery, or if the reader is slow.
-pub struct News {
-    /// Ascending.
-    pub commits: mpsc::Receiver<Commit>,
-    /// Transfers that were offered, and that the reserve refused in a batch that no block named.
-    pub refused: mpsc::Receiver<Vec<SignedTransfer>>,
+    refused: Arc<Mutex<Option<mpsc::Receiver<Vec<SignedTransfer>>>>>,
 }
 
 /// Starts a node on whatever its storage holds. It catches up, and then votes, by itself.
@@ -88,19 +82,38 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
 
     let live_ids = Arc::new(LiveIds::default());
     let chain = Chain::new(*network.rules(), live_ids.clone());
-    let (executor, settlements) =
-        Executor::start(host.clone(), *network.rules(), metrics.clone(), chain);
-    let (refusals, refused) = mpsc::channel(limits::COMMITS_QUEUED);
+    let chain = ChainHandle::start(host.clone(), metrics.clone(), chain);
+    let executor = Executor::start(host.clone(), metrics.clone(), chain.clone());
+    let (refusals, refused) = mpsc::channel(limits::UPDATES_QUEUED);
+    let lanes = Lanes::start(
+        host.clone(),
+        network.clone(),
+        peers.clone(),
+        store.clone(),
+        executor.clone(),
+        metrics.clone(),
+        refusals,
+    );
+    let finalized = Watch::default();
     let consensus = Consensus {
-        lanes: Lanes::start(
-            host.clone(),
-            network.clone(),
-            peers.clone(),
-            store.clone(),
-            executor.clone(),
-            metrics.clone(),
-            refusals,
-        ),
+        voter: Voter {
+            host: host.clone(),
+            spec: network.clone(),
+            chain: chain.clone(),
+            lanes: lanes.clone(),
+            store: store.clone(),
+            finalized: finalized.clone(),
+            metrics: metrics.clone(),
+        },
+        proposer: Proposer {
+            host: host.clone(),
+            spec: network.clone(),
+            chain: chain.clone(),
+            executor,
+            lanes: lanes.clone(),
+            metrics: metrics.clone(),
+        },
+        lanes,
         freshness: Freshness::new(host.clone(), peers.clone(), network.clone()),
         lease: Lease::new(host.clone(), peers.clone(), &network),
         haste: Haste::new(network.rules().block_interval(), network.faults()),
@@ -109,9 +122,9 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         network: network.clone(),
         peers,
         store: store.clone(),
-        executor,
+        chain: chain.clone(),
         metrics,
-        finalized: Watch::default(),
+        finalized,
         conflict: Watch::default(),
         first_block: Watch::default(),
     };
@@ -123,8 +136,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     }
     consensus.recall_conflict(&context).await;
 
-    let (committed, commits) = mpsc::channel(limits::COMMITS_QUEUED);
-    let committer = Committer::new(consensus.clone(), live_ids.clone(), committed);
+    let committer = Committer::new(consensus.clone(), live_ids.clone());
     let (is_informed, has_joined) = (Watch::default(), Watch::default());
     let may_begin = Watch::new(setup.may_begin);
     let catch_up = CatchUp::new(consensus.clone(), committer, snapshots.clone(), &setup);
@@ -134,9 +146,9 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     let signer = network.vote_signer(&setup.secret);
     let node = Node {
         validator: signer.is_some().then_some(me.0),
-        tip: consensus.executor.tip(),
+        tip: chain.tip(),
         stages: consensus.metrics.stages.clone(),
-        news: Arc::new(Mutex::new(Some(News { commits, refused }))),
+        refused: Arc::new(Mutex::new(Some(refused))),
         may_begin: may_begin.clone(),
         has_joined: has_joined.clone(),
         is_behind: catch_up.is_behind(),
@@ -151,7 +163,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     host.spawn("serve", serve(consensus.clone(), snapshots));
     host.spawn("keep_lease", consensus.clone().keep_lease());
     host.spawn("catch_up", catch_up.run(is_informed.clone()));
-    host.spawn("snapshot_and_prune", upkeep.snapshot_and_prune(settlements));
+    host.spawn("snapshot_and_prune", upkeep.snapshot_and_prune(chain.subscribe()));
     host.spawn("backfill", backfill.run());
     let folder = disk::partition(context.child("first_block"), first_block::PARTITION);
     host.spawn("keep_first_block", consensus.clone().keep_first_block(folder));
@@ -165,10 +177,14 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
 }
 
 impl Node {
-    /// # Panics
-    /// If called twice: there is one reader.
-    pub fn news(&self) -> News {
-        self.news.lock().take().expect("the news has one reader")
+    /// The commit stream, starting with the present tip. Its reader must keep up with it.
+    pub fn updates(&self) -> mpsc::Receiver<Update> {
+        self.consensus.chain.subscribe()
+    }
+
+    /// Transfers that were offered, and that the reserve refused in a batch that no block named.
+    pub fn refused(&self) -> mpsc::Receiver<Vec<SignedTransfer>> {
+        self.refused.lock().take().expect("it has one reader")
     }
 
     /// Sends on transfers whose signatures have been checked. They may be left out, or lost.
@@ -212,36 +228,33 @@ impl Node {
 
     /// Stops the node voting and answering until it has rebuilt its state.
     pub fn report_damage(&self, evidence: impl ToString) {
-        self.consensus.executor.change(|chain| chain.diverge(evidence.to_string()));
+        self.consensus.chain.report_damage(evidence);
     }
 
     pub fn report_damaged_key(&self, damage: DamagedKey) {
-        self.consensus.executor.report_damaged_key(damage);
+        self.consensus.chain.report_damaged_key(damage);
     }
 
     /// `pending` is left at 0: only the gateway knows it.
     pub fn status(&self) -> api::Status {
-        let Consensus { executor, peers, lanes, .. } = &self.consensus;
-        let (executed, settled, condition) = executor.read(|chain| {
-            let executed = chain.executed().map(|state| state.height());
-            let settled = chain.settled().map(|(held, _)| held.block.height());
-            (executed, settled, chain.condition.clone())
-        });
+        let Consensus { chain, peers, lanes, .. } = &self.consensus;
+        let chain = chain.snapshot();
+        let (executed, settled) = (chain.executed().map(State::height), chain.settled_height());
         let (history, backlog, voting) = (self.store.history(), self.backlog(), self.is_voting());
-        let activity = match condition {
+        let activity = match chain.status().clone() {
             _ if self.is_halted() => "halted".into(),
             _ if self.waits_to_begin() => {
                 "waiting for `tollway begin`, or to hear of a block".into()
             }
-            Condition::Recovering(_) if self.lacks_witnesses() => {
+            SyncStatus::Recovering(_) if self.lacks_witnesses() => {
                 "waiting for validators that remember the views in which it may have voted".into()
             }
-            Condition::Recovering(activity) => activity,
-            Condition::Diverged(_) => "diverged".into(),
-            Condition::Current if voting => "voting".into(),
-            Condition::Current if self.validator.is_none() => "following".into(),
-            Condition::Current if self.has_joined.get() => "behind".into(),
-            Condition::Current => "waiting out the views in which it may have voted".into(),
+            SyncStatus::Recovering(activity) => activity,
+            SyncStatus::Diverged(_) => "diverged".into(),
+            SyncStatus::Current if voting => "voting".into(),
+            SyncStatus::Current if self.validator.is_none() => "following".into(),
+            SyncStatus::Current if self.has_joined.get() => "behind".into(),
+            SyncStatus::Current => "waiting out the views in which it may have voted".into(),
         };
         let now = self.host.now();
         let describe = |peer| {
@@ -282,9 +295,9 @@ impl Node {
     /// Whether a validator that has lost votes has every block that it knows of, and so is kept from
     /// being current only by the fence.
     fn lacks_witnesses(&self) -> bool {
-        let Consensus { executor, witness, .. } = &self.consensus;
+        let Consensus { chain, witness, .. } = &self.consensus;
         let view = self.consensus.finalized_view();
-        let reached = executor.read(|chain| chain.ordered().map(|header| header.view));
+        let reached = chain.snapshot().ordered().map(|header| header.view);
         self.validator.is_some() && witness.is_forgetful() && view > 0 && reached >= Some(view)
     }
 
@@ -295,7 +308,7 @@ impl Node {
         self.has_joined.get()
             && !self.is_halted()
             && !self.is_behind.get()
-            && self.consensus.executor.read(keeps_up)
+            && keeps_up(&self.consensus.chain.snapshot())
     }
 
     async fn show_voting(self) {

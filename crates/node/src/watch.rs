@@ -33,7 +33,11 @@ impl<T> Watch<T> {
     }
 
     pub fn set(&self, value: T) {
-        self.update(|current| std::mem::replace(current, value));
+        self.replace(value);
+    }
+
+    pub fn replace(&self, value: T) -> T {
+        self.update(|current| std::mem::replace(current, value))
     }
 
     /// `look` runs under a lock, as do the closures of every other method. Keep them short.

@@ -1,5 +1,9 @@
-//! A leader's turn.
+//! Building a block.
 
 mod fill;
+mod turn;
 
-pub use fill::{Body, fill};
+pub use self::{
+    fill::{Body, fill},
+    turn::{LATENESS_DIVISOR, Turn},
+};

@@ -3,32 +3,20 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, future::Either, stream};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
+use tollway_core::chain::{
+    Event, ValidBlock,
+    ancestry::{Ancestry, finality},
+};
 use tollway_ledger::{LiveIds, State};
 use tollway_protocol::{Block, CompactBlock, Finality, Finalization, Hash, Header, Height};
 
-use super::{
-    Consensus, Finalized,
-    lineage::{Lineage, Missing, finality},
-};
-use crate::{
-    Priority,
-    chain::{Condition, Held},
-    lanes::Need,
-    limits,
-};
-
-/// A block, as soon as it is known to be committed.
-#[derive(Clone)]
-pub struct Commit {
-    pub block: Arc<Block>,
-    pub finality: Finality,
-}
+use super::{Consensus, Finalized, lineage::Missing};
+use crate::{Priority, lanes::Need, limits};
 
 pub struct Committer {
     consensus: Consensus,
     live_ids: Arc<LiveIds>,
-    commits: mpsc::Sender<Commit>,
     /// The highest block whose ids are in `live_ids`. They outlast any state.
     ids_height: Height,
     /// The settled state that a cleared chain starts from, until its block is reached.
@@ -36,33 +24,25 @@ pub struct Committer {
 }
 
 impl Committer {
-    pub fn new(
-        consensus: Consensus,
-        live_ids: Arc<LiveIds>,
-        commits: mpsc::Sender<Commit>,
-    ) -> Self {
-        Self { consensus, live_ids, commits, ids_height: Height::GENESIS, start: None }
+    pub fn new(consensus: Consensus, live_ids: Arc<LiveIds>) -> Self {
+        Self { consensus, live_ids, ids_height: Height::GENESIS, start: None }
     }
 
     /// Throws away every state, and goes on from `state`, whose root is committed.
-    pub fn restart_from(&mut self, state: State) {
-        let Consensus { network, executor, .. } = &self.consensus;
-        executor.change(|chain| chain.clear("loading recent blocks"));
-        self.start = None;
-        if state.height() > Height::GENESIS {
-            self.start = Some(state);
-            return;
+    pub async fn restart_from(&mut self, state: State) {
+        let Consensus { network, chain, .. } = &self.consensus;
+        chain.apply(Event::Reset).await;
+        self.start = Some(state);
+        if let Some(state) = self.start.take_if(|state| state.height() == Height::GENESIS) {
+            let compact = CompactBlock { header: network.genesis_header(), entries: Vec::new() };
+            let block = Block::new(compact, Vec::new()).expect("genesis names no batch");
+            chain.apply(Event::Start(ValidBlock::notarized(block.into()), None, state)).await;
         }
-        let compact = CompactBlock { header: network.genesis_header(), entries: Vec::new() };
-        let block = Block::new(compact, Vec::new()).expect("genesis names no batch");
-        let held = Held::vouched(Arc::new(block));
-        held.state.get_or_init(|| state);
-        executor.change(|chain| chain.commit(held, None));
     }
 
     /// The height after which blocks have to be executed.
     pub fn height(&self) -> Height {
-        let ordered = || self.consensus.executor.read(|chain| Some(chain.ordered()?.height));
+        let ordered = || Some(self.consensus.chain.snapshot().ordered()?.height);
         self.start.as_ref().map(State::height).or_else(ordered).unwrap_or_default()
     }
 
@@ -72,119 +52,106 @@ impl Committer {
     }
 
     /// The header that `target` finalizes.
-    pub async fn top(&self, target: Finalized) -> Result<Lineage, Missing> {
+    pub async fn top(&self, target: Finalized) -> Result<Ancestry, Missing> {
         let compact = self.consensus.lanes.compact(target.hash, Need::Proposal { leader: None });
-        let lineage = vec![(compact.await.ok_or(Missing)?.header, Some(target.finalization))];
-        self.consensus.fits_own_chain(&lineage).await.then_some(lineage).ok_or(Missing)
+        let ancestry = vec![(compact.await.ok_or(Missing)?.header, Some(target.finalization))];
+        self.consensus.fits_own_chain(&ancestry).await.then_some(ancestry).ok_or(Missing)
     }
 
-    /// Extends `lineage` down over every block that is needed: to execute it, to start from it, or
+    /// Extends `ancestry` down over every block that is needed: to execute it, to start from it, or
     /// because a transfer in it may not have expired.
-    pub async fn trace(&self, lineage: &mut Lineage) -> Result<(), Missing> {
+    pub async fn trace(&self, ancestry: &mut Ancestry) -> Result<(), Missing> {
         let lowest = if self.start.is_some() { self.height() } else { self.height().next() };
-        let live_from = lineage[0].0.time.minus(self.consensus.network.rules().lifetime_max());
+        let live_from = ancestry[0].0.time.minus(self.consensus.network.rules().lifetime_max());
         let is_enough = |header: &Header| {
             header.height <= lowest
                 && (header.height <= self.ids_height.next() || header.time < live_from)
         };
         loop {
-            if let Some(last) = lineage.iter().position(|(header, _)| is_enough(header)) {
-                lineage.truncate(last + 1);
+            if let Some(last) = ancestry.iter().position(|(header, _)| is_enough(header)) {
+                ancestry.truncate(last + 1);
                 return Ok(());
             }
-            let (child, _) = lineage.last().expect("it starts with a header");
+            let (child, _) = ancestry.last().expect("it starts with a header");
             let ancestors = self.consensus.ancestors(child).await?;
-            lineage.extend(ancestors);
+            ancestry.extend(ancestors);
         }
     }
 
-    /// Commits a traced lineage, as fast as execution follows. Stops early on a divergence.
-    pub async fn commit(&mut self, lineage: Lineage) -> Result<(), Missing> {
+    /// Commits a traced ancestry, as fast as execution follows. Stops early on a divergence.
+    pub async fn commit(&mut self, ancestry: Ancestry) -> Result<(), Missing> {
         let consensus = self.consensus.clone();
-        consensus.fits_own_chain(&lineage).await.then_some(()).ok_or(Missing)?;
-        let top = lineage[0].0.height;
+        consensus.fits_own_chain(&ancestry).await.then_some(()).ok_or(Missing)?;
+        let top = ancestry[0].0.height;
         let below = consensus.need_below(top);
-        let blocks = (0..lineage.len()).rev().map(|place| {
-            let need = if place == 0 { Need::Proposal { leader: None } } else { below };
-            (place, lineage[place].0.hash(), need)
+        let blocks = (0..ancestry.len()).rev().map(|index| {
+            let need = if index == 0 { Need::Proposal { leader: None } } else { below };
+            (index, ancestry[index].0.hash(), need)
         });
         let mut blocks = stream::iter(blocks.collect::<Vec<_>>())
-            .map(|(place, hash, need)| {
-                let held = consensus.obtain(hash, need);
-                async move { (place, held.await) }
+            .map(|(index, hash, need)| {
+                let valid = consensus.obtain(hash, need);
+                async move { (index, valid.await) }
             })
             .buffered(limits::CATCH_UP_BLOCKS_AHEAD);
-        while let Some((place, held)) = blocks.next().await {
-            let (held, finalization) = (held.ok_or(Missing)?, lineage[place].1.clone());
-            let height = held.block.height();
-            self.commit_one(held, finality(&lineage[..=place]), finalization).await;
+        while let Some((index, valid)) = blocks.next().await {
+            let (valid, finalization) = (valid.ok_or(Missing)?, ancestry[index].1.clone());
+            let (chain, height) = (&consensus.chain, valid.block.height());
+            self.commit_one(valid, finality(&ancestry[..=index]), finalization).await;
 
-            let activity = format!("catching up: block {height} of {top}");
-            if !consensus.executor.read(|chain| chain.is_current()) {
-                consensus.executor.change(|chain| chain.note(activity));
+            if !chain.snapshot().is_current() {
+                chain.apply(Event::Progress(format!("catching up: block {height} of {top}"))).await;
             }
             let lag_max = consensus.network.rules().k + limits::CATCH_UP_BLOCKS_AHEAD as u64;
-            let has_diverged = consensus.executor.find(|chain| match chain.condition {
-                Condition::Diverged(_) => Some(true),
-                _ => (chain.lag() <= lag_max).then_some(false),
-            });
-            if has_diverged.await {
+            chain.until(|chain| chain.lag() <= lag_max || chain.divergence().is_some()).await;
+            if chain.snapshot().divergence().is_some() {
                 break;
             }
         }
         Ok(())
     }
 
-    async fn commit_one(&mut self, held: Arc<Held>, finality: Finality, own: Option<Finalization>) {
-        let Consensus { host, store, lanes, executor, metrics, .. } = &self.consensus;
-        let header = held.header().clone();
-
-        // Certificates go out before this node's own disk has the block: a quorum's already do.
-        if header.height > self.ids_height {
-            let (live_ids, summary) = (self.live_ids.clone(), held.summary.clone());
-            host.compute(Priority::Vote, move || live_ids.commit(&summary, header.time)).await;
-            self.ids_height = header.height;
-            let commit = Commit { block: held.block.clone(), finality: finality.clone() };
-            let _ = self.commits.try_send(commit);
-            lanes.commit(&held.block);
-            self.record(&held.block);
+    /// The store and the live ids come first, so that whoever hears of the commit finds it in both.
+    async fn commit_one(
+        &mut self,
+        valid: ValidBlock,
+        finality: Finality,
+        own: Option<Finalization>,
+    ) {
+        let Consensus { host, store, chain, .. } = &self.consensus;
+        let Header { height, time, .. } = *valid.block.header();
+        store.commit(valid.block.header(), own).await;
+        if height > self.ids_height {
+            let (live_ids, summary) = (self.live_ids.clone(), valid.summary.clone());
+            host.compute(Priority::Vote, move || live_ids.commit(&summary, time)).await;
+            self.ids_height = height;
         }
-        held.save(store).await;
-        store.commit(&header, own).await;
-
-        if let Some(state) = self.start.take_if(|state| state.height() == header.height) {
-            held.state.get_or_init(|| state);
-        } else if header.height <= self.height() {
-            return;
-        }
-        for _ in 0..executor.change(|chain| chain.commit(held, Some(finality))) {
-            metrics.event("executed_block_rolled_back");
-        }
-    }
-
-    fn record(&self, block: &Block) {
-        let Consensus { host, executor, metrics, .. } = &self.consensus;
-        metrics.ordered_transfers.inc_by(block.header().transfers.into());
-        metrics.omitted_transfers.inc_by(block.compact().omissions());
-        if executor.read(|chain| chain.is_current()) {
-            metrics.stages.observe("block_time_to_commit", host.now().since(block.header().time));
+        if let Some(state) = self.start.take_if(|state| state.height() == height) {
+            chain.apply(Event::Start(valid, Some(finality), state)).await;
+        } else if height > self.height() {
+            chain.apply(Event::Finalized(valid, finality)).await;
         }
     }
 }
 
 impl Consensus {
-    /// Starts getting a committed block at once, so that several can be on their way.
-    fn obtain(&self, hash: Hash, need: Need) -> impl Future<Output = Option<Arc<Held>>> + use<> {
-        if let Some(held) = self.executor.read(|chain| chain.get(hash).cloned()) {
-            return Either::Left(std::future::ready(Some(held)));
+    /// Gets a committed block and saves it. It starts at once, so that several can be on their way.
+    fn obtain(&self, hash: Hash, need: Need) -> impl Future<Output = Option<ValidBlock>> + use<> {
+        let (store, known) =
+            (self.store.clone(), self.chain.snapshot().get(hash).map(|it| it.valid.clone()));
+        let save = async move |valid: ValidBlock| {
+            store.put(valid.block.clone()).await;
+            valid
+        };
+        if let Some(valid) = known {
+            return Either::Left(async move { Some(save(valid).await) });
         }
         let (consensus, (done, obtained)) = (self.clone(), oneshot::channel());
         self.host.spawn("obtain_block", async move {
             let Some(block) = consensus.lanes.block(hash, need).await else { return };
-            let held = consensus.host.compute(Priority::Vote, || Held::vouched(block)).await;
-            if done.send(held.clone()).is_ok() {
-                held.save(&consensus.store).await;
-            }
+            let valid =
+                consensus.host.compute(Priority::Vote, || ValidBlock::notarized(block)).await;
+            let _ = done.send(save(valid).await);
         });
         Either::Right(async { obtained.await.ok() })
     }

@@ -9,9 +9,10 @@ use std::{cmp, slice};
 
 use commonware_runtime::Storage;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use tollway_core::chain::ancestry::finality;
 use tollway_protocol::{Finality, Finalization, Header, Height, encode};
 
-use super::{Consensus, Finalized, lineage::finality};
+use super::{Consensus, Finalized};
 use crate::{
     Priority,
     disk::{names, stop},
@@ -153,7 +154,7 @@ impl Consensus {
     /// The committed headers here that say most about others from `bottom` to `top`. For the next
     /// block of a current node that is just its parent, and the disk is not read.
     async fn own_headers_near(&self, bottom: Height, top: Height) -> Vec<Header> {
-        let mut headers = Vec::from_iter(self.executor.read(|chain| chain.ordered().cloned()));
+        let mut headers = Vec::from_iter(self.chain.snapshot().ordered().cloned());
         let highest = self.store.history().map_or(Height::GENESIS, |kept| *kept.end());
         for height in [top, bottom.minus(1), highest].map(|height| cmp::min(height, highest)) {
             if headers.iter().all(|header| header.height != height) {
@@ -201,8 +202,6 @@ impl Consensus {
         });
         if is_news {
             self.finalized.set(own.as_ref().map(Finalized::from));
-            // A node that was waiting to reach the other chain's block may now be current as it is.
-            self.executor.change(|_| ());
             self.metrics.conflicting_chain.set(1);
             tracing::error!(
                 evidence = "data/conflict",

@@ -15,6 +15,7 @@ use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_utils::NonZeroDuration;
 use tokio::sync::oneshot;
+use tollway_core::voter::Objection;
 use tollway_protocol::VoteScheme;
 
 use super::{
@@ -119,7 +120,9 @@ impl Automaton for Consensus {
         let (consensus, view, parent) = (self.clone(), context.view().get(), context.parent.1);
         self.answer("propose", async move {
             (view > BLANK_VIEWS).then_some(())?;
-            Consensus::propose(&consensus, view, parent.into()).await.map(Digest::from)
+            consensus.chain.snapshot().is_current().then_some(())?;
+            consensus.voter.adopt(parent.into()).await;
+            consensus.proposer.propose(view, parent.into()).await.map(Digest::from)
         })
     }
 
@@ -128,12 +131,12 @@ impl Automaton for Consensus {
         let leader = self.peers.directory().peer(&context.leader);
         self.answer("verify", async move {
             (view > BLANK_VIEWS).then_some(())?;
-            match Consensus::verify(&consensus, view, leader, parent.into(), payload.into()).await {
+            match consensus.voter.verify(view, leader, parent.into(), payload.into()).await {
                 Ok(()) => Some(true),
                 Err(objection) => {
                     tracing::warn!(view, ?leader, %objection, "not voting for a proposal");
                     consensus.metrics.event("proposal_refused");
-                    objection.is_invalid().then_some(false)
+                    matches!(objection, Objection::Invalid(_)).then_some(false)
                 }
             }
         })
@@ -145,7 +148,8 @@ impl CertifiableAutomaton for Consensus {
     async fn certify(&mut self, _: Round, payload: Digest) -> oneshot::Receiver<bool> {
         let consensus = self.clone();
         self.answer("certify", async move {
-            Consensus::certify(&consensus, payload.into()).await;
+            let block = consensus.voter.certify(payload.into()).await;
+            consensus.freshness.vouch(block.height());
             Some(true)
         })
     }

@@ -15,8 +15,9 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use tollway_core::proposer::LATENESS_DIVISOR;
 
-use crate::limits::{HURRIED_SHARE, HURRIED_VIEWS_MAX, LATENESS_DIVISOR, LEADER_GRACE};
+use crate::limits::{HURRIED_SHARE, HURRIED_VIEWS_MAX, LEADER_GRACE};
 
 #[derive(Clone)]
 pub struct Haste {

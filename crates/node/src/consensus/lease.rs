@@ -17,13 +17,12 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use tollway_core::chain::Chain;
 use tollway_protocol::{ChainSpec, Height};
 
 use super::Consensus;
 use crate::{
-    Host,
-    chain::Chain,
-    limits,
+    Host, limits,
     p2p::{PeerId, Peers, Request, Response},
 };
 
@@ -75,9 +74,9 @@ impl Lease {
 impl Consensus {
     /// Rounds overlap, so that a validator that never answers delays no later one.
     pub async fn keep_lease(self) {
-        let Self { host, lease, executor, .. } = &self;
+        let Self { host, lease, chain, .. } = &self;
         loop {
-            executor.until(Chain::is_current).await;
+            chain.until(Chain::is_current).await;
             host.spawn("lease", lease.clone().renew(self.committed_answer()));
             host.sleep(lease.term / limits::LEASE_ROUNDS_A_TERM).await;
         }

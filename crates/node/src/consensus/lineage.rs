@@ -1,6 +1,7 @@
 //! Finding the ancestors of a committed block, and proving them by its finalization.
 
-use tollway_protocol::{ChainSpec, Finality, Finalization, Hash, Header, Height};
+use tollway_core::chain::ancestry::{Ancestry, Anchor, proven};
+use tollway_protocol::{Header, Height};
 
 use super::Consensus;
 use crate::{
@@ -13,15 +14,12 @@ use crate::{
 /// No peer could supply something that fits this node's chain, perhaps because all have pruned it.
 pub struct Missing;
 
-/// Consecutive committed headers, the highest first, each with its own finalization if it is known.
-pub type Lineage = Vec<(Header, Option<Finalization>)>;
-
 impl Consensus {
     /// How urgently the ancestors of the committed block at `top` are needed. A node that lacks
     /// only the last few is not catching up: its clients wait for them, and with the patience for
     /// history each liar that it asked could add most of a second to that wait.
     pub(super) fn need_below(&self, top: Height) -> Need {
-        let ordered = self.executor.read(|chain| Some(chain.ordered()?.height));
+        let ordered = self.chain.snapshot().ordered().map(|header| header.height);
         let lacking = ordered.map(|ordered| top.above(ordered) as usize);
         match lacking {
             Some(1..=limits::CATCH_UP_BLOCKS_AHEAD) => Need::Proposal { leader: None },
@@ -33,7 +31,7 @@ impl Consensus {
     ///
     /// A block commits with its descendant, so after a crash it may be on a quorum's disks with
     /// none of them knowing it as committed. It can then be found only by its hash.
-    pub async fn ancestors(&self, child: &Header) -> Result<Lineage, Missing> {
+    pub async fn ancestors(&self, child: &Header) -> Result<Ancestry, Missing> {
         let stored = self.store.header(child.height.minus(1)).await;
         if let Some(parent) = stored.filter(|(header, _)| header.hash() == child.parent) {
             return Ok(vec![parent]);
@@ -41,7 +39,8 @@ impl Consensus {
         if let Some(parent) = self.lanes.own_compact(child.parent).await {
             return Ok(vec![(parent.header, None)]);
         }
-        if let Some(committed) = self.fetch_headers(child.height.minus(1), Some(child.parent)).await
+        if let Some(committed) =
+            self.fetch_headers(child.height.minus(1), Anchor::Hash(child.parent)).await
         {
             return Ok(committed);
         }
@@ -51,16 +50,20 @@ impl Consensus {
     }
 
     /// Some committed headers at or below `top`, for when no child is known to prove them.
-    pub async fn finalized_headers(&self, top: Height) -> Option<Lineage> {
-        self.fetch_headers(top, None).await
+    pub async fn finalized_headers(&self, top: Height) -> Option<Ancestry> {
+        self.fetch_headers(
+            top,
+            Anchor::Finalized(top.minus(limits::FETCH_HEADERS_MAX.into())..=top),
+        )
+        .await
     }
 
-    async fn fetch_headers(&self, top: Height, hash: Option<Hash>) -> Option<Lineage> {
+    async fn fetch_headers(&self, top: Height, anchor: Anchor) -> Option<Ancestry> {
         let accept = async |response| {
             let Response::Headers(mut headers) = response else { return None };
             headers.truncate(limits::FETCH_HEADERS_MAX.into());
-            let network = self.network.clone();
-            self.host.compute(Priority::Intake, move || proven(&network, top, hash, headers)).await
+            let (spec, anchor) = (self.network.clone(), anchor.clone());
+            self.host.compute(Priority::Intake, move || proven(&spec, anchor, headers)).await
         };
         let request = || Request::Headers { top, count: limits::FETCH_HEADERS_MAX };
         let patience = self.need_below(top.next()).patience();
@@ -68,42 +71,10 @@ impl Consensus {
     }
 }
 
-/// What is proven of headers that a peer gave from `top` down, or `None` if any of it is false.
-///
-/// Without the `hash` that the highest must have, the proof starts at the first finalization.
-fn proven(
-    network: &ChainSpec,
-    top: Height,
-    hash: Option<Hash>,
-    mut headers: Lineage,
-) -> Option<Lineage> {
-    if hash.is_none() {
-        headers.drain(..headers.iter().position(|(_, finalization)| finalization.is_some())?);
-        // Any other finalized header would be true too, but would let a liar end the search.
-        let lowest = top.minus(limits::FETCH_HEADERS_MAX.into());
-        (lowest..=top).contains(&headers[0].0.height).then_some(())?;
-    }
-    let mut hash = hash.unwrap_or(headers.first()?.0.hash());
-    let is_sound = headers.iter().all(|(header, finalization)| {
-        let own = std::mem::replace(&mut hash, header.parent);
-        header.hash() == own
-            && finalization.as_ref().is_none_or(|f| network.finalized(f) == Ok(own))
-    });
-    is_sound.then_some(headers)
-}
-
-/// Proves the lowest block of a lineage whose highest has a finalization.
-pub fn finality(lineage: &[(Header, Option<Finalization>)]) -> Finality {
-    let finalized = |(place, (_, own)): (usize, &(_, Option<_>))| Some((place, own.clone()?));
-    let (place, finalization) =
-        lineage.iter().enumerate().rev().find_map(finalized).expect("the highest has one");
-    let mut headers = lineage[place..].iter().rev().map(|(header, _)| header.clone());
-    let header = headers.next().expect("the range holds `place`");
-    Finality { header, descendants: headers.collect(), finalization }
-}
-
 #[cfg(test)]
 mod tests {
+    use tollway_protocol::Finalization;
+
     use super::*;
     use crate::testbed::Testbed;
 
@@ -135,7 +106,8 @@ mod tests {
                 (900, None, vec![signed(3, 3), bare(2)], None),
             ];
             for (number, (top, hash, headers, expected)) in cases.into_iter().enumerate() {
-                let taken = proven(&testbed.network, Height(top), hash, headers);
+                let near_top = Anchor::Finalized(Height(top).minus(128)..=Height(top));
+                let taken = proven(&testbed.network, hash.map_or(near_top, Anchor::Hash), headers);
                 let heights = taken.map(|all| all.iter().map(|(it, _)| it.height.0).collect());
                 assert_eq!(heights, expected, "case {number}");
             }

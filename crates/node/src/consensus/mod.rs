@@ -24,34 +24,28 @@ mod freshness;
 mod haste;
 mod lease;
 mod lineage;
-mod propose;
+mod proposer;
 mod suspects;
 mod transport;
-mod verify;
+mod voter;
 
 use std::sync::Arc;
 
-use futures::future::join_all;
 use tollway_protocol::{ChainSpec, EngineFinalization, Finality, Finalization, Hash, Height};
 
 pub use self::{
-    commit::{Commit, Committer},
+    commit::Committer,
     fence::{Journal, Witness},
     freshness::Freshness,
     haste::Haste,
     lease::Lease,
     lineage::Missing,
+    proposer::Proposer,
     transport::overhear,
+    voter::Voter,
 };
 use crate::{
-    Host, Priority, Watch,
-    chain::{Chain, Held},
-    executor::Executor,
-    lanes::{Lanes, Need},
-    limits,
-    metrics::Metrics,
-    p2p::Peers,
-    store::Store,
+    Host, Watch, chain::ChainHandle, lanes::Lanes, metrics::Metrics, p2p::Peers, store::Store,
 };
 
 /// A finalization that has been checked.
@@ -76,7 +70,9 @@ pub struct Consensus {
     pub peers: Peers,
     pub store: Store,
     pub lanes: Lanes,
-    pub executor: Executor,
+    pub chain: ChainHandle,
+    pub voter: Voter,
+    pub proposer: Proposer,
     pub freshness: Freshness,
     pub lease: Lease,
     pub haste: Haste,
@@ -107,74 +103,7 @@ impl Consensus {
 
     /// The highest committed block that this node has, in memory or on disk.
     pub fn ordered_height(&self) -> Height {
-        let ordered = self.executor.read(|chain| Some(chain.ordered()?.height));
+        let ordered = self.chain.snapshot().ordered().map(|header| header.height);
         ordered.max(self.store.history().map(|kept| *kept.end())).unwrap_or_default()
-    }
-
-    /// Returns when this node may vote to finalize a notarized block.
-    async fn certify(&self, hash: Hash) {
-        let started = self.host.clock();
-        let held = self.adopt(hash).await;
-        // Its ancestors commit with it, and this node may not have voted on them.
-        let unsaved: Vec<_> = self.executor.read(|chain| {
-            let ordered = chain.ordered().map(|header| header.height);
-            let ancestors = chain.lineage(held.header().parent);
-            ancestors.take_while(|held| Some(held.block.height()) > ordered).cloned().collect()
-        });
-        join_all(unsaved.iter().chain([&held]).map(|held| held.save(&self.store))).await;
-        self.executor.until(Chain::is_current).await;
-        self.freshness.vouch(held.block.height());
-        self.metrics.stages.observe("save", self.host.since(started));
-    }
-
-    /// Holds a notarized block, and any ancestors that it needs, for as long as that takes.
-    ///
-    /// They need no judging: a notarization shows that f + 1 honest validators found them valid.
-    async fn adopt(&self, hash: Hash) -> Arc<Held> {
-        let held =
-            self.executor.find(|chain| chain.get(hash).filter(|_| chain.is_current()).cloned());
-        let fetch = async {
-            loop {
-                self.executor.until(Chain::is_current).await;
-                self.fetch_notarized(hash).await;
-                self.host.sleep(limits::FETCH_RETRY).await;
-            }
-        };
-        let held = commonware_macros::select! {
-            held = held => held,
-            never = fetch => never,
-        };
-        if !held.is_notarized() {
-            self.executor.change(|chain| chain.notarize(hash));
-        }
-        held
-    }
-
-    async fn fetch_notarized(&self, mut hash: Hash) -> Option<()> {
-        let need = Need::Proposal { leader: None };
-        let mut missing = Vec::new();
-        while self.executor.read(|chain| chain.get(hash).is_none()) {
-            let compact = self.lanes.compact(hash, need).await?;
-            // What is finalized is for the committer to fetch, and it may be a long way.
-            (compact.header.view > self.finalized_view()).then_some(())?;
-            hash = compact.header.parent;
-            missing.push(compact);
-        }
-        while let Some(compact) = missing.pop() {
-            let block = self.lanes.assemble(compact, need).await?;
-            self.hold(self.host.compute(Priority::Vote, || Held::vouched(block)).await)?;
-        }
-        Some(())
-    }
-
-    /// Holds a block in memory. It is neither executed nor saved until it is notarized.
-    fn hold(&self, held: Arc<Held>) -> Option<Arc<Held>> {
-        self.executor.change(|chain| {
-            let held = chain.hold(held)?;
-            if held.block.height().above(chain.ordered()?.height) > self.network.rules().k.max(1) {
-                self.metrics.event("more_than_k_unfinalized");
-            }
-            Some(held)
-        })
     }
 }

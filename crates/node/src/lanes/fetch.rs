@@ -78,7 +78,7 @@ impl Lanes {
 
     /// The outline, if this node has it anywhere.
     pub async fn own_compact(&self, hash: Hash) -> Option<CompactBlock> {
-        let held = self.executor.read(|chain| Some(chain.get(hash)?.block.compact().clone()));
+        let held = self.chain.snapshot().get(hash).map(|it| it.valid.block.compact().clone());
         match held.or_else(|| self.proposals.read(|proposals| proposals.get(hash).cloned())) {
             Some(compact) => Some(compact),
             None => self.store.compact(hash).await,

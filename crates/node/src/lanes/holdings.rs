@@ -169,7 +169,7 @@ impl Lanes {
         }
         let lanes = self.peers.directory().keys().len();
         let batches = self.pool.read(|pool| reported.advance(pool, lanes));
-        let executed = self.executor.read(|chain| Some(chain.executed()?.height()));
+        let executed = self.chain.snapshot().executed().map(|state| state.height());
         let (executed, budget) = (executed.unwrap_or_default(), self.executor.budget());
         let holdings = Holdings { view, executed, budget, batches };
         self.peers.send(To::One(leader), Channel::Holdings, encode(&holdings));

@@ -64,7 +64,7 @@ impl Lanes {
     async fn check_and_pool(&self, arrivals: Vec<(PeerId, Bytes)>) {
         let started = self.host.clock();
         // Only a committed state will do: on a fork, the same account can have another key.
-        let keys = self.executor.read(|chain| chain.executed().cloned());
+        let keys = self.chain.snapshot().executed().cloned();
         let lanes = self.clone();
         let checked = move || lanes.check(arrivals, keys.as_ref());
         let checked = self.host.compute(Priority::Intake, checked).await;
@@ -109,14 +109,15 @@ impl Lanes {
         // Unknown senders are passed over, and a liar could make any speed of them.
         let signatures = all.clone().filter(|t| t.transfer.from.0 < keys.accounts()).count();
         let started = self.host.clock();
-        if self.executor.are_signed(&self.network, keys, all) == Ok(true) {
+        if keys.are_signed(&self.network, all) == Ok(true) {
             self.executor.record_check(signatures, started);
         } else {
             batches.retain(|(lane, pooled)| {
-                let signed =
-                    self.executor.are_signed(&self.network, keys, pooled.batch.transfers());
-                if signed == Ok(false) {
-                    self.shun(*lane, "a forged transfer");
+                let signed = keys.are_signed(&self.network, pooled.batch.transfers());
+                match signed {
+                    Ok(true) => {}
+                    Ok(false) => self.shun(*lane, "a forged transfer"),
+                    Err(damage) => self.chain.report_damaged_key(damage),
                 }
                 signed == Ok(true)
             });

@@ -22,6 +22,7 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
+use tollway_core::chain::{Commit, Update};
 pub use tollway_core::lanes::{Candidates, Pooled};
 use tollway_protocol::{Block, ChainSpec, Hash, Height, SignedTransfer, Timestamp, encode};
 
@@ -34,6 +35,7 @@ pub use self::{
 };
 use crate::{
     Host, Watch,
+    chain::ChainHandle,
     executor::Executor,
     leaders::Leaders,
     limits,
@@ -74,6 +76,7 @@ pub struct Shared {
     leaders: Leaders,
     lane_limits: LaneLimits,
     store: Store,
+    chain: ChainHandle,
     executor: Executor,
     metrics: Metrics,
     /// The view that ordering is in.
@@ -114,6 +117,7 @@ impl Lanes {
             network,
             peers,
             store,
+            chain: executor.chain.clone(),
             executor,
             metrics,
             view: Watch::default(),
@@ -127,6 +131,7 @@ impl Lanes {
         for company in [Company::Ordinary, Company::Doubtful] {
             host.spawn("cut_batches", lanes.clone().cut_batches(company));
         }
+        host.spawn("follow_chain", lanes.clone().follow(lanes.chain.subscribe()));
         host.spawn("sweep", lanes.clone().sweep(refused));
         host.spawn("take_batches", lanes.clone().take_batches());
         host.spawn("check_batches", lanes.clone().check_batches());
@@ -173,12 +178,11 @@ impl Lanes {
     /// most the size that a quorum can execute, halved `halvings` times.
     pub async fn candidates(&self, view: u64, parent: Hash, halvings: u32) -> Candidates {
         let rules = self.network.rules();
-        let named: HashSet<Hash> = self.executor.read(|chain| {
-            let ordered = chain.ordered().map(|header| header.height);
-            let unordered =
-                chain.lineage(parent).filter(|held| Some(held.block.height()) > ordered);
-            unordered.flat_map(|held| held.block.batches()).map(|batch| batch.name()).collect()
-        });
+        // Committed ancestors count too, since the pool may not have heard of the last commit yet.
+        let chain = self.chain.snapshot();
+        let entries = chain.ancestry(parent).flat_map(|it| &it.valid.block.compact().entries);
+        let named: HashSet<Hash> =
+            entries.filter(|it| it.transfers() > 0).map(|it| it.batch).collect();
         let quorum = self.network.quorum();
         let is_held = |reports: &Reports, name| reports.holders(name) + 1 >= quorum;
         let others = self.peers.validators().filter(|&peer| peer != self.peers.me());
@@ -225,12 +229,15 @@ impl Lanes {
         self.pool.update(|pool| pool.spoil(batch));
     }
 
-    pub fn commit(&self, block: &Block) {
-        let waiting = self.pool.update(|pool| {
-            pool.commit(block);
-            pool.waiting()
-        });
-        self.metrics.backlog.set(waiting as i64);
+    async fn follow(self, mut updates: mpsc::Receiver<Update>) {
+        while let Some(update) = updates.recv().await {
+            let Some(Commit { block, .. }) = update.commit else { continue };
+            let waiting = self.pool.update(|pool| {
+                pool.commit(&block);
+                pool.waiting()
+            });
+            self.metrics.backlog.set(waiting as i64);
+        }
     }
 
     /// Each of the batches with these names, if it waits for a block.
@@ -261,7 +268,7 @@ impl Lanes {
     /// The time until the next block is due, by this node's clock.
     pub fn next_block_in(&self) -> Duration {
         let interval = self.network.rules().block_interval();
-        let latest = self.executor.read(|chain| chain.blocks().map(|b| b.header().time).max());
+        let latest = self.chain.snapshot().entries().map(|entry| entry.header().time).max();
         latest.unwrap_or_default().plus(interval).since(self.host.now()).min(interval)
     }
 }

@@ -28,12 +28,10 @@ struct Spoiled {
 impl Lanes {
     /// Sends the gateway its transfers that were refused. If it misses any, it takes them for lost.
     pub(super) async fn sweep(self, gateway: mpsc::Sender<Vec<SignedTransfer>>) {
-        let (tips, interval) = (self.executor.tip(), self.network.rules().block_interval());
+        let (tips, interval) = (self.chain.tip(), self.network.rules().block_interval());
         let mut swept = Height::GENESIS;
         loop {
-            let is_new = |tip: &Arc<Tip>| {
-                tip.ordered.height != swept && tip.reserve.height() > tip.ordered.height
-            };
+            let is_new = |tip: &Arc<Tip>| tip.ordered.height != swept && tip.reserve.is_exact();
             let tip = tips.find(|tip| tip.clone().filter(is_new)).await;
             swept = tip.ordered.height;
             let passed_over =

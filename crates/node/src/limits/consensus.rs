@@ -21,13 +21,6 @@ pub const SKIP_GRACE: Duration = Duration::from_millis(100);
 /// How often a validator repeats its vote to give up a view.
 pub const NULLIFY_RETRY: Duration = Duration::from_secs(1);
 
-/// A proposal late by less than the block interval over this is stamped as if on time.
-pub const LATENESS_DIVISOR: u32 = 5;
-
-/// A leader halves its block for each such span that the block is overdue, up to a point.
-pub const HALVING_AFTER: Duration = Duration::from_secs(3);
-pub const HALVINGS_MAX: u128 = 5;
-
 /// Views below the latest finalized one that the engine still tracks.
 pub const VIEWS_RETAINED: u64 = 8;
 
@@ -37,11 +30,8 @@ pub const JOURNAL_BUFFER_BYTES: NonZeroUsize = NonZeroUsize::new(16 << 10).unwra
 /// How much is read of the copy of the last vote. Any vote is far shorter.
 pub const LAST_VOTE_BYTES_MAX: usize = 1024;
 
-/// Uncommitted blocks without children that stay in memory, besides the newest.
-pub const DEAD_ENDS_MAX: usize = 3;
-
-/// Committed blocks waiting for the gateway, and as many lists of what was refused after one.
-pub const COMMITS_QUEUED: usize = 16;
+/// Updates of the commit stream that wait for one subscriber.
+pub const UPDATES_QUEUED: usize = 64;
 
 // The vote fence and fresh reads
 

@@ -43,9 +43,6 @@ pub const CHUNKS_A_PEER: usize = 3;
 /// Chunks fetched between two log lines.
 pub const CHUNKS_A_LOG: u32 = 32;
 
-/// Settled states waiting to be considered for a snapshot.
-pub const SETTLEMENTS_QUEUED: usize = 16;
-
 /// An idle chain doubles the interval between snapshots this many times.
 pub const SNAPSHOT_DOUBLINGS_MAX: u32 = 5;
 

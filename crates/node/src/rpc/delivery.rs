@@ -3,33 +3,44 @@
 use std::time::SystemTime;
 
 use commonware_macros::select;
+use tokio::sync::mpsc;
+use tollway_core::chain::Update;
 use tollway_ledger::Reserve;
-use tollway_protocol::{AccountId, Amount, Height, stream::Event};
+use tollway_protocol::{AccountId, Amount, SignedTransfer, stream::Event};
 
 use super::{Gateway, events::Notice};
-use crate::{Commit, Company, News, Priority, Tip, limits::READ_WAIT_MAX};
+use crate::{Commit, Company, Priority, Tip, limits::READ_WAIT_MAX};
 
 impl Gateway {
-    pub(super) async fn follow(self, News { mut commits, mut refused }: News) {
-        let mut delivered = Height::GENESIS;
+    pub(super) async fn follow(
+        self,
+        mut updates: mpsc::Receiver<Update>,
+        mut refused: mpsc::Receiver<Vec<SignedTransfer>>,
+    ) {
         // The last reserve that pending transfers were judged by.
         let mut reserve: Option<Reserve> = None;
         loop {
-            let judged = reserve.as_ref().map_or(Height::GENESIS, Reserve::height);
-            // A reserve that knows of an undelivered block would count its transfers twice.
-            let is_new =
-                |tip: &Tip| (judged.next()..=delivered.next()).contains(&tip.reserve.height());
             let gateway = self.clone();
             select! {
-                commit = commits.recv() => {
-                    let Some(commit) = commit else { return };
-                    delivered = commit.block.height();
-                    let (now, time) = (self.node.host.now(), commit.block.header().time);
-                    self.metrics.block_age_ms.set(now.0 as i64 - time.0 as i64);
-                    let reserve = reserve.clone().filter(|reserve| reserve.height() == delivered);
+                update = updates.recv() => {
+                    let Some(Update { commit, tip, .. }) = update else { return };
+                    let now = self.node.host.now();
                     let committed_at = self.node.host.clock();
-                    let deliver = move || gateway.deliver(commit, reserve.as_ref(), committed_at);
-                    self.node.host.compute(Priority::Vote, deliver).await;
+                    let tip = tip.filter(|tip| tip.reserve.is_exact() && reserve.as_ref().is_none_or(|old| old.height() < tip.reserve.height()));
+                    let old = match &tip {
+                        Some(tip) => reserve.replace(tip.reserve.clone()),
+                        None => reserve.clone(),
+                    };
+                    let follow = move || {
+                        if let Some(commit) = commit {
+                            let (height, time) = (commit.block.height(), commit.block.header().time);
+                            gateway.metrics.block_age_ms.set(now.0 as i64 - time.0 as i64);
+                            let judge = old.as_ref().filter(|old| old.height() == height);
+                            gateway.deliver(commit, judge, committed_at);
+                        }
+                        tip.inspect(|tip| gateway.revive(tip));
+                    };
+                    self.node.host.compute(Priority::Vote, follow).await;
                 },
                 transfers = refused.recv() => {
                     let Some(transfers) = transfers else { return };
@@ -37,15 +48,6 @@ impl Gateway {
                         gateway.pending.lock().park_refused(&transfers, &gateway.node.live_ids);
                     };
                     self.node.host.compute(Priority::Vote, park).await;
-                },
-                tip = self.node.tip.find(|tip| tip.clone().filter(|tip| is_new(tip))) => {
-                    let old = reserve.replace(tip.reserve.clone());
-                    let revive = move || {
-                        gateway.revive(&tip);
-                        // It may be the last hold on a state, which is slow to free.
-                        drop(old);
-                    };
-                    self.node.host.compute(Priority::Vote, revive).await;
                 },
             }
         }

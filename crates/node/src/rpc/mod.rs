@@ -68,7 +68,8 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn start(node: Node) -> Self {
-        let (host, news, node) = (node.host.clone(), node.news(), Arc::new(node));
+        let (updates, refused) = (node.updates(), node.refused());
+        let (host, node) = (node.host.clone(), Arc::new(node));
         let (history, limiter) = (Arc::new(History::new(&node)), ReadLimiter::new(host.clone()));
         let rejections = Rejections::new(&host, node.network.rules());
         let lookup = Lookup::new(node.clone(), history.clone(), limiter.clone());
@@ -88,7 +89,7 @@ impl Gateway {
             limiter,
             rejections,
         };
-        host.spawn("delivery", gateway.clone().follow(news));
+        host.spawn("delivery", gateway.clone().follow(updates, refused));
         gateway
     }
 

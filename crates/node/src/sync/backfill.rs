@@ -6,11 +6,11 @@
 use std::{ops::RangeInclusive, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
+use tollway_core::chain::Chain;
 use tollway_protocol::{Height, limits::TRANSFER_BYTES_MAX};
 
 use super::Retention;
 use crate::{
-    chain::Chain,
     consensus::Consensus,
     lanes::Need,
     limits,
@@ -31,10 +31,10 @@ impl Backfill {
 
     /// It never gives a gap up, since a node that has the blocks may come back at any time.
     pub async fn run(self) {
-        let Consensus { host, executor, .. } = &self.consensus;
+        let Consensus { host, chain, .. } = &self.consensus;
         let mut was_whole = true;
         loop {
-            executor.until(Chain::is_current).await;
+            chain.until(Chain::is_current).await;
             let gaps = self.retention.gaps();
             match (std::mem::replace(&mut was_whole, gaps.is_empty()), gaps.first()) {
                 (true, Some(lowest)) => tracing::warn!(

@@ -5,13 +5,13 @@
 
 use bytes::Bytes;
 use commonware_macros::select;
+use tollway_core::chain::Event;
 use tollway_ledger::{GenesisKeys, State};
 use tollway_protocol::{Amount, Finality, Height};
 
 use super::{FetchProgress, Snapshots};
 use crate::{
     Priority, Setup, Watch,
-    chain::{Chain, Condition},
     consensus::{Committer, Consensus, Finalized, Missing},
     limits,
 };
@@ -60,7 +60,7 @@ impl CatchUp {
 
     pub async fn run(mut self, is_informed: Watch<bool>) {
         let consensus = self.consensus.clone();
-        let Consensus { host, executor, finalized, .. } = &consensus;
+        let Consensus { host, chain, finalized, .. } = &consensus;
         self.restart_locally().await;
         // Replaying to an old top is wasted if the real one turns out to be far beyond it.
         host.timeout(limits::INFORMED_WAIT, is_informed.until(|&informed| informed)).await;
@@ -68,7 +68,7 @@ impl CatchUp {
         loop {
             let view = self.view;
             let target = select! {
-                evidence = executor.find(evidence) => {
+                evidence = chain.find(|chain| chain.divergence().cloned()) => {
                     self.repair(evidence).await;
                     continue;
                 },
@@ -112,15 +112,15 @@ impl CatchUp {
 
     /// Goes back to the last saved state. If that leads to the same divergence, it takes a peer's.
     async fn repair(&mut self, evidence: String) {
-        let Consensus { host, executor, metrics, .. } = self.consensus.clone();
-        let settled = executor.read(|chain| chain.settled().map(|(held, _)| held.block.height()));
-        let settled = settled.unwrap_or_default();
+        let Consensus { host, chain, metrics, .. } = self.consensus.clone();
+        let settled = chain.snapshot().settled_height().unwrap_or_default();
         tracing::error!(after = %settled, "diverged: not voting or answering until repaired");
         metrics.event("divergence");
         let name = format!("after-block-{settled}-at-{}", host.now());
         host.leave_note("evidence", name, evidence).await;
 
-        executor.change(|chain| chain.clear("repairing a divergence"));
+        chain.apply(Event::Reset).await;
+        self.note("repairing a divergence".into());
         let is_again = self.diverged_at.replace(settled) == Some(settled);
         if is_again {
             host.sleep(limits::CATCH_UP_RETRY).await;
@@ -133,10 +133,10 @@ impl CatchUp {
     async fn restart_locally(&mut self) {
         self.note("loading the last snapshot".into());
         match self.snapshots.load().await {
-            Some((state, carrier)) => self.restart_from(state, Some(&carrier)),
+            Some((state, carrier)) => self.restart_from(state, Some(&carrier)).await,
             None => {
                 let state = self.genesis().await;
-                self.restart_from(state, None);
+                self.restart_from(state, None).await;
             }
         }
     }
@@ -160,7 +160,7 @@ impl CatchUp {
             return false;
         }
         self.consensus.metrics.event("snapshot_fetched");
-        self.restart_from(state.clone(), Some(&carrier));
+        self.restart_from(state.clone(), Some(&carrier)).await;
         self.has_just_fetched = true;
         let snapshots = self.snapshots.clone();
         self.consensus.host.spawn("save_snapshot", async move {
@@ -169,13 +169,13 @@ impl CatchUp {
         true
     }
 
-    fn restart_from(&mut self, state: State, carrier: Option<&Finality>) {
+    async fn restart_from(&mut self, state: State, carrier: Option<&Finality>) {
         tracing::info!(height = %state.height(), "starting from a settled state");
         let network = &self.consensus.network;
         if let Some(Ok(known)) = carrier.map(|c| network.decode_finalization(&c.finalization)) {
             self.consensus.learn(&known);
         }
-        self.committer.restart_from(state);
+        self.committer.restart_from(state).await;
         self.view = 0;
     }
 
@@ -199,38 +199,25 @@ impl CatchUp {
     }
 
     fn note(&self, activity: String) {
-        self.consensus.executor.change(|chain| chain.note(activity));
-    }
-}
-
-fn evidence(chain: &Chain) -> Option<String> {
-    match &chain.condition {
-        Condition::Diverged(evidence) => Some(evidence.clone()),
-        _ => None,
+        drop(self.consensus.chain.apply(Event::Progress(activity)));
     }
 }
 
 /// A recovering node is current once it knows where the chain is, has committed up to there, and
 /// has checked every root that those blocks carry.
 async fn become_current(consensus: Consensus, is_informed: Watch<bool>) {
-    let Consensus { executor, network, .. } = &consensus;
-    executor.change(|chain| chain.note("asking peers where the chain is".into()));
+    let Consensus { chain, finalized, .. } = &consensus;
+    chain.apply(Event::Progress("asking peers where the chain is".into())).await;
     is_informed.until(|&informed| informed).await;
-    let is_ready = |chain: &Chain| {
-        let (Some(ordered), Some((settled, _))) = (chain.ordered(), chain.settled()) else {
-            return false;
-        };
-        matches!(chain.condition, Condition::Recovering(_))
-            && ordered.view >= consensus.finalized_view()
-            && settled.block.height() == network.rules().carried_height(ordered.height)
-    };
     loop {
-        executor.until(is_ready).await;
-        executor.change(|chain| {
-            if is_ready(chain) {
-                chain.condition = Condition::Current;
-                tracing::info!(height = chain.ordered().map(|top| top.height.0), "caught up");
-            }
-        });
+        let view = consensus.finalized_view();
+        select! {
+            // It can also fall: a node that halts keeps to its own chain's.
+            _ = finalized.until(|latest| latest.as_ref().map_or(0, |it| it.view) != view) => {},
+            _ = chain.until(|chain| chain.has_reached(view)) => {
+                chain.apply(Event::CaughtUp(view)).await;
+                tracing::info!(view, "caught up");
+            },
+        }
     }
 }

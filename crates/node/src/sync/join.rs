@@ -2,11 +2,11 @@
 //! and past any view in which it may have signed something that it no longer remembers.
 
 use commonware_macros::select;
+use tollway_core::chain::Chain;
 use tollway_protocol::VoteScheme;
 
 use crate::{
     Runtime, Watch,
-    chain::Chain,
     consensus::{Consensus, Finalized, Journal, fence, overhear},
     p2p::Channel,
 };
@@ -22,7 +22,7 @@ pub async fn join(
     is_informed: Watch<bool>,
     has_joined: Watch<bool>,
 ) {
-    let Consensus { host, network, peers, witness, executor, store, .. } = &consensus;
+    let Consensus { host, network, peers, witness, chain, store, .. } = &consensus;
     let mut certificates = peers.take_inbox(Channel::Certificates);
     let ready = async {
         let Some(signer) = signer else {
@@ -53,7 +53,7 @@ pub async fn join(
             let ordered = chain.ordered().filter(|header| header.view >= view)?;
             chain.is_current().then_some(ordered.height)
         };
-        let ordered = executor.find(reached).await;
+        let ordered = chain.find(reached).await;
 
         let pledged = journal.pledged();
         let mut vouched = ordered;

@@ -112,7 +112,7 @@ impl Server {
         block: Hash,
         wanted: Vec<(u32, Hash)>,
     ) -> Option<Vec<Bytes>> {
-        let Consensus { peers, lanes, executor, store, .. } = &self.consensus;
+        let Consensus { peers, lanes, chain, store, .. } = &self.consensus;
         let numbers: Vec<u32> = wanted.iter().map(|&(number, _)| number).collect();
         numbers.is_sorted_by(|earlier, later| earlier < later).then_some(())?;
         let fits = |batches: &[Bytes]| {
@@ -120,7 +120,7 @@ impl Server {
         };
 
         let mut found = lanes.pooled(wanted.iter().map(|&(_, name)| name));
-        if let Some(block) = executor.read(|chain| Some(chain.get(block)?.block.clone())) {
+        if let Some(block) = chain.snapshot().get(block).map(|entry| entry.valid.block.clone()) {
             let batch = |&number: &u32| Some(block.batches().get(number as usize)?.bytes().clone());
             found = numbers.iter().map(batch).collect();
         }

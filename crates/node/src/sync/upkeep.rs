@@ -2,10 +2,11 @@
 
 use futures::FutureExt;
 use tokio::sync::{mpsc, oneshot};
+use tollway_core::chain::{Settled, Update};
 use tollway_protocol::StateSummary;
 
 use super::{Retention, Snapshots};
-use crate::{Setup, consensus::Consensus, executor::Settled, limits};
+use crate::{Setup, consensus::Consensus, limits};
 
 #[derive(Clone)]
 pub struct Upkeep {
@@ -31,10 +32,11 @@ impl Upkeep {
         Self { consensus, snapshots, retention, snapshot_interval }
     }
 
-    pub async fn snapshot_and_prune(self, mut settlements: mpsc::Receiver<Settled>) {
+    pub async fn snapshot_and_prune(self, mut updates: mpsc::Receiver<Update>) {
         let mut transfers = 0;
         let mut saving: Option<oneshot::Receiver<()>> = None;
-        while let Some(settled) = settlements.recv().await {
+        while let Some(update) = updates.recv().await {
+            let Some(settled) = update.settled else { continue };
             transfers += u64::from(settled.transfers);
             let height = settled.state.height().0;
             if height % self.snapshot_interval != 0 {
@@ -60,14 +62,14 @@ impl Upkeep {
 
     async fn snapshot(&self, Settled { state, carrier, .. }: Settled) {
         if let Err(damage) = self.snapshots.save(state, carrier).await {
-            self.consensus.executor.change(|chain| chain.diverge(damage.to_string()));
+            self.consensus.chain.report_damage(damage);
         }
     }
 
     /// Keeps what the operator asked for, and whatever a start from any kept snapshot would need.
     async fn prune(&self) -> Option<()> {
         let store = &self.consensus.store;
-        let top = self.consensus.executor.read(|chain| Some(chain.ordered()?.time))?;
+        let top = self.consensus.chain.snapshot().ordered()?.time;
         let retained = store.height_at(self.retention.horizon(top)?)?;
         let below = retained.min(*self.snapshots.heights().first()?).minus(1);
         store.prune(below).await;

@@ -1,0 +1,389 @@
+//! The block tree: recent blocks, committed or not, and the state after each.
+//!
+//! The tree changes only by [`Chain::apply`], which returns the next [`Update`] of the commit stream.
+//! Everything else in a node follows that stream, or reads a clone of the tree.
+//!
+//! A block is here only if this node or a quorum judged it valid. Its summary and the state after it
+//! never change, so following a fork undoes nothing, and a rollback only forgets.
+
+pub mod ancestry;
+#[cfg(test)]
+pub(crate) mod tests;
+mod update;
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use tollway_ledger::{Breach, LiveIds, Reserve, State, Summary};
+use tollway_protocol::{Block, Finality, Hash, Header, Height, Rules, Transfer};
+
+pub use self::update::{Commit, Settled, Tip, Update};
+
+/// Uncommitted blocks without children that stay in memory, besides the newest.
+const DEAD_ENDS_MAX: usize = 3;
+
+/// A block that this node or a quorum has judged valid.
+#[derive(Clone)]
+pub struct ValidBlock {
+    pub block: Arc<Block>,
+    pub summary: Arc<Summary>,
+}
+
+/// Whether a node may vote and answer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SyncStatus {
+    /// With what it is doing, for its operator.
+    Recovering(String),
+    Current,
+    /// With the evidence.
+    Diverged(String),
+}
+
+pub enum Event {
+    /// A block that may yet be committed. With k = 0 its proposer has the state after it already.
+    Insert(ValidBlock, Option<State>),
+    /// A quorum has voted for this block, and so for its ancestors.
+    Notarized(Hash),
+    /// The child of the last committed block is final.
+    Finalized(ValidBlock, Finality),
+    Executed(Job, Result<State, Breach>),
+    /// This node's own state is wrong. The text is the evidence.
+    Diverged(String),
+    /// Forgets every block and state.
+    Reset,
+    /// Gives an empty tree its first block, and the settled state after it. Genesis has no proof.
+    Start(ValidBlock, Option<Finality>, State),
+    /// What a recovering node is doing.
+    Progress(String),
+    /// No later view is known to be finalized. The node is current if it [`Chain::has_reached`] it.
+    CaughtUp(u64),
+}
+
+/// A block to execute, and the state to execute it on.
+#[derive(Clone)]
+pub struct Job {
+    pub block: Arc<Block>,
+    pub before: State,
+    /// A result from before a reset says nothing about the states that came after it.
+    resets: u64,
+}
+
+#[derive(Clone)]
+pub struct Entry {
+    pub valid: ValidBlock,
+    /// The state after the block, once it is executed.
+    pub state: Option<State>,
+    pub is_notarized: bool,
+    finality: Option<Arc<Finality>>,
+}
+
+/// Cloning it copies a few pointers for each block.
+#[derive(Clone)]
+pub struct Chain {
+    rules: Rules,
+    live_ids: Arc<LiveIds>,
+    status: SyncStatus,
+    /// Consecutive. The first is settled: it has its state, and that state's root is committed.
+    committed: VecDeque<Entry>,
+    /// Descendants of the last committed block.
+    tentative: BTreeMap<(Height, Hash), Entry>,
+    /// The highest commit in the stream. Blocks replayed after a reset are not published again.
+    published: Height,
+    resets: u64,
+    rollbacks: u64,
+}
+
+/// Changing the tree.
+impl Chain {
+    /// `live_ids` must have each block before it is [`Event::Finalized`].
+    pub fn new(rules: Rules, live_ids: Arc<LiveIds>) -> Self {
+        Self {
+            rules,
+            live_ids,
+            status: SyncStatus::Recovering("starting".into()),
+            committed: VecDeque::new(),
+            tentative: BTreeMap::new(),
+            published: Height::GENESIS,
+            resets: 0,
+            rollbacks: 0,
+        }
+    }
+
+    /// Returns what the event changed for followers of the stream, if anything. Every root that can
+    /// be compared with a committed one has been by then.
+    pub fn apply(&mut self, event: Event) -> Option<Update> {
+        let before = self.tip_heights();
+        let is_recovering = matches!(self.status, SyncStatus::Recovering(_));
+        let mut commit = None;
+        match event {
+            Event::Insert(valid, state) => self.insert(valid, state),
+            Event::Notarized(hash) => self.notarize(hash),
+            Event::Finalized(valid, finality) => commit = self.commit(valid, finality),
+            Event::Executed(job, result) if job.resets == self.resets => self.record(job, result),
+            Event::Diverged(evidence) => self.diverge(evidence),
+            Event::Reset => {
+                self.status = SyncStatus::Recovering("loading recent blocks".into());
+                (self.committed, self.tentative) = Default::default();
+                self.resets += 1;
+            }
+            Event::Start(valid, finality, state) => {
+                assert!(self.committed.is_empty(), "a chain starts once for each reset");
+                assert_eq!(state.height(), valid.block.height(), "it starts from its own state");
+                let finality = finality.map(Arc::new);
+                let entry = Entry { valid, state: Some(state), is_notarized: true, finality };
+                self.committed.push_back(entry);
+            }
+            Event::Progress(text) if is_recovering => self.status = SyncStatus::Recovering(text),
+            Event::CaughtUp(view) if self.has_reached(view) => self.status = SyncStatus::Current,
+            Event::Executed(..) | Event::Progress(_) | Event::CaughtUp(_) => {}
+        }
+        let settled = self.settle();
+        let has_changed = commit.is_some() || settled.is_some() || self.tip_heights() != before;
+        has_changed.then(|| Update { commit, settled, tip: self.tip().map(Arc::new) })
+    }
+
+    fn insert(&mut self, valid: ValidBlock, state: Option<State>) {
+        let (height, hash) = (valid.block.height(), valid.block.hash());
+        if self.get(hash).is_some() || !self.can_extend(valid.block.header().parent) {
+            return;
+        }
+        let entry = Entry { valid, state, is_notarized: false, finality: None };
+        self.tentative.insert((height, hash), entry);
+
+        // While nothing commits, every view can leave a block that nothing builds on. The oldest go.
+        // One that turns out to be notarized after all is fetched again.
+        let parents: Vec<Hash> = self.tentative.values().map(|it| it.header().parent).collect();
+        let ends =
+            self.tentative.iter().filter(|((_, it), _)| *it != hash && !parents.contains(it));
+        let mut ends: Vec<_> = ends.map(|(&key, entry)| (entry.header().view, key)).collect();
+        ends.sort_unstable();
+        for (_, key) in ends.iter().rev().skip(DEAD_ENDS_MAX) {
+            self.tentative.remove(key);
+        }
+    }
+
+    fn notarize(&mut self, mut hash: Hash) {
+        while let Some(entry) = self.get_mut(hash) {
+            entry.is_notarized = true;
+            hash = entry.header().parent;
+        }
+    }
+
+    fn commit(&mut self, valid: ValidBlock, finality: Finality) -> Option<Commit> {
+        let block = valid.block.clone();
+        let last = self.committed.back().expect("a chain starts from a state");
+        assert_eq!(last.valid.block.hash(), block.header().parent, "two chains");
+        assert_eq!(finality.header, *block.header(), "the proof is of another block");
+        let state = self.tentative.remove(&(block.height(), block.hash())).and_then(|it| it.state);
+        let proof = Some(Arc::new(finality.clone()));
+        self.committed.push_back(Entry { valid, state, is_notarized: true, finality: proof });
+
+        let mut descendants = vec![block.hash()];
+        self.tentative.retain(|&(_, hash), entry| {
+            let descends = descendants.contains(&entry.header().parent);
+            descendants.extend(descends.then_some(hash));
+            self.rollbacks += u64::from(!descends && entry.state.is_some());
+            descends
+        });
+        let is_new = block.height() > self.published;
+        self.published = self.published.max(block.height());
+        is_new.then_some(Commit { block, finality })
+    }
+
+    fn record(&mut self, Job { block, .. }: Job, result: Result<State, Breach>) {
+        // A block that is no longer here lost to a rival, or was a dead end.
+        let Some(entry) = self.get_mut(block.hash()) else { return };
+        match result {
+            Ok(state) => entry.state = Some(state),
+            Err(breach) => self.diverge(format!("{breach}, in {:#?}", block.header())),
+        }
+    }
+
+    /// Keeps the first evidence, since what follows from it proves nothing more.
+    fn diverge(&mut self, evidence: String) {
+        if self.divergence().is_none() {
+            self.status = SyncStatus::Diverged(evidence);
+        }
+    }
+
+    /// Settles the next block if it is executed and its root is committed, or finds a divergence.
+    /// An event adds one state or one commit, so it never settles two.
+    fn settle(&mut self) -> Option<Settled> {
+        let next = self.committed.get(1)?;
+        let (state, transfers) = (next.state.clone()?, next.header().transfers);
+        let carrier = self.committed.get(1 + self.rules.k as usize)?.finality.as_deref()?.clone();
+        let (committed, ours) = (&carrier.header, state.summary());
+        if *ours != committed.carried {
+            self.diverge(format!("committed: {committed:#?}\ncomputed here: {ours:#?}"));
+            return None;
+        }
+        self.committed.pop_front();
+        Some(Settled { state, carrier, transfers })
+    }
+
+    fn get_mut(&mut self, hash: Hash) -> Option<&mut Entry> {
+        let mut entries = self.committed.iter_mut().chain(self.tentative.values_mut());
+        entries.rfind(|entry| entry.valid.block.hash() == hash)
+    }
+}
+
+/// Reading the tree.
+impl Chain {
+    pub fn rules(&self) -> &Rules {
+        &self.rules
+    }
+
+    pub fn status(&self) -> &SyncStatus {
+        &self.status
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.status == SyncStatus::Current
+    }
+
+    /// The evidence, if the node has diverged.
+    pub fn divergence(&self) -> Option<&String> {
+        if let SyncStatus::Diverged(evidence) = &self.status { Some(evidence) } else { None }
+    }
+
+    /// Whether a recovering node has committed up to `view`, and checked every root carried so far.
+    pub fn has_reached(&self, view: u64) -> bool {
+        let (Some(ordered), Some(settled)) = (self.ordered(), self.settled_height()) else {
+            return false;
+        };
+        matches!(self.status, SyncStatus::Recovering(_))
+            && ordered.view >= view
+            && settled == self.rules.carried_height(ordered.height)
+    }
+
+    pub fn get(&self, hash: Hash) -> Option<&Entry> {
+        self.entries().rfind(|entry| entry.valid.block.hash() == hash)
+    }
+
+    /// Every block here, parents before children.
+    pub fn entries(&self) -> impl DoubleEndedIterator<Item = &Entry> {
+        self.committed.iter().chain(self.tentative.values())
+    }
+
+    /// A block and then its ancestors, as far as they are here.
+    pub fn ancestry(&self, hash: Hash) -> impl Iterator<Item = &Entry> {
+        std::iter::successors(self.get(hash), |entry| self.get(entry.header().parent))
+    }
+
+    /// Whether `parent` is the last committed block or one of its descendants.
+    pub fn can_extend(&self, parent: Hash) -> bool {
+        let heights = self.get(parent).zip(self.ordered());
+        heights.is_some_and(|(parent, ordered)| parent.header().height >= ordered.height)
+    }
+
+    /// The highest committed block.
+    pub fn ordered(&self) -> Option<&Header> {
+        self.committed.back().map(Entry::header)
+    }
+
+    /// The state after the highest committed block that is executed.
+    pub fn executed(&self) -> Option<&State> {
+        self.committed.iter().rev().find_map(|entry| entry.state.as_ref())
+    }
+
+    pub fn settled_height(&self) -> Option<Height> {
+        Some(self.committed.front()?.header().height)
+    }
+
+    /// How many committed blocks await execution.
+    pub fn lag(&self) -> u64 {
+        self.committed.iter().filter(|entry| entry.state.is_none()).count() as u64
+    }
+
+    /// How many executed blocks have lost to a rival, ever.
+    pub fn rollbacks(&self) -> u64 {
+        self.rollbacks
+    }
+
+    /// The blocks that await execution. A leader can show a valid block to too few to be ordered,
+    /// and pay nothing for it. So one that is not notarized counts only where a vote needs its root.
+    pub fn unexecuted(&self) -> impl Iterator<Item = &Entry> {
+        let is_wanted = |entry: &Entry| entry.is_notarized || self.rules.k == 0;
+        self.entries().filter(move |entry| entry.state.is_none() && is_wanted(entry))
+    }
+
+    /// The lowest block that can be executed. Of rivals, the later proposal is the likelier to commit.
+    pub fn next_to_execute(&self) -> Option<Job> {
+        let with_state = |entry: &Entry| {
+            let before = self.get(entry.header().parent)?.state.clone()?;
+            Some(Job { block: entry.valid.block.clone(), before, resets: self.resets })
+        };
+        let ready = self.unexecuted().filter_map(with_state);
+        let job = ready.min_by_key(|job| (job.block.height(), Reverse(job.block.header().view)));
+        job.filter(|_| self.divergence().is_none())
+    }
+
+    /// The state at `height` among a block and its ancestors.
+    pub fn state_at(&self, block: Hash, height: Height) -> Option<&State> {
+        self.ancestry(block).find(|entry| entry.header().height == height)?.state.as_ref()
+    }
+
+    /// The reserve that judges a child of `parent`, once its base is executed.
+    pub fn reserve(&self, parent: Hash) -> Option<Reserve> {
+        let height = self.get(parent)?.header().height.next();
+        let base = self.state_at(parent, self.rules.base_height(height))?.clone();
+        let ancestors = self.summaries_above(&base, parent)?;
+        Some(Reserve::new(self.rules, height, base, ancestors, self.live_ids.clone()))
+    }
+
+    /// The base accounts for the debits of every earlier block, and the live ids for the ids of
+    /// every committed one. The rest have to be looked at.
+    fn summaries_above(&self, base: &State, parent: Hash) -> Option<Vec<Arc<Summary>>> {
+        let covered = base.height().min(self.ordered()?.height);
+        let ancestors = self.ancestry(parent).take_while(|entry| entry.header().height > covered);
+        Some(ancestors.map(|entry| entry.valid.summary.clone()).collect())
+    }
+
+    /// `None` unless the node is current.
+    pub fn tip(&self) -> Option<Tip> {
+        self.is_current().then_some(())?;
+        let recent: Vec<State> = self.committed.iter().map_while(|it| it.state.clone()).collect();
+        let (last, executed) = (&self.committed.back()?.valid.block, recent.last()?.clone());
+        let cautious = || {
+            let (next, live_ids) = (last.height().next(), self.live_ids.clone());
+            let ancestors = self.summaries_above(&executed, last.hash())?;
+            Some(Reserve::cautious(self.rules, next, executed.clone(), ancestors, live_ids))
+        };
+        let carrier = self.committed.get(self.rules.k as usize).and_then(|it| it.finality.clone());
+        Some(Tip {
+            ordered: last.header().clone(),
+            reserve: self.reserve(last.hash()).or_else(cautious)?,
+            settled: carrier.map(|carrier| (recent[0].clone(), Finality::clone(&carrier))),
+            executed,
+            recent,
+        })
+    }
+
+    /// Two tips are the same if these are.
+    fn tip_heights(&self) -> Option<(Height, Height)> {
+        self.is_current().then_some((self.ordered()?.height, self.executed()?.height()))
+    }
+}
+
+impl Entry {
+    pub fn header(&self) -> &Header {
+        self.valid.block.header()
+    }
+}
+
+impl ValidBlock {
+    /// Takes a block that a quorum has voted for, without judging it again.
+    pub fn notarized(block: Arc<Block>) -> Self {
+        Self { summary: Summary::of(block.height(), &unsigned(&block)).into(), block }
+    }
+}
+
+/// A block's transfers without their signatures.
+pub fn unsigned(block: &Block) -> Vec<&Transfer> {
+    let mut transfers = Vec::with_capacity(block.header().transfers as usize);
+    transfers.extend(block.transfers().map(|signed| &signed.transfer));
+    transfers
+}

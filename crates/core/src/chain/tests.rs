@@ -1,0 +1,220 @@
+use tollway_protocol::{
+    AccountId, Amount, Batch, ChainSpec, CompactBlock, Finalization, Genesis, Payee,
+    SignedTransfer, StateSummary, Timestamp, TransferId, ValidatorSecret, limits::PROTOCOL_VERSION,
+    test_seed::TestSeed,
+};
+
+use super::*;
+use crate::proposer::Turn;
+
+const SEED: TestSeed = TestSeed([7; 32]);
+pub const BALANCE: u64 = 100;
+
+/// A current node at genesis, with three accounts, and every update that it has published.
+pub struct Node {
+    pub spec: ChainSpec,
+    pub chain: Chain,
+    updates: Vec<Update>,
+    genesis: (ValidBlock, State),
+}
+
+impl Node {
+    pub fn new(k: u64) -> Self {
+        let keys = (0..3).flat_map(|number| SEED.account_key(AccountId(number)).public().0);
+        let state = State::genesis(&[Amount(BALANCE); 3], keys.collect::<Vec<_>>().into());
+        let genesis = Genesis {
+            version: PROTOCOL_VERSION,
+            name: "test".into(),
+            rules: Rules { k, ..Rules::default() },
+            validators: vec![ValidatorSecret::from_seed([0; 32]).public()],
+            account_keys: Hash::ZERO,
+            supply: Amount(3 * BALANCE),
+            state: *state.summary(),
+        };
+        let spec = ChainSpec::new(genesis).unwrap();
+        let compact = CompactBlock { header: spec.genesis_header(), entries: Vec::new() };
+        let first = ValidBlock::notarized(Block::new(compact, Vec::new()).unwrap().into());
+        let chain = Chain::new(*spec.rules(), Arc::default());
+        let mut node = Self { spec, chain, updates: Vec::new(), genesis: (first, state) };
+        node.start();
+        node.apply(Event::CaughtUp(0));
+        node
+    }
+
+    fn start(&mut self) {
+        let (first, state) = self.genesis.clone();
+        self.apply(Event::Start(first, None, state));
+    }
+
+    pub fn apply(&mut self, event: Event) {
+        self.updates.extend(self.chain.apply(event));
+    }
+
+    pub fn top(&self) -> Hash {
+        self.chain.ordered().unwrap().hash()
+    }
+
+    /// From account 1, with a fee limit of 1.
+    pub fn payment(&self, id: u8, debit: u64) -> SignedTransfer {
+        let transfer = Transfer {
+            from: AccountId(1),
+            to: Payee::Account(AccountId(2)),
+            amount: Amount(debit - 1),
+            fee_limit: Amount(1),
+            id: TransferId([id; 16]),
+            expires_at: Timestamp(30_000),
+        };
+        transfer.sign(&self.spec, &SEED.account_key(transfer.from))
+    }
+
+    /// What an honest leader would propose, had it checked nothing. It is not put in the tree.
+    pub fn child(&self, parent: Hash, view: u64, transfers: &[SignedTransfer]) -> ValidBlock {
+        let rules = self.spec.rules();
+        let height = self.chain.get(parent).unwrap().header().height.next();
+        let state_at = |height| self.chain.state_at(parent, height).unwrap();
+        let unsigned: Vec<_> = transfers.iter().map(|signed| &signed.transfer).collect();
+        let carried = match rules.k {
+            0 => *state_at(height.minus(1)).execute(rules, &unsigned).unwrap().summary(),
+            _ => *state_at(rules.carried_height(height)).summary(),
+        };
+        let batches = Vec::from_iter(transfers.chunks(8).map(|it| Arc::new(Batch::new(it))));
+        let entries = tollway_protocol::Entry::list(batches.iter().map(|it| (&**it, Vec::new())));
+        let turn = Turn::take(&self.chain, view, parent).unwrap();
+        ValidBlock::notarized(turn.seal(turn.time(Timestamp(0)), entries, batches, carried).into())
+    }
+
+    pub fn notarize(&mut self, valid: &ValidBlock) -> Hash {
+        self.apply(Event::Insert(valid.clone(), None));
+        self.apply(Event::Notarized(valid.block.hash()));
+        valid.block.hash()
+    }
+
+    pub fn finalize(&mut self, valid: &ValidBlock) {
+        let (header, finalization) =
+            (valid.block.header().clone(), Finalization(Default::default()));
+        let finality = Finality { header, descendants: Vec::new(), finalization };
+        self.apply(Event::Finalized(valid.clone(), finality));
+    }
+
+    pub fn commit_next(&mut self, transfers: &[SignedTransfer]) -> ValidBlock {
+        let valid = self.child(self.top(), self.chain.ordered().unwrap().view + 1, transfers);
+        self.finalize(&valid);
+        valid
+    }
+
+    pub fn execute_all(&mut self) {
+        while let Some(job) = self.chain.next_to_execute() {
+            let result = job.before.execute(self.spec.rules(), &unsigned(&job.block));
+            self.apply(Event::Executed(job, result));
+        }
+    }
+
+    /// The heights committed, settled and at the tip in each update since the last call.
+    fn stream(&mut self) -> Vec<[Option<u64>; 3]> {
+        let heights = |Update { commit, settled, tip }| {
+            let commit = commit.map(|it| it.block.height());
+            [commit, settled.map(|it| it.state.height()), tip.map(|it| it.ordered.height)]
+        };
+        self.updates.drain(..).map(|update| heights(update).map(|it| Some(it?.0))).collect()
+    }
+}
+
+/// The same block with another header or other entries.
+pub fn altered(block: &Block, alter: impl FnOnce(&mut CompactBlock)) -> CompactBlock {
+    let mut compact = block.compact().clone();
+    alter(&mut compact);
+    compact.header.entries_root = tollway_protocol::Entry::tree(&compact.entries).root();
+    compact
+}
+
+pub fn another_root(CompactBlock { header, .. }: &mut CompactBlock) {
+    header.carried = StateSummary { burn: Hash::of(&[b"other"]), ..header.carried };
+}
+
+#[test]
+fn each_block_is_published_once_though_it_is_replayed_after_a_reset() {
+    let mut node = Node::new(1);
+    let first = node.commit_next(&[]);
+    node.execute_all();
+    let second = node.commit_next(&[]);
+    let (zero, one, two) = (Some(0), Some(1), Some(2));
+    assert_eq!(
+        node.stream(),
+        [[None, None, zero], [one, None, one], [None, None, one], [two, one, two]]
+    );
+
+    node.apply(Event::Reset);
+    node.start();
+    [first, second].iter().for_each(|valid| node.finalize(valid));
+    node.apply(Event::CaughtUp(2));
+    assert!(!node.chain.is_current(), "the root that block 2 carries is not checked yet");
+    node.execute_all();
+    node.apply(Event::CaughtUp(2));
+    assert_eq!(node.stream(), [[None; 3], [None, one, None], [None, None, two]]);
+}
+
+#[test]
+fn a_committed_root_that_differs_leaves_no_tip_in_the_very_update_that_commits_it() {
+    let mut node = Node::new(1);
+    node.commit_next(&[]);
+    node.execute_all();
+    node.stream();
+    let compact = altered(&node.child(node.top(), 2, &[]).block, another_root);
+    node.finalize(&ValidBlock::notarized(Block::new(compact, Vec::new()).unwrap().into()));
+    assert_eq!(node.stream(), [[Some(2), None, None]]);
+    assert!(node.chain.divergence().is_some() && node.chain.next_to_execute().is_none());
+}
+
+#[test]
+fn the_tips_reserve_counts_every_committed_debit_once_however_execution_lags() {
+    let mut node = Node::new(2);
+    let available = |node: &Node| {
+        let Tip { ordered, reserve, .. } = node.chain.tip().unwrap();
+        assert_eq!(reserve.height(), ordered.height.next());
+        (reserve.available(AccountId(1)).unwrap().0, reserve.is_exact())
+    };
+    node.commit_next(&[node.payment(1, 10)]);
+    assert_eq!(available(&node), (90, true));
+    node.commit_next(&[node.payment(2, 20)]);
+    assert_eq!(available(&node), (70, false));
+    assert!(node.chain.reserve(node.top()).is_none(), "no block is judged on an older base");
+    node.execute_all();
+    assert_eq!(available(&node), (70, true));
+}
+
+#[test]
+fn only_notarized_blocks_are_executed_and_a_commit_drops_their_rivals() {
+    let mut node = Node::new(3);
+    let [loser, winner] = [1, 2].map(|view| node.child(node.top(), view, &[]));
+    node.apply(Event::Insert(loser.clone(), None));
+    assert!(node.chain.next_to_execute().is_none());
+    let lost = node.notarize(&loser);
+    node.execute_all();
+    node.finalize(&winner);
+    assert!(node.chain.get(lost).is_none() && node.chain.rollbacks() == 1);
+    node.apply(Event::Insert(loser, None));
+    assert!(node.chain.get(lost).is_none());
+}
+
+#[test]
+fn a_state_computed_before_a_reset_is_not_used_after_it() {
+    let mut node = Node::new(3);
+    let first = node.commit_next(&[]);
+    let job = node.chain.next_to_execute().unwrap();
+    node.apply(Event::Reset);
+    node.start();
+    node.finalize(&first);
+    let result = job.before.execute(node.spec.rules(), &[]);
+    node.apply(Event::Executed(job, result));
+    assert_eq!(node.chain.lag(), 1);
+}
+
+#[test]
+fn blocks_that_nothing_builds_on_do_not_pile_up() {
+    let mut node = Node::new(3);
+    for view in 1..100 {
+        node.apply(Event::Insert(node.child(node.top(), view, &[]), None));
+    }
+    let views: Vec<_> = node.chain.tentative.values().map(|entry| entry.header().view).collect();
+    assert!(views.len() == 1 + DEAD_ENDS_MAX && views.iter().all(|&view| view >= 96));
+}

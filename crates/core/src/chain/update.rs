@@ -1,0 +1,48 @@
+//! The commit stream: the one way in which the rest of a node learns that the chain has moved.
+
+use std::sync::Arc;
+
+use tollway_ledger::{Reserve, State};
+use tollway_protocol::{Block, Finality, Header};
+
+/// One step of the stream.
+///
+/// No height is committed twice. Between two updates that both have a tip, the tip moves by exactly
+/// the second one's commit. Heights are skipped only while there is no tip.
+#[derive(Clone)]
+pub struct Update {
+    pub commit: Option<Commit>,
+    pub settled: Option<Settled>,
+    /// `None` while the node is recovering or diverged.
+    pub tip: Option<Arc<Tip>>,
+}
+
+/// A block that has just been committed.
+#[derive(Clone)]
+pub struct Commit {
+    pub block: Arc<Block>,
+    pub finality: Finality,
+}
+
+/// A state whose root has just been found in a committed block.
+#[derive(Clone)]
+pub struct Settled {
+    pub state: State,
+    pub carrier: Finality,
+    /// How many transfers its own block had.
+    pub transfers: u32,
+}
+
+/// What a current node knows for certain: all that its gateway may answer from.
+pub struct Tip {
+    /// The highest committed block.
+    pub ordered: Header,
+    /// For the block after it. While execution lags it is [`Reserve::cautious`].
+    pub reserve: Reserve,
+    /// After the highest committed block that is executed.
+    pub executed: State,
+    /// The highest state whose root is committed, and the block that carries it.
+    pub settled: Option<(State, Finality)>,
+    /// The states from the settled one to the executed one.
+    pub recent: Vec<State>,
+}

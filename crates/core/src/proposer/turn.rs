@@ -1,0 +1,77 @@
+//! A leader's turn: whether to take it, when, and with what header.
+
+use std::{sync::Arc, time::Duration};
+
+use tollway_protocol::{
+    Batch, Block, CompactBlock, Entry, Hash, Header, Rules, StateSummary, Timestamp,
+};
+
+use crate::chain::Chain;
+
+/// A block that is late by less than the block interval over this counts as on time.
+pub const LATENESS_DIVISOR: u32 = 5;
+
+/// A leader halves its block for each such span that the block is overdue, up to a point.
+const HALVING_AFTER: Duration = Duration::from_secs(3);
+const HALVINGS_MAX: u128 = 5;
+
+pub struct Turn {
+    rules: Rules,
+    view: u64,
+    parent: Header,
+}
+
+impl Turn {
+    /// `None` gives the turn up at once, which costs the network less than keeping it waiting.
+    pub fn take(chain: &Chain, view: u64, parent: Hash) -> Option<Self> {
+        let (rules, header) = (*chain.rules(), chain.get(parent)?.header());
+        // A quorum has executed this far, or it could not have voted for the parent.
+        let needed = rules.base_height(header.height);
+        let keeps_up = chain.state_at(parent, needed).is_some()
+            || chain.executed().is_some_and(|state| state.height() >= needed);
+        (chain.is_current() && keeps_up).then(|| Self { rules, view, parent: header.clone() })
+    }
+
+    fn due(&self) -> Timestamp {
+        self.parent.time.plus(self.rules.block_interval())
+    }
+
+    /// How long to wait for the block's time. A slow clock here must not use up the view.
+    pub fn delay(&self, now: Timestamp) -> Duration {
+        self.due().since(now).min(self.rules.block_interval())
+    }
+
+    /// How often to halve the block's budget. Timeouts are fixed, so blocks too large for them could
+    /// fail for ever: the longer the chain has stood still, the smaller the block that tries to move it.
+    pub fn halvings(&self, now: Timestamp) -> u32 {
+        (now.since(self.due()).as_millis() / HALVING_AFTER.as_millis()).min(HALVINGS_MAX) as u32
+    }
+
+    /// The block's time. Slightly late counts as on time, so that small delays do not add up.
+    pub fn time(&self, now: Timestamp) -> Timestamp {
+        self.due().max(now.minus(self.rules.block_interval() / LATENESS_DIVISOR))
+    }
+
+    pub fn seal(
+        &self,
+        time: Timestamp,
+        entries: Vec<Entry>,
+        batches: Vec<Arc<Batch>>,
+        carried: StateSummary,
+    ) -> Block {
+        let header = Header {
+            height: self.parent.height.next(),
+            view: self.view,
+            parent: self.parent.hash(),
+            time,
+            transfers: entries.iter().map(Entry::transfers).sum(),
+            entries: entries.len() as u32,
+            entries_root: Entry::tree(&entries).root(),
+            carried,
+        };
+        // Voters check the same, and would give up the view.
+        assert_eq!(carried.height, self.rules.carried_height(header.height));
+        assert!(time >= self.due());
+        Block::new(CompactBlock { header, entries }, batches).expect("the entries name the batches")
+    }
+}

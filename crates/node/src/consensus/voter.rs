@@ -1,0 +1,185 @@
+//! Gets what the voting rules wait for, and saves what this node votes to finalize.
+
+use std::sync::Arc;
+
+use commonware_macros::select;
+use futures::future::join_all;
+use tollway_core::{
+    chain::{Chain, Event, ValidBlock},
+    voter::{self, Ballot, Doubt, Objection, Verdict},
+};
+use tollway_ledger::Reserve;
+use tollway_protocol::{Block, ChainSpec, Hash};
+
+use super::Finalized;
+use crate::{
+    Host, Priority, Watch,
+    chain::ChainHandle,
+    lanes::{Lanes, Need},
+    limits,
+    metrics::Metrics,
+    p2p::PeerId,
+    store::Store,
+};
+
+#[derive(Clone)]
+pub struct Voter {
+    pub host: Host,
+    pub spec: Arc<ChainSpec>,
+    pub chain: ChainHandle,
+    pub lanes: Lanes,
+    pub store: Store,
+    pub finalized: Watch<Option<Finalized>>,
+    pub metrics: Metrics,
+}
+
+impl Voter {
+    /// Whether to cast the *notarize* vote. The engine drops this when the view ends.
+    pub async fn verify(
+        &self,
+        view: u64,
+        leader: Option<PeerId>,
+        parent: Hash,
+        hash: Hash,
+    ) -> Result<(), Objection> {
+        let Self { host, lanes, metrics, .. } = self;
+        let view_timeout =
+            self.spec.rules().block_interval() + limits::LEADER_GRACE + limits::VOTING_GRACE;
+        let mut ballot =
+            Ballot { view, parent, view_timeout, compact: None, block: None, judgement: None };
+        let source = Need::Proposal { leader };
+        loop {
+            let (chain, started) = (self.chain.snapshot(), host.clock());
+            let need = match ballot.verdict(&chain, host.now()) {
+                Verdict::Valid => return Ok(()),
+                Verdict::Invalid(fault) => return Err(fault.into()),
+                Verdict::Abstain(doubt) => return Err(doubt.into()),
+                Verdict::Wait(need) => need,
+            };
+            match need {
+                voter::Need::CompactBlock => {
+                    let compact = self.retry(|| lanes.compact(hash, source));
+                    let compact = host.timeout(limits::PROPOSAL_WAIT, compact).await;
+                    let compact = ballot.compact.insert(compact.ok_or(Doubt::Withheld)?);
+                    metrics
+                        .stages
+                        .observe("proposal_arrives", host.now().since(compact.header.time));
+                }
+                voter::Need::Parent => self.adopt(parent).await,
+                voter::Need::Batches(compact) => {
+                    // For as long as the view lasts: liars can make an honest leader's batches slow to get.
+                    ballot.block =
+                        Some(self.retry(|| lanes.assemble(*compact.clone(), source)).await);
+                    metrics.stages.observe("assemble", host.since(started));
+                }
+                voter::Need::Execution => {
+                    self.chain.changed(&chain).await;
+                    metrics.stages.observe("await_base", host.since(started));
+                }
+                voter::Need::Judgement(reserve, block) => {
+                    ballot.judgement = Some(self.judge(reserve, block).await);
+                    metrics.stages.observe("judge", host.since(started));
+                }
+                voter::Need::Time(early_by) => host.sleep(early_by).await,
+                voter::Need::Insertion(valid) => self.chain.apply(Event::Insert(valid, None)).await,
+            }
+        }
+    }
+
+    /// Returns a notarized block once this node may vote to *finalize* it: when it is on disk.
+    pub async fn certify(&self, hash: Hash) -> Arc<Block> {
+        let started = self.host.clock();
+        let (block, ancestors) = loop {
+            self.adopt(hash).await;
+            let chain = self.chain.snapshot();
+            // Its ancestors commit with it, and this node may not have voted on them.
+            let is_uncommitted =
+                |it: &Arc<Block>| chain.ordered().is_some_and(|top| it.height() > top.height);
+            let mut blocks = chain.ancestry(hash).map(|entry| entry.valid.block.clone());
+            if let Some(block) = blocks.next() {
+                break (block, blocks.take_while(is_uncommitted).collect::<Vec<_>>());
+            }
+        };
+        join_all(ancestors.into_iter().chain([block.clone()]).map(|it| self.store.put(it))).await;
+        self.chain.until(Chain::is_current).await;
+        self.metrics.stages.observe("save", self.host.since(started));
+        block
+    }
+
+    /// Puts a notarized block in the tree, with any ancestors that it needs, however long that takes.
+    ///
+    /// They need no judging: a notarization shows that f + 1 honest validators found them valid.
+    pub async fn adopt(&self, hash: Hash) {
+        let is_notarized = self
+            .chain
+            .find(|chain| Some(chain.get(hash).filter(|_| chain.is_current())?.is_notarized));
+        let fetch = async {
+            loop {
+                self.chain.until(Chain::is_current).await;
+                self.fetch_notarized(hash).await;
+                self.host.sleep(limits::FETCH_RETRY).await;
+            }
+        };
+        let is_notarized = select! {
+            is_notarized = is_notarized => is_notarized,
+            never = fetch => never,
+        };
+        if !is_notarized {
+            self.chain.apply(Event::Notarized(hash)).await;
+        }
+    }
+
+    async fn fetch_notarized(&self, mut hash: Hash) -> Option<()> {
+        let source = Need::Proposal { leader: None };
+        let mut missing = Vec::new();
+        while self.chain.snapshot().get(hash).is_none() {
+            let compact = self.lanes.compact(hash, source).await?;
+            // What is finalized is for the committer to fetch, and it may be a long way.
+            let finalized = self.finalized.read(|latest| latest.as_ref().map(|it| it.view));
+            (Some(compact.header.view) > finalized).then_some(())?;
+            hash = compact.header.parent;
+            missing.push(compact);
+        }
+        while let Some(compact) = missing.pop() {
+            let block = self.lanes.assemble(compact, source).await?;
+            let valid = self.host.compute(Priority::Vote, || ValidBlock::notarized(block)).await;
+            self.chain.apply(Event::Insert(valid, None)).await;
+        }
+        Some(())
+    }
+
+    async fn judge(&self, reserve: Reserve, block: Arc<Block>) -> Result<ValidBlock, Objection> {
+        let (spec, chain, checked_below) =
+            (self.spec.clone(), self.chain.clone(), self.lanes.checked_below(&block));
+        // Dropped with this future when the view ends, which stops the checking of signatures.
+        let in_view = Arc::new(());
+        let view_lasts = Arc::downgrade(&in_view);
+        let judge = move || {
+            let is_wanted = || view_lasts.strong_count() > 0;
+            let judgement = voter::judge(&spec, &reserve, block, checked_below, is_wanted);
+            match judgement {
+                Err(Objection::Abstain(Doubt::DamagedBalance(damage))) => {
+                    chain.report_damage(damage)
+                }
+                Err(Objection::Abstain(Doubt::DamagedKey(damage))) => {
+                    chain.report_damaged_key(damage)
+                }
+                _ => {}
+            }
+            judgement
+        };
+        self.host.compute(Priority::Vote, judge).await
+    }
+
+    async fn retry<T, Attempt: Future<Output = Option<T>>>(
+        &self,
+        attempt: impl Fn() -> Attempt,
+    ) -> T {
+        loop {
+            if let Some(found) = attempt().await {
+                return found;
+            }
+            self.host.sleep(limits::FETCH_RETRY).await;
+        }
+    }
+}
