@@ -120,12 +120,12 @@ impl Committer {
     ) {
         let Consensus { host, store, chain, .. } = &self.consensus;
         let Header { height, time, .. } = *valid.block.header();
-        store.commit(valid.block.header(), own).await;
         if height > self.ids_height {
             let (live_ids, summary) = (self.live_ids.clone(), valid.summary.clone());
             host.compute(Priority::Vote, move || live_ids.commit(&summary, time)).await;
             self.ids_height = height;
         }
+        store.commit(valid.block.header(), own).await;
         if let Some(state) = self.start.take_if(|state| state.height() == height) {
             chain.apply(Event::Start(valid, Some(finality), state)).await;
         } else if height > self.height() {

@@ -21,7 +21,9 @@ impl Lag {
         let is_far_below_top = |height| top.above(height) > k.max(1);
         if is_far_below_top(self.ordered) {
             Err(Code::NotReady)
-        } else if is_far_below_top(self.executed) || self.ordered.above(self.executed) > k {
+        } else if is_far_below_top(self.executed)
+            || self.ordered.max(self.stored).above(self.executed) > k
+        {
             Err(Code::Overloaded)
         } else {
             Ok(())
@@ -47,6 +49,7 @@ mod tests {
             ("late and slow", 3, Some(52), [50, 50, 48], overloaded),
             ("k = 0, as a block commits", 0, Some(51), [50, 50, 50], Ok(())),
             ("k = 0, behind", 0, Some(52), [50, 50, 50], not_ready),
+            ("k = 0, stored and not yet published", 0, Some(50), [51, 50, 50], overloaded),
             ("k = 0, executing", 0, Some(50), [50, 50, 49], overloaded),
         ] {
             let [stored, ordered, executed] = [stored, ordered, executed].map(Height);
