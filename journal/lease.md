@@ -43,6 +43,19 @@ Two messages of under 20 bytes for each peer and round, which is once a block by
 second for each peer: by extrapolation 3% of a core at 100 validators, and 30% at 1,000. Like the votes, it grows in
 proportion to the validators. Asking only the quorum that answered last would save a third, and liars could undo that.
 
+## One question for both
+
+Reads and the lease each had a request, a polling loop and a type. They now share one of each. An answer gives the
+voted and the committed height, 8 bytes more, and every round feeds both. A node that serves reads three times a
+term sends nothing extra for its lease. This is by construction: the saving was not measured.
+
+The two *rules* cannot be one, so an idle validator's cost is as it was:
+
+- A read cannot use the lease's answers. They may be a term old, and only a clock could say how many blocks that is.
+- A submission cannot use a read's rule, for the reasons in the table and under "Committed heights, not votes".
+- Renewing only while submissions arrive would save the idle cost, but the first payment after a quiet term would be
+  refused or would wait a round trip, and `/v1/ready` would have nothing to go by.
+
 ## What changed besides
 
 The old rule also turned away the clients of a node whose clock was over 5.5 s ahead. The lease knows nothing of

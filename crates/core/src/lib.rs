@@ -9,6 +9,7 @@ pub mod lanes;
 mod limit;
 mod peer;
 pub mod proposer;
+pub mod sync;
 pub mod voter;
 
 pub use limit::Limit;

@@ -23,12 +23,12 @@ mod sync;
 mod testbed;
 mod watch;
 
-pub use consensus::Journal;
 pub use host::{Host, Priority, Runtime, Workers};
 pub use lanes::{Backlog, Company};
 pub use leaders::Leaders;
 pub use metrics::Stages;
 pub use node::{Node, Setup, start};
 pub use pools::Pools;
+pub use sync::Journal;
 pub use tollway_core::chain::{Commit, Tip};
 pub use watch::Watch;

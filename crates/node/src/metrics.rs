@@ -36,7 +36,6 @@ pub struct Metrics {
     pub budget: Gauge,
     pub backlog: Gauge,
     pub voting: Gauge,
-    pub conflicting_chain: Gauge,
     pub in_touch: Gauge,
     events: Family<Label, Counter>,
     ordered_height: Gauge,
@@ -62,10 +61,6 @@ impl Metrics {
             budget: gauge("budget_transfers", "Transfers a block that this node can execute"),
             backlog: gauge("backlog_transfers", "Unordered transfers held, from every gateway"),
             voting: gauge("voting", "Whether this node vouches for new blocks"),
-            conflicting_chain: gauge(
-                "conflicting_chain",
-                "1 if it has met another chain, and halted",
-            ),
             in_touch: gauge("in_touch", "Whether a quorum has lately answered this node"),
             events: host.metric("events", "Rare events, by kind", Family::default()),
             ordered_height: gauge("ordered_height", "The highest committed block"),

@@ -5,25 +5,27 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tollway_core::chain::{Chain, SyncStatus, Tip, Update};
+use tollway_core::{
+    chain::{Chain, SyncStatus, Tip, Update},
+    sync::Join,
+};
 use tollway_ledger::{DamagedKey, GenesisKeys, LiveIds, State};
 use tollway_protocol::{ChainSpec, Height, SecretKey, SignedTransfer, ValidatorSecret, api};
 
 use crate::{
     Host, Runtime, Watch,
     chain::ChainHandle,
-    consensus::{
-        Committer, Consensus, Freshness, Haste, Journal, Lease, Proposer, Voter, Witness,
-        first_block,
-    },
-    disk,
+    consensus::{Committer, Consensus, Proposer, Voter},
     executor::Executor,
     lanes::{Backlog, Company, Lanes},
     limits,
     metrics::{Metrics, Stages},
     p2p::{Link, Peers},
     store::Store,
-    sync::{Backfill, CatchUp, Retention, Snapshots, Upkeep, join, serve},
+    sync::{
+        Backfill, CatchUp, Conflicts, Finalizations, Freshness, Joiner, Journal, Retention, Server,
+        Snapshots, Upkeep, Witness, serve,
+    },
 };
 
 pub struct Setup {
@@ -58,7 +60,7 @@ pub struct Node {
     pub stages: Stages,
     consensus: Consensus,
     may_begin: Watch<bool>,
-    has_joined: Watch<bool>,
+    join: Watch<Join>,
     is_behind: Watch<bool>,
     refused: Arc<Mutex<Option<mpsc::Receiver<Vec<SignedTransfer>>>>>,
 }
@@ -94,7 +96,30 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         metrics.clone(),
         refusals,
     );
-    let finalized = Watch::default();
+    let latest = Watch::default();
+    let conflicts = Conflicts::start(
+        context.child("conflicts"),
+        host.clone(),
+        network.clone(),
+        peers.clone(),
+        store.clone(),
+        chain.clone(),
+        latest.clone(),
+    )
+    .await;
+    let finalized = Finalizations { latest, lanes: lanes.clone(), conflicts: conflicts.clone() };
+    let committed = {
+        let (chain, store, conflicts) = (chain.clone(), store.clone(), conflicts.clone());
+        move || (!conflicts.is_halted()).then(|| ordered_height(&chain.snapshot(), &store))
+    };
+    let freshness = Freshness::new(host.clone(), peers.clone(), network.clone(), committed);
+    let witness = Witness::new(network.clone(), &journal);
+    // What the disk proves has to be known before this node reports on votes, or asks others to.
+    let proofs = [conflicts.own_finality(Height(u64::MAX)).await, snapshots.newest_finality()];
+    for proof in proofs.iter().flatten().filter(|proof| proof.verify(&network).is_ok()) {
+        witness.saw(&proof.finalization);
+        network.decode_finalization(&proof.finalization).iter().for_each(|it| finalized.learn(it));
+    }
     let consensus = Consensus {
         voter: Voter {
             host: host.clone(),
@@ -102,7 +127,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
             chain: chain.clone(),
             lanes: lanes.clone(),
             store: store.clone(),
-            finalized: finalized.clone(),
+            finalized: finalized.latest.clone(),
             metrics: metrics.clone(),
         },
         proposer: Proposer {
@@ -113,31 +138,21 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
             lanes: lanes.clone(),
             metrics: metrics.clone(),
         },
-        lanes,
-        freshness: Freshness::new(host.clone(), peers.clone(), network.clone()),
-        lease: Lease::new(host.clone(), peers.clone(), &network),
-        haste: Haste::new(network.rules().block_interval(), network.faults()),
-        witness: Witness::new(network.clone(), &journal),
+        lanes: lanes.clone(),
+        freshness: freshness.clone(),
+        witness: witness.clone(),
         host: host.clone(),
         network: network.clone(),
-        peers,
+        peers: peers.clone(),
         store: store.clone(),
         chain: chain.clone(),
         metrics,
-        finalized,
-        conflict: Watch::default(),
-        first_block: Watch::default(),
+        finalized: finalized.clone(),
+        conflicts: conflicts.clone(),
     };
-    // What the disk proves has to be known before this node testifies, or asks others to.
-    let proofs = [consensus.own_finality(Height(u64::MAX)).await, snapshots.newest_finality()];
-    for proof in proofs.iter().flatten().filter(|proof| proof.verify(&network).is_ok()) {
-        consensus.witness.saw(&proof.finalization);
-        network.decode_finalization(&proof.finalization).iter().for_each(|it| consensus.learn(it));
-    }
-    consensus.recall_conflict(&context).await;
 
     let committer = Committer::new(consensus.clone(), live_ids.clone());
-    let (is_informed, has_joined) = (Watch::default(), Watch::default());
+    let join = Watch::default();
     let may_begin = Watch::new(setup.may_begin);
     let catch_up = CatchUp::new(consensus.clone(), committer, snapshots.clone(), &setup);
     let retention = Retention::new(store.clone(), &setup);
@@ -150,30 +165,56 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         stages: consensus.metrics.stages.clone(),
         refused: Arc::new(Mutex::new(Some(refused))),
         may_begin: may_begin.clone(),
-        has_joined: has_joined.clone(),
+        join: join.clone(),
         is_behind: catch_up.is_behind(),
         consensus: consensus.clone(),
         host: host.clone(),
-        network,
+        network: network.clone(),
         identity,
-        store,
+        store: store.clone(),
         retention,
         live_ids,
     };
-    host.spawn("serve", serve(consensus.clone(), snapshots));
-    host.spawn("keep_lease", consensus.clone().keep_lease());
-    host.spawn("catch_up", catch_up.run(is_informed.clone()));
+    let server = Server {
+        host: host.clone(),
+        peers: peers.clone(),
+        store: store.clone(),
+        lanes,
+        chain: chain.clone(),
+        conflicts,
+        snapshots,
+    };
+    host.spawn("serve", serve(server, witness.clone(), freshness.clone()));
+    host.spawn("freshness", freshness.clone().run(chain.clone()));
+    host.spawn("catch_up", catch_up.run(join.clone()));
     host.spawn("snapshot_and_prune", upkeep.snapshot_and_prune(chain.subscribe()));
     host.spawn("backfill", backfill.run());
-    let folder = disk::partition(context.child("first_block"), first_block::PARTITION);
-    host.spawn("keep_first_block", consensus.clone().keep_first_block(folder));
-    host.spawn("compare_chains", consensus.clone().compare_chains());
-    host.spawn(
-        "join",
-        join(context, consensus, journal, signer, may_begin, is_informed, has_joined),
-    );
+    let engine = context.child("engine");
+    let start_engine = signer.map(|signer| {
+        move |floor, certificates| consensus.start_engine(engine, signer, floor, certificates)
+    });
+    let joiner = Joiner {
+        host: host.clone(),
+        spec: network,
+        peers,
+        store,
+        chain,
+        finalized,
+        freshness,
+        witness,
+        journal,
+        may_begin,
+        stage: join,
+    };
+    host.spawn("join", joiner.run(context, start_engine));
     host.spawn("show_voting", node.clone().show_voting());
     node
+}
+
+/// The highest committed block that a node has, in memory or on disk.
+fn ordered_height(chain: &Chain, store: &Store) -> Height {
+    let ordered = chain.ordered().map(|header| header.height);
+    ordered.max(store.history().map(|kept| *kept.end())).unwrap_or_default()
 }
 
 impl Node {
@@ -208,17 +249,17 @@ impl Node {
 
     /// How far a quorum had lately committed, at once. `None` if the node is out of touch with one.
     pub fn quorum_height(&self) -> Option<Height> {
-        self.consensus.lease.quorum_height().filter(|_| !self.is_halted())
+        self.consensus.freshness.quorum_height().filter(|_| !self.is_halted())
     }
 
     /// Whether the node has met a conflicting chain. If so it only serves the blocks that it has.
     pub fn is_halted(&self) -> bool {
-        self.consensus.is_halted()
+        self.consensus.conflicts.is_halted()
     }
 
     /// Whether this is a validator that knows of no block, and has no consent to make the first.
     pub fn waits_to_begin(&self) -> bool {
-        self.validator.is_some() && !self.may_begin.get() && self.consensus.finalized_view() == 0
+        self.validator.is_some() && !self.may_begin.get() && self.consensus.finalized.view() == 0
     }
 
     /// Lets the validator begin from genesis, unless some node proves that the chain has begun.
@@ -253,7 +294,7 @@ impl Node {
             SyncStatus::Diverged(_) => "diverged".into(),
             SyncStatus::Current if voting => "voting".into(),
             SyncStatus::Current if self.validator.is_none() => "following".into(),
-            SyncStatus::Current if self.has_joined.get() => "behind".into(),
+            SyncStatus::Current if self.join.get() == Join::Voting => "behind".into(),
             SyncStatus::Current => "waiting out the views in which it may have voted".into(),
         };
         let now = self.host.now();
@@ -270,7 +311,7 @@ impl Node {
         api::Status {
             network: self.network.id(),
             validator: self.validator,
-            ordered_height: self.consensus.ordered_height(),
+            ordered_height: ordered_height(&chain, &self.store),
             executed_height: executed.unwrap_or_default(),
             settled_height: settled.unwrap_or_default(),
             earliest_height: history.map(|kept| *kept.start()),
@@ -296,16 +337,16 @@ impl Node {
     /// being current only by the fence.
     fn lacks_witnesses(&self) -> bool {
         let Consensus { chain, witness, .. } = &self.consensus;
-        let view = self.consensus.finalized_view();
+        let view = self.consensus.finalized.view();
         let reached = chain.snapshot().ordered().map(|header| header.view);
-        self.validator.is_some() && witness.is_forgetful() && view > 0 && reached >= Some(view)
+        self.validator.is_some() && witness.has_lost_votes() && view > 0 && reached >= Some(view)
     }
 
     /// Whether it could vouch for a block proposed now, give or take one still executing.
     fn is_voting(&self) -> bool {
         let k = self.network.rules().k;
         let keeps_up = |chain: &Chain| chain.is_current() && chain.lag() <= k.max(1);
-        self.has_joined.get()
+        self.join.get() == Join::Voting
             && !self.is_halted()
             && !self.is_behind.get()
             && keeps_up(&self.consensus.chain.snapshot())

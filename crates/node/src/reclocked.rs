@@ -2,7 +2,7 @@
 //!
 //! Commonware's rate limits and deadlines are times on its runtime's clock, which is the wall's. Set
 //! that back a minute, and a node hears nothing from its peers for a minute. So a process runs on
-//! a clock that nobody can set, and its engine on one that `consensus/haste.rs` puts forward.
+//! a clock that nobody can set, and its engine on one that short timeouts put forward.
 
 use std::{
     fmt::Display,

@@ -18,6 +18,7 @@ use commonware_parallel::Sequential;
 use commonware_runtime::{Runner, Supervisor, deterministic};
 use commonware_utils::non_empty;
 use futures::{FutureExt, StreamExt, channel::mpsc, future::BoxFuture, stream};
+use tollway_core::chain::Chain;
 use tollway_ledger::State;
 use tollway_protocol::{
     Amount, ChainSpec, EngineFinalization, Genesis, Hash, Rules, ValidatorSecret, VoteScheme,
@@ -26,6 +27,8 @@ use tollway_protocol::{
 
 use crate::{
     Host, Workers,
+    chain::ChainHandle,
+    metrics::Metrics,
     p2p::{Channel, Directory, Link, Numbered, Outbox, PeerId, Peers, Request, Response, To},
 };
 
@@ -122,6 +125,12 @@ impl Testbed {
         let followers = has_follower.then_some(follower);
         let directory = Directory::new(&self.network, followers.as_slice()).unwrap();
         Peers::start(self.host.clone(), Link { directory, outbox, inboxes }, me, self.signers.len())
+    }
+
+    /// An empty chain, which never becomes current.
+    pub fn chain(&self) -> ChainHandle {
+        let chain = Chain::new(*self.network.rules(), Arc::default());
+        ChainHandle::start(self.host.clone(), Metrics::new(&self.host), chain)
     }
 
     pub fn requests_sent(&self) -> usize {

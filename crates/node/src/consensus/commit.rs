@@ -11,8 +11,8 @@ use tollway_core::chain::{
 use tollway_ledger::{LiveIds, State};
 use tollway_protocol::{Block, CompactBlock, Finality, Finalization, Hash, Header, Height};
 
-use super::{Consensus, Finalized, lineage::Missing};
-use crate::{Priority, lanes::Need, limits};
+use super::{Consensus, lineage::Missing};
+use crate::{Priority, lanes::Need, limits, sync::Finalized};
 
 pub struct Committer {
     consensus: Consensus,
@@ -55,7 +55,7 @@ impl Committer {
     pub async fn top(&self, target: Finalized) -> Result<Ancestry, Missing> {
         let compact = self.consensus.lanes.compact(target.hash, Need::Proposal { leader: None });
         let ancestry = vec![(compact.await.ok_or(Missing)?.header, Some(target.finalization))];
-        self.consensus.fits_own_chain(&ancestry).await.then_some(ancestry).ok_or(Missing)
+        self.consensus.conflicts.fits_own_chain(&ancestry).await.then_some(ancestry).ok_or(Missing)
     }
 
     /// Extends `ancestry` down over every block that is needed: to execute it, to start from it, or
@@ -81,7 +81,7 @@ impl Committer {
     /// Commits a traced ancestry, as fast as execution follows. Stops early on a divergence.
     pub async fn commit(&mut self, ancestry: Ancestry) -> Result<(), Missing> {
         let consensus = self.consensus.clone();
-        consensus.fits_own_chain(&ancestry).await.then_some(()).ok_or(Missing)?;
+        consensus.conflicts.fits_own_chain(&ancestry).await.then_some(()).ok_or(Missing)?;
         let top = ancestry[0].0.height;
         let below = consensus.need_below(top);
         let blocks = (0..ancestry.len()).rev().map(|index| {

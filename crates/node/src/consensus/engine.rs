@@ -15,32 +15,30 @@ use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_utils::NonZeroDuration;
 use tokio::sync::oneshot;
+use tollway_core::sync::{BLANK_VIEWS, ShortTimeouts};
 use tollway_core::voter::Objection;
 use tollway_protocol::VoteScheme;
 
-use super::{
-    Consensus,
-    fence::{BLANK_VIEWS, Journal, last_vote},
-    suspects::Suspects,
-    transport::{Complaints, channel},
-};
+use super::{Consensus, transport::channel, vote_filter::VoteFilter};
 use crate::{
-    Runtime,
+    Runtime, Watch,
     leaders::elector,
     limits,
     p2p::{Channel, Inbox},
     reclocked::Reclocked,
+    sync::{Finalized, Journal, fence::last_vote},
 };
 
 impl Consensus {
-    /// Starts voting, in views after the latest finalization that this node knows.
+    /// Starts voting, in views after `floor`.
     pub fn start_engine(
         &self,
         context: impl Runtime,
         signer: VoteScheme,
+        floor: Option<Finalized>,
         certificates: Inbox,
     ) -> Handle<()> {
-        let floor = match self.finalized.get() {
+        let floor = match floor {
             Some(latest) => {
                 let decoded = self.network.decode_finalization(&latest.finalization);
                 Floor::Finalized(decoded.expect("it was encoded here"))
@@ -48,16 +46,19 @@ impl Consensus {
             None => Floor::Genesis(self.network.genesis_header().hash().into()),
         };
         // A leader waits for its block's time inside its view.
-        let leader_timeout = self.network.rules().block_interval() + limits::LEADER_GRACE;
+        let interval = self.network.rules().block_interval();
+        let leader_timeout = interval + limits::LEADER_GRACE;
         let certification_timeout = leader_timeout + limits::VOTING_GRACE;
-        let suspects = Suspects::default();
+        let timeouts = ShortTimeouts::new(interval, limits::LEADER_GRACE, self.network.faults());
+        let timeouts = Watch::new(timeouts);
+        let filter = VoteFilter::new(self.peers.clone());
         let config = Config {
             scheme: signer,
             elector: elector(&self.network),
-            blocker: Complaints::new(self.peers.clone(), suspects.clone()),
+            blocker: filter.clone(),
             automaton: self.clone(),
             relay: self.clone(),
-            reporter: self.clone(),
+            reporter: Observer { consensus: self.clone(), timeouts: timeouts.clone() },
             track_historical_votes: false,
             strategy: Sequential,
             partition: Journal::PARTITION.into(),
@@ -83,13 +84,13 @@ impl Consensus {
         let repairs = channel(&self.peers, Channel::Repairs, repairs);
         let certificates = channel(&self.peers, Channel::Certificates, certificates);
         let votes = self.peers.take_inbox(Channel::Votes);
-        let votes = suspects.screen(&self.host, &self.network, self.lanes.view(), votes);
+        let votes = filter.screen(&self.host, &self.network, self.lanes.view(), votes);
         let votes = channel(&self.peers, Channel::Votes, votes);
         let (storage, sent) = (context.child("last_vote"), votes.0.last_sent.clone());
         self.host.spawn("last_vote", last_vote::keep(storage, self.host.clone(), sent));
-        let (host, haste) = (self.host.clone(), self.haste.clone());
-        let context = Reclocked::new(context, move || host.clock() + haste.saved());
-        Engine::new(context, config).start(votes, certificates, repairs)
+        let host = self.host.clone();
+        let clock = move || host.clock() + timeouts.read(ShortTimeouts::clock_lead);
+        Engine::new(Reclocked::new(context, clock), config).start(votes, certificates, repairs)
     }
 
     /// Works on an answer for as long as the engine wants one. `None` declines to give any.
@@ -149,7 +150,7 @@ impl CertifiableAutomaton for Consensus {
         let consensus = self.clone();
         self.answer("certify", async move {
             let block = consensus.voter.certify(payload.into()).await;
-            consensus.freshness.vouch(block.height());
+            consensus.freshness.voted.update(|voted| voted.raise(block.height()));
             Some(true)
         })
     }
@@ -166,29 +167,38 @@ impl Relay for Consensus {
     }
 }
 
-impl Reporter for Consensus {
+/// Is told of every vote and certificate that the engine handles.
+#[derive(Clone)]
+struct Observer {
+    consensus: Consensus,
+    timeouts: Watch<ShortTimeouts>,
+}
+
+impl Reporter for Observer {
     type Activity = Activity<VoteScheme, Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
-        self.witness.observe(&activity);
+        let Consensus { host, lanes, metrics, witness, .. } = &self.consensus;
+        witness.observe(&activity);
         let view = activity.view().get();
         match &activity {
             Activity::Certification(_) => {
-                self.haste.note_block(view, self.host.clock());
-                self.lanes.enter(view + 1);
+                self.timeouts.update(|timeouts| timeouts.note_block(view, host.clock()));
+                lanes.enter(view + 1);
             }
             Activity::Nullification(_) => {
-                self.metrics.event("view_skipped");
-                self.haste.note_skip(view, self.host.clock(), self.lanes.next_block_in());
-                self.lanes.enter(view + 1);
+                metrics.event("view_skipped");
+                let due_in = lanes.next_block_in();
+                self.timeouts.update(|timeouts| timeouts.note_skip(view, host.clock(), due_in));
+                lanes.enter(view + 1);
             }
             Activity::Finalization(finalization) => {
-                self.haste.note_block(view, self.host.clock());
-                self.learn(finalization);
+                self.timeouts.update(|timeouts| timeouts.note_block(view, host.clock()));
+                self.consensus.finalized.learn(finalization);
             }
             Activity::ConflictingNotarize(_)
             | Activity::ConflictingFinalize(_)
-            | Activity::NullifyFinalize(_) => self.metrics.event("conflicting_votes_seen"),
+            | Activity::NullifyFinalize(_) => metrics.event("conflicting_votes_seen"),
             _ => {}
         }
         Feedback::Ok

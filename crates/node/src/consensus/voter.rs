@@ -11,7 +11,6 @@ use tollway_core::{
 use tollway_ledger::Reserve;
 use tollway_protocol::{Block, ChainSpec, Hash};
 
-use super::Finalized;
 use crate::{
     Host, Priority, Watch,
     chain::ChainHandle,
@@ -20,6 +19,7 @@ use crate::{
     metrics::Metrics,
     p2p::PeerId,
     store::Store,
+    sync::Finalized,
 };
 
 #[derive(Clone)]

@@ -4,13 +4,14 @@ use bytes::Bytes;
 use commonware_codec::{Copying, Decode, DecodeExt, Encode};
 use commonware_consensus::simplex::types::{Certificate, Vote};
 use commonware_cryptography::{certificate::Verifier, sha256::Digest};
+use tollway_core::sync::Progress;
 use tollway_ledger::Restore;
 use tollway_protocol::{Batch, Block, CompactBlock, Entry, Hash, Height, VoteScheme, encode};
 
 use super::{Samples, decode_exactly, fuzz};
 use crate::{
     lanes::Holdings,
-    p2p::{Numbered, Request, Response, SnapshotRequest, Testimony},
+    p2p::{Numbered, Request, Response, SnapshotRequest, VoteReport},
     testbed::Testbed,
 };
 
@@ -58,11 +59,10 @@ fn requests() {
         Request::CompactBlock(Hash::ZERO),
         Request::Batches { block: Hash::ZERO, wanted: vec![(0, Hash::ZERO), (1, Hash::ZERO)] },
         Request::Headers { top: Height(9), count: 3 },
-        Request::Testimony,
-        Request::Vouched,
+        Request::VoteReport,
+        Request::Progress,
         Request::FirstBlock,
         Request::Compare(Box::new(Samples::new().finality)),
-        Request::Committed,
         Request::Kept { from: Height(3) },
         Request::Snapshot(SnapshotRequest::Offers),
         Request::Snapshot(SnapshotRequest::Chunk { height: Height(9), number: 1 }),
@@ -79,14 +79,13 @@ fn responses() {
         Response::CompactBlock(block.compact().clone()),
         Response::Batches(vec![bytes.clone(), Bytes::new()]),
         Response::Headers(vec![(block.header().clone(), tip.clone())]),
-        Response::Testimony(Testimony {
+        Response::VoteReport(VoteReport {
             tip,
-            exhibits: vec![bytes.clone()],
-            ..Testimony::default()
+            evidence: vec![bytes.clone()],
+            ..VoteReport::default()
         }),
-        Response::Vouched(Height(9)),
+        Response::Progress(Progress { voted: Height(9), committed: Height(8) }),
         Response::Compared(Box::new(finality.clone())),
-        Response::Committed(Height(9)),
         Response::Kept(vec![(Height(3), Height(9))]),
         Response::Offers(vec![finality]),
         Response::Chunk(bytes),

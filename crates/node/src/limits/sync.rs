@@ -18,6 +18,9 @@ pub const CATCH_UP_RETRY: Duration = Duration::from_millis(250);
 /// Further behind than this, a node looks for a snapshot however small the blocks are.
 pub const REPLAY_BLOCKS_MAX: u64 = 2048;
 
+/// How often a node compares its chain with a peer's, and how long the peer has to answer.
+pub const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
+
 // Snapshots and upkeep
 
 /// Snapshots on disk. The older one stays for peers that are fetching it, and in case of damage.
@@ -64,8 +67,8 @@ pub const REQUEST_BYTES_MAX: usize = 64 + FETCH_BATCHES_MAX * 36;
 /// The longest proof of block 1 that is kept, which has to fit in a request.
 pub const FIRST_BLOCK_BYTES_MAX: usize = REQUEST_BYTES_MAX / 2;
 
-/// The least time between two testimonies to one peer, each a hundred times its request's length.
-pub const TESTIMONY_GAP: Duration = Duration::from_millis(50);
+/// The least time between two vote reports to one peer, each a hundred times its request's length.
+pub const VOTE_REPORT_GAP: Duration = Duration::from_millis(50);
 
 /// Requests from one peer that wait to be answered.
 pub const REQUESTS_A_PEER: usize = 64;

@@ -4,6 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use tollway_core::sync::Progress;
 use tollway_protocol::{CompactBlock, Finality, Finalization, Hash, Header, Height};
 
 use crate::limits::FETCH_BATCHES_MAX;
@@ -29,15 +30,13 @@ pub enum Request {
         count: u16,
     },
     /// The highest certificates that the peer knows, and the asker's latest votes.
-    Testimony,
-    /// The height above which the peer has voted to finalize nothing.
-    Vouched,
+    VoteReport,
+    /// How far the peer has voted and committed.
+    Progress,
     Snapshot(SnapshotRequest),
     /// One of the asker's committed blocks, for the peer to hold against its own chain.
     Compare(Box<Finality>),
     FirstBlock,
-    /// The height of the peer's highest committed block.
-    Committed,
     /// Which committed blocks the peer keeps, from this height up.
     Kept {
         from: Height,
@@ -66,14 +65,13 @@ pub enum Response {
     /// One for each that was wanted, and empty for each that the peer lacks.
     Batches(#[borsh(deserialize_with = "few_parts")] Vec<Bytes>),
     Headers(Vec<(Header, Option<Finalization>)>),
-    Testimony(Testimony),
-    Vouched(Height),
+    VoteReport(VoteReport),
+    Progress(Progress),
     /// For each snapshot that the peer has, oldest first, the block that carries its state.
     Offers(Vec<Finality>),
     Chunk(Bytes),
     /// The highest block that the peer can prove, at or below the height in question.
     Compared(Box<Finality>),
-    Committed(Height),
     /// The first and last height of each unbroken run, ascending.
     Kept(Vec<(Height, Height)>),
 }
@@ -86,18 +84,18 @@ pub enum SnapshotRequest {
     Chunk { height: Height, number: u32 },
 }
 
-/// What a node knows of the votes so far, for a validator that may have forgotten its own.
+/// What a node knows of the votes so far, for a validator that may have lost its own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Testimony {
-    /// The witness lost its own journal, and may once have known more than it shows.
-    pub is_forgetful: bool,
-    /// The witness has passed its own fence since it last started.
+pub struct VoteReport {
+    /// The sender lost its own journal, and may once have known more than it shows.
+    pub has_lost_votes: bool,
+    /// The sender has passed its own fence since it last started.
     pub is_voting: bool,
     /// The highest finalization that it knows.
     pub tip: Option<Finalization>,
     /// Votes and certificates, in the encoding of the engine's journal.
     #[borsh(deserialize_with = "few_parts")]
-    pub exhibits: Vec<Bytes>,
+    pub evidence: Vec<Bytes>,
 }
 
 /// A million empty parts would take far more memory and time to decode than to send.

@@ -26,7 +26,7 @@ use self::inbound::Inbound;
 pub use self::{
     allowance::Allowance,
     link::{Channel, Directory, Inbox, Link, Outbox, PeerId, To, bridge},
-    message::{Numbered, Request, Response, SnapshotRequest, Testimony},
+    message::{Numbered, Request, Response, SnapshotRequest, VoteReport},
 };
 use crate::{Host, limits};
 
@@ -242,8 +242,6 @@ impl Drop for Asked<'_> {
 mod tests {
     use std::future::ready;
 
-    use tollway_protocol::Height;
-
     use super::*;
     use crate::testbed::Testbed;
 
@@ -255,7 +253,7 @@ mod tests {
             let peers = testbed.peers(move |peer, _| {
                 ready(Some(if peer == PeerId(1) { long.clone() } else { parts.clone() }))
             });
-            let ask = |peer| peers.ask(PeerId(peer), Request::Committed, limits::FETCH_TIMEOUT);
+            let ask = |peer| peers.ask(PeerId(peer), Request::Progress, limits::FETCH_TIMEOUT);
             for _ in 0..limits::UNASKED_BURST_BYTES / limits::MESSAGE_BYTES_MAX {
                 assert!(ask(1).await.is_some());
             }
@@ -267,14 +265,13 @@ mod tests {
     #[test]
     fn peers_that_stall_hold_a_fetch_up_for_less_than_a_timeout_and_only_once() {
         Testbed::run(13, 3, async |testbed| {
-            let peers = testbed.peers(|peer, _| {
-                ready((peer == PeerId(12)).then_some(Response::Vouched(Height(1))))
-            });
-            let accept = async |response| matches!(response, Response::Vouched(_)).then_some(());
+            let peers = testbed
+                .peers(|peer, _| ready((peer == PeerId(12)).then_some(Response::Kept(Vec::new()))));
+            let accept = async |response| matches!(response, Response::Kept(_)).then_some(());
             for _ in 0..20 {
                 let began = testbed.host.clock();
                 let patience = limits::PROPOSAL_PATIENCE;
-                let fetch = peers.fetch(peers.shuffled(), || Request::Vouched, patience, accept);
+                let fetch = peers.fetch(peers.shuffled(), || Request::Progress, patience, accept);
                 assert_eq!(fetch.await, Some(()));
                 assert!(testbed.host.since(began) < limits::FETCH_TIMEOUT);
             }

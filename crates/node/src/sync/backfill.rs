@@ -84,7 +84,7 @@ impl Backfill {
                 Some((child, _)) => self.consensus.ancestors(&child).await.ok()?,
                 None => self.consensus.finalized_headers(top).await?,
             };
-            self.consensus.fits_own_chain(&lineage).await.then_some(())?;
+            self.consensus.conflicts.fits_own_chain(&lineage).await.then_some(())?;
             let lowest = lineage.last()?.0.height;
             for (header, finalization) in lineage {
                 if header.height >= floor && store.header(header.height).await.is_none() {

@@ -5,14 +5,14 @@
 
 use bytes::Bytes;
 use commonware_macros::select;
-use tollway_core::chain::Event;
+use tollway_core::{chain::Event, sync::Join};
 use tollway_ledger::{GenesisKeys, State};
 use tollway_protocol::{Amount, Finality, Height};
 
-use super::{FetchProgress, Snapshots};
+use super::{FetchProgress, Finalized, Snapshots};
 use crate::{
     Priority, Setup, Watch,
-    consensus::{Committer, Consensus, Finalized, Missing},
+    consensus::{Committer, Consensus, Missing},
     limits,
 };
 
@@ -58,13 +58,13 @@ impl CatchUp {
         self.is_behind.clone()
     }
 
-    pub async fn run(mut self, is_informed: Watch<bool>) {
+    pub async fn run(mut self, join: Watch<Join>) {
         let consensus = self.consensus.clone();
         let Consensus { host, chain, finalized, .. } = &consensus;
         self.restart_locally().await;
         // Replaying to an old top is wasted if the real one turns out to be far beyond it.
-        host.timeout(limits::INFORMED_WAIT, is_informed.until(|&informed| informed)).await;
-        host.spawn("become_current", become_current(consensus.clone(), is_informed));
+        host.timeout(limits::INFORMED_WAIT, join.until(Join::is_informed)).await;
+        host.spawn("become_current", become_current(consensus.clone(), join));
         loop {
             let view = self.view;
             let target = select! {
@@ -72,7 +72,7 @@ impl CatchUp {
                     self.repair(evidence).await;
                     continue;
                 },
-                target = finalized.find(|latest| latest.clone().filter(|f| f.view > view)) => target,
+                target = finalized.latest.find(|latest| latest.clone().filter(|f| f.view > view)) => target,
             };
             if let Err(Missing) = self.advance(target).await {
                 tracing::warn!(after = %self.committer.height(), "no peer supplied blocks that follow");
@@ -104,7 +104,7 @@ impl CatchUp {
             self.committer.commit(lineage).await?;
         }
         (self.view, self.has_just_fetched) = (view, false);
-        if self.consensus.finalized_view() == view {
+        if self.consensus.finalized.view() == view {
             self.is_behind.set(false);
         }
         Ok(())
@@ -143,7 +143,7 @@ impl CatchUp {
 
     /// Whether the chain now starts from a peer's snapshot.
     async fn fetch_snapshot(&mut self, above: Height) -> bool {
-        if self.consensus.is_halted() {
+        if self.consensus.conflicts.is_halted() {
             return false;
         }
         let report = |FetchProgress { height, chunks_done, chunks }| {
@@ -156,7 +156,7 @@ impl CatchUp {
         else {
             return false;
         };
-        if !self.consensus.may_skip_to(&carrier).await {
+        if !self.consensus.conflicts.may_skip_to(&carrier).await {
             return false;
         }
         self.consensus.metrics.event("snapshot_fetched");
@@ -173,7 +173,7 @@ impl CatchUp {
         tracing::info!(height = %state.height(), "starting from a settled state");
         let network = &self.consensus.network;
         if let Some(Ok(known)) = carrier.map(|c| network.decode_finalization(&c.finalization)) {
-            self.consensus.learn(&known);
+            self.consensus.finalized.learn(&known);
         }
         self.committer.restart_from(state).await;
         self.view = 0;
@@ -205,15 +205,14 @@ impl CatchUp {
 
 /// A recovering node is current once it knows where the chain is, has committed up to there, and
 /// has checked every root that those blocks carry.
-async fn become_current(consensus: Consensus, is_informed: Watch<bool>) {
+async fn become_current(consensus: Consensus, join: Watch<Join>) {
     let Consensus { chain, finalized, .. } = &consensus;
     chain.apply(Event::Progress("asking peers where the chain is".into())).await;
-    is_informed.until(|&informed| informed).await;
+    join.until(Join::is_informed).await;
     loop {
-        let view = consensus.finalized_view();
+        let view = consensus.finalized.view();
         select! {
-            // It can also fall: a node that halts keeps to its own chain's.
-            _ = finalized.until(|latest| latest.as_ref().map_or(0, |it| it.view) != view) => {},
+            _ = finalized.changed(view) => {},
             _ = chain.until(|chain| chain.has_reached(view)) => {
                 chain.apply(Event::CaughtUp(view)).await;
                 tracing::info!(view, "caught up");

@@ -1,95 +1,130 @@
-//! When a starting node may begin to vote: after its peers have testified, after it has caught up,
-//! and past any view in which it may have signed something that it no longer remembers.
+//! Takes a starting node through the stages of [`Join`], and then runs its engine.
 
+use std::{future::pending, sync::Arc};
+
+use commonware_codec::Decode;
+use commonware_consensus::{Viewable, simplex::types::Certificate};
+use commonware_cryptography::{certificate::Verifier, sha256};
 use commonware_macros::select;
-use tollway_core::chain::Chain;
-use tollway_protocol::VoteScheme;
+use commonware_runtime::Handle;
+use futures::{StreamExt, future::join_all};
+use tollway_core::sync::Join;
+use tollway_protocol::{ChainSpec, Finalization, VoteScheme};
 
+use super::{Finalizations, Finalized, Freshness, Journal, Witness, fence};
 use crate::{
-    Runtime, Watch,
-    consensus::{Consensus, Finalized, Journal, fence, overhear},
-    p2p::Channel,
+    Host, Priority, Runtime, Watch,
+    chain::ChainHandle,
+    p2p::{Channel, Inbox, Peers},
+    store::Store,
 };
 
-/// Sets `is_informed` once the node knows where the chain is, and `has_joined` once it votes.
-/// A follower, which has no `signer`, only ever listens. A conflicting chain ends both.
-pub async fn join(
-    context: impl Runtime,
-    consensus: Consensus,
-    journal: Journal,
-    signer: Option<VoteScheme>,
-    may_begin: Watch<bool>,
-    is_informed: Watch<bool>,
-    has_joined: Watch<bool>,
-) {
-    let Consensus { host, network, peers, witness, chain, store, .. } = &consensus;
-    let mut certificates = peers.take_inbox(Channel::Certificates);
-    let ready = async {
-        let Some(signer) = signer else {
-            consensus.finalized.until(Option::is_some).await;
-            is_informed.set(true);
-            return std::future::pending().await;
-        };
-        if let Some(finalization) = journal.finalization() {
-            consensus.learn(finalization);
-        }
-        let context = context.child("fence");
-        let clearance = select! {
-            clearance = fence::clear(context, &journal, witness, host, peers, network, &may_begin) => clearance,
-            never = follow_witness(&consensus) => never,
-        };
-        let tip = witness.testify(peers.me()).tip;
-        if let Some(tip) = tip.and_then(|tip| network.decode_finalization(&tip).ok()) {
-            consensus.learn(&tip);
-        }
-        is_informed.set(true);
-
-        let past_fence = |latest: &Option<Finalized>| {
-            latest.as_ref().map_or(0, |latest| latest.view) >= clearance.floor_view
-        };
-        consensus.finalized.until(past_fence).await;
-        let view = consensus.finalized_view();
-        let reached = |chain: &Chain| {
-            let ordered = chain.ordered().filter(|header| header.view >= view)?;
-            chain.is_current().then_some(ordered.height)
-        };
-        let ordered = chain.find(reached).await;
-
-        let pledged = journal.pledged();
-        let mut vouched = ordered;
-        for &hash in &pledged {
-            let height = store.compact(hash).await.map(|compact| compact.header.height);
-            vouched = vouched.max(height.unwrap_or(ordered.plus(pledged.len() as u64)));
-        }
-        consensus.freshness.open(vouched);
-        signer
-    };
-    let halted = || async {
-        consensus.conflict.until(Option::is_some).await;
-        has_joined.set(false);
-        is_informed.set(true);
-    };
-    let signer = select! {
-        _ = halted() => return,
-        signer = ready => signer,
-        _ = overhear(&consensus, &mut certificates) => return,
-    };
-
-    tracing::info!(after_view = consensus.finalized_view(), "voting");
-    let mut engine = consensus.start_engine(context.child("engine"), signer, certificates);
-    has_joined.set(true);
-    select! {
-        _ = halted() => engine.abort(),
-        _ = &mut engine => host.fail("the consensus engine stopped"),
-    }
+pub struct Joiner {
+    pub host: Host,
+    pub spec: Arc<ChainSpec>,
+    pub peers: Peers,
+    pub store: Store,
+    pub chain: ChainHandle,
+    pub finalized: Finalizations,
+    pub freshness: Freshness,
+    pub witness: Witness,
+    pub journal: Journal,
+    pub may_begin: Watch<bool>,
+    pub stage: Watch<Join>,
 }
 
-/// A validator copies the blocks that it hears of, even if too few testify for it ever to vote.
-async fn follow_witness<Never>(consensus: &Consensus) -> Never {
-    let mut view = 0;
-    loop {
-        let finalization = consensus.witness.finalization_after(view).await;
-        view = Finalized::from(&finalization).view;
-        consensus.learn(&finalization);
+impl Joiner {
+    /// `start_engine` is given the finalization to start from. A follower has none, and only ever
+    /// listens. A conflicting chain ends both.
+    pub async fn run(
+        self,
+        context: impl Runtime,
+        start_engine: Option<impl FnOnce(Option<Finalized>, Inbox) -> Handle<()>>,
+    ) {
+        let mut certificates = self.peers.take_inbox(Channel::Certificates);
+        let conflicts = &self.finalized.conflicts;
+        let ready = async {
+            let Some(start_engine) = start_engine else {
+                self.finalized.changed(0).await;
+                self.stage.set(Join::Following);
+                return pending().await;
+            };
+            self.prepare_to_vote(context).await;
+            start_engine
+        };
+        let start_engine = select! {
+            () = conflicts.until_halted() => None,
+            start_engine = ready => Some(start_engine),
+            () = self.overhear(&mut certificates) => return,
+        };
+        // Halting can set the latest finalization back below the fence, so it is checked afterwards.
+        let floor = self.finalized.latest.get();
+        if let Some(start_engine) = start_engine.filter(|_| !conflicts.is_halted()) {
+            tracing::info!(after_view = self.finalized.view(), "voting");
+            let mut engine = start_engine(floor, certificates);
+            self.stage.set(Join::Voting);
+            select! {
+                () = conflicts.until_halted() => engine.abort(),
+                _ = &mut engine => return self.host.fail("the consensus engine stopped"),
+            }
+        }
+        self.stage.set(Join::Halted);
+    }
+
+    async fn prepare_to_vote(&self, context: impl Runtime) {
+        let Self { host, peers, finalized, witness, journal, may_begin, .. } = self;
+        journal.finalization().into_iter().for_each(|known| finalized.learn(known));
+        // A validator copies the blocks that it hears of, even if too few report for it ever to vote.
+        let follow_reports = async {
+            let mut view = 0;
+            loop {
+                let finalization = witness.finalization_after(view).await;
+                view = finalization.view().get();
+                finalized.learn(&finalization);
+            }
+        };
+        let floor_view = select! {
+            floor_view = fence::clear(context, journal, witness, host, peers, may_begin) => floor_view,
+            never = follow_reports => never,
+        };
+        let tip = witness.report(peers.me()).tip;
+        tip.iter()
+            .flat_map(|tip| self.spec.decode_finalization(tip))
+            .for_each(|it| finalized.learn(&it));
+
+        let mut stage = Join::Fenced(floor_view);
+        let ordered = loop {
+            self.stage.set(stage);
+            let (view, chain) = (finalized.view(), self.chain.snapshot());
+            let current = chain.ordered().filter(|_| chain.is_current());
+            stage = stage.next(view, current.map(|header| header.view));
+            if let (Join::Voting, Some(ordered)) = (stage, current) {
+                break ordered.height;
+            }
+            select! { () = finalized.changed(view) => {}, () = self.chain.changed(&chain) => {} }
+        };
+        let height = async |hash| Some(self.store.compact(hash).await?.header.height);
+        let open = join_all(journal.open_votes().into_iter().map(height)).await;
+        self.freshness.voted.update(|voted| voted.recover(Join::voted_height(ordered, &open)));
+    }
+
+    /// Follows finalizations while no engine runs.
+    async fn overhear(&self, certificates: &mut Inbox) {
+        let bounds = self.spec.vote_verifier().certificate_codec_config();
+        while let Some((peer, bytes)) = certificates.next().await {
+            let certificate = Certificate::<VoteScheme, sha256::Digest>::decode_cfg(bytes, &bounds);
+            let Ok(Certificate::Finalization(finalization)) = certificate else { continue };
+            if finalization.view().get() <= self.finalized.view() {
+                continue;
+            }
+            let (spec, encoded) = (self.spec.clone(), Finalization::from(&finalization));
+            match self.host.compute(Priority::Vote, move || spec.finalized(&encoded)).await {
+                Ok(_) => {
+                    self.witness.saw(&Finalization::from(&finalization));
+                    self.finalized.learn(&finalization);
+                }
+                Err(_) => self.peers.block(peer, "a false finalization"),
+            }
+        }
     }
 }

@@ -2,6 +2,11 @@
 
 mod backfill;
 mod catch_up;
+mod conflict;
+pub mod fence;
+mod finalized;
+mod first_block;
+mod freshness;
 mod join;
 mod retention;
 mod serve;
@@ -10,8 +15,12 @@ mod upkeep;
 
 pub use backfill::Backfill;
 pub use catch_up::CatchUp;
-pub use join::join;
+pub use conflict::Conflicts;
+pub use fence::{Journal, Witness};
+pub use finalized::{Finalizations, Finalized};
+pub use freshness::Freshness;
+pub use join::Joiner;
 pub use retention::Retention;
-pub use serve::serve;
+pub use serve::{Server, serve};
 pub use snapshots::{FetchProgress, Snapshots};
 pub use upkeep::Upkeep;

@@ -8,43 +8,41 @@ use futures::StreamExt;
 use tokio::sync::mpsc;
 use tollway_protocol::{Hash, Height, Timestamp, decode};
 
-use super::Snapshots;
+use super::{Conflicts, Freshness, Snapshots, Witness};
 use crate::{
-    consensus::Consensus,
+    Host,
+    chain::ChainHandle,
+    lanes::Lanes,
     limits,
-    p2p::{Allowance, Channel, Numbered, PeerId, Request, Response, Testimony},
+    p2p::{Allowance, Channel, Numbered, PeerId, Peers, Request, Response, VoteReport},
+    store::Store,
 };
 
-pub async fn serve(consensus: Consensus, snapshots: Snapshots) {
-    let Consensus { host, peers, witness, freshness, .. } = &consensus;
+pub async fn serve(server: Server, witness: Witness, freshness: Freshness) {
+    let Server { host, peers, .. } = &server;
     let open_queue = |peer| {
         let (queue, requests) = mpsc::channel(limits::REQUESTS_A_PEER);
-        let server = Server { consensus: consensus.clone(), snapshots: snapshots.clone() };
-        host.spawn("serve_peer", server.serve_peer(PeerId(peer as u16), requests));
+        host.spawn("serve_peer", server.clone().serve_peer(PeerId(peer as u16), requests));
         queue
     };
     let queues: Vec<_> = (0..peers.directory().keys().len()).map(open_queue).collect();
 
-    let mut testified_at = vec![Timestamp(0); queues.len()];
+    let mut reported_at = vec![Timestamp(0); queues.len()];
 
     let mut inbox = peers.take_inbox(Channel::Requests);
     while let Some((peer, bytes)) = inbox.next().await {
         let Ok(Numbered { number, body }) = decode(&bytes) else { continue };
         let response = match body {
-            Request::Testimony => {
-                let (now, last) = (host.now(), &mut testified_at[peer.index()]);
-                if (*last..last.plus(limits::TESTIMONY_GAP)).contains(&now) {
+            Request::VoteReport => {
+                let (now, last) = (host.now(), &mut reported_at[peer.index()]);
+                if (*last..last.plus(limits::VOTE_REPORT_GAP)).contains(&now) {
                     continue;
                 }
                 *last = now;
-                let is_voting = freshness.answer().is_some();
-                Response::Testimony(Testimony { is_voting, ..witness.testify(peer) })
+                let is_voting = freshness.voted.get().get().is_some();
+                Response::VoteReport(VoteReport { is_voting, ..witness.report(peer) })
             }
-            Request::Vouched if consensus.is_halted() => Response::Nothing,
-            Request::Vouched => freshness.answer().map_or(Response::Nothing, Response::Vouched),
-            Request::Committed => {
-                consensus.committed_answer().map_or(Response::Nothing, Response::Committed)
-            }
+            Request::Progress => freshness.answer().map_or(Response::Nothing, Response::Progress),
             body => match queues[peer.index()].try_send(Numbered { number, body }) {
                 Ok(()) => continue,
                 Err(_) => Response::Nothing,
@@ -54,15 +52,21 @@ pub async fn serve(consensus: Consensus, snapshots: Snapshots) {
     }
 }
 
-struct Server {
-    consensus: Consensus,
-    snapshots: Snapshots,
+#[derive(Clone)]
+pub struct Server {
+    pub host: Host,
+    pub peers: Peers,
+    pub store: Store,
+    pub lanes: Lanes,
+    pub chain: ChainHandle,
+    pub conflicts: Conflicts,
+    pub snapshots: Snapshots,
 }
 
 impl Server {
     async fn serve_peer(self, peer: PeerId, mut requests: mpsc::Receiver<Numbered<Request>>) {
-        let Consensus { host, peers, network, .. } = &self.consensus;
-        let share = limits::SERVED_BYTES_A_SECOND / network.validators().len() as f64;
+        let Self { host, peers, .. } = &self;
+        let share = limits::SERVED_BYTES_A_SECOND / peers.validators().count() as f64;
         let mut allowance = Allowance::new(share, limits::SERVED_BURST_BYTES);
         while let Some(Numbered { number, body }) = requests.recv().await {
             let work = self.work_for(&body);
@@ -78,7 +82,7 @@ impl Server {
             Request::Headers { count, .. } => {
                 usize::from(limits::FETCH_HEADERS_MAX.min(*count)) * limits::REQUEST_COST_BYTES / 2
             }
-            Request::Batches { block, .. } => self.consensus.store.contents_bytes(*block),
+            Request::Batches { block, .. } => self.store.contents_bytes(*block),
             _ => 0,
         };
         reading.max(limits::REQUEST_COST_BYTES)
@@ -87,7 +91,7 @@ impl Server {
     async fn answer(&self, peer: PeerId, request: Request) -> Option<Response> {
         match request {
             Request::CompactBlock(hash) => {
-                self.consensus.lanes.own_compact(hash).await.map(Response::CompactBlock)
+                self.lanes.own_compact(hash).await.map(Response::CompactBlock)
             }
             Request::Batches { block, wanted } => {
                 self.batches(peer, block, wanted).await.map(Response::Batches)
@@ -95,14 +99,14 @@ impl Server {
             Request::Headers { top, count } => Some(self.headers(top, count).await),
             Request::Snapshot(request) => Some(self.snapshots.serve(request).await),
             Request::Compare(theirs) => {
-                let ours = self.consensus.answer_comparison(peer, *theirs).await?;
+                let ours = self.conflicts.answer_comparison(peer, *theirs).await?;
                 Some(Response::Compared(Box::new(ours)))
             }
             Request::FirstBlock => {
-                self.consensus.first_block.get().map(Box::new).map(Response::Compared)
+                self.conflicts.first_block.get().map(Box::new).map(Response::Compared)
             }
             Request::Kept { from } => Some(self.kept(from)),
-            Request::Testimony | Request::Vouched | Request::Committed => None,
+            Request::VoteReport | Request::Progress => None,
         }
     }
 
@@ -112,7 +116,7 @@ impl Server {
         block: Hash,
         wanted: Vec<(u32, Hash)>,
     ) -> Option<Vec<Bytes>> {
-        let Consensus { peers, lanes, chain, store, .. } = &self.consensus;
+        let Self { peers, lanes, chain, store, .. } = self;
         let numbers: Vec<u32> = wanted.iter().map(|&(number, _)| number).collect();
         numbers.is_sorted_by(|earlier, later| earlier < later).then_some(())?;
         let fits = |batches: &[Bytes]| {
@@ -140,14 +144,14 @@ impl Server {
 
     /// The asker moves `from` up as it fills its gaps, and so learns of the runs left out here.
     fn kept(&self, from: Height) -> Response {
-        let runs = self.consensus.store.runs(from).into_iter().take(limits::KEPT_RUNS_MAX);
+        let runs = self.store.runs(from).into_iter().take(limits::KEPT_RUNS_MAX);
         Response::Kept(runs.map(RangeInclusive::into_inner).collect())
     }
 
     async fn headers(&self, top: Height, count: u16) -> Response {
         let mut headers = Vec::new();
         for height in (1..=top.0).rev().take(count.min(limits::FETCH_HEADERS_MAX).into()) {
-            let Some(header) = self.consensus.store.header(Height(height)).await else { break };
+            let Some(header) = self.store.header(Height(height)).await else { break };
             headers.push(header);
         }
         Response::Headers(headers)

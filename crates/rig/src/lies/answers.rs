@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tollway_node::{
     limits::{HISTORY_PATIENCE, PROPOSAL_PATIENCE},
-    p2p::{Channel, Numbered, Response, Testimony, To},
+    p2p::{Channel, Numbered, Response, To, VoteReport},
 };
 use tollway_protocol::{Finalization, Hash, Height, decode, encode};
 
@@ -88,22 +88,21 @@ fn falsify(liar: &Liar, response: &mut Response) {
             offers.drain(..offers.len().saturating_sub(2));
         }
         Response::Chunk(chunk) if liar.tells(Lie::FalseSnapshots) => flip_a_bit(liar, chunk),
-        Response::Testimony(testimony) if liar.tells(Lie::FalseTestimony) => {
+        Response::VoteReport(report) if liar.tells(Lie::FalseTestimony) => {
             if heads {
-                *testimony = Testimony::default();
+                *report = VoteReport::default();
             }
             // The view is near the front, and a larger one would keep the asker from voting.
-            let tip = testimony.tip.iter_mut().map(|Finalization(tip)| tip);
-            for exhibit in testimony.exhibits.iter_mut().chain(tip) {
-                let mut bytes = exhibit.to_vec();
+            let tip = report.tip.iter_mut().map(|Finalization(tip)| tip);
+            for evidence in report.evidence.iter_mut().chain(tip) {
+                let mut bytes = evidence.to_vec();
                 bytes.iter_mut().take(3).skip(1 + liar.roll(2)).for_each(|byte| *byte |= 0x70);
-                *exhibit = bytes.into();
+                *evidence = bytes.into();
             }
         }
-        Response::Vouched(height) | Response::Committed(height)
-            if liar.tells(Lie::FalseFreshness) =>
-        {
-            *height = if heads { Height::GENESIS } else { Height(u64::MAX) };
+        Response::Progress(progress) if liar.tells(Lie::FalseFreshness) => {
+            let height = if heads { Height::GENESIS } else { Height(u64::MAX) };
+            (progress.voted, progress.committed) = (height, height);
         }
         _ => {}
     }

@@ -7,7 +7,8 @@ use commonware_codec::Decode;
 use commonware_consensus::{Viewable, simplex::types::Certificate};
 use commonware_cryptography::{certificate::Verifier, sha256::Digest};
 use parking_lot::Mutex;
-use tollway_node::limits::{HURRIED_SHARE, LEADER_GRACE, VOTING_GRACE};
+use tollway_core::sync::limits::SHORT_TIMEOUT_CUT;
+use tollway_node::limits::{LEADER_GRACE, VOTING_GRACE};
 use tollway_protocol::VoteScheme;
 
 use super::Liar;
@@ -32,7 +33,7 @@ impl Deadlines {
         let (view, interval) = (certificate.view().get(), liar.network.rules().block_interval());
         let mut timeout = interval + LEADER_GRACE;
         if let Certificate::Nullification(_) = certificate {
-            timeout -= timeout.mul_f32(HURRIED_SHARE).min(interval);
+            timeout -= timeout.mul_f32(SHORT_TIMEOUT_CUT).min(interval);
         }
         let mut latest = self.latest.lock();
         if latest.is_none_or(|(ended, _)| ended < view) {

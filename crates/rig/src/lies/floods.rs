@@ -122,8 +122,8 @@ impl Flood {
                 let height = Height(top.0 - top.0 % (1 << liar.roll(8)));
                 Request::Snapshot(SnapshotRequest::Chunk { height, number: 0 })
             }
-            5 => Request::Testimony,
-            _ => Request::Vouched,
+            5 => Request::VoteReport,
+            _ => Request::Progress,
         };
         (Channel::Requests, encode(&Numbered { number: liar.host.random(), body }).into())
     }

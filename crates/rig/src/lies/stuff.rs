@@ -87,7 +87,7 @@ impl Tactic for Stuff {
             tactic.not_voting.lock().remove(&peer);
         } else if channel == Channel::Requests
             && liar.honest.contains(&peer)
-            && let Ok(Numbered { body: Request::Testimony | Request::Snapshot(_), .. }) =
+            && let Ok(Numbered { body: Request::VoteReport | Request::Snapshot(_), .. }) =
                 decode(bytes)
         {
             tactic.not_voting.lock().insert(peer);

@@ -1,4 +1,4 @@
-//! Whatever a peer exhibits, or the vote journal holds.
+//! Whatever a peer reports, or the vote journal holds.
 
 use commonware_codec::Encode;
 

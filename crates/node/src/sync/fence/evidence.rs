@@ -1,5 +1,7 @@
 //! The engine's votes and certificates, seen only as proof of who signed what in which view.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use commonware_codec::{Copying, Decode, DecodeExt, Encode, ReadExt};
 use commonware_consensus::{
@@ -12,40 +14,38 @@ use commonware_cryptography::{
     ed25519, sha256,
 };
 use commonware_parallel::Sequential;
-use rand::CryptoRng;
+use rand::{CryptoRng, SeedableRng, rngs::ChaCha20Rng};
+use tollway_core::sync::{Kind, Signed};
 use tollway_protocol::{ChainSpec, EngineFinalization, Finalization, VoteScheme};
 
-use crate::p2p::PeerId;
+use crate::{Host, Priority, p2p::PeerId};
 
 pub type Activity = types::Activity<VoteScheme, sha256::Digest>;
 pub type Artifact = types::Artifact<VoteScheme, sha256::Digest>;
-
-/// What a signature says of its view. A validator signs each at most once in a view.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Kind {
-    Notarize,
-    Nullify,
-    Finalize,
-}
 
 /// One validator's vote, or a quorum's certificate.
 #[derive(Clone, Debug)]
 pub struct Evidence {
     artifact: Artifact,
-    pub view: u64,
-    pub kind: Kind,
+    pub signed: Signed,
 }
 
 impl Evidence {
     /// `None` for the engine's notes to itself, which nobody signed.
     pub fn new(artifact: Artifact) -> Option<Self> {
-        let kind = match artifact {
-            Artifact::Notarize(_) | Artifact::Notarization(_) => Kind::Notarize,
-            Artifact::Nullify(_) | Artifact::Nullification(_) => Kind::Nullify,
-            Artifact::Finalize(_) | Artifact::Finalization(_) => Kind::Finalize,
+        let (kind, is_certificate) = match artifact {
+            Artifact::Notarize(_) => (Kind::Notarize, false),
+            Artifact::Nullify(_) => (Kind::Nullify, false),
+            Artifact::Finalize(_) => (Kind::Finalize, false),
+            Artifact::Notarization(_) => (Kind::Notarize, true),
+            Artifact::Nullification(_) => (Kind::Nullify, true),
+            Artifact::Finalization(_) => (Kind::Finalize, true),
             Artifact::Certification(..) => return None,
         };
-        Some(Self { view: artifact.view().get(), kind, artifact })
+        Some(Self {
+            signed: Signed { view: artifact.view().get(), kind, is_certificate },
+            artifact,
+        })
     }
 
     pub fn reported(activity: &Activity) -> Option<Self> {
@@ -61,8 +61,8 @@ impl Evidence {
     }
 
     /// Does not check the signature.
-    pub fn decode(network: &ChainSpec, bytes: Bytes) -> Option<Self> {
-        let limits = network.vote_verifier().certificate_codec_config();
+    pub fn decode(spec: &ChainSpec, bytes: Bytes) -> Option<Self> {
+        let limits = spec.vote_verifier().certificate_codec_config();
         Self::new(Artifact::decode_cfg(bytes, &limits).ok()?)
     }
 
@@ -76,36 +76,25 @@ impl Evidence {
     }
 
     /// Does not check the signature.
-    pub fn finalized(network: &ChainSpec, finalization: &Finalization) -> Option<Self> {
-        Self::new(Artifact::Finalization(network.decode_finalization(finalization).ok()?))
+    pub fn finalized(spec: &ChainSpec, finalization: &Finalization) -> Option<Self> {
+        Self::new(Artifact::Finalization(spec.decode_finalization(finalization).ok()?))
     }
 
     pub fn encode(&self) -> Bytes {
         self.artifact.encode()
     }
 
-    /// Who cast it, if it is a single vote.
-    pub fn voter(&self) -> Option<Participant> {
-        match &self.artifact {
-            Artifact::Notarize(vote) => Some(vote.signer()),
-            Artifact::Nullify(vote) => Some(vote.signer()),
-            Artifact::Finalize(vote) => Some(vote.signer()),
-            _ => None,
-        }
-    }
-
-    pub fn is_certificate(&self) -> bool {
-        self.voter().is_none()
-    }
-
     pub fn signers(&self) -> impl Iterator<Item = Participant> {
-        let quorum = match &self.artifact {
-            Artifact::Notarization(notarization) => Some(&notarization.certificate),
-            Artifact::Nullification(nullification) => Some(&nullification.certificate),
-            Artifact::Finalization(finalization) => Some(&finalization.certificate),
-            _ => None,
+        let (voter, quorum) = match &self.artifact {
+            Artifact::Notarize(vote) => (Some(vote.signer()), None),
+            Artifact::Nullify(vote) => (Some(vote.signer()), None),
+            Artifact::Finalize(vote) => (Some(vote.signer()), None),
+            Artifact::Notarization(notarization) => (None, Some(&notarization.certificate)),
+            Artifact::Nullification(nullification) => (None, Some(&nullification.certificate)),
+            Artifact::Finalization(finalization) => (None, Some(&finalization.certificate)),
+            Artifact::Certification(..) => (None, None),
         };
-        quorum.into_iter().flat_map(|quorum| quorum.signers.iter()).chain(self.voter())
+        quorum.into_iter().flat_map(|quorum| quorum.signers.iter()).chain(voter)
     }
 
     pub fn finalization(&self) -> Option<&EngineFinalization> {
@@ -115,9 +104,16 @@ impl Evidence {
         }
     }
 
+    /// [`Self::is_genuine`], off the calling thread.
+    pub async fn verify(&self, host: &Host, priority: Priority, spec: &Arc<ChainSpec>) -> bool {
+        let (evidence, spec) = (self.clone(), spec.clone());
+        let mut rng = ChaCha20Rng::seed_from_u64(host.random());
+        host.compute(priority, move || evidence.is_genuine(&spec, &mut rng)).await
+    }
+
     /// Costs a pairing.
-    pub fn is_genuine(&self, network: &ChainSpec, rng: &mut impl CryptoRng) -> bool {
-        let (keys, one_core) = (network.vote_verifier(), &Sequential);
+    pub fn is_genuine(&self, spec: &ChainSpec, rng: &mut impl CryptoRng) -> bool {
+        let (keys, one_core) = (spec.vote_verifier(), &Sequential);
         match &self.artifact {
             Artifact::Notarize(vote) => vote.verify(rng, keys, one_core),
             Artifact::Nullify(vote) => vote.verify::<_, sha256::Digest>(rng, keys, one_core),
@@ -133,8 +129,8 @@ impl Evidence {
 }
 
 /// The engine's number for a validator: it counts them in the order of their keys.
-pub fn participant(network: &ChainSpec, peer: PeerId) -> Option<Participant> {
-    let identity = network.validators().get(peer.index())?.identity;
+pub fn participant(spec: &ChainSpec, peer: PeerId) -> Option<Participant> {
+    let identity = spec.validators().get(peer.index())?.identity;
     let key = ed25519::PublicKey::decode(Copying(&identity.0[..])).ok()?;
-    network.vote_verifier().participants().position(&key).map(Participant::from_usize)
+    spec.vote_verifier().participants().position(&key).map(Participant::from_usize)
 }

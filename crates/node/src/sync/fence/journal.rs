@@ -11,10 +11,11 @@ use commonware_consensus::{Viewable, types::Participant};
 use commonware_cryptography::certificate::Verifier;
 use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
 use commonware_storage::journal::{self, segmented::variable};
+use tollway_core::sync::VoteLog;
 use tollway_protocol::{ChainSpec, EngineFinalization, Hash};
 
 use super::{
-    evidence::{Artifact, Evidence, Kind, participant},
+    evidence::{Artifact, Evidence, participant},
     last_vote,
 };
 use crate::{
@@ -25,7 +26,7 @@ use crate::{
 };
 
 /// Holds a mark while the journal is being removed. Half a journal could pass for a whole one.
-pub(super) const CONDEMNED: &str = "votes-condemned";
+pub(super) const REMOVAL_MARK: &str = "votes-condemned";
 
 const PAGE_BYTES: NonZeroU16 = NonZeroU16::new(4084).unwrap();
 const CACHED_PAGES: NonZeroUsize = NonZeroUsize::new(64).unwrap();
@@ -34,7 +35,8 @@ const CACHED_PAGES: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 pub struct Journal {
     /// By view.
     artifacts: Vec<Artifact>,
-    evidence: Vec<Evidence>,
+    pub(super) evidence: Vec<Evidence>,
+    pub(super) votes: VoteLog,
     last_vote: Option<Evidence>,
 }
 
@@ -51,11 +53,11 @@ impl Journal {
     pub async fn inspect(
         mut context: impl Runtime,
         host: &Host,
-        network: &ChainSpec,
+        spec: &ChainSpec,
         me: PeerId,
     ) -> Self {
-        let flaw = match Self::read(&context, network).await {
-            Ok(journal) => match journal.flaw(network, participant(network, me), &mut context) {
+        let flaw = match Self::read(&context, spec).await {
+            Ok(journal) => match journal.flaw(spec, participant(spec, me), &mut context) {
                 Some(flaw) => flaw.to_owned(),
                 None => return journal,
             },
@@ -69,10 +71,6 @@ impl Journal {
         Self::default()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.evidence.is_empty()
-    }
-
     /// The highest one.
     pub fn finalization(&self) -> Option<&EngineFinalization> {
         self.evidence.iter().rev().find_map(Evidence::finalization)
@@ -80,7 +78,7 @@ impl Journal {
 
     /// The blocks above [`Self::finalization`] that this node voted to finalize, or that the engine
     /// may vote to finalize without asking again.
-    pub fn pledged(&self) -> Vec<Hash> {
+    pub fn open_votes(&self) -> Vec<Hash> {
         let certified = |artifact: &Artifact| match artifact {
             Artifact::Certification(round, true) => Some(round.view()),
             _ => None,
@@ -93,31 +91,21 @@ impl Journal {
             }
             _ => None,
         });
-        let finalized_view = self.finalized_view();
+        let finalized_view = self.votes.finalized_view();
         let open = proposals.filter(|proposal| proposal.view().get() > finalized_view);
         let mut hashes: Vec<Hash> = open.map(|proposal| proposal.payload.into()).collect();
         hashes.dedup();
         hashes
     }
 
-    pub(super) fn evidence(&self) -> impl Iterator<Item = &Evidence> {
-        self.evidence.iter()
-    }
-
-    /// Whether the engine, started on this journal, would not know that it had cast this vote.
-    pub(super) fn lacks_vote(&self, view: u64, kind: Kind) -> bool {
-        let is_it = |own: &Evidence| !own.is_certificate() && (own.view, own.kind) == (view, kind);
-        view > self.finalized_view() && !self.evidence.iter().any(is_it)
-    }
-
     pub(super) async fn discard(context: &impl Runtime, host: &Host) {
         let removed: Result<(), DiskError> = async {
-            if names(context, CONDEMNED).await?.is_empty() {
-                context.open(CONDEMNED, b"mark").await?;
+            if names(context, REMOVAL_MARK).await?.is_empty() {
+                context.open(REMOVAL_MARK, b"mark").await?;
             }
             remove(context, Self::PARTITION, None).await?;
             remove(context, last_vote::PARTITION, None).await?;
-            remove(context, CONDEMNED, None).await
+            remove(context, REMOVAL_MARK, None).await
         }
         .await;
         if let Err(error) = removed {
@@ -125,14 +113,14 @@ impl Journal {
         }
     }
 
-    async fn read(context: &impl Runtime, network: &ChainSpec) -> Result<Self, journal::Error> {
-        if !names(context, CONDEMNED).await?.is_empty() {
+    async fn read(context: &impl Runtime, spec: &ChainSpec) -> Result<Self, journal::Error> {
+        if !names(context, REMOVAL_MARK).await?.is_empty() {
             return Err(journal::Error::Corruption("its removal was interrupted".into()));
         }
         let config = variable::Config {
             partition: Self::PARTITION.into(),
             compression: None,
-            codec_config: network.vote_verifier().certificate_codec_config(),
+            codec_config: spec.vote_verifier().certificate_codec_config(),
             page_cache: Self::page_cache(),
             write_buffer: JOURNAL_BUFFER_BYTES,
         };
@@ -148,39 +136,28 @@ impl Journal {
         }
         // A killed process leaves writes that read back but are not yet on the disk.
         replay.finish()?.sync_all().await?;
-        let evidence = artifacts.iter().cloned().filter_map(Evidence::new).collect();
-        Ok(Self { artifacts, evidence, last_vote: last_vote::read(context).await? })
-    }
-
-    fn finalized_view(&self) -> u64 {
-        self.finalization().map_or(0, |finalization| finalization.view().get())
+        let evidence: Vec<_> = artifacts.iter().cloned().filter_map(Evidence::new).collect();
+        let votes = VoteLog(evidence.iter().map(|evidence| evidence.signed).collect());
+        Ok(Self { artifacts, evidence, votes, last_vote: last_vote::read(context).await? })
     }
 
     /// What shows that this node's engine did not leave the journal as it is. A bad page is cut off
     /// silently as a torn write, so damage may show only by what is missing.
     fn flaw(
         &self,
-        network: &ChainSpec,
+        spec: &ChainSpec,
         me: Option<Participant>,
         rng: &mut impl rand::CryptoRng,
     ) -> Option<&'static str> {
-        let (certificates, votes): (Vec<_>, Vec<_>) =
-            self.evidence.iter().partition(|evidence| evidence.is_certificate());
-        let certified: BTreeSet<u64> = certificates.iter().map(|evidence| evidence.view).collect();
-        let first_open_view = self.finalized_view().saturating_add(1);
-        let is_groundless = |vote: &&Evidence| {
-            let grounds = if vote.kind == Kind::Finalize { vote.view } else { vote.view - 1 };
-            !certified.contains(&grounds)
-        };
-        let forgotten =
-            self.last_vote.as_ref().filter(|vote| self.lacks_vote(vote.view, vote.kind));
-        if votes.iter().any(|vote| vote.voter() != me) {
+        let votes = self.evidence.iter().filter(|evidence| !evidence.signed.is_certificate);
+        let lost = self.last_vote.as_ref().filter(|vote| self.votes.lacks(vote.signed));
+        if votes.flat_map(Evidence::signers).any(|voter| Some(voter) != me) {
             Some("it is another validator's")
-        } else if self.evidence.last().is_some_and(|last| !last.is_genuine(network, rng)) {
+        } else if self.evidence.last().is_some_and(|last| !last.is_genuine(spec, rng)) {
             Some("it is another network's")
-        } else if votes.iter().filter(|vote| vote.view > first_open_view).any(is_groundless) {
+        } else if self.votes.has_gap() {
             Some("it lacks the certificate behind one of its votes")
-        } else if forgotten.is_some_and(|vote| vote.is_genuine(network, rng)) {
+        } else if lost.is_some_and(|vote| vote.is_genuine(spec, rng)) {
             Some("it lacks the last vote that was sent")
         } else {
             None

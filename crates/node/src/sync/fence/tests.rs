@@ -5,13 +5,16 @@ use commonware_consensus::{Viewable, simplex::types::Vote};
 use commonware_cryptography::certificate::Verifier;
 use commonware_runtime::{Blob, ReadOptions, Storage, WriteOptions};
 use commonware_storage::journal::segmented::variable;
-use futures::{FutureExt, future::BoxFuture};
+use futures::future::BoxFuture;
 
 use super::{
     evidence::{Activity, Artifact},
     *,
 };
-use crate::testbed::{ME, Testbed, block_in, round};
+use crate::{
+    p2p::PeerId,
+    testbed::{ME, Testbed, block_in, round},
+};
 
 const OTHERS: &[usize] = &[1, 2, 3];
 const WITH_ME: &[usize] = &[0, 1, 2];
@@ -49,39 +52,26 @@ impl Testbed {
     }
 
     /// The floor that this node is given when validators 1, 2 and 3 say this, if it is given any.
-    async fn floor(&self, said: [Option<Testimony>; 3]) -> Option<u64> {
-        let peers = self
-            .peers(move |peer, _| ready(said[peer.index() - 1].clone().map(Response::Testimony)));
-        let journal = self.journal().await;
-        let witness = Witness::new(self.network.clone(), &journal);
-        let (host, may_begin) = (&self.host, &Watch::new(true));
-        let cleared =
-            clear(self.context(), &journal, &witness, host, &peers, &self.network, may_begin);
-        Some(self.host.timeout(Duration::from_secs(10), cleared).await?.floor_view)
+    async fn floor(&self, said: [Option<VoteReport>; 3]) -> Option<u64> {
+        let [one, two, three] = said;
+        let (said, mut floor) = (Watch::new([one, two, three, None]), None);
+        beside_fence(self, &said, &Watch::new(true), async |_, cleared| floor = cleared().await)
+            .await;
+        floor
     }
 }
 
-fn shows(exhibits: &[Artifact]) -> Option<Testimony> {
-    let exhibits = exhibits.iter().map(Encode::encode).collect();
-    Some(Testimony { exhibits, ..Testimony::default() })
+fn shows(evidence: &[Artifact]) -> Option<VoteReport> {
+    let evidence = evidence.iter().map(Encode::encode).collect();
+    Some(VoteReport { evidence, ..VoteReport::default() })
 }
 
-fn forgetful() -> Option<Testimony> {
-    Some(Testimony { is_forgetful: true, ..Testimony::default() })
-}
-
-#[test]
-fn a_new_network_starts_once_a_quorum_is_up() {
-    Testbed::run(4, 3, async |bed| {
-        assert_eq!(bed.floor([forgetful(), None, None]).await, None);
-        assert_eq!(bed.floor([forgetful(), forgetful(), None]).await, Some(0));
-        let voted = shows(&[Artifact::Nullify(bed.nullify(0, 1))]);
-        assert_eq!(bed.floor([forgetful(), voted, None]).await, Some(0));
-    });
+fn wiped() -> Option<VoteReport> {
+    Some(VoteReport { has_lost_votes: true, ..VoteReport::default() })
 }
 
 /// What validators 1, 2 and 3 and a follower say, which a test may change.
-type Said = Watch<[Option<Testimony>; 4]>;
+type Said = Watch<[Option<VoteReport>; 4]>;
 
 /// Runs this node's fence beside `test`, which can wait for its floor.
 async fn beside_fence(
@@ -92,14 +82,13 @@ async fn beside_fence(
 ) {
     let said = said.clone();
     let peers = bed.peers_with_follower(ME, move |peer, _| {
-        ready(said.get()[peer.index() - 1].clone().map(Response::Testimony))
+        ready(said.get()[peer.index() - 1].clone().map(Response::VoteReport))
     });
     let (journal, floor) = (bed.journal().await, Watch::new(None));
     let witness = Witness::new(bed.network.clone(), &journal);
     let fence = async {
-        let Testbed { host, network, .. } = bed;
-        let cleared = clear(bed.context(), &journal, &witness, host, &peers, network, may_begin);
-        floor.set(Some(cleared.await.floor_view));
+        let cleared = clear(bed.context(), &journal, &witness, &bed.host, &peers, may_begin);
+        floor.set(Some(cleared.await));
         std::future::pending().await
     };
     let mut wait = || {
@@ -113,20 +102,19 @@ async fn beside_fence(
 }
 
 /// All that a follower shows which knows a finalization in view 40 that this node signed.
-fn remembers(bed: &Testbed) -> Option<Testimony> {
+fn remembers(bed: &Testbed) -> Option<VoteReport> {
     let tip = Some((&bed.finalization_by(WITH_ME, 40)).into());
-    Some(Testimony { is_forgetful: true, tip, ..Testimony::default() })
+    Some(VoteReport { has_lost_votes: true, tip, ..VoteReport::default() })
 }
 
 #[test]
 fn a_followers_proof_counts_but_its_word_does_not() {
     Testbed::run(4, 3, async |bed| {
-        let (new, sound, forged) = (forgetful, || shows(&[]), remembers(&bed.other_network()));
+        let (new, sound, forged) = (wiped, || shows(&[]), remembers(&bed.other_network()));
         for (case, said, floor) in [
             ("it proves a block", [new(), new(), new(), remembers(&bed)], None),
             ("it knows more than they", [sound(), sound(), None, remembers(&bed)], Some(42)),
             ("it forges a proof", [new(), new(), None, forged], Some(0)),
-            ("it is silent", [new(), new(), None, None], Some(0)),
             ("it stands in for a validator", [new(), None, None, sound()], None),
         ] {
             beside_fence(&bed, &Watch::new(said), &Watch::new(true), async |_, cleared| {
@@ -140,7 +128,7 @@ fn a_followers_proof_counts_but_its_word_does_not() {
 #[test]
 fn a_follower_has_time_to_dial_again_while_the_chain_is_stopped() {
     Testbed::run(4, 3, async |bed| {
-        let said = Watch::new([forgetful(), forgetful(), forgetful(), None]);
+        let said = Watch::new([wiped(), wiped(), wiped(), None]);
         beside_fence(&bed, &said, &Watch::new(true), async |_, cleared| {
             bed.host.sleep(limits::CONNECT_TIMEOUT + 2 * limits::REDIAL_PAUSE).await;
             said.update(|said| said[3] = remembers(&bed));
@@ -155,7 +143,7 @@ fn nobody_begins_from_genesis_without_consent_even_on_a_journal_of_the_first_vie
     Testbed::run(4, 3, async |bed| {
         for journal in [vec![], vec![Artifact::Nullify(bed.nullify(0, 1))]] {
             bed.write_journal(&journal).await;
-            let said = Watch::new([forgetful(), forgetful(), forgetful(), forgetful()]);
+            let said = Watch::new([wiped(), wiped(), wiped(), wiped()]);
             let may_begin = Watch::new(false);
             beside_fence(&bed, &said, &may_begin, async |_, cleared| {
                 assert_eq!(cleared().await, None);
@@ -185,7 +173,7 @@ fn consent_does_not_outweigh_a_proof_that_came_while_it_was_awaited() {
 #[test]
 fn a_validator_that_waited_while_others_began_joins_them_at_once() {
     Testbed::run(4, 3, async |bed| {
-        let said = Watch::new([forgetful(), forgetful(), None, None]);
+        let said = Watch::new([wiped(), wiped(), None, None]);
         beside_fence(&bed, &said, &Watch::new(false), async |witness, cleared| {
             assert_eq!(cleared().await, None);
             witness.saw(&(&bed.finalization(3, block_in(3))).into());
@@ -201,25 +189,6 @@ fn a_lone_validator_needs_no_witness() {
 }
 
 #[test]
-fn an_empty_disk_sits_out_two_views_beyond_the_highest_certificate() {
-    Testbed::run(4, 3, async |bed| {
-        let low = shows(&[Artifact::Notarization(bed.notarization(OTHERS, 40))]);
-        let high = shows(&[Artifact::Nullification(bed.nullification(OTHERS, 41))]);
-        assert_eq!(bed.floor([low, high, None]).await, Some(43));
-        let first = shows(&[Artifact::Nullification(bed.nullification(OTHERS, 1))]);
-        assert_eq!(bed.floor([first, shows(&[]), None]).await, Some(3));
-    });
-}
-
-#[test]
-fn an_empty_disk_does_not_rely_on_a_witness_that_forgot_too() {
-    Testbed::run(4, 3, async |bed| {
-        let sound = shows(&[Artifact::Notarization(bed.notarization(OTHERS, 40))]);
-        assert_eq!(bed.floor([sound, forgetful(), None]).await, None);
-    });
-}
-
-#[test]
 fn an_intact_disk_rejoins_at_once_while_f_others_are_down() {
     Testbed::run(4, 3, async |bed| {
         let history = bed.history();
@@ -228,7 +197,7 @@ fn an_intact_disk_rejoins_at_once_while_f_others_are_down() {
         let without_me = Artifact::Notarization(bed.notarization(OTHERS, 90));
         let said = [shows(&history[1..]), shows(&[settled, without_me]), None];
         assert_eq!(bed.floor(said).await, Some(0));
-        assert_eq!(bed.journal().await.pledged(), [block_in(11)]);
+        assert_eq!(bed.journal().await.open_votes(), [block_in(11)]);
     });
 }
 
@@ -244,7 +213,7 @@ fn one_forgotten_signature_shows_a_disk_to_be_old() {
             bed.write_journal(&bed.history()).await;
             let said = [reached.clone(), reached.clone(), shows(&[forgotten])];
             assert_eq!(bed.floor(said).await, Some(floor));
-            assert!(bed.journal().await.is_empty());
+            assert!(bed.journal().await.evidence.is_empty());
         }
     });
 }
@@ -273,7 +242,7 @@ fn a_journal_that_this_engine_did_not_write_counts_as_empty() {
         let borrowed = vec![Artifact::Nullify(bed.nullify(1, 1))];
         for artifacts in [gapped, borrowed, bed.other_network().history()] {
             bed.write_journal(&artifacts).await;
-            assert!(bed.journal().await.is_empty());
+            assert!(bed.journal().await.evidence.is_empty());
         }
     });
 }
@@ -307,10 +276,10 @@ fn a_journal_that_lost_its_last_file_is_noticed_though_no_peer_heard_that_vote()
 fn a_journal_half_removed_counts_as_empty() {
     Testbed::run(4, 3, async |bed| {
         bed.write_journal(&bed.history()).await;
-        bed.context().open(journal::CONDEMNED, b"mark").await.unwrap();
-        assert!(bed.journal().await.is_empty());
+        bed.context().open(journal::REMOVAL_MARK, b"mark").await.unwrap();
+        assert!(bed.journal().await.evidence.is_empty());
         bed.write_journal(&bed.history()).await;
-        assert!(!bed.journal().await.is_empty());
+        assert!(!bed.journal().await.evidence.is_empty());
     });
 }
 
@@ -330,7 +299,7 @@ fn no_flipped_bit_loses_a_vote_unnoticed() {
                 drop(file);
 
                 let floor = bed.floor([latest.clone(), latest.clone(), latest.clone()]).await;
-                let is_whole = bed.journal().await.evidence().count() == 5;
+                let is_whole = bed.journal().await.evidence.len() == 5;
                 assert!(is_whole || floor >= Some(12), "view {view}, byte {offset}: {floor:?}");
             }
         }
@@ -353,7 +322,7 @@ fn a_witness_shows_each_asker_its_own_latest_signatures() {
             Artifact::Nullification(bed.nullification(&[0, 2, 3], 12)),
         ]);
         let tip = Some((&bed.finalization(10, block_in(10))).into());
-        assert_eq!(witness.testify(PeerId(1)), Testimony { tip, ..expected.unwrap() });
+        assert_eq!(witness.report(PeerId(1)), VoteReport { tip, ..expected.unwrap() });
     });
 }
 
@@ -362,11 +331,11 @@ fn a_witness_that_lost_its_journal_says_so_until_it_has_passed_its_floor() {
     Testbed::run(4, 3, async |bed| {
         let witness = Witness::new(bed.network.clone(), &bed.journal().await);
         witness.saw(&(&bed.finalization(41, block_in(41))).into());
-        assert!(witness.testify(PeerId(1)).is_forgetful);
-        witness.forgot_up_to(42);
-        assert!(witness.testify(PeerId(1)).is_forgetful);
+        assert!(witness.report(PeerId(1)).has_lost_votes);
+        witness.set_lost_up_to(42);
+        assert!(witness.report(PeerId(1)).has_lost_votes);
         witness.saw(&(&bed.finalization(42, block_in(42))).into());
-        assert!(!witness.testify(PeerId(1)).is_forgetful);
+        assert!(!witness.report(PeerId(1)).has_lost_votes);
     });
 }
 
@@ -374,24 +343,13 @@ fn a_witness_that_lost_its_journal_says_so_until_it_has_passed_its_floor() {
 fn a_starting_node_learns_the_highest_genuine_tip() {
     Testbed::run(4, 3, async |bed| {
         let tip = |bed: &Testbed, view| Some((&bed.finalization(view, block_in(view))).into());
-        let tips = [tip(&bed, 40), tip(&bed.other_network(), 90), tip(&bed, 30)];
-        let peers = bed.peers(move |peer, _| {
-            let tip = tips[peer.index() - 1].clone();
-            ready(Some(Response::Testimony(Testimony { tip, ..Testimony::default() })))
-        });
+        let tips = [tip(&bed, 40), tip(&bed.other_network(), 90), tip(&bed, 30), None];
+        let said = Watch::new(tips.map(|tip| Some(VoteReport { tip, ..VoteReport::default() })));
         bed.write_journal(&bed.history()).await;
-        let journal = bed.journal().await;
-        let witness = Witness::new(bed.network.clone(), &journal);
-        clear(
-            bed.context(),
-            &journal,
-            &witness,
-            &bed.host,
-            &peers,
-            &bed.network,
-            &Watch::new(true),
-        )
+        beside_fence(&bed, &said, &Watch::new(true), async |witness, cleared| {
+            assert_eq!(cleared().await, Some(0));
+            assert_eq!(witness.report(ME).tip, tip(&bed, 40));
+        })
         .await;
-        assert_eq!(witness.testify(ME).tip, tip(&bed, 40));
     });
 }

@@ -1,8 +1,8 @@
-//! A copy of the last vote sent, which makes a validator one of its own witnesses.
+//! A copy of the last vote sent, to check the journal against.
 //!
 //! A journal that has lost its end looks whole, and no peer can tell if none heard those votes. The
 //! copy is written after the journal is synced, so it is never ahead of a sound one. It is not synced
-//! itself: one that is old or torn only shows nothing.
+//! itself: one that is old or torn proves nothing, and does no harm.
 
 use std::convert::Infallible;
 

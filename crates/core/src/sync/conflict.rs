@@ -1,0 +1,87 @@
+//! Telling that two finalized blocks are not on one chain.
+
+use tollway_protocol::{Finality, Finalization, Header, Height};
+
+use crate::chain::ancestry::finality;
+
+/// Two finalized blocks that no one chain holds. They prove that more than f validators lost data
+/// or lied, so no f of them can bring this about.
+#[derive(Clone, Debug)]
+pub struct Conflict {
+    pub ours: Header,
+    pub theirs: Header,
+    /// Of `theirs`, unless only a child's hash proved it.
+    pub proof: Option<Finality>,
+}
+
+impl Conflict {
+    /// The heights of a node's stored blocks that say most about others' from `bottom` to `top`.
+    pub fn heights_to_compare(bottom: Height, top: Height, stored: Height) -> [Height; 3] {
+        [top, bottom.minus(1), stored].map(|height| height.min(stored))
+    }
+
+    /// Holds each of `ours`, the nearest first, against the nearest of `theirs`, which are
+    /// consecutive and have the highest first.
+    pub fn find(mut ours: Vec<Header>, theirs: &[(Header, Option<Finalization>)]) -> Option<Self> {
+        let (top, bottom) = (theirs.first()?.0.height, theirs.last()?.0.height);
+        ours.sort_by_key(|header| bottom.above(header.height) + header.height.above(top));
+        ours.into_iter().find_map(|ours| {
+            let index = (top.above(ours.height) as usize).min(theirs.len() - 1);
+            let (header, proven) = (&theirs[index].0, &theirs[..=index]);
+            are_in_conflict(&ours, header).then(|| {
+                let has_proof = proven.iter().any(|(_, finalization)| finalization.is_some());
+                Self { ours, theirs: header.clone(), proof: has_proof.then(|| finality(proven)) }
+            })
+        })
+    }
+}
+
+/// Along a chain, every block has a later view and a later time than its parent.
+fn are_in_conflict(one: &Header, other: &Header) -> bool {
+    let [lower, upper] = if one.height <= other.height { [one, other] } else { [other, one] };
+    match upper.height.above(lower.height) {
+        0 => lower != upper,
+        1 => upper.parent != lower.hash(),
+        blocks => upper.view < lower.view.saturating_add(blocks) || upper.time <= lower.time,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollway_ledger::State;
+    use tollway_protocol::{Amount, Hash, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn headers_conflict_unless_one_chain_could_hold_both() {
+        let header = |height, view, time, parent| Header {
+            height: Height(height),
+            view,
+            parent,
+            time: Timestamp(time),
+            transfers: 0,
+            entries: 0,
+            entries_root: Hash::ZERO,
+            carried: *State::genesis(&[Amount(1)], vec![0; 32].into()).summary(),
+        };
+        let (any, ours) = (Hash::ZERO, header(10, 20, 1000, Hash::ZERO));
+        for (case, theirs, expected) in [
+            ("the same block", ours.clone(), false),
+            ("the same height and view", header(10, 20, 1001, any), true),
+            ("the same height, a later view", header(10, 21, 1000, any), true),
+            ("its child", header(11, 25, 1100, ours.hash()), false),
+            ("another's child", header(11, 21, 1100, any), true),
+            ("not its parent", header(9, 19, 900, any), true),
+            ("a possible descendant", header(15, 25, 1500, any), false),
+            ("higher, with too few views between", header(15, 24, 1500, any), true),
+            ("higher, but no later", header(15, 25, 1000, any), true),
+            ("a possible ancestor", header(5, 15, 500, any), false),
+            ("lower, in the same view", header(5, 20, 500, any), true),
+            ("lower, but later", header(5, 7, 9000, any), true),
+        ] {
+            let both_ways = [are_in_conflict(&ours, &theirs), are_in_conflict(&theirs, &ours)];
+            assert_eq!(both_ways, [expected; 2], "{case}");
+        }
+    }
+}

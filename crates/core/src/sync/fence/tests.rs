@@ -1,0 +1,126 @@
+//! Validator 0 among validators 1, 2 and 3 and follower 4. A quorum is three.
+
+use super::{FenceAction::*, FenceEvent::*, *};
+use crate::sync::Kind::{self, *};
+
+fn vote(kind: Kind, view: u64) -> Signed {
+    Signed { view, kind, is_certificate: false }
+}
+
+fn certificate(kind: Kind, view: u64) -> Signed {
+    Signed { view, kind, is_certificate: true }
+}
+
+fn ours(signed: Signed) -> FenceEvent {
+    Evidence { signed, is_ours: true }
+}
+
+fn theirs(kind: Kind, view: u64) -> FenceEvent {
+    Evidence { signed: certificate(kind, view), is_ours: false }
+}
+
+/// Reports from a node that has its journal, one that has lost it, and one that is voting.
+fn reports(peer: u16) -> [FenceEvent; 3] {
+    [(false, false), (true, false), (false, true)].map(|(has_lost_votes, is_voting)| {
+        Report(PeerId(peer), PeerStatus { has_lost_votes, is_voting })
+    })
+}
+
+/// View 10 is finalized, and this validator has voted for everything since, up to view 12.
+fn intact() -> Vec<Signed> {
+    let votes = [vote(Notarize, 11), vote(Finalize, 11), vote(Notarize, 12)];
+    [&votes[..], &[certificate(Finalize, 10), certificate(Notarize, 11)]].concat()
+}
+
+fn fence(journal: &[Signed]) -> Fence {
+    Fence::new(3, 1, &[1, 2, 3, 4].map(PeerId), VoteLog(journal.iter().copied().collect()))
+}
+
+/// What the fence decides after `events`, and how many rounds end first.
+fn run(fence: &mut Fence, events: &[FenceEvent]) -> Option<(FenceAction, usize)> {
+    let events = [Tick].iter().chain(events).map(|&event| (event, 0));
+    events.chain((1..100).map(|rounds| (Tick, rounds))).find_map(|(event, rounds)| {
+        Some((fence.step(event).filter(|action| !matches!(action, Ask(_)))?, rounds))
+    })
+}
+
+fn floor(fence: &mut Fence, events: &[FenceEvent]) -> Option<(u64, bool)> {
+    match run(fence, &[&[MayBegin], events].concat())? {
+        (Start { floor_view, is_journal_old }, _) => Some((floor_view, is_journal_old)),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn an_empty_disk_signs_nothing_until_two_views_beyond_the_highest_certificate() {
+    let [[sound1, lost1, _], [sound2, lost2, _], [sound4, lost4, _]] = [1, 2, 4].map(reports);
+    let proof = ours(certificate(Finalize, 40));
+    let cases: [(&str, &[FenceEvent], Option<u64>); 11] = [
+        ("a new network with no quorum", &[lost1, lost1], None),
+        ("a new network", &[lost1, lost2], Some(0)),
+        ("a vote in a blank view", &[lost1, ours(vote(Nullify, 1)), sound2], Some(0)),
+        ("a certificate for a blank view", &[theirs(Nullify, 1), sound1, sound2], Some(3)),
+        (
+            "the highest counts",
+            &[theirs(Nullify, 41), sound1, theirs(Notarize, 40), sound2],
+            Some(43),
+        ),
+        ("one reporter lost votes too", &[theirs(Notarize, 40), sound1, lost2], None),
+        ("and then recovered", &[theirs(Notarize, 40), sound1, lost2, sound2], Some(42)),
+        ("a follower proves a block", &[lost1, lost2, reports(3)[1], proof, lost4], None),
+        ("a follower knows more", &[sound1, sound2, proof, lost4], Some(42)),
+        ("a follower is no validator", &[lost1, sound4], None),
+        ("a vote above every certificate", &[ours(vote(Nullify, 9)), sound1, sound2], Some(9)),
+    ];
+    for (case, events, expected) in cases {
+        assert_eq!(floor(&mut fence(&[]), events), expected.map(|view| (view, false)), "{case}");
+    }
+}
+
+#[test]
+fn a_journal_is_kept_unless_it_lacks_a_signature_above_its_last_finalization() {
+    for (shown, expected) in [
+        (ours(vote(Notarize, 12)), (0, false)),
+        (ours(certificate(Finalize, 11)), (0, false)),
+        (ours(vote(Nullify, 10)), (0, false)),
+        (theirs(Notarize, 90), (0, false)),
+        (ours(vote(Nullify, 12)), (13, true)),
+        (ours(vote(Finalize, 12)), (13, true)),
+        (ours(certificate(Notarize, 30)), (32, true)),
+    ] {
+        let events = [ours(certificate(Notarize, 11)), reports(1)[0], reports(2)[0], shown];
+        assert_eq!(floor(&mut fence(&intact()), &events), Some(expected), "{shown:?}");
+    }
+}
+
+#[test]
+fn silent_nodes_get_longer_while_the_chain_is_stopped() {
+    let [
+        [sound1, lost1, voting1],
+        [sound2, lost2, voting2],
+        [sound3, lost3, _],
+        [sound4, lost4, _],
+    ] = [1, 2, 3, 4].map(reports);
+    let cases: [(&str, Vec<Signed>, &[FenceEvent], usize); 6] = [
+        ("all report", intact(), &[sound1, sound2, sound3, sound4], 0),
+        ("running, with a silent follower", intact(), &[voting1, voting2, sound3], 0),
+        ("running, with a silent validator", intact(), &[voting1, voting2], 3),
+        ("only f say that it runs", intact(), &[voting1, sound2, sound3], 11),
+        ("a new network", vec![], &[lost1, lost2, lost3, lost4], 3),
+        ("a new network, with a silent follower", vec![], &[lost1, lost2, lost3], 11),
+    ];
+    for (case, journal, events, rounds) in cases {
+        assert_eq!(run(&mut fence(&journal), events), Some((AwaitBegin, rounds)), "{case}");
+    }
+}
+
+#[test]
+fn after_waiting_to_begin_everyone_is_asked_again_and_only_our_own_signature_raises_the_floor() {
+    let sound = [1, 2].map(|peer| reports(peer)[0]);
+    for (shown, expected) in [(theirs(Finalize, 3), 0), (ours(certificate(Finalize, 40)), 42)] {
+        let mut fence = fence(&[]);
+        assert!(matches!(run(&mut fence, &sound), Some((AwaitBegin, _))));
+        assert_eq!(floor(&mut fence.clone(), &[]), None);
+        assert_eq!(floor(&mut fence, &[sound[0], sound[1], shown]), Some((expected, false)));
+    }
+}

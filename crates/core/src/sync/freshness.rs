@@ -1,0 +1,174 @@
+//! How far the chain has got, from the answers of a quorum. No wall clock is trusted.
+//!
+//! One question is put to every validator, and the answers serve two ends. A read waits for a round
+//! that began after it did. A submission cannot wait, so it goes by the latest answers: the lease.
+
+use std::time::{Duration, SystemTime};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollway_protocol::{Height, Rules};
+
+use super::limits::{LEASE_ROUNDS_A_TERM, QUORUM_TIMEOUT};
+use crate::PeerId;
+
+/// A validator's answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Progress {
+    /// It has voted to finalize nothing above this.
+    pub voted: Height,
+    /// Its highest committed block.
+    pub committed: Height,
+}
+
+/// The height above which this validator has voted to finalize nothing.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct VotedHeight {
+    height: Height,
+    is_known: bool,
+}
+
+impl VotedHeight {
+    /// Call it before a *finalize* vote at `height` can be signed.
+    pub fn raise(&mut self, height: Height) {
+        self.height = self.height.max(height);
+    }
+
+    /// `height` must cover every *finalize* vote from before this start that is, or may yet be,
+    /// part of a finalization.
+    pub fn recover(&mut self, height: Height) {
+        self.raise(height);
+        self.is_known = true;
+    }
+
+    pub fn get(self) -> Option<Height> {
+        self.is_known.then_some(self.height)
+    }
+}
+
+/// The answers to one round of questions, as they bear on the reads that began before it.
+///
+/// A certificate at height h takes a quorum's *finalize* votes at h or above. Any other quorum
+/// shares an honest validator with that one. So if a quorum says that it has voted to finalize
+/// nothing above x, no block above x had a certificate when the round began.
+#[derive(Clone, Debug)]
+pub struct ReadRound {
+    quorum: usize,
+    faults: usize,
+    /// Ascending.
+    voted: Vec<Height>,
+}
+
+impl ReadRound {
+    pub fn new(quorum: usize, faults: usize) -> Self {
+        Self { quorum, faults, voted: Vec::new() }
+    }
+
+    /// At most once for each validator.
+    pub fn record(&mut self, Progress { voted, .. }: Progress) {
+        self.voted.insert(self.voted.partition_point(|&lower| lower < voted), voted);
+        assert!(self.voted.len() <= self.quorum + self.faults, "a validator was counted twice");
+    }
+
+    /// The lowest height that a quorum has not gone beyond.
+    pub fn bound(&self) -> Option<Height> {
+        self.voted.get(self.quorum - 1).copied()
+    }
+
+    /// Whether some honest validator is within a block of the bound. Until then it may be a liar's,
+    /// too high to ever serve, and more answers can only lower it. The one block is for honest
+    /// validators asked just as a vote goes round.
+    pub fn is_tight(&self) -> bool {
+        let honest = || self.voted[self.voted.len() - 1 - self.faults];
+        self.bound().is_some_and(|bound| bound <= honest().next())
+    }
+}
+
+/// Whether a node is in touch with a quorum, and how far that quorum had lately committed.
+///
+/// An answer shows that messages get through both ways. It counts for one term from when the question
+/// *left*, by the monotonic clock, so neither a late answer nor a pause can stretch it. The lease is
+/// held while a quorum's answers count.
+///
+/// No block has to commit, so leaders that stall do not end it. The honest validators alone are a
+/// quorum, so liars cannot end it either. It goes by committed heights, not by votes, because
+/// leaders can make votes run ahead of every node's chain.
+#[derive(Clone, Debug)]
+pub struct Lease {
+    quorum: usize,
+    term: Duration,
+    /// For each validator, when the latest question that it answered left, and its committed height.
+    latest: Vec<Option<(SystemTime, Height)>>,
+}
+
+impl Lease {
+    pub fn new(rules: &Rules, quorum: usize, faults: usize) -> Self {
+        let term = (rules.block_interval() * rules.k as u32).max(QUORUM_TIMEOUT);
+        Self { quorum, term, latest: vec![None; quorum + faults] }
+    }
+
+    pub fn term(&self) -> Duration {
+        self.term
+    }
+
+    /// The longest time from one round of questions to the next.
+    pub fn renewal_interval(&self) -> Duration {
+        self.term / LEASE_ROUNDS_A_TERM
+    }
+
+    pub fn record(&mut self, validator: PeerId, asked_at: SystemTime, answer: Progress) {
+        let latest = &mut self.latest[validator.index()];
+        if latest.is_none_or(|(earlier, _)| earlier < asked_at) {
+            *latest = Some((asked_at, answer.committed));
+        }
+    }
+
+    /// The lowest height that a quorum had not gone beyond when last asked. A liar can raise it only
+    /// while some honest validator's answer does not count. `None` if the lease is not held.
+    pub fn quorum_height(&self, now: SystemTime) -> Option<Height> {
+        let counted = self.latest.iter().flatten().filter(|(asked, _)| now < *asked + self.term);
+        let mut heights: Vec<_> = counted.map(|&(_, height)| height).collect();
+        (heights.len() >= self.quorum).then(|| *heights.select_nth_unstable(self.quorum - 1).1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lease_is_held_while_a_quorum_has_answered_questions_of_the_last_term() {
+        const HIGH: u64 = u64::MAX;
+        // Each answer is a validator, when it was asked and its height. The time is 2,000.
+        type Heard<'a> = &'a [(u16, u64, u64)];
+        let cases: [(&str, Heard, Option<u64>); 9] = [
+            ("just started", &[], None),
+            ("one down", &[(0, 1900, 50), (1, 1900, 51), (2, 1900, 50)], Some(51)),
+            ("one peer of three", &[(0, 1900, 50), (1, 1900, 50)], None),
+            ("one peer, twice", &[(0, 1900, 50), (1, 1500, 50), (1, 1900, 50)], None),
+            ("about to end", &[(0, 1900, 50), (1, 1900, 50), (2, 1001, 49)], Some(50)),
+            ("ended", &[(0, 1900, 50), (1, 1900, 50), (2, 1000, 49)], None),
+            ("overtaken", &[(0, 1900, 5), (1, 1900, 5), (2, 1900, 5), (2, 900, 4)], Some(5)),
+            ("a high liar", &[(0, 1900, 5), (1, 1900, 5), (2, 1900, HIGH), (3, 1500, 4)], Some(5)),
+            ("a low liar", &[(0, 1900, 1), (1, 1900, 0), (2, 1900, 50), (3, 1900, 50)], Some(50)),
+        ];
+        let at = |ms| SystemTime::UNIX_EPOCH + Duration::from_millis(ms);
+        for (case, heard, expected) in cases {
+            let mut lease = Lease::new(&Rules { k: 0, ..Rules::default() }, 3, 1);
+            for &(validator, ms, height) in heard {
+                let answer = Progress { voted: Height(HIGH), committed: Height(height) };
+                lease.record(PeerId(validator), at(ms), answer);
+            }
+            assert_eq!(lease.quorum_height(at(2000)), expected.map(Height), "{case}");
+        }
+    }
+
+    #[test]
+    fn the_voted_height_is_known_only_once_recovered_and_never_goes_down() {
+        let mut voted = VotedHeight::default();
+        voted.raise(Height(9));
+        assert_eq!(voted.get(), None);
+        voted.recover(Height(7));
+        voted.raise(Height(8));
+        assert_eq!(voted.get(), Some(Height(9)));
+    }
+}

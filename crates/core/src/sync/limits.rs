@@ -1,0 +1,31 @@
+//! Bounds on the vote fence, on questions about freshness, and on short timeouts.
+
+use std::time::Duration;
+
+/// How often a starting validator asks again for the reports that it lacks.
+pub const FENCE_ROUND: Duration = Duration::from_millis(200);
+
+/// How many more rounds it listens once enough nodes have reported, but not all.
+pub const FENCE_SPARE_ROUNDS: u32 = 2;
+
+/// The same while the chain is not running. The silent nodes may be the only ones that remember
+/// it, and this is long enough for one that is up to dial again.
+pub const FENCE_SPARE_ROUNDS_STOPPED: u32 = 10;
+
+/// The time allowed for a round trip to a quorum. A read waits this long for one, and a lease lasts
+/// at least this long.
+pub const QUORUM_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The least time between two rounds for reads, for each validator that a round asks. It holds a
+/// node to 1,000 such requests a second, however many reads it serves.
+pub const READ_GAP_A_VALIDATOR: Duration = Duration::from_millis(1);
+
+/// With three, the lease outlasts one lost round, or round trips of up to two thirds of a term.
+pub const LEASE_ROUNDS_A_TERM: u32 = 3;
+
+/// How many views may get a short timeout after one that ended on schedule. A network that has
+/// suddenly become slow loses that many views.
+pub const SHORT_VIEWS_MAX: u32 = 8;
+
+/// The largest part of a leader's timeout that a short timeout takes away.
+pub const SHORT_TIMEOUT_CUT: f32 = 0.6;

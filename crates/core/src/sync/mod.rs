@@ -1,0 +1,21 @@
+//! What a node may do and say when it may have lost data, fallen behind or met another chain.
+//! `docs/recovery.md` has the proofs.
+//!
+//! Nothing here checks a signature. The node does that first, and passes in views and heights.
+
+mod conflict;
+mod fence;
+mod freshness;
+mod join;
+pub mod limits;
+mod timeouts;
+mod votes;
+
+pub use self::{
+    conflict::Conflict,
+    fence::{BLANK_VIEWS, Fence, FenceAction, FenceEvent, PeerStatus},
+    freshness::{Lease, Progress, ReadRound, VotedHeight},
+    join::Join,
+    timeouts::ShortTimeouts,
+    votes::{Kind, SeenVotes, Signed, VoteLog},
+};

@@ -1,0 +1,122 @@
+//! What a node knows of who signed what: from its own journal, and from what it has seen since.
+
+use std::collections::BTreeSet;
+
+/// What a signature says of its view. A validator signs each at most once in a view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Kind {
+    Notarize,
+    Nullify,
+    Finalize,
+}
+
+/// One validator's vote, or a quorum's certificate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Signed {
+    pub view: u64,
+    pub kind: Kind,
+    pub is_certificate: bool,
+}
+
+impl Signed {
+    fn is_finalization(self) -> bool {
+        self.is_certificate && self.kind == Kind::Finalize
+    }
+}
+
+/// What the engine's journal holds: this validator's own votes, and certificates.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct VoteLog(pub BTreeSet<Signed>);
+
+impl VoteLog {
+    pub fn finalized_view(&self) -> u64 {
+        self.0.iter().rfind(|signed| signed.is_finalization()).map_or(0, |signed| signed.view)
+    }
+
+    /// Whether the engine, started on this journal, would not know that it had signed this.
+    pub fn lacks(&self, signed: Signed) -> bool {
+        signed.view > self.finalized_view()
+            && !self.0.contains(&Signed { is_certificate: false, ..signed })
+    }
+
+    /// Whether it has a vote without the certificate that the engine needed in order to cast it.
+    pub fn has_gap(&self) -> bool {
+        let (certificates, votes): (Vec<Signed>, _) = self.0.iter().partition(|s| s.is_certificate);
+        let first_open_view = self.finalized_view().saturating_add(1);
+        votes.iter().filter(|vote| vote.view > first_open_view).any(|vote| {
+            let needed = if vote.kind == Kind::Finalize { vote.view } else { vote.view - 1 };
+            certificates.iter().all(|certificate| certificate.view != needed)
+        })
+    }
+}
+
+/// The latest signatures of every validator, kept to show one that may have lost its own.
+/// `P` is the proof that goes with each.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct SeenVotes<P> {
+    certificate: Latest<P>,
+    finalization: Latest<P>,
+    /// For each signer, its vote of each kind and then a certificate. Votes arrive unverified, but
+    /// only from their signer's own connection, so a forgery displaces only the forger's votes.
+    by_signer: Vec<[Latest<P>; 4]>,
+    /// This node may have held certificates up to this view and lost them.
+    pub lost_up_to: u64,
+}
+
+type Latest<P> = Option<(u64, P)>;
+
+impl<P: Clone> SeenVotes<P> {
+    /// The most that [`Self::evidence_for`] gives.
+    pub const EVIDENCE_MAX: usize = 5;
+
+    pub fn new(validators: usize, lost_up_to: u64) -> Self {
+        let by_signer = vec![Default::default(); validators];
+        Self { certificate: None, finalization: None, by_signer, lost_up_to }
+    }
+
+    pub fn record(&mut self, signed: Signed, signers: impl Iterator<Item = usize>, proof: &P) {
+        let keep = |latest: &mut Latest<P>| {
+            if view(latest) < signed.view {
+                *latest = Some((signed.view, proof.clone()));
+            }
+        };
+        if signed.is_certificate {
+            keep(&mut self.certificate);
+        }
+        if signed.is_finalization() {
+            keep(&mut self.finalization);
+        }
+        for signer in signers {
+            let Some([votes @ .., certificate]) = self.by_signer.get_mut(signer) else { continue };
+            keep(if signed.is_certificate {
+                certificate
+            } else {
+                &mut votes[signed.kind as usize]
+            });
+        }
+    }
+
+    /// The asker's latest signatures, if it is a validator, and the highest certificate.
+    pub fn evidence_for(&self, asker: Option<usize>) -> impl Iterator<Item = &P> {
+        let own = asker.into_iter().flat_map(|asker| &self.by_signer[asker]);
+        own.chain([&self.certificate]).flatten().map(|(_, proof)| proof)
+    }
+
+    /// The highest finalization, if it is in a later view than `view`.
+    pub fn finalization_after(&self, view: u64) -> Option<&P> {
+        self.finalization.as_ref().filter(|(latest, _)| *latest > view).map(|(_, proof)| proof)
+    }
+
+    pub fn finalized_view(&self) -> u64 {
+        view(&self.finalization)
+    }
+
+    /// Whether this node may once have held a higher certificate than it can show.
+    pub fn has_lost_votes(&self) -> bool {
+        view(&self.certificate) < self.lost_up_to
+    }
+}
+
+fn view<P>(latest: &Latest<P>) -> u64 {
+    latest.as_ref().map_or(0, |(view, _)| *view)
+}

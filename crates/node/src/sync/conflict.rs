@@ -1,0 +1,274 @@
+//! Looks for a second chain, and halts the node when there is one.
+//!
+//! No rule can tell which chain is right. The node keeps its blocks and serves them, but signs,
+//! commits and accepts nothing more, and gives no balances, until its operator removes the evidence.
+
+use std::{slice, sync::Arc};
+
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use prometheus_client::metrics::gauge::Gauge;
+use tollway_core::sync::Conflict;
+use tollway_protocol::{ChainSpec, Finality, Finalization, Header, Height, encode};
+
+use super::{Finalized, first_block};
+use crate::{
+    Host, Priority, Runtime, Watch,
+    chain::ChainHandle,
+    disk::{self, names, stop},
+    limits,
+    p2p::{PeerId, Peers, Request, Response},
+    store::Store,
+};
+
+/// The folder that holds the evidence. A node that finds anything in it starts halted.
+const PARTITION: &str = "conflict";
+
+#[derive(Clone)]
+pub struct Conflicts {
+    host: Host,
+    spec: Arc<ChainSpec>,
+    peers: Peers,
+    store: Store,
+    chain: ChainHandle,
+    finalized: Watch<Option<Finalized>>,
+    alarm: Gauge,
+    pub first_block: Watch<Option<Finality>>,
+    /// Set once the node has halted, to a height at or above which the chains differ.
+    halted: Watch<Option<Height>>,
+}
+
+impl Conflicts {
+    /// Starts halted if the node had met a conflicting chain before. On halting, it sets
+    /// `finalized` back to the node's own highest block.
+    pub async fn start(
+        context: impl Runtime,
+        host: Host,
+        spec: Arc<ChainSpec>,
+        peers: Peers,
+        store: Store,
+        chain: ChainHandle,
+        finalized: Watch<Option<Finalized>>,
+    ) -> Self {
+        let help = "1 if it has met another chain, and halted";
+        let (alarm, halted) =
+            (host.metric("conflicting_chain", help, Gauge::default()), Watch::default());
+        let disk = disk::partition(context.child("first_block"), first_block::PARTITION);
+        let first_block = first_block::keep(&host, &spec, &peers, &store, disk).await;
+        let this = Self { host, spec, peers, store, chain, finalized, alarm, first_block, halted };
+        match names(&context, PARTITION).await {
+            Ok(evidence) if evidence.is_empty() => {}
+            Ok(_) => {
+                this.halt(Height(u64::MAX));
+                this.keep_to_own_chain().await;
+            }
+            Err(error) => stop(&this.host, "look for evidence of a conflict", error).await,
+        }
+        this.host.spawn("compare_chains", this.clone().compare_chains());
+        this
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.halted.read(Option::is_some)
+    }
+
+    pub async fn until_halted(&self) {
+        self.halted.until(Option::is_some).await;
+    }
+
+    /// Whether proven headers, consecutive and the highest first, may be on this node's chain. If
+    /// they cannot be, the node halts. Call it before anything is taken from them.
+    pub async fn fits_own_chain(&self, ancestry: &[(Header, Option<Finalization>)]) -> bool {
+        self.find(ancestry).await.map(|conflict| self.report(conflict)).is_none()
+    }
+
+    /// Whether a snapshot that the proven `carrier` commits to may be of this node's chain. The
+    /// blocks between are not fetched, so peers are asked for theirs at this node's own height.
+    pub async fn may_skip_to(&self, carrier: &Finality) -> bool {
+        if let Some(ours) = self.own_finality(Height(u64::MAX)).await {
+            let compare = |peer| self.compare_with(peer, &ours);
+            let mut unheard: FuturesUnordered<_> = self.peers.others().map(compare).collect();
+            while unheard.len() > self.spec.faults() {
+                unheard.next().await;
+            }
+        }
+        let headers = slice::from_ref(&carrier.header).iter().chain(&carrier.descendants).rev();
+        let mut finalization = Some(carrier.finalization.clone());
+        let ancestry: Vec<_> =
+            headers.map(|header| (header.clone(), finalization.take())).collect();
+        self.fits_own_chain(&ancestry).await && !self.is_halted()
+    }
+
+    /// Checks a peer's block, and returns this node's at or below that height.
+    pub async fn answer_comparison(&self, peer: PeerId, theirs: Finality) -> Option<Finality> {
+        let height = theirs.header.height;
+        if !self.check_shown(theirs).await {
+            self.peers.block(peer, "a false proof of a conflicting block");
+            return None;
+        }
+        self.own_finality(height).await
+    }
+
+    /// Proof of the block at `height`, or else of the nearest below it that this node can prove.
+    pub async fn own_finality(&self, height: Height) -> Option<Finality> {
+        self.stored_finality(height).await.or_else(|| self.first_block.get())
+    }
+
+    async fn stored_finality(&self, height: Height) -> Option<Finality> {
+        let height = height.min(*self.store.history()?.end());
+        if let Some(finality) = self.store.finality(height).await {
+            return Some(finality);
+        }
+        // The highest blocks may have been committed by a descendant that is not stored yet.
+        for height in (1..height.0).rev().take(limits::STORE_DESCENDANTS_MAX) {
+            if let (header, Some(finalization)) = self.store.header(Height(height)).await? {
+                return Some(Finality { header, descendants: Vec::new(), finalization });
+            }
+        }
+        None
+    }
+
+    /// Compares chains with one peer after another. Nothing else would show a chain that is shorter
+    /// than this node's, or that has stopped. A halted node shows its side to every peer.
+    async fn compare_chains(self) {
+        loop {
+            self.host.sleep(limits::COMPARISON_INTERVAL).await;
+            let halted = self.halted.get();
+            let Some(ours) = self.own_finality(halted.unwrap_or(Height(u64::MAX))).await else {
+                continue;
+            };
+            let asked = if halted.is_some() { usize::MAX } else { 1 };
+            let peers = self.peers.shuffled().into_iter().take(asked);
+            join_all(peers.map(|peer| self.compare_with(peer, &ours))).await;
+        }
+    }
+
+    async fn compare_with(&self, peer: PeerId, ours: &Finality) {
+        let request = Request::Compare(Box::new(ours.clone()));
+        let answer = self.peers.ask(peer, request, limits::COMPARISON_INTERVAL).await;
+        if let Some(Response::Compared(theirs)) = answer {
+            self.check_shown(*theirs).await;
+        }
+    }
+
+    /// Halts if a block that a peer shows is finalized and conflicts. False if the proof is forged,
+    /// which is checked only for a block that would conflict.
+    async fn check_shown(&self, theirs: Finality) -> bool {
+        let conflict = self.find(&[(theirs.header.clone(), None)]).await;
+        let Some(conflict) = conflict.filter(|_| !self.is_halted()) else { return true };
+        let spec = self.spec.clone();
+        let verify = move || theirs.verify(&spec).is_ok().then_some(theirs);
+        let proof = self.host.compute(Priority::Intake, verify).await;
+        proof.map(|proof| self.report(Conflict { proof: Some(proof), ..conflict })).is_some()
+    }
+
+    /// For the next block of a current node this compares just its parent, and reads no disk.
+    async fn find(&self, theirs: &[(Header, Option<Finalization>)]) -> Option<Conflict> {
+        let (top, bottom) = (theirs.first()?.0.height, theirs.last()?.0.height);
+        let mut ours = Vec::from_iter(self.chain.snapshot().ordered().cloned());
+        let stored = self.store.history().map_or(Height::GENESIS, |kept| *kept.end());
+        for height in Conflict::heights_to_compare(bottom, top, stored) {
+            if ours.iter().all(|header| header.height != height) {
+                ours.extend(self.store.header(height).await.map(|(header, _)| header));
+            }
+        }
+        ours.extend(self.first_block.read(|first| Some(first.as_ref()?.header.clone())));
+        Conflict::find(ours, theirs)
+    }
+
+    /// This must not be `async`. Only the first to halt saves the evidence, so if its caller could
+    /// drop it half way, a restart would forget the conflict.
+    fn report(&self, conflict: Conflict) {
+        if self.halt(conflict.ours.height) {
+            self.host.spawn("save_evidence", self.clone().save_evidence(conflict));
+        }
+    }
+
+    /// False if the node had halted already. The metric and the log have it before anyone can see it.
+    fn halt(&self, height: Height) -> bool {
+        self.halted.update(|halted| {
+            if halted.is_some() {
+                return false;
+            }
+            self.alarm.set(1);
+            tracing::error!(
+                evidence = "data/conflict",
+                "met a conflicting chain: keeping this node's own, and halting"
+            );
+            *halted = Some(height);
+            true
+        })
+    }
+
+    /// The latest finalization known may be the other chain's. This node's own blocks still have to
+    /// be executed, so that it can serve them.
+    async fn keep_to_own_chain(&self) {
+        let own = self.own_finality(Height(u64::MAX)).await;
+        let own = own.and_then(|own| self.spec.decode_finalization(&own.finalization).ok());
+        self.finalized.set(own.as_ref().map(Finalized::from));
+    }
+
+    async fn save_evidence(self, Conflict { ours, theirs, proof }: Conflict) {
+        self.keep_to_own_chain().await;
+        let own_proof = self.own_finality(ours.height).await.filter(|it| it.header == ours);
+        let describe = |header: &Header, proof: Option<Finality>| {
+            let proof = proof.map(|proof| hex::encode(encode(&proof))).unwrap_or_default();
+            format!("hash {}\n{header:#?}\nfinality {proof}\n", header.hash())
+        };
+        let evidence = format!(
+            "\nnetwork {}\n\nCommitted here:\n{}\nFinalized elsewhere:\n{}",
+            self.spec.id(),
+            describe(&ours, own_proof),
+            describe(&theirs, proof),
+        );
+        let name = format!("block-{}-at-{}", ours.height, self.host.now());
+        self.host.leave_note(PARTITION, name, evidence).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use tollway_protocol::{Block, CompactBlock};
+
+    use super::*;
+    use crate::testbed::Testbed;
+
+    /// Every peer shows the conflict at once. The first answer halts the node, so the others are
+    /// dealt with sooner than it, and it is the one that [`Conflicts::may_skip_to`] drops.
+    #[test]
+    fn a_conflict_met_just_before_a_snapshot_is_remembered_after_a_restart() {
+        Testbed::run(4, 3, async |bed| {
+            let [ours, theirs] = [3, 4].map(|view| {
+                let header = Header { height: Height(1), view, ..bed.network.genesis_header() };
+                let finalization = (&bed.finalization(view, header.hash())).into();
+                Finality { header, descendants: Vec::new(), finalization }
+            });
+            let store = Store::open(bed.context(), bed.host.clone(), bed.network.clone()).await;
+            let compact = CompactBlock { header: ours.header.clone(), entries: Vec::new() };
+            store.put(Block::new(compact, Vec::new()).unwrap().into()).await;
+            store.commit(&ours.header, Some(ours.finalization.clone())).await;
+            let start = async |shown: Option<Finality>| {
+                let peers = bed.peers(move |_, _| {
+                    ready(shown.clone().map(|it| Response::Compared(it.into())))
+                });
+                let (host, spec, store) = (bed.host.clone(), bed.network.clone(), store.clone());
+                Conflicts::start(
+                    bed.context(),
+                    host,
+                    spec,
+                    peers,
+                    store,
+                    bed.chain(),
+                    Watch::default(),
+                )
+                .await
+            };
+            assert!(!start(Some(theirs)).await.may_skip_to(&ours).await);
+            bed.host.sleep(limits::COMPARISON_INTERVAL / 2).await;
+            let restarted = start(None).await;
+            assert!(restarted.is_halted());
+            assert_eq!(restarted.finalized.get().map(|own| own.hash), Some(ours.header.hash()));
+        });
+    }
+}

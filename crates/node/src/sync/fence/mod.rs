@@ -1,0 +1,139 @@
+//! Runs the vote fence: asks peers for reports, and verifies the evidence in them.
+
+mod evidence;
+#[cfg(test)]
+mod fuzz;
+mod journal;
+pub mod last_vote;
+#[cfg(test)]
+mod tests;
+mod witness;
+
+use commonware_macros::select;
+use futures::{FutureExt, StreamExt, future, stream::FuturesUnordered};
+use tollway_core::sync::{
+    Fence, FenceAction, FenceEvent, PeerStatus, SeenVotes, limits::FENCE_ROUND,
+};
+
+pub use self::{evidence::Evidence, journal::Journal, witness::Witness};
+use crate::{
+    Host, Priority, Runtime, Watch, limits,
+    p2p::{Peers, Request, Response, VoteReport},
+};
+
+/// Waits until enough validators have reported, and removes the journal if they show it to be old.
+/// If nobody knows of a block, it also waits for `may_begin`, or for others to finalize one.
+///
+/// Returns the lowest view whose finalization this validator's engine may start from, or 0 if
+/// genesis will do. The highest finalization that anyone shows is left with `witness`.
+pub async fn clear(
+    context: impl Runtime,
+    journal: &Journal,
+    witness: &Witness,
+    host: &Host,
+    peers: &Peers,
+    may_begin: &Watch<bool>,
+) -> u64 {
+    let (spec, others) = (&witness.spec, Vec::from_iter(peers.others()));
+    let fence = Fence::new(spec.quorum(), spec.faults(), &others, journal.votes.clone());
+    let mut driver = Driver { fence, host, peers, witness, may_begin };
+    tracing::info!(needed = spec.quorum() - 1, "waiting for other validators before signing");
+    loop {
+        if let Some((floor_view, is_journal_old)) = driver.collect_reports().await {
+            witness.set_lost_up_to(floor_view);
+            if is_journal_old {
+                tracing::warn!("the vote journal is old: a peer showed a vote that it lacks");
+                Journal::discard(&context, host).await;
+            }
+            if floor_view > 0 {
+                tracing::info!(
+                    floor_view,
+                    "signing nothing until the others have finalized this view"
+                );
+            }
+            return floor_view;
+        }
+        select! {
+            _ = may_begin.until(|&may_begin| may_begin) => {},
+            _ = witness.finalization_after(0) => {},
+        }
+    }
+}
+
+struct Driver<'a> {
+    fence: Fence,
+    host: &'a Host,
+    peers: &'a Peers,
+    witness: &'a Witness,
+    may_begin: &'a Watch<bool>,
+}
+
+impl Driver<'_> {
+    /// Returns what the fence says to start with, or `None` if it says to wait for the beginning.
+    async fn collect_reports(&mut self) -> Option<(u64, bool)> {
+        let (host, peers) = (self.host, self.peers);
+        // This node's own blocks and snapshots may prove more than its journal does.
+        self.verify(self.witness.report(peers.me())).await;
+        let ask =
+            async |peer| (peer, peers.ask(peer, Request::VoteReport, limits::FETCH_TIMEOUT).await);
+        let (mut asked, mut round_end) = (FuturesUnordered::new(), future::ready(()).boxed());
+        loop {
+            let event = select! {
+                _ = &mut round_end => FenceEvent::Tick,
+                answer = asked.next() => match answer {
+                    Some((peer, Some(Response::VoteReport(report)))) => {
+                        let VoteReport { has_lost_votes, is_voting, .. } = report;
+                        self.verify(report).await;
+                        FenceEvent::Report(peer, PeerStatus { has_lost_votes, is_voting })
+                    }
+                    Some(_) => continue,
+                    None => (&mut round_end).map(|()| FenceEvent::Tick).await,
+                },
+            };
+            match self.step(event) {
+                None => {}
+                Some(FenceAction::Ask(unheard)) => {
+                    asked.extend(unheard.into_iter().map(ask));
+                    round_end = host.sleep(FENCE_ROUND);
+                }
+                Some(FenceAction::AwaitBegin) => return None,
+                Some(FenceAction::Start { floor_view, is_journal_old }) => {
+                    return Some((floor_view, is_journal_old));
+                }
+            }
+        }
+    }
+
+    /// Passes in what the report proves. A signature proves the same whoever shows it.
+    async fn verify(&mut self, report: VoteReport) {
+        let (host, witness, spec) = (self.host, self.witness, &self.witness.spec);
+        let me = evidence::participant(spec, self.peers.me());
+        let is_ours = |evidence: &Evidence| evidence.signers().any(|signer| Some(signer) == me);
+        for bytes in report.evidence.into_iter().take(SeenVotes::<()>::EVIDENCE_MAX) {
+            let Some(evidence) = Evidence::decode(spec, bytes) else { continue };
+            let (signed, is_ours) = (evidence.signed, is_ours(&evidence));
+            if self.fence.needs(signed, is_ours)
+                && evidence.verify(host, Priority::Vote, spec).await
+            {
+                self.step(FenceEvent::Evidence { signed, is_ours });
+            }
+        }
+        if let Some(tip) = report.tip.and_then(|tip| Evidence::finalized(spec, &tip))
+            && tip.signed.view > witness.finalized_view()
+            && tip.verify(host, Priority::Vote, spec).await
+        {
+            self.step(FenceEvent::Evidence { signed: tip.signed, is_ours: is_ours(&tip) });
+            witness.record(tip);
+        }
+    }
+
+    fn step(&mut self, event: FenceEvent) -> Option<FenceAction> {
+        if self.may_begin.get() || self.witness.finalized_view() > 0 {
+            self.fence.step(FenceEvent::MayBegin);
+        }
+        let action = self.fence.step(event);
+        // How much was lost is not known until the fence has decided.
+        self.witness.set_lost_up_to(if self.fence.has_lost_votes() { u64::MAX } else { 0 });
+        action
+    }
+}

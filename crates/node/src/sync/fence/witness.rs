@@ -1,0 +1,79 @@
+//! Keeps the votes and certificates that this node sees, and reports them to starting validators.
+
+use std::sync::Arc;
+
+use tollway_core::sync::SeenVotes;
+use tollway_protocol::{ChainSpec, EngineFinalization, Finalization};
+
+use super::{
+    Journal,
+    evidence::{Activity, Evidence, participant},
+};
+use crate::{
+    Watch,
+    p2p::{PeerId, VoteReport},
+};
+
+#[derive(Clone)]
+pub struct Witness {
+    pub(super) spec: Arc<ChainSpec>,
+    seen: Watch<SeenVotes<Arc<Evidence>>>,
+}
+
+impl Witness {
+    /// Starts from the journal, so that it can report before the engine runs.
+    pub fn new(spec: Arc<ChainSpec>, journal: &Journal) -> Self {
+        let lost_up_to = if journal.evidence.is_empty() { u64::MAX } else { 0 };
+        let witness =
+            Self { seen: Watch::new(SeenVotes::new(spec.validators().len(), lost_up_to)), spec };
+        journal.evidence.iter().for_each(|evidence| witness.record(evidence.clone()));
+        witness
+    }
+
+    /// Call it in the engine's reporter itself, not behind a queue: a certificate must be here
+    /// before this node's vote in the next view can reach anyone.
+    pub fn observe(&self, activity: &Activity) {
+        Evidence::reported(activity).into_iter().for_each(|evidence| self.record(evidence));
+    }
+
+    /// Takes note of a finalization that was verified outside the engine.
+    pub fn saw(&self, finalization: &Finalization) {
+        Evidence::finalized(&self.spec, finalization).into_iter().for_each(|it| self.record(it));
+    }
+
+    /// `is_voting` is left false: the witness does not know it.
+    pub fn report(&self, asker: PeerId) -> VoteReport {
+        let asker = participant(&self.spec, asker).map(usize::from);
+        self.seen.read(|seen| VoteReport {
+            has_lost_votes: seen.has_lost_votes(),
+            is_voting: false,
+            tip: seen.finalization_after(0).and_then(|tip| tip.finalization()).map(Into::into),
+            evidence: seen.evidence_for(asker).map(|evidence| evidence.encode()).collect(),
+        })
+    }
+
+    /// Whether this node may have cast votes that it no longer has, in views still open.
+    pub fn has_lost_votes(&self) -> bool {
+        self.seen.read(SeenVotes::has_lost_votes)
+    }
+
+    /// Waits until the highest finalization known is in a later view than `view`.
+    pub async fn finalization_after(&self, view: u64) -> EngineFinalization {
+        self.seen.find(|seen| seen.finalization_after(view)?.finalization().cloned()).await
+    }
+
+    /// This node's reports count again once it knows a certificate for `view` or later.
+    pub(super) fn set_lost_up_to(&self, view: u64) {
+        self.seen.update(|seen| seen.lost_up_to = view);
+    }
+
+    pub(super) fn finalized_view(&self) -> u64 {
+        self.seen.read(SeenVotes::finalized_view)
+    }
+
+    pub(super) fn record(&self, evidence: Evidence) {
+        let evidence = Arc::new(evidence);
+        let signers = evidence.signers().map(usize::from);
+        self.seen.update(|seen| seen.record(evidence.signed, signers, &evidence));
+    }
+}

@@ -1,0 +1,216 @@
+//! Asks the validators how far they have got, for reads and for the lease.
+
+use std::{sync::Arc, time::Duration};
+
+use commonware_macros::select;
+use futures::{StreamExt, future::ready, stream::FuturesUnordered};
+use tokio::sync::oneshot;
+use tollway_core::chain::Chain;
+use tollway_core::sync::{
+    Lease, Progress, ReadRound, VotedHeight,
+    limits::{QUORUM_TIMEOUT, READ_GAP_A_VALIDATOR},
+};
+use tollway_protocol::{ChainSpec, Height};
+
+use crate::{
+    Host, Watch,
+    chain::ChainHandle,
+    p2p::{Peers, Request, Response},
+};
+
+#[derive(Clone)]
+pub struct Freshness {
+    host: Host,
+    peers: Peers,
+    spec: Arc<ChainSpec>,
+    committed: Arc<dyn Fn() -> Option<Height> + Send + Sync>,
+    /// Changed in place, not by a message: it must be raised before a vote can leave.
+    pub voted: Watch<VotedHeight>,
+    lease: Watch<Lease>,
+    /// Reads for which nobody has been asked yet.
+    reads: Watch<Vec<oneshot::Sender<Height>>>,
+}
+
+impl Freshness {
+    /// `committed` gives this node's highest committed block, or `None` once it has halted. A halted
+    /// node is no part of a quorum.
+    pub fn new(
+        host: Host,
+        peers: Peers,
+        spec: Arc<ChainSpec>,
+        committed: impl Fn() -> Option<Height> + Send + Sync + 'static,
+    ) -> Self {
+        let lease = Watch::new(Lease::new(spec.rules(), spec.quorum(), spec.faults()));
+        let (committed, voted, reads) = (Arc::new(committed), Watch::default(), Watch::default());
+        Self { host, peers, spec, committed, voted, lease, reads }
+    }
+
+    /// This validator's own answer. It has none until it has joined.
+    pub fn answer(&self) -> Option<Progress> {
+        Some(Progress { voted: self.voted.get().get()?, committed: (self.committed)()? })
+    }
+
+    /// A height whose state, or any later one, is fresh for a read that began before this call.
+    pub async fn height(&self) -> Option<Height> {
+        Some(self.bound().await?.minus(self.spec.rules().k))
+    }
+
+    /// No block above this had a certificate before the call. `None` if no quorum answers in time.
+    pub async fn bound(&self) -> Option<Height> {
+        let (read, bound) = oneshot::channel();
+        self.reads.update(|reads| reads.push(read));
+        bound.await.ok()
+    }
+
+    /// How far a quorum had lately committed. `None` if this node is out of touch with one.
+    pub fn quorum_height(&self) -> Option<Height> {
+        let now = self.host.clock();
+        self.lease.read(|lease| lease.quorum_height(now))
+    }
+
+    /// Starts a round when a read waits, or when the lease is due and the node is current. Rounds
+    /// overlap, so that a validator that never answers delays no later one.
+    pub async fn run(self, chain: ChainHandle) {
+        let (mut read_gap, mut lease_gap) = (Duration::ZERO, Duration::ZERO);
+        loop {
+            let for_reads = async {
+                self.host.sleep(read_gap).await;
+                self.reads.until(|reads| !reads.is_empty()).await;
+            };
+            let for_lease = async {
+                self.host.sleep(lease_gap).await;
+                chain.until(Chain::is_current).await;
+            };
+            select! { () = for_reads => {}, () = for_lease => {} }
+            self.host.spawn("freshness", self.clone().round(self.reads.update(std::mem::take)));
+            read_gap = READ_GAP_A_VALIDATOR * self.spec.validators().len() as u32;
+            lease_gap = self.lease.read(Lease::renewal_interval);
+        }
+    }
+
+    /// Asks every validator once. All of `reads` began before any question leaves.
+    async fn round(self, reads: Vec<oneshot::Sender<Height>>) {
+        let Self { host, peers, spec, lease, .. } = &self;
+        let (asked_at, term) = (host.clock(), lease.read(Lease::term));
+        let ask = async |peer| {
+            if peer == peers.me() {
+                return Some((peer, self.answer()?));
+            }
+            match peers.ask(peer, Request::Progress, term).await? {
+                Response::Progress(answer) => Some((peer, answer)),
+                _ => None,
+            }
+        };
+        let mut answers = FuturesUnordered::from_iter(peers.validators().map(ask))
+            .filter_map(ready)
+            .inspect(|&(peer, answer)| lease.update(|lease| lease.record(peer, asked_at, answer)));
+
+        let mut round = ReadRound::new(spec.quorum(), spec.faults());
+        let tighten = async {
+            while !round.is_tight()
+                && let Some((_, answer)) = answers.next().await
+            {
+                round.record(answer);
+            }
+        };
+        host.timeout(QUORUM_TIMEOUT, tighten).await;
+        match round.bound() {
+            Some(bound) => reads.into_iter().for_each(|read| _ = read.send(bound)),
+            None => drop(reads),
+        }
+        // Later answers still count for the lease.
+        answers.count().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+    use crate::{
+        p2p::PeerId,
+        testbed::{ME, Testbed},
+    };
+
+    /// A validator's height, and how many milliseconds it takes to name it.
+    type Says = Option<(u64, u64)>;
+
+    /// A node that is not current, and so asks only for reads. Each has voted one block above what
+    /// it has committed.
+    fn among(bed: &Testbed, me: PeerId, says: &Watch<[Says; 4]>) -> Freshness {
+        let (host, script) = (bed.host.clone(), says.clone());
+        let peers = bed.peers_of(me, move |peer, _| {
+            let (host, says) = (host.clone(), script.get()[peer.index()]);
+            async move {
+                let (voted, delay_ms) =
+                    says.map(|(height, delay_ms)| (Height(height), delay_ms))?;
+                host.sleep(Duration::from_millis(delay_ms)).await;
+                Some(Response::Progress(Progress { voted, committed: voted.minus(1) }))
+            }
+        });
+        let own = says.get()[0].map(|(height, _)| Height(height));
+        let committed = move || Some(own.unwrap_or_default().minus(1));
+        let freshness = Freshness::new(bed.host.clone(), peers, bed.network.clone(), committed);
+        own.into_iter().for_each(|own| freshness.voted.update(|voted| voted.recover(own)));
+        bed.host.spawn("run", freshness.clone().run(bed.chain()));
+        freshness
+    }
+
+    #[test]
+    fn reads_and_the_lease_go_by_what_a_quorum_has_not_gone_beyond() {
+        let (at, late) = (|height| Some((height, 0)), |height| Some((height, 100)));
+        for (case, me, says, expected) in [
+            ("in step", ME, [at(50), at(50), at(50), at(50)], Some(50)),
+            ("one down", ME, [at(50), at(51), at(50), None], Some(51)),
+            ("just resumed", ME, [at(10), at(50), at(50), at(50)], Some(50)),
+            ("a quick liar, too high", ME, [at(50), at(u64::MAX), at(50), late(50)], Some(50)),
+            ("behind, with a liar", ME, [at(10), at(0), late(50), late(50)], Some(50)),
+            ("recovering", ME, [None, at(50), at(50), None], None),
+            ("cut off", ME, [at(50), at(50), None, None], None),
+            ("a follower does not count itself", PeerId(4), [at(50), at(50), None, None], None),
+            ("a follower with a quorum", PeerId(4), [at(50), at(50), at(50), None], Some(50)),
+        ] {
+            Testbed::run(4, 3, async |bed| {
+                let freshness = among(&bed, me, &Watch::new(says));
+                assert_eq!(freshness.bound().await, expected.map(Height), "{case}");
+                assert_eq!(freshness.quorum_height(), expected.map(|it| Height(it - 1)), "{case}");
+            });
+        }
+    }
+
+    #[test]
+    fn a_read_is_fresh_k_below_the_bound_and_a_term_runs_from_the_question() {
+        for (k, bound, fresh, term_ms) in [(3, 50, 47, 1500), (0, 50, 50, 1000), (3, 1, 0, 1500)] {
+            Testbed::run(4, k, async |bed| {
+                let freshness = among(&bed, ME, &Watch::new([Some((bound, 800)); 4]));
+                let [before, after] =
+                    [term_ms - 20, term_ms + 5].map(|ms| bed.host.sleep(Duration::from_millis(ms)));
+                assert_eq!(freshness.height().await, Some(Height(fresh)));
+                before.await;
+                assert_eq!(freshness.quorum_height(), Some(Height(bound - 1)));
+                after.await;
+                assert_eq!(freshness.quorum_height(), None);
+            });
+        }
+    }
+
+    #[test]
+    fn reads_share_a_round_but_never_one_that_began_before_them() {
+        Testbed::run(4, 3, async |bed| {
+            let says = Watch::new([Some((50, 0)); 4]);
+            let freshness = among(&bed, ME, &says);
+            let later = async {
+                while bed.requests_sent() == 0 {
+                    bed.host.sleep(Duration::from_millis(1)).await;
+                }
+                says.set([Some((60, 0)); 4]);
+                freshness.bound().await
+            };
+            let heights = futures::join!(join_all((0..1000).map(|_| freshness.bound())), later);
+            assert_eq!(heights, (vec![Some(Height(50)); 1000], Some(Height(60))));
+            bed.host.sleep(Duration::from_secs(10)).await;
+            assert_eq!(bed.requests_sent(), 2 * 3);
+        });
+    }
+}
