@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::BytesMut;
 use reqwest::Response;
 use tollway_protocol::{
-    Absence, Certificate, Malformed, Position, SignedTransfer,
+    Absence, Certificate, ChainSpec, Malformed, Position, SignedTransfer,
     stream::{Event, Refusal, Row},
 };
 
@@ -25,11 +25,9 @@ pub enum Answer {
 /// A request that a node has begun to answer. Dropping it stops listening, and recalls nothing.
 pub struct Attempt {
     verifier: Arc<Verifier>,
-    transfers: Vec<SignedTransfer>,
-    answered: Vec<bool>,
+    checker: AnswerChecker,
     response: Response,
     received: BytesMut,
-    has_begun: bool,
     has_ended: bool,
 }
 
@@ -39,16 +37,8 @@ impl Attempt {
         transfers: Vec<SignedTransfer>,
         response: Response,
     ) -> Self {
-        let answered = vec![false; transfers.len()];
-        Self {
-            verifier,
-            transfers,
-            answered,
-            response,
-            received: BytesMut::new(),
-            has_begun: false,
-            has_ended: false,
-        }
+        let checker = AnswerChecker::new(verifier.network.clone(), transfers);
+        Self { verifier, checker, response, received: BytesMut::new(), has_ended: false }
     }
 
     /// The next answer, or `None` once the node has no more to say. After an error, drop it.
@@ -56,12 +46,15 @@ impl Attempt {
     /// Of a row that got no answer, nothing is known. Cancelling this call may lose an answer.
     pub async fn next(&mut self) -> Result<Option<Answer>, Error> {
         loop {
-            if let Some(event) = Event::unframe(&mut self.received)? {
-                return self.verify(event).await.map(Some);
+            if let Some(mut event) = Event::unframe(&mut self.received)? {
+                if let Event::Certified { inclusion, .. } = &mut event {
+                    self.verifier.prepare(&mut inclusion.finality).await?;
+                }
+                return self.checker.check(event).map(Some);
             }
             match self.response.chunk().await? {
                 Some(chunk) => self.received.extend_from_slice(&chunk),
-                None if self.received.is_empty() && self.has_begun => {
+                None if self.received.is_empty() && self.checker.has_begun => {
                     self.has_ended = true;
                     return Ok(None);
                 }
@@ -72,11 +65,26 @@ impl Attempt {
 
     /// The rows that the node left pending, once it has finished its answer.
     pub fn unanswered(&self) -> Option<Vec<Row>> {
-        let rows = (0..).zip(&self.answered).filter(|(_, is_answered)| !**is_answered);
+        let rows = (0..).zip(&self.checker.answered).filter(|(_, is_answered)| !**is_answered);
         self.has_ended.then(|| rows.map(|(row, _)| row).collect())
     }
+}
 
-    async fn verify(&mut self, event: Event) -> Result<Answer, Error> {
+/// Verifies the events that answer one request.
+pub struct AnswerChecker {
+    spec: Arc<ChainSpec>,
+    transfers: Vec<SignedTransfer>,
+    answered: Vec<bool>,
+    has_begun: bool,
+}
+
+impl AnswerChecker {
+    pub fn new(spec: Arc<ChainSpec>, transfers: Vec<SignedTransfer>) -> Self {
+        Self { spec, answered: vec![false; transfers.len()], transfers, has_begun: false }
+    }
+
+    /// Costs a pairing if `spec` has not seen the block before. After an error, drop the request.
+    pub fn check(&mut self, event: Event) -> Result<Answer, Error> {
         let is_first = !std::mem::replace(&mut self.has_begun, true);
         match event {
             Event::Refused(refusals) if is_first && refusals.is_empty() => {
@@ -86,17 +94,16 @@ impl Attempt {
                 self.take(refusals.iter().map(|refusal| refusal.row))?;
                 Ok(Answer::Refused(refusals))
             }
-            Event::Certified { rows, mut inclusion } => {
+            Event::Certified { rows, inclusion } => {
                 let transfers = self.take(rows.iter().copied())?;
-                self.verifier.prepare(&mut inclusion.finality).await?;
                 let certificate = Arc::new(Certificate { transfers, inclusion: *inclusion });
-                let positions = certificate.verify(&self.verifier.network)?;
+                let positions = certificate.verify(&self.spec)?;
                 Ok(Answer::Certified { rows, positions, certificate })
             }
             Event::Expired { rows, absence } => {
                 let transfers = self.take(rows.iter().copied())?;
                 if let Some(absence) = &absence {
-                    absence.verify(&self.verifier.network, &transfers)?;
+                    absence.verify(&self.spec, &transfers)?;
                 }
                 Ok(Answer::Expired { rows, absence })
             }

@@ -10,8 +10,7 @@ use tollway_protocol::{
 };
 
 use crate::{
-    Error, Intake, Node, Outcome, Outcomes, Policy,
-    courier::{Errand, Handle},
+    Error, Intake, Node, Outcome, Outcomes, Policy, driver::Handle, submitter::Kind,
     verifier::Verifier,
 };
 
@@ -21,7 +20,7 @@ pub struct Client {
     network: Arc<ChainSpec>,
     nodes: Arc<[Node]>,
     /// Started on first use, so that a client can be made outside a runtime.
-    courier: Arc<OnceLock<Handle>>,
+    driver: Arc<OnceLock<Handle>>,
     /// The node that last answered a read.
     pub(crate) reader: Arc<AtomicUsize>,
 }
@@ -38,7 +37,7 @@ impl Client {
     ) -> Result<Self, Error> {
         let nodes = Node::list(Verifier::new(network.clone()), addresses)?;
         let reader = Arc::new(rand::random_range(0..nodes.len()).into());
-        Ok(Self { network, nodes: nodes.into(), courier: Arc::default(), reader })
+        Ok(Self { network, nodes: nodes.into(), driver: Arc::default(), reader })
     }
 
     pub fn network(&self) -> &Arc<ChainSpec> {
@@ -64,14 +63,14 @@ impl Client {
     ///
     /// Delivering the same signed bytes again is safe, at any time. Concurrent calls share requests.
     pub async fn deliver(&self, transfers: &[SignedTransfer], timeout: Duration) -> Vec<Outcome> {
-        self.run(Errand::Submit, transfers, timeout).await
+        self.run(Kind::Submit, transfers, timeout).await
     }
 
     /// Finds out what became of each transfer, and submits none.
     ///
     /// One that is in no block has no certain outcome until it expires, and this waits for that.
     pub async fn resolve(&self, transfers: &[SignedTransfer], timeout: Duration) -> Vec<Outcome> {
-        self.run(Errand::LookUp, transfers, timeout).await
+        self.run(Kind::LookUp, transfers, timeout).await
     }
 
     /// Opens a delivery for volume: transfers go in at one end, and outcomes come out at the other.
@@ -79,17 +78,17 @@ impl Client {
     /// # Panics
     /// Outside a Tokio runtime.
     pub fn pipeline(&self, policy: Policy) -> (Intake, Outcomes) {
-        Intake::open(Handle::start(self, policy), Errand::Submit, policy.timeout)
+        Intake::open(Handle::start(self, policy), Kind::Submit, policy.timeout)
     }
 
     async fn run(
         &self,
-        errand: Errand,
+        kind: Kind,
         transfers: &[SignedTransfer],
         timeout: Duration,
     ) -> Vec<Outcome> {
-        let courier = self.courier.get_or_init(|| Handle::start(self, Policy::default()));
-        let (intake, mut outcomes) = Intake::open(courier.clone(), errand, timeout);
+        let driver = self.driver.get_or_init(|| Handle::start(self, Policy::default()));
+        let (intake, mut outcomes) = Intake::open(driver.clone(), kind, timeout);
         let send = async move { intake.send((0..).zip(transfers.iter().copied())).await };
         let unknown = Outcome::Unknown { last_refusal: None, always_refused: false };
         let mut results = vec![unknown; transfers.len()];

@@ -3,6 +3,8 @@
 //! - [`Client::deliver`] takes signed transfers to an [`Outcome`] each, through whichever nodes
 //!   work. [`Client::pipeline`] does the same for an endless flow.
 //! - [`Node`] makes one attempt at one node, and shows each verified [`Answer`].
+//! - [`submitter`] and [`AnswerChecker`] are the retries and the checks with no I/O, for another
+//!   transport or a simulation.
 //!
 //! # Paying exactly once
 //!
@@ -28,7 +30,7 @@
 
 mod attempt;
 mod client;
-mod courier;
+mod driver;
 mod error;
 mod http;
 mod limits;
@@ -36,9 +38,11 @@ mod node;
 mod outcome;
 mod pipeline;
 mod reads;
+pub mod submitter;
+mod timing;
 mod verifier;
 
-pub use attempt::{Answer, Attempt};
+pub use attempt::{Answer, AnswerChecker, Attempt};
 pub use client::Client;
 pub use error::Error;
 pub use node::Node;

@@ -5,13 +5,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 use tollway_protocol::{SignedTransfer, Transfer};
 
 use crate::{
     Outcome,
-    courier::{Customer, Errand, Handle, Order},
-    limits::{FLIGHT_ROWS_MAX, RETRIES_PER_SECOND},
+    driver::{Handle, Report, Reports},
+    limits::REQUEST_ROWS_MAX,
+    submitter::{Kind, Order},
 };
 
 /// The caller's own number for a transfer, handed back with its outcome.
@@ -20,13 +21,13 @@ pub type Tag = u64;
 #[derive(Clone, Copy, Debug)]
 pub struct Policy {
     /// The least time between requests, unless one is full. A transfer waits at most this long
-    /// for company. Zero suits a caller that makes its own batches.
+    /// for others to share its request. Zero suits a caller that makes its own batches.
     pub linger: Duration,
     /// How long after it is handed over a transfer is given up as [`Outcome::Unknown`].
     pub timeout: Duration,
     /// How many transfers may be under way, or have unread outcomes, before sending waits.
     pub capacity: usize,
-    /// How many refused transfers may be sent again, so that a backlog does not become a flood.
+    /// How many refused transfers may be sent again, at most.
     pub retries_per_second: usize,
 }
 
@@ -36,7 +37,7 @@ impl Default for Policy {
             linger: Duration::from_millis(1),
             timeout: Duration::from_secs(120),
             capacity: 1 << 20,
-            retries_per_second: RETRIES_PER_SECOND,
+            retries_per_second: 400_000,
         }
     }
 }
@@ -53,25 +54,19 @@ pub struct Delivered {
 /// Where transfers go in. Cheap to clone.
 #[derive(Clone)]
 pub struct Intake {
-    courier: Handle,
-    customer: Arc<Customer>,
+    driver: Handle,
+    kind: Kind,
+    reports: Reports,
     timeout: Duration,
 }
 
 /// Where outcomes come out, in no particular order. Dropping it ends the retries.
 pub struct Outcomes(mpsc::UnboundedReceiver<Report>);
 
-/// Holds its transfers' share of the capacity until it is read, which bounds the channel.
-pub(crate) struct Report {
-    pub delivered: Vec<Delivered>,
-    pub _room: Option<OwnedSemaphorePermit>,
-}
-
 impl Intake {
-    pub(crate) fn open(courier: Handle, errand: Errand, timeout: Duration) -> (Self, Outcomes) {
+    pub(crate) fn open(driver: Handle, kind: Kind, timeout: Duration) -> (Self, Outcomes) {
         let (reports, outcomes) = mpsc::unbounded_channel();
-        let customer = Arc::new(Customer { errand, reports });
-        (Self { courier, customer, timeout }, Outcomes(outcomes))
+        (Self { driver, kind, reports: Arc::new(reports), timeout }, Outcomes(outcomes))
     }
 
     /// Hands transfers over. Waits only while the pipeline is at its capacity.
@@ -85,14 +80,12 @@ impl Intake {
         avoided: Option<usize>,
         transfers: impl IntoIterator<Item = (Tag, SignedTransfer)>,
     ) {
-        const NEVER: Duration = Duration::from_secs(1 << 30);
-        let deadline = Instant::now() + self.timeout.min(NEVER);
+        let deadline = self.driver.started_at.elapsed().saturating_add(self.timeout);
+        let order = Order { kind: self.kind, deadline, avoided };
         let mut transfers = transfers.into_iter().peekable();
         while transfers.peek().is_some() {
-            let transfers = transfers.by_ref().take(FLIGHT_ROWS_MAX).collect();
-            self.courier
-                .order(Order { customer: self.customer.clone(), transfers, deadline, avoided })
-                .await;
+            let transfers = transfers.by_ref().take(REQUEST_ROWS_MAX).collect();
+            self.driver.submit(order, self.reports.clone(), transfers).await;
         }
     }
 
@@ -100,7 +93,7 @@ impl Intake {
     ///
     /// As at a timeout, a retry that has just left gets a moment to be answered.
     pub async fn abandon(&self) {
-        self.courier.abandon().await;
+        self.driver.abandon().await;
     }
 }
 
@@ -109,6 +102,6 @@ impl Outcomes {
     ///
     /// Safe to cancel.
     pub async fn next(&mut self) -> Option<Vec<Delivered>> {
-        self.0.recv().await.map(|report| report.delivered)
+        self.0.recv().await.map(|(delivered, _permits)| delivered)
     }
 }

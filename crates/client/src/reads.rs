@@ -11,7 +11,7 @@ use tollway_protocol::{
     api::{self, Stage},
 };
 
-use crate::{Client, Error, Node, courier::Timing};
+use crate::{Client, Error, Node, timing::Timing};
 
 impl Client {
     /// A settled balance, verified against genesis. `key` and `spendable` are the node's word.
@@ -120,7 +120,8 @@ impl Client {
                 }
                 // Once there have been more failures than liars, it is likely just too early.
                 if turn + 1 >= self.witnesses() && is_news {
-                    tokio::time::sleep_until((asked_at + timing.backoff(0)).into()).await;
+                    let pause = timing.backoff(0, &mut rand::rng());
+                    tokio::time::sleep_until((asked_at + pause).into()).await;
                 }
             }
             None

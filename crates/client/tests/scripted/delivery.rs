@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tollway_client::{Client, Delivered, Outcome, Policy};
+use tollway_client::{Client, Outcome, Policy};
 use tollway_protocol::{
     AccountId, Amount, Code, SignedTransfer,
     stream::{Event, Refusal},
@@ -79,33 +79,6 @@ async fn a_node_that_withholds_is_shunned_and_taken_back_once_it_works() {
 }
 
 #[tokio::test]
-async fn a_stalled_chain_does_not_multiply_the_traffic() {
-    let stage = Stage::new(&[Honest; 4]).await;
-    stage.world().is_halted = true;
-    let policy = Policy { linger: Duration::ZERO, ..Policy::default() };
-    let (intake, mut outcomes) = stage.client().pipeline(policy);
-    for (tag, signed) in (0..).zip(stage.payments(100)) {
-        intake.send([(tag, signed)]).await;
-        stage.until(|world| world.submitted.iter().any(|(_, row, _)| *row == signed)).await;
-    }
-    tokio::time::sleep(BRIEF).await;
-    let (copies, stall) = {
-        let submitted = &stage.world().submitted;
-        (submitted.len() - 100, submitted[0].2.elapsed())
-    };
-    // One scout for each 400 ms of patience, where a timer for each request would send hundreds.
-    assert!(copies as u128 <= 1 + stall.as_millis() / 400, "{copies} copies in {stall:?}");
-
-    stage.world().is_halted = false;
-    drop(intake);
-    let mut certified = 0;
-    while let Some(delivered) = outcomes.next().await {
-        certified += delivered.iter().filter_map(|row| row.outcome.position()).count();
-    }
-    assert_eq!(certified, 100);
-}
-
-#[tokio::test]
 async fn a_transfer_short_of_reserve_waits_for_funds_and_holds_no_other_up() {
     let stage = Stage::new(&[Honest; 4]).await;
     stage.world().unfunded.insert(AccountId(2));
@@ -118,41 +91,6 @@ async fn a_transfer_short_of_reserve_waits_for_funds_and_holds_no_other_up() {
     assert_eq!(next().await, (1, 10, true));
     stage.world().unfunded.clear();
     assert_eq!(next().await, (1, 20, true));
-}
-
-#[tokio::test]
-async fn a_retry_waits_as_long_as_it_was_asked_to() {
-    let stage = Stage::new(&[Refuse(Code::Overloaded, 900); 4]).await;
-    let (intake, _outcomes) = stage.client().pipeline(Policy::default());
-    intake.send([(0, stage.payment(1, PLENTY))]).await;
-    stage.until(|world| world.submitted.len() >= 3).await;
-    let times: Vec<_> = stage.world().submitted.iter().map(|&(.., at)| at).collect();
-    assert!(times.windows(2).all(|pair| pair[1] - pair[0] >= Duration::from_millis(900)));
-}
-
-#[tokio::test]
-async fn after_an_outage_the_oldest_transfers_get_the_first_places() {
-    const ALL: u64 = 8000;
-    const OLDEST: u64 = ALL / 20;
-    let stage = Stage::new(&[Honest; 4]).await;
-    stage.world().places = 0;
-    let (intake, mut outcomes) = stage.client().pipeline(Policy::default());
-    for first in (0..ALL).step_by(100) {
-        intake.send((first..).zip(stage.payments(100))).await;
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
-
-    stage.world().places = 200;
-    let (mut oldest, mut all) = (0, 0);
-    while oldest < OLDEST {
-        for Delivered { tag, outcome, .. } in outcomes.next().await.unwrap() {
-            assert!(outcome.position().is_some(), "{outcome:?}");
-            oldest += u64::from(tag < OLDEST);
-            all += 1;
-        }
-        // By lot, the last of them would be among the last of all.
-        assert!(all < ALL * 3 / 4, "only {oldest} of the oldest are among the first {all}");
-    }
 }
 
 #[tokio::test]

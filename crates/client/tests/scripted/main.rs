@@ -3,6 +3,8 @@
 mod attempts;
 mod chain;
 mod delivery;
+mod model;
+mod pacing;
 mod reads;
 mod server;
 mod vectors;

@@ -56,13 +56,10 @@ pub enum Script {
 pub struct World {
     pub chain: Chain,
     pub scripts: Vec<Script>,
-    pub is_halted: bool,
-    /// Honest nodes say that they are overloaded once so many transfers wait for a block.
-    pub places: usize,
     /// Honest nodes refuse these senders for want of reserve.
     pub unfunded: HashSet<AccountId>,
-    /// Every row submitted: through which node, and when.
-    pub submitted: Vec<(usize, SignedTransfer, Instant)>,
+    /// Every row submitted: through which node.
+    pub submitted: Vec<(usize, SignedTransfer)>,
     accepted: Vec<SignedTransfer>,
 }
 
@@ -80,8 +77,6 @@ impl Stage {
         let world = World {
             chain,
             scripts: scripts.to_vec(),
-            is_halted: false,
-            places: usize::MAX,
             unfunded: HashSet::new(),
             submitted: vec![],
             accepted: vec![],
@@ -147,9 +142,6 @@ impl Stage {
         loop {
             tokio::time::sleep(Duration::from_millis(100)).await;
             let (mut world, time) = (self.world(), now());
-            if world.is_halted {
-                continue;
-            }
             let mut seen = HashSet::new();
             let mut rows = std::mem::take(&mut world.accepted);
             rows.retain(|signed| {
@@ -168,8 +160,6 @@ impl World {
             Some(Code::Duplicate)
         } else if expires_at < self.chain.tip().time {
             Some(Code::Expired)
-        } else if self.accepted.len() >= self.places {
-            Some(Code::Overloaded)
         } else if self.unfunded.contains(&from) {
             Some(Code::InsufficientReserve)
         } else {
@@ -228,7 +218,7 @@ async fn answer(
         (decode::<Submission>(&body).unwrap().transfers, errand == "transfers");
     let script = stage.world().scripts[node];
     if submits {
-        let record = transfers.iter().map(|&signed| (node, signed, Instant::now()));
+        let record = transfers.iter().map(|&signed| (node, signed));
         stage.world().submitted.extend(record);
     }
     if matches!(script, Script::Paused) {
@@ -290,7 +280,7 @@ async fn transfer(
 ) -> Response {
     let world = stage.world();
     let report = || {
-        let &(_, signed, _) = world.submitted.iter().find(|(_, row, _)| row.transfer.id == id)?;
+        let &(_, signed) = world.submitted.iter().find(|(_, row)| row.transfer.id == id)?;
         let certificate = world.chain.certificate(world.chain.position(&signed)?);
         let proof = world.chain.receipt_proof(certificate.clone())?;
         let mut receipt = proof.verify(&world.chain.network).unwrap()[0];

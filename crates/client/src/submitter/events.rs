@@ -1,0 +1,75 @@
+//! What goes into the submitter, and what comes out.
+
+use std::time::Duration;
+
+use tollway_protocol::{Code, SignedTransfer, Timestamp, Transfer};
+
+use crate::Outcome;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// Since any fixed moment. It never goes back.
+    pub elapsed: Duration,
+    /// The wall clock, which may be wrong. No outcome depends on it.
+    pub clock: Timestamp,
+}
+
+/// The caller's handle on a transfer, given back with its outcome.
+pub trait Ticket {
+    /// Whether nobody wants the outcome any more, which ends the retries.
+    fn is_cancelled(&self) -> bool {
+        false
+    }
+}
+
+impl Ticket for u64 {}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    Submit,
+    LookUp,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Order {
+    pub kind: Kind,
+    /// When to give up, as [`Now::elapsed`].
+    pub deadline: Duration,
+    /// A node that the first request should not go to.
+    pub avoided: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub(super) u64);
+
+/// How a request ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    /// The node has no more to say.
+    Finished,
+    /// Nothing was sent.
+    Unreachable,
+    /// The exchange broke off or timed out, or the node lied. It may have acted on the request.
+    Broken,
+    /// The node refused the request as a whole.
+    Refused { code: Code, retry_after_ms: u32 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action<T> {
+    /// Ask `node` to answer within `wait`. Report each answer, and then the end.
+    Send {
+        id: RequestId,
+        node: usize,
+        kind: Kind,
+        transfers: Vec<SignedTransfer>,
+        wait: Duration,
+    },
+    /// Stop listening to the request. Anything more about it is ignored.
+    Cancel(RequestId),
+    Done {
+        ticket: T,
+        transfer: Transfer,
+        outcome: Outcome,
+    },
+}

@@ -1,0 +1,140 @@
+//! One transfer without an outcome, and what the nodes' answers about it add up to.
+
+use std::mem::discriminant;
+
+use tollway_protocol::{Code, SignedTransfer, Timestamp};
+
+use super::{Action, Kind, Order, RequestId};
+use crate::Outcome;
+
+slotmap::new_key_type! { pub(super) struct Key; }
+
+pub(super) struct Pending<T> {
+    pub ticket: T,
+    pub signed: SignedTransfer,
+    pub order: Order,
+    /// The request whose failure causes a retry. Earlier ones can still bring a proof.
+    pub request: Option<RequestId>,
+    /// The last node said that it has an answer to look up.
+    pub is_referred: bool,
+    pub failures: u8,
+    last_node: Option<usize>,
+    /// Submissions that may have reached a node which has not refused them.
+    copies: u32,
+    last_refusal: Option<Code>,
+    /// With the node that gave each.
+    denials: Vec<(usize, Denial)>,
+}
+
+/// One node's word that a transfer is in no block and never will be.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Denial {
+    Forged,
+    /// Counted by who signed it, since a node can pass on another's.
+    Absent {
+        validator: u16,
+    },
+}
+
+impl<T> Pending<T> {
+    pub fn new(ticket: T, signed: SignedTransfer, order: Order) -> Self {
+        Self {
+            ticket,
+            signed,
+            order,
+            request: None,
+            is_referred: false,
+            failures: 0,
+            last_node: None,
+            copies: 0,
+            last_refusal: None,
+            denials: Vec::new(),
+        }
+    }
+
+    pub fn is_fresh(&self) -> bool {
+        self.last_node.is_none()
+    }
+
+    /// The first of `nodes` that may have something new to say.
+    pub fn next_node(&self, nodes: &[usize]) -> usize {
+        let unheard = || nodes.iter().copied().filter(|&node| !self.is_denied_by(node));
+        let another =
+            || unheard().find(|&node| Some(node) != self.last_node.or(self.order.avoided));
+        let referrer = self.last_node.filter(|_| self.is_referred);
+        referrer.or_else(another).or_else(|| unheard().next()).unwrap_or(nodes[0])
+    }
+
+    pub fn next_kind(&self, clock: Timestamp) -> Kind {
+        // The first try does not trust our own clock to say that it is too late.
+        let is_late = !self.is_fresh() && clock > self.signed.transfer.expires_at;
+        if is_late || self.is_referred { Kind::LookUp } else { self.order.kind }
+    }
+
+    /// Joins a request, and returns what to send.
+    pub fn enter(&mut self, id: RequestId, node: usize, kind: Kind) -> SignedTransfer {
+        assert_eq!(self.request.replace(id), None, "a transfer was ready while in a request");
+        (self.last_node, self.is_referred) = (Some(node), false);
+        self.copies += u32::from(kind == Kind::Submit);
+        self.signed
+    }
+
+    /// Whether this was its current request. If so, the caller must give it another place.
+    pub fn leave(&mut self, id: RequestId) -> bool {
+        self.request.take_if(|request| *request == id).is_some()
+    }
+
+    pub fn has_one_copy(&self) -> bool {
+        self.copies == 1
+    }
+
+    /// A submission never arrived, or its node says that it will not pass it on.
+    pub fn forget_copy(&mut self) {
+        self.copies = self.copies.saturating_sub(1);
+    }
+
+    /// A node refused a submission of it.
+    pub fn note_refusal(&mut self, code: Code) {
+        if code.rules_out_this_copy() {
+            self.forget_copy();
+        }
+        self.last_refusal = match code {
+            Code::Expired => self.last_refusal,
+            // Every retried transfer ends so. An earlier refusal says why it was not taken.
+            Code::ExpiryTooNear => self.last_refusal.or(Some(code)),
+            _ => Some(code),
+        };
+    }
+
+    pub fn is_denied_by(&self, node: usize) -> bool {
+        self.denials.iter().any(|&(by, _)| by == node)
+    }
+
+    /// Takes a node's word, and concludes once more than `faults` agree.
+    pub fn note_denial(&mut self, node: usize, denial: Denial, faults: usize) -> Option<Outcome> {
+        let is_alike = |(_, known): &&(usize, Denial)| discriminant(known) == discriminant(&denial);
+        if self.denials.iter().filter(is_alike).any(|&(by, _)| by == node) {
+            return None;
+        }
+        self.denials.push((node, denial));
+        let mut agreeing =
+            Vec::from_iter(self.denials.iter().filter(is_alike).map(|known| known.1));
+        if denial == Denial::Forged {
+            return (agreeing.len() > faults).then_some(Outcome::Refused(Code::BadSignature));
+        }
+        agreeing.sort_unstable();
+        agreeing.dedup();
+        (agreeing.len() > faults).then_some(Outcome::Expired { last_refusal: self.last_refusal })
+    }
+
+    /// The outcome if the submitter gives up now.
+    pub fn unknown(&self) -> Outcome {
+        let always_refused =
+            self.order.kind == Kind::Submit && self.copies == 0 && self.last_refusal.is_some();
+        Outcome::Unknown { last_refusal: self.last_refusal, always_refused }
+    }
+
+    pub fn done(self, outcome: Outcome) -> Action<T> {
+        Action::Done { ticket: self.ticket, transfer: self.signed.transfer, outcome }
+    }
+}

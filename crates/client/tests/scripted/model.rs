@@ -1,0 +1,191 @@
+//! Submitters against a model of gateways, in simulated time, with blocks of 500 ms.
+
+use std::{collections::VecDeque, mem::take, sync::Arc, time::Duration};
+
+use tollway_client::{Answer, Outcome, Policy, submitter::*};
+use tollway_protocol::{
+    AccountId, Amount, Certificate, ChainSpec, Code, Payee, Position, SignedTransfer, Timestamp,
+    Transfer, TransferId,
+    stream::{Refusal, Row},
+};
+
+use crate::chain::{Chain, SEED};
+
+const STEP_MS: usize = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Gateway {
+    /// First come, first served, in one queue.
+    Fifo,
+    /// A queue by expiry for each client's light and heavy senders, served in turn.
+    Fair,
+    Dead,
+    Paused,
+    /// Accepts and drops the transfers whose numbers are multiples of this.
+    Censor(usize),
+    /// Refuses everything, with this hint.
+    Refuse(Code, u32),
+}
+
+/// A transfer in a queue: its client, request and row.
+type Queued = (usize, RequestId, Row);
+
+pub struct Model {
+    pub gateways: Vec<Gateway>,
+    /// Transfers a second that the gateways order between them. They refuse one that would have two
+    /// blocks' worth before it in its queue.
+    pub capacity: usize,
+    pub is_halted: bool,
+    /// Transfers whose numbers are multiples of this are a light sender's.
+    pub light: usize,
+    pub now_ms: usize,
+    /// By number: when each transfer was offered, and certified.
+    pub times: Vec<(usize, Option<usize>)>,
+    /// Every row submitted: when, and through which node.
+    pub submitted: Vec<(usize, usize)>,
+    /// Counting every copy.
+    pub ordered: usize,
+    clients: Vec<Submitter<u64>>,
+    /// By node and flow.
+    queues: Vec<Vec<VecDeque<(Timestamp, Queued)>>>,
+    next_block: Vec<Queued>,
+    /// The submitter checks no proof, so one serves for all.
+    proof: (Position, Arc<Certificate>),
+}
+
+impl Model {
+    pub fn new(gateways: &[Gateway], clients: u64, capacity: usize) -> Self {
+        let mut chain = Chain::new(gateways.len() as u16);
+        let (from, to, id) = (AccountId(1), Payee::Account(AccountId(2)), TransferId::random());
+        let (amount, fee_limit, expires_at) = (Amount(1), Amount(1), Timestamp(0));
+        let terms = Transfer { from, to, amount, fee_limit, id, expires_at };
+        let signed = terms.sign(&chain.network, &SEED.account_key(from));
+        chain.commit(expires_at, vec![(vec![signed], vec![])]);
+        let (position, mut genesis) =
+            (chain.position(&signed).unwrap(), chain.network.genesis().clone());
+        genesis.rules.block_interval_ms = 500;
+        let spec = Arc::new(ChainSpec::new(genesis).unwrap());
+        let client = |seed| Submitter::new(spec.clone(), gateways.len(), &Policy::default(), seed);
+        Self {
+            gateways: gateways.to_vec(),
+            capacity,
+            is_halted: false,
+            light: usize::MAX,
+            now_ms: 0,
+            times: vec![],
+            submitted: vec![],
+            ordered: 0,
+            clients: (0..clients).map(client).collect(),
+            queues: vec![vec![VecDeque::new(); 2 * clients as usize]; gateways.len()],
+            next_block: vec![],
+            proof: (position, chain.certificate(position).into()),
+        }
+    }
+
+    /// Offers `rate` transfers a second, which live for 30 s, through the clients in turn.
+    pub fn run(&mut self, ms: usize, rate: usize) {
+        for step in (0..ms).step_by(STEP_MS) {
+            let elapsed = Duration::from_millis(self.now_ms as u64);
+            let now = Now { elapsed, clock: Timestamp(0).plus(elapsed) };
+            for _ in (step * rate).div_ceil(1000)..((step + STEP_MS) * rate).div_ceil(1000) {
+                let (number, mut signed) = (self.times.len(), self.proof.1.transfers[0]);
+                signed.transfer.amount = Amount(number as u64 + 1);
+                signed.transfer.expires_at = now.clock.plus(Duration::from_secs(30));
+                let order = Order { kind: Kind::Submit, deadline: Duration::MAX, avoided: None };
+                let client = number % self.clients.len();
+                self.clients[client].submit(order, [(number as u64, signed)]);
+                self.times.push((self.now_ms, None));
+            }
+            self.order(now);
+            for turn in 0..self.clients.len() {
+                self.poll(now, (turn + self.now_ms / STEP_MS / 2) % self.clients.len());
+            }
+            self.now_ms += STEP_MS;
+        }
+    }
+
+    /// Runs until all are certified, and returns their waits in milliseconds.
+    pub fn drain(&mut self) -> Vec<usize> {
+        let start_ms = self.now_ms;
+        while !self.clients.iter().all(Submitter::is_idle) {
+            assert!(self.now_ms < start_ms + 30_000, "some are never certified");
+            self.run(STEP_MS, 0);
+        }
+        self.times.iter().map(|&(offered, certified)| certified.unwrap() - offered).collect()
+    }
+
+    fn order(&mut self, now: Now) {
+        if self.is_halted {
+            return;
+        }
+        if self.now_ms.is_multiple_of(500) {
+            self.ordered += self.next_block.len();
+            for (client, id, row) in take(&mut self.next_block) {
+                let (positions, certificate) = (vec![self.proof.0], self.proof.1.clone());
+                let answer = Answer::Certified { rows: vec![row], positions, certificate };
+                self.clients[client].on_answer(now, id, answer);
+            }
+        }
+        let share = self.capacity * STEP_MS / 1000 / self.queues.len();
+        for flows in &mut self.queues {
+            let (count, first) = (flows.len(), self.now_ms / STEP_MS);
+            let turns =
+                (first..first + share * count).filter_map(|turn| flows[turn % count].pop_front());
+            self.next_block.extend(turns.take(share).map(|(_, queued)| queued));
+        }
+    }
+
+    fn poll(&mut self, now: Now, client: usize) {
+        self.clients[client].poll(now);
+        for action in Vec::from_iter(self.clients[client].actions()) {
+            match action {
+                Action::Send { id, node, transfers, .. } => {
+                    self.serve(now, client, id, node, &transfers)
+                }
+                Action::Done { ticket, outcome: Outcome::Certified { .. }, .. } => {
+                    assert_eq!(self.times[ticket as usize].1.replace(self.now_ms), None);
+                }
+                Action::Done { outcome, .. } => panic!("{outcome:?}"),
+                Action::Cancel(_) => {}
+            }
+        }
+    }
+
+    fn serve(
+        &mut self,
+        now: Now,
+        client: usize,
+        id: RequestId,
+        node: usize,
+        rows: &[SignedTransfer],
+    ) {
+        let (gateway, mut refusals) = (self.gateways[node], vec![]);
+        for (row, SignedTransfer { transfer, .. }) in (0..).zip(rows) {
+            let number = transfer.amount.0 as usize - 1;
+            let (flow, rank) = match gateway {
+                Gateway::Fair => (
+                    2 * client + usize::from(number.is_multiple_of(self.light)),
+                    transfer.expires_at,
+                ),
+                _ => (0, now.clock),
+            };
+            let queue = &mut self.queues[node][flow];
+            let ahead = queue.partition_point(|queued| queued.0 <= rank);
+            let mut refuse =
+                |code, retry_after_ms| refusals.push(Refusal { row, code, retry_after_ms });
+            match gateway {
+                Gateway::Dead | Gateway::Paused => {}
+                Gateway::Censor(victims) if number.is_multiple_of(victims) => {}
+                Gateway::Refuse(code, hint) => refuse(code, hint),
+                _ if ahead >= self.capacity / self.gateways.len() => refuse(Code::Overloaded, 500),
+                _ => queue.insert(ahead, (rank, (client, id, row))),
+            }
+            self.submitted.push((self.now_ms, node));
+        }
+        match gateway {
+            Gateway::Dead => self.clients[client].on_end(now, id, End::Unreachable),
+            Gateway::Paused => {}
+            _ => self.clients[client].on_answer(now, id, Answer::Refused(refusals)),
+        }
+    }
+}

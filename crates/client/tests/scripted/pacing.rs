@@ -1,0 +1,90 @@
+//! When, where and in what order the submitter sends.
+
+use tollway_protocol::Code::*;
+
+use crate::model::{Gateway::*, Model};
+
+#[test]
+fn a_backlog_drains_oldest_first_at_full_capacity_with_no_storm_of_retries() {
+    for (gateway, nodes, clients) in [(Fifo, 5, 1), (Fair, 5, 1), (Fair, 17, 4), (Fair, 85, 5)] {
+        let mut model = Model::new(&vec![gateway; nodes], clients, 17_000);
+        model.light = 271;
+        model.run(12_000, 27_000);
+        let (waits, case) = (model.drain(), format!("{nodes} {gateway:?}"));
+        let (worst, all) = (waits.iter().max().unwrap(), waits.len());
+        let fifo_end_ms = all * 1000 / model.capacity + 500;
+        assert!(worst * 10 <= (fifo_end_ms - 12_000) * 12, "{case}: waited {worst} ms");
+        assert!(model.now_ms * 95 <= fifo_end_ms * 100, "{case}: done at {} ms", model.now_ms);
+        assert!(model.submitted.len() <= 3 * all, "{case}: sent {}", model.submitted.len());
+        assert_eq!(model.ordered, all, "{case}: a transfer that was only queued was hedged");
+        let mut light = waits.iter().step_by(model.light);
+        assert!(gateway == Fifo || light.all(|&wait| wait <= 1000), "{case}");
+    }
+}
+
+#[test]
+fn after_an_outage_the_oldest_go_first_and_the_queues_fill_at_once() {
+    for outage in [Dead, Refuse(NotReady, 500), Refuse(Overloaded, 500)] {
+        let mut model = Model::new(&[outage; 4], 1, 2000);
+        model.run(4000, 2000);
+        model.gateways.fill(Fifo);
+        model.drain();
+        let oldest_done_at = model.times[..400].iter().map(|times| times.1).max().unwrap();
+        let by_then = model.times.iter().filter(|times| times.1 <= oldest_done_at).count();
+        assert!(by_then <= 2000, "{outage:?}: the oldest 400 took {by_then} places");
+        assert!(model.now_ms <= 4000 + 4000 + 1000, "{outage:?}: done at {} ms", model.now_ms);
+    }
+}
+
+#[test]
+fn a_third_of_the_nodes_are_soon_left_and_are_taken_back_once_they_work() {
+    // The worst wait allows for meeting both bad nodes. Then how many in 1,000 still take over 1 s.
+    let faults = [
+        (Dead, 600, 0),
+        (Refuse(NotReady, u32::MAX), 600, 0),
+        (Paused, 3000, 1),
+        (Censor(1), 3000, 1),
+        (Censor(7), 3000, 20),
+        (Refuse(Overloaded, u32::MAX), 2600, 25),
+        (Refuse(InsufficientReserve, u32::MAX), 2600, 25),
+    ];
+    for (fault, wait_max, late_max) in faults {
+        let mut model = Model::new(&[Fifo; 7], 1, 7000);
+        model.run(2000, 2000);
+        model.gateways[..2].fill(fault);
+        model.run(10_000, 2000);
+        let waits = model.drain();
+        assert!(waits.iter().all(|&wait| wait <= wait_max), "{fault:?}");
+        let after_2_s = &waits[8000..];
+        let late = after_2_s.iter().filter(|&&wait| wait > 1000).count();
+        assert!(late * 1000 <= late_max * after_2_s.len(), "{fault:?}: {late} were late");
+
+        model.gateways.fill(Fifo);
+        model.run(31_000, 2000);
+        let last_second = model.submitted.iter().filter(|row| row.0 >= model.now_ms - 1000);
+        assert!(last_second.filter(|row| row.1 < 2).count() >= 500, "{fault:?}");
+    }
+}
+
+#[test]
+fn a_stalled_chain_does_not_multiply_the_traffic() {
+    // One request is hedged in each 1.25 s. At the higher rate the queues fill, and probes go too.
+    for (rate, copies_max) in [(100, 8), (2000, 1000)] {
+        let mut model = Model::new(&[Fifo; 4], 1, 4000);
+        model.is_halted = true;
+        model.run(10_000, rate);
+        let copies = model.submitted.len() - model.times.len();
+        assert!(copies <= copies_max, "{copies} copies at {rate}/s");
+        model.is_halted = false;
+        model.drain();
+    }
+}
+
+#[test]
+fn a_retry_waits_as_long_as_it_was_asked_to() {
+    let mut model = Model::new(&[Refuse(Overloaded, 900); 4], 1, 0);
+    model.run(10, 1);
+    model.run(10_000, 0);
+    assert!(model.submitted.len() >= 10);
+    assert!(model.submitted.windows(2).all(|pair| pair[1].0 - pair[0].0 >= 900));
+}
