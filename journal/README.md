@@ -49,6 +49,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [load-tool.md](load-tool.md) | A load that stays out of its own figures |
 | [seed-13.md](seed-13.md) | Repeating an old failure on the code of its time |
 | [false-negatives.md](false-negatives.md) | Saying "forged", "expired" or "refused" only on evidence that was checked |
+| [libraries.md](libraries.md) | Which hand-written parts a library replaced, and which it did worse |
 | [bugs.md](bugs.md) | What went wrong, and what found it |
 
 | Speed | |
@@ -60,4 +61,4 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [starved-cores.md](starved-cores.md) | Why the rate fell after an outage on starved cores, and why P6 breaks there |
 | [hundred-validators.md](hundred-validators.md) | The full network on separate machines |
 | [joint-lies.md](joint-lies.md) | Attacks that break no rule, and what each did to the node |
-| [unreadable-is-not-pending.md](unreadable-is-not-pending.md) | Why a look-up in a gap or a damaged block is `not_ready`, and only when its wait ends |
+| [unreadable-is-not-pending.md](unreadable-is-not-pending.md) | Why a look-up in a gap or a damaged block is `not_ready` |

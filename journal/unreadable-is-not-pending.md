@@ -16,3 +16,13 @@ Submissions are unchanged. There `pending` says that the node accepted the trans
 
 **Left.** A look-up verifies no signature, so a settled transfer with a changed `expires_at` can be called `expired`.
 docs/api.md says so. Verifying the rows that are about to be called absent would close it.
+
+**Later: refused at once.** The store now has a block before any tip shows it, so no block is unreadable for a moment
+after its commit, and the first option's drawback is gone. A look-up refuses an unreadable row at once, and its client
+turns to another node without waiting. The gateway's own cache of recent blocks and its count of delivered blocks went
+too. Two things could still have made a block unreadable, and were found by reading:
+
+- The live ids can be one block ahead of the tip. A look-up ignores what that block adds, and asks the store about
+  what it made them drop. Before, such a dropped transfer could be left `pending`.
+- A block that is committed by a descendant's finalization has no proof in the store until the descendant is there
+  too. So the last few blocks' proofs are read from the chain.

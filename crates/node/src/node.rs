@@ -233,6 +233,10 @@ impl Node {
         self.consensus.lanes.offer(transfers, company);
     }
 
+    pub(crate) fn chain(&self) -> ChainHandle {
+        self.consensus.chain.clone()
+    }
+
     pub fn backlog(&self) -> Backlog {
         self.consensus.lanes.backlog()
     }

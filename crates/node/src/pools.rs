@@ -64,7 +64,7 @@ fn take_short_turns() -> std::io::Result<()> {
         sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
         sched_nice: rustix::process::getpriority_process(None)?,
         sched_priority: 0,
-        sched_runtime: crate::limits::SHORT_TURN.as_nanos() as u64,
+        sched_runtime: crate::limits::TIME_SLICE.as_nanos() as u64,
         sched_deadline: 0,
         sched_period: 0,
     };

@@ -279,6 +279,13 @@ impl Chain {
         heights.is_some_and(|(parent, ordered)| parent.header().height >= ordered.height)
     }
 
+    /// The committed block at `height`, if it is still here and is not genesis.
+    pub fn commit_at(&self, height: Height) -> Option<Commit> {
+        let entry = self.committed.iter().rfind(|entry| entry.header().height == height)?;
+        let finality = entry.finality.as_deref()?.clone();
+        Some(Commit { block: entry.valid.block.clone(), finality })
+    }
+
     /// The highest committed block.
     pub fn ordered(&self) -> Option<&Header> {
         self.committed.back().map(Entry::header)

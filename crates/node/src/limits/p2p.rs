@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-/// The longest message between nodes. The outline of the largest block that any rules allow fits.
+/// The longest message between nodes. The largest compact block that any rules allow fits.
 pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
 
 /// The longest vote or certificate. With the most validators, one takes about a tenth of this.
@@ -13,13 +13,14 @@ pub const VOTES_QUEUED_A_PEER: usize = 64;
 
 /// What peers may send besides batches that fit their lanes and answers that were asked for. It is
 /// shared equally among the validators, who may each go over by the burst.
-pub const UNASKED_BYTES_A_SECOND: f64 = 100e6;
+pub const UNASKED_BYTES_A_SECOND: u32 = 100_000_000;
 pub const UNASKED_BURST_BYTES: usize = 16 << 20;
 
 /// The least that a message is charged as, since a short one costs a wake-up too.
 pub const MESSAGE_COST_BYTES: usize = 4 << 10;
 
-/// A response this short names a height. Behind bulk data, it would make a busy link look cut.
+/// A response this short is sent ahead of bulk data. It carries only heights, and if it were late
+/// its asker would take a busy link for a broken one.
 pub const URGENT_RESPONSE_BYTES_MAX: usize = 32;
 
 /// A peer that has said nothing for this long is asked last. Validators vote on every block.
@@ -28,8 +29,8 @@ pub const PEER_SILENCE: Duration = Duration::from_secs(3);
 /// How long one peer has to answer a request for data.
 pub const FETCH_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// For every so many peers that are being asked for the same data, the next waits as long again.
-pub const FETCH_PEERS_A_PACE: usize = 4;
+/// The delay before a further peer is asked grows by one step for every so many that are outstanding.
+pub const FETCH_PEERS_A_STEP: usize = 4;
 
 /// For how long a peer that kept a request waiting is asked after the others.
 pub const STALLER_MEMORY: Duration = Duration::from_secs(30);

@@ -27,10 +27,10 @@ pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The least time between two calls to the same peer. Up to as much again is added at random.
+/// The least time between two dials of the same peer. Up to as much again is added at random.
 pub const REDIAL_PAUSE: Duration = Duration::from_millis(250);
 
-/// The least time between any two calls.
+/// The least time between any two dials.
 pub const DIAL_SPACING: Duration = Duration::from_millis(10);
 
 pub const PING_INTERVAL: Duration = Duration::from_secs(1);
@@ -46,7 +46,7 @@ pub const PEER_BAN: Duration = Duration::from_secs(5);
 /// How long a starting node waits for a dying one to let go of its folder and ports.
 pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// How often a node and `tollway begin` look for each other's word, and how long the command waits.
+/// How often a node and `tollway begin` look for each other's file, and how long the command waits.
 pub const BEGIN_POLL: Duration = Duration::from_millis(50);
 pub const BEGIN_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -60,8 +60,8 @@ pub const SOCKET_THREADS_MAX: usize = 8;
 /// a core, so a flood of submissions slows execution without stopping it.
 pub const BACKGROUND_NICENESS: i32 = 5;
 
-/// The turn on a core that every other thread asks for. The kernel's own is up to 3 ms.
-pub const SHORT_TURN: Duration = Duration::from_micros(500);
+/// The time slice that every other thread asks for. The kernel's own is up to 3 ms.
+pub const TIME_SLICE: Duration = Duration::from_micros(500);
 
 /// Threads that wait for the disk. Each keeps some megabytes, and short of cores a node starts more.
 pub const DISK_THREADS_MAX: usize = 64;

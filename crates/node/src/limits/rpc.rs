@@ -79,11 +79,10 @@ pub const RETRY_HINT_MIN: Duration = Duration::from_millis(100);
 /// How long a read waits for the node to execute as far as it must.
 pub const READ_WAIT_MAX: Duration = Duration::from_secs(2);
 
-/// Committed blocks that the gateway keeps for late certificates, and the transfers in them.
-pub const RECENT_BLOCKS_MAX: usize = 16;
-pub const RECENT_TRANSFERS_MAX: usize = 200_000;
+/// The latest blocks that `/v1/activity` describes, if they are in memory.
+pub const ACTIVITY_BLOCKS_MAX: usize = 16;
 
-/// How many of those transfers are looked at to find the hot senders.
+/// How many of their transfers are looked at to find the hot senders.
 pub const HOT_SENDER_SAMPLE_MAX: usize = 4096;
 
 /// How many hot senders are named, and the part of the transfers that makes a sender hot.
@@ -109,8 +108,8 @@ pub const CONNECTIONS_MAX: usize = 16_384;
 /// The pause after a connection could not be accepted, most likely for want of descriptors.
 pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-/// How long a new connection has for its TLS handshake, and then for its first request's head.
-pub const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a client has for each of its TLS handshake, its first request's head, and any body.
+pub const RECEIVE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub const HEAD_BYTES_MAX: u32 = 64 << 10;
 
@@ -118,7 +117,7 @@ pub const HEAD_BYTES_MAX: u32 = 64 << 10;
 pub const CONNECTION_IDLE_MAX: Duration = Duration::from_secs(120);
 
 /// How long it then has to finish what it started.
-pub const WAIT_GRACE: Duration = Duration::from_secs(60);
+pub const CLOSE_GRACE: Duration = Duration::from_secs(60);
 
 /// Requests at once on one HTTP/2 connection.
 pub const STREAMS_MAX: u32 = 32_768;
@@ -126,8 +125,6 @@ pub const STREAMS_MAX: u32 = 32_768;
 /// What an HTTP/2 client may send ahead, on one stream and on all.
 pub const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 pub const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
-
-pub const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One JSON body, which is room for the most transfers that a request may hold.
 pub const JSON_BYTES_MAX: usize = 4 << 20;
@@ -164,9 +161,6 @@ pub const STATEMENT_CACHE_BYTES: u64 = 64 << 20;
 /// How far the statements may trail the chain, in blocks' worth of time, and still be given to
 /// their end. They trail by seconds under load, and should not be refused for that.
 pub const STATEMENT_LAG_MAX: Duration = Duration::from_secs(30);
-
-/// How often to look for a new block once the statements have caught up.
-pub const STATEMENT_PAUSE: Duration = Duration::from_millis(50);
 
 /// The pause before damaged statements are written afresh.
 pub const STATEMENT_REBUILD_PAUSE: Duration = Duration::from_secs(2);

@@ -5,8 +5,8 @@ use std::time::Duration;
 /// A segment is sealed at this size. Opening the log scans one, and pruning frees them whole.
 pub const STORE_SEGMENT_BYTES: u32 = 32 << 20;
 
-/// Or at this many notes, so that a quiet network's history can be pruned too.
-pub const STORE_SEGMENT_NOTES: usize = 8192;
+/// Or at this many index edits, so that a quiet network's history can be pruned too.
+pub const STORE_SEGMENT_EDITS: usize = 8192;
 
 /// Blocks, commits and tables waiting for the writer.
 pub const STORE_JOBS_MAX: usize = 64;
@@ -26,7 +26,7 @@ pub const STORE_STAGED_WRITE_BYTES: usize = 512 << 10;
 /// Staged batches waiting for the disk. Further ones are written with their block.
 pub const STORE_STAGED_BYTES_MAX: usize = 32 << 20;
 
-/// Staged batches, waiting or written, that no block has claimed.
+/// Staged batches, waiting or written, that no block has used.
 pub const STORE_STAGING_CREDIT_BYTES: usize = 128 << 20;
 
 /// Beyond that credit, one byte may be staged in vain for every so many stored in blocks.
@@ -59,10 +59,10 @@ pub const STORE_OPEN_ATTEMPTS: usize = 10;
 /// The pause between those attempts.
 pub const STORE_OPEN_PAUSE: Duration = Duration::from_millis(500);
 
-/// Requests in line for a search.
-pub const STORE_INQUIRIES_MAX: usize = 1024;
+/// Queries waiting for a search.
+pub const STORE_QUERIES_MAX: usize = 1024;
 
-/// A search takes in no further request once it is for this many transfers.
+/// A search takes in no further query once it is for this many transfers.
 pub const STORE_SEARCHED_TRANSFERS: usize = 16_384;
 
 /// A search is followed by a rest this many times as long, so searches get a fifth of one thread.

@@ -43,9 +43,6 @@ pub const OFFERS_TRIED: usize = 3;
 pub const CHUNKS_IN_FLIGHT: usize = 16;
 pub const CHUNKS_A_PEER: usize = 3;
 
-/// Chunks fetched between two log lines.
-pub const CHUNKS_A_LOG: u32 = 32;
-
 /// An idle chain doubles the interval between snapshots this many times.
 pub const SNAPSHOT_DOUBLINGS_MAX: u32 = 5;
 
@@ -73,9 +70,8 @@ pub const VOTE_REPORT_GAP: Duration = Duration::from_millis(50);
 /// Requests from one peer that wait to be answered.
 pub const REQUESTS_A_PEER: usize = 64;
 
-/// Shared equally among the validators, who may each go over by the burst.
-pub const SERVED_BYTES_A_SECOND: f64 = 200e6;
-pub const SERVED_BURST_BYTES: usize = 4 << 20;
+/// Answers to peers. It is shared equally among the validators, with a burst of one message each.
+pub const SERVED_BYTES_A_SECOND: u32 = 200_000_000;
 
 /// The least that a request is charged as, since even a refusal costs a look at the disk.
 pub const REQUEST_COST_BYTES: usize = 16 << 10;

@@ -1,7 +1,7 @@
 //! Bounds what each peer's messages can cost this node, before anything decodes them.
 //!
 //! The transport counts messages and not bytes, and queues them until they are read. So every
-//! channel is read all the time, each has a longest message, and each peer has an allowance of
+//! channel is read all the time, each has a longest message, and each peer has a rate limit in
 //! bytes. Only closing the connection stops the cost of receiving, so that is the penalty.
 
 use std::{future::ready, sync::Arc, time::SystemTime};
@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-use super::{Allowance, Channel, Inbox, Outbox, PeerId};
+use super::{Channel, Inbox, Outbox, PeerId, RateLimit};
 use crate::{Host, limits};
 
 #[derive(Clone)]
@@ -18,20 +18,22 @@ pub struct Inbound {
     host: Host,
     outbox: Arc<dyn Outbox>,
     /// By [`PeerId`].
-    accounts: Arc<[Mutex<Account>]>,
+    peers: Arc<[Peer]>,
 }
 
-struct Account {
-    allowance: Allowance,
-    blocked_until: SystemTime,
+struct Peer {
+    rate: RateLimit,
+    blocked_until: Mutex<SystemTime>,
 }
 
 impl Inbound {
     pub fn new(host: Host, outbox: Arc<dyn Outbox>, peers: usize, validators: usize) -> Self {
-        let rate = limits::UNASKED_BYTES_A_SECOND / validators as f64;
-        let allowance = Allowance::new(rate, limits::UNASKED_BURST_BYTES);
-        let account = |_| Mutex::new(Account { allowance, blocked_until: SystemTime::UNIX_EPOCH });
-        Self { host, outbox, accounts: (0..peers).map(account).collect() }
+        let (total, burst) = (limits::UNASKED_BYTES_A_SECOND, limits::UNASKED_BURST_BYTES);
+        let peer = |_| Peer {
+            rate: RateLimit::new(host.clone(), total, validators, burst),
+            blocked_until: Mutex::new(SystemTime::UNIX_EPOCH),
+        };
+        Self { peers: (0..peers).map(peer).collect(), host, outbox }
     }
 
     /// The messages of `inbox` that are within their sender's bounds.
@@ -45,30 +47,30 @@ impl Inbound {
         }
     }
 
-    /// Takes a message of this length out of the peer's allowance. Returns whether it fitted.
+    /// Counts a message of this length against the peer's rate limit. Returns whether it fitted.
     pub fn charge(&self, peer: PeerId, bytes: usize) -> bool {
         if self.is_blocked(peer) {
             return false;
         }
-        let cost = bytes.max(limits::MESSAGE_COST_BYTES);
-        let overdraft = self.accounts[peer.index()].lock().allowance.spend(cost, self.host.clock());
-        if !overdraft.is_zero() {
+        let fits =
+            self.peers[peer.index()].rate.take(bytes.max(limits::MESSAGE_COST_BYTES)).is_ok();
+        if !fits {
             self.block(peer, "more messages than an honest node sends");
         }
-        overdraft.is_zero()
+        fits
     }
 
     /// Disconnects the peer for a while, and drops what it has sent already.
     pub fn block(&self, peer: PeerId, offence: &str) {
         if !self.is_blocked(peer) {
             tracing::warn!(%peer, offence, "disconnecting a peer for a while");
-            self.accounts[peer.index()].lock().blocked_until = self.host.clock() + limits::PEER_BAN;
+            *self.peers[peer.index()].blocked_until.lock() = self.host.clock() + limits::PEER_BAN;
             self.outbox.block(peer);
         }
     }
 
     fn is_blocked(&self, peer: PeerId) -> bool {
-        self.host.clock() < self.accounts[peer.index()].lock().blocked_until
+        self.host.clock() < *self.peers[peer.index()].blocked_until.lock()
     }
 
     fn admits(&self, peer: PeerId, channel: Channel, bytes: usize) -> bool {
@@ -82,7 +84,7 @@ impl Inbound {
     /// Reads a channel of the engine, which on a follower never runs, into a queue of short
     /// messages. What does not fit is dropped, as the transport would drop it.
     fn queue(&self, mut inbox: Inbox) -> Inbox {
-        let (sender, mut queue) = mpsc::channel(self.accounts.len() * limits::VOTES_QUEUED_A_PEER);
+        let (sender, mut queue) = mpsc::channel(self.peers.len() * limits::VOTES_QUEUED_A_PEER);
         self.host.spawn("inbound", async move {
             while let Some(message) = inbox.next().await {
                 let _ = sender.try_send(message);
@@ -138,7 +140,7 @@ mod tests {
     }
 
     #[test]
-    fn a_flood_of_short_messages_is_cut_off_at_the_allowance_and_other_peers_are_still_heard() {
+    fn a_flood_of_short_messages_is_cut_off_at_the_rate_limit_and_other_peers_are_still_heard() {
         Testbed::run(4, 3, async |bed| {
             let allowed = limits::UNASKED_BURST_BYTES / limits::MESSAGE_COST_BYTES;
             let sent = [vec![(1, 1); 2 * allowed], vec![(2, 1)]].concat();

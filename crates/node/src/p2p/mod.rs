@@ -1,9 +1,9 @@
 //! Talking to other nodes: one-way messages, and requests that expect an answer.
 
-mod allowance;
 mod inbound;
 mod link;
 mod message;
+mod rate_limit;
 
 use std::{
     collections::HashMap,
@@ -24,9 +24,9 @@ use tollway_protocol::{Timestamp, decode, encode};
 
 use self::inbound::Inbound;
 pub use self::{
-    allowance::Allowance,
     link::{Channel, Directory, Inbox, Link, Outbox, PeerId, To, bridge},
     message::{Numbered, Request, Response, SnapshotRequest, VoteReport},
+    rate_limit::RateLimit,
 };
 use crate::{Host, limits};
 
@@ -55,16 +55,16 @@ impl Peers {
         let received: Counter =
             host.metric("received_bytes", "Bytes from peers", Counter::default());
         let inbound = Inbound::new(host.clone(), outbox.clone(), last_heard_ms.len(), validators);
-        let noted = Channel::ALL.into_iter().zip(inboxes).map(|(channel, inbox)| {
+        let screened = Channel::ALL.into_iter().zip(inboxes).map(|(channel, inbox)| {
             let (host, last_heard_ms) = (host.clone(), last_heard_ms.clone());
             let received = received.clone();
-            let note = move |(peer, bytes): &(PeerId, Bytes)| {
+            let record = move |(peer, bytes): &(PeerId, Bytes)| {
                 received.inc_by(bytes.len() as u64);
                 last_heard_ms[peer.index()].store(host.now().0, Relaxed);
             };
-            Some(inbound.screen(channel, inbox.inspect(note).boxed()))
+            Some(inbound.screen(channel, inbox.inspect(record).boxed()))
         });
-        let inboxes = Mutex::new(noted.collect());
+        let inboxes = Mutex::new(screened.collect());
         let peers = Self(Arc::new(Shared {
             host: host.clone(),
             me,
@@ -151,18 +151,18 @@ impl Peers {
     }
 
     /// Charges a peer for work that it caused and that served nothing. Returns whether that was
-    /// within its allowance. If not, it is disconnected for a while.
+    /// within its rate limit. If not, it is disconnected for a while.
     pub fn charge(&self, peer: PeerId, bytes: usize) -> bool {
         self.0.inbound.charge(peer, bytes)
     }
 
     /// Asks another node once. `None` if no answer comes in time.
     pub async fn ask(&self, peer: PeerId, request: Request, limit: Duration) -> Option<Response> {
-        // Random, so that an answer to a question asked before a restart is not taken for fresh.
+        // Random, so that an answer to a request sent before a restart is not taken for fresh.
         let number = self.0.host.random();
         let (answer, response) = oneshot::channel();
         self.0.asked.lock().insert((peer, number), answer);
-        let _forget = Asked { peers: self, key: (peer, number) };
+        let _forget = PendingRequest { peers: self, key: (peer, number) };
         let is_free = request.is_for_bulk();
         self.send(To::One(peer), Channel::Requests, encode(&Numbered { number, body: request }));
         let bytes = self.0.host.timeout(limit, response).await?.ok()?;
@@ -173,13 +173,14 @@ impl Peers {
     /// Asks node after node until `accept` takes an answer, or all have been asked. `request` is
     /// made afresh for each, so it can leave out what earlier answers supplied.
     ///
-    /// A peer that stalls costs only `patience`, after which the next is asked as well. The pace
-    /// slackens in case they are all merely busy, but never stops: a few liars could stop it.
+    /// If a peer has not answered after `hedge_delay`, the next is asked as well. The delay grows
+    /// with the requests outstanding, in case all peers are merely busy. Their number has no cap,
+    /// since a few faulty peers could fill it.
     pub async fn fetch<T, Accepted: Future<Output = Option<T>>>(
         &self,
         peers: Vec<PeerId>,
         request: impl Fn() -> Request,
-        patience: Duration,
+        hedge_delay: Duration,
         accept: impl Fn(Response) -> Accepted,
     ) -> Option<T> {
         let mut unasked = peers.into_iter().filter(|&peer| peer != self.me());
@@ -187,7 +188,8 @@ impl Peers {
         loop {
             let next = unasked.next();
             waiting.extend(next.map(|peer| self.ask(peer, request(), limits::FETCH_TIMEOUT)));
-            let pause = patience * waiting.len().div_ceil(limits::FETCH_PEERS_A_PACE).max(1) as u32;
+            let pause =
+                hedge_delay * waiting.len().div_ceil(limits::FETCH_PEERS_A_STEP).max(1) as u32;
             let response = select! {
                 response = waiting.next() => response?,
                 _ = self.0.host.sleep(pause) => {
@@ -226,13 +228,13 @@ impl Peers {
     }
 }
 
-/// Forgets a question when its asker stops waiting.
-struct Asked<'a> {
+/// Forgets a request when its caller stops waiting.
+struct PendingRequest<'a> {
     peers: &'a Peers,
     key: (PeerId, u64),
 }
 
-impl Drop for Asked<'_> {
+impl Drop for PendingRequest<'_> {
     fn drop(&mut self) {
         self.peers.0.asked.lock().remove(&self.key);
     }
@@ -270,8 +272,9 @@ mod tests {
             let accept = async |response| matches!(response, Response::Kept(_)).then_some(());
             for _ in 0..20 {
                 let began = testbed.host.clock();
-                let patience = limits::PROPOSAL_PATIENCE;
-                let fetch = peers.fetch(peers.shuffled(), || Request::Progress, patience, accept);
+                let hedge_delay = limits::PROPOSAL_PATIENCE;
+                let fetch =
+                    peers.fetch(peers.shuffled(), || Request::Progress, hedge_delay, accept);
                 assert_eq!(fetch.await, Some(()));
                 assert!(testbed.host.since(began) < limits::FETCH_TIMEOUT);
             }

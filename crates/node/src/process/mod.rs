@@ -2,17 +2,17 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_macros, reason = "never simulated")]
 
+mod acquire;
 mod address;
 mod begin;
-mod claim;
 mod config;
 mod folder;
 mod logs;
+mod metrics;
 pub mod secret_file;
 mod stop;
 mod threads;
 mod transport;
-mod vitals;
 
 use std::{
     num::NonZeroUsize,
@@ -72,18 +72,18 @@ pub fn run(
     let tls = tls.map(|files| http::Tls::load(dir.join(&files.certificate), dir.join(&files.key)));
     let tls = tls.transpose().context("cannot use `api.tls`")?;
     let data = dir.join("data");
-    let _lock = claim::folder(&data)?;
+    let _lock = acquire::folder(&data)?;
     begin::forget(&data)?;
     // The transport binds its own port, and can only panic if that fails.
-    drop(claim::port(config.listen, "listen")?);
-    let api = claim::port(config.api.listen, "api.listen")?;
+    drop(acquire::port(config.listen, "listen")?);
+    let api = acquire::port(config.api.listen, "api.listen")?;
     api.set_nonblocking(true)?;
 
     let identity = setup.secret.identity.public();
     let threads = options.threads.or(config.threads).map(NonZeroUsize::get);
     let threads = threads.unwrap_or_else(|| threads::default_threads(&config, identity));
     if threads <= limits::SMALL_NODE_THREADS {
-        forgo_huge_pages();
+        disable_huge_pages();
     }
     let workers = Workers::Pools(Arc::new(Pools::start(threads)?));
     let runtime = runtime::Config::new()
@@ -98,14 +98,14 @@ pub fn run(
         let context = Reclocked::new(context, move || wall + start.elapsed());
         let mut signals = StopSignals::listen()?;
         let host = Host::with_wall_clock(context.child("host"), workers, SystemTime::now);
-        host.collect(vitals::Vitals { data: data.clone() });
+        host.collect(metrics::ProcessMetrics { data: data.clone() });
         let serve = async {
             let link = transport::connect(context.child("transport"), &config, &setup)?;
             let link = wrap_link(link, &host, &setup);
             let network = setup.network.id();
             let node = crate::start(context.child("node"), host.clone(), link, setup).await;
             host.spawn("begin", begin::ask(node.clone(), data.clone()));
-            host.collect(vitals::Membership(node.clone()));
+            host.collect(metrics::NetworkMetrics(node.clone()));
             let statements = config.history.statements.then(|| data.join("statements"));
             let router = wrap_router(router(node.clone(), statements), &node);
             tracing::info!(%network, %identity, api = %config.api.listen, threads, "started");
@@ -160,8 +160,8 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
     })
 }
 
-/// They save a busy node some time, and cost even a quiet one 40 to 70 MB.
-fn forgo_huge_pages() {
+/// Huge pages save a busy node some time, and cost even a quiet one 40 to 70 MB.
+fn disable_huge_pages() {
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::warn!(%error, "could not turn off huge pages");

@@ -27,8 +27,8 @@ use crate::{
     reclocked::Reclocked,
 };
 
-/// Handshakes are proof against replay without their timestamps, so a node whose clock is wrong
-/// may as well stay connected.
+/// Handshakes cannot be replayed even without their timestamps, so a wrong clock need not keep a
+/// node from connecting.
 const CLOCK_SKEW_MAX: Duration = Duration::from_hours(24 * 365);
 
 /// Stands where the transport wants an address that it will not use.
@@ -121,7 +121,7 @@ fn settings(
         listen: config.listen,
         allow_private_ips: true,
         allow_dns: true,
-        // A peer is known by its key. Behind a name or a NAT, its source address is anyone's guess.
+        // A peer is known by its key. Behind a name or a NAT, its source address is not known in advance.
         bypass_ip_check: true,
         max_message_size: limits::MESSAGE_BYTES_MAX as u32,
         max_peers_per_set: peer_count,

@@ -8,22 +8,22 @@ use tollway_protocol::{
     api::{Activity, HotSender, RecentBlock},
 };
 
-use super::{History, ReadLimiter, accounts::damaged, tips};
+use super::{ReadLimiter, accounts::damaged, tips};
 use crate::{
     Node, Tip,
-    limits::{HOT_SENDER_SAMPLE_MAX, HOT_SENDER_SHARE_MIN_PER_MILLE, HOT_SENDERS_MAX},
+    limits::{
+        ACTIVITY_BLOCKS_MAX, HOT_SENDER_SAMPLE_MAX, HOT_SENDER_SHARE_MIN_PER_MILLE, HOT_SENDERS_MAX,
+    },
 };
 
 /// The activity and the tip that it was read from. It does not allow for pending transfers.
 ///
 /// It gives balances, so it is fresh or refused like any other read (P4).
-pub async fn read(
-    node: &Node,
-    history: &History,
-    limiter: &ReadLimiter,
-) -> Result<(Activity, Arc<Tip>), Code> {
-    tips::fresh(node, Height::GENESIS, |tip| Some(tip.reserve.base().height())).await?;
-    let recent = history.recent_blocks();
+pub async fn read(node: &Node, limiter: &ReadLimiter) -> Result<(Activity, Arc<Tip>), Code> {
+    let fresh = tips::fresh(node, Height::GENESIS, |tip| Some(tip.reserve.base().height())).await?;
+    let heights = (1..=fresh.ordered.height.0).rev().take(ACTIVITY_BLOCKS_MAX).map(Height);
+    let mut recent: Vec<_> = heights.map_while(|it| node.store.cached_block_at(it)).collect();
+    recent.reverse();
     let describe = |block: &Arc<Block>| RecentBlock {
         height: block.height(),
         time_ms: block.header().time,

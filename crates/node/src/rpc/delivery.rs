@@ -63,7 +63,7 @@ impl Gateway {
     /// Waits for the tip's block to be delivered. Until then its transfers are pending as well as
     /// in the tip's reserve, and would count twice.
     pub(super) async fn await_delivery(&self, tip: &Tip) {
-        let delivered = self.history.delivered().until(|&height| height >= tip.ordered.height);
+        let delivered = self.delivered.until(|&height| height >= tip.ordered.height);
         self.node.host.timeout(READ_WAIT_MAX, delivered).await;
     }
 
@@ -95,7 +95,7 @@ impl Gateway {
         self.metrics.pending.set(pending.len() as i64);
         self.metrics.restrained.set(pending.restrained_senders() as i64);
         drop(pending);
-        self.history.remember(commit);
+        self.delivered.set(block.height());
     }
 
     fn revive(&self, tip: &Tip) {

@@ -15,11 +15,11 @@ use tollway_protocol::{
 };
 
 use super::{
-    History, Rejection, Rejections,
+    Rejection, Rejections,
     lookup::{Asked, Lookup, Outcome},
     tips,
 };
-use crate::{Node, limits::WATCHED_TRANSFERS_MAX};
+use crate::{Node, Tip, limits::WATCHED_TRANSFERS_MAX};
 
 /// What the write path tells a request about rows that it accepted.
 pub enum Notice {
@@ -34,7 +34,6 @@ pub enum Notice {
 /// What all requests share in order to watch for transfers in committed blocks.
 pub struct Watcher {
     node: Arc<Node>,
-    history: Arc<History>,
     lookup: Lookup,
     rejections: Rejections,
     /// One for each transfer that is being watched for.
@@ -50,8 +49,6 @@ pub struct Events {
     /// write path nothing.
     watched: Vec<Asked>,
     watched_permit: Option<OwnedSemaphorePermit>,
-    /// The watched rows for which the last look needed a block that it could not read.
-    unreadable: Vec<Row>,
     /// Silence about a row says "not ordered" in a look-up, and only "accepted" in a submission.
     is_look_up: bool,
     /// The last block after which all of `watched` were looked up.
@@ -60,14 +57,9 @@ pub struct Events {
 }
 
 impl Watcher {
-    pub fn new(
-        node: Arc<Node>,
-        history: Arc<History>,
-        lookup: Lookup,
-        rejections: Rejections,
-    ) -> Self {
+    pub fn new(node: Arc<Node>, lookup: Lookup, rejections: Rejections) -> Self {
         let permits = Arc::new(Semaphore::new(WATCHED_TRANSFERS_MAX));
-        Self { node, history, lookup, rejections, permits }
+        Self { node, lookup, rejections, permits }
     }
 }
 
@@ -84,7 +76,6 @@ impl Events {
             notices: Some(notices),
             watched: Vec::new(),
             watched_permit: None,
-            unreadable: Vec::new(),
             is_look_up: false,
             looked: None,
         }
@@ -108,7 +99,11 @@ impl Events {
             let is_fresh = tips::executed(node).await.is_ok();
             events.look().await;
             if !is_fresh || tips::current(node).is_err() {
-                events.refuse_watched(rejections.retry(Code::NotReady))?;
+                if events.ready.is_empty() {
+                    return Err(rejections.retry(Code::NotReady));
+                }
+                let undecided = std::mem::take(&mut events.watched);
+                events.refuse_as_not_ready(undecided);
             }
         }
         if !matches!(events.ready.front(), Some(Event::Refused(_))) {
@@ -134,19 +129,6 @@ impl Events {
         Ok(())
     }
 
-    /// Gives up on the rows that are undecided, or on the whole request if it has no others.
-    fn refuse_watched(&mut self, rejection: Rejection) -> Result<(), Rejection> {
-        if self.ready.is_empty() {
-            return Err(rejection);
-        }
-        let Rejection { code, retry_after_ms, .. } = rejection;
-        let refusal = |(row, _)| Refusal { row, code, retry_after_ms };
-        let refusals = self.watched.drain(..).map(refusal).collect();
-        self.unreadable.clear();
-        self.announce(Event::Refused(refusals));
-        Ok(())
-    }
-
     /// The next event, or `None` once every row has had its own or the wait is over.
     ///
     /// Nothing is lost if this is dropped unfinished and called again.
@@ -158,38 +140,27 @@ impl Events {
             if let Some(event) = self.ready.pop_front() {
                 return Some(event);
             }
-            let (host, delivered) = (&self.watcher.node.host, self.watcher.history.delivered());
+            let Node { host, tip, .. } = &*self.watcher.node;
             let (looked, is_watching) = (self.looked, !self.watched.is_empty());
             if self.notices.is_none() && !is_watching {
                 return None;
             }
             let left = self.deadline.duration_since(host.clock()).unwrap_or_default();
+            let is_new = |tip: &Option<Arc<Tip>>| tip.as_ref().map(|it| it.ordered.height) > looked;
             select! {
                 notice = or_never(self.notices.as_mut().map(|inbox| inbox.recv())) => match notice {
                     Some(notice) => self.take(notice),
                     None => self.notices = None,
                 },
-                _ = or_never(is_watching.then(|| delivered.until(|&top| Some(top) > looked))) => {
+                _ = or_never(is_watching.then(|| tip.until(is_new))) => {
                     self.look().await;
                     if self.ready.is_empty() && left.is_zero() {
-                        return self.end_wait();
+                        return None;
                     }
                 },
-                _ = async { host.sleep(left).await } => return self.end_wait(),
+                _ = async { host.sleep(left).await } => return None,
             }
         }
-    }
-
-    /// Unreadable rows are refused no sooner, since a block is also unreadable for a moment after
-    /// each commit.
-    fn end_wait(&mut self) -> Option<Event> {
-        if !self.is_look_up || self.unreadable.is_empty() {
-            return None;
-        }
-        self.watched.clear();
-        let Rejection { code, retry_after_ms, .. } = self.watcher.rejections.retry(Code::NotReady);
-        let refusal = |row| Refusal { row, code, retry_after_ms };
-        Some(Event::Refused(self.unreadable.drain(..).map(refusal).collect()))
     }
 
     fn take(&mut self, notice: Notice) {
@@ -207,12 +178,23 @@ impl Events {
     }
 
     async fn look(&mut self) {
-        let delivered = self.watcher.history.delivered().get();
-        let Outcome { events, unordered, unreadable } =
+        let Outcome { height, events, unordered, unreadable } =
             self.watcher.lookup.run(&self.watched).await;
         self.ready.extend(events);
-        self.unreadable = unreadable.iter().map(|&(row, _)| row).collect();
-        (self.watched, self.looked) = ([unordered, unreadable].concat(), Some(delivered));
+        (self.watched, self.looked) = (unordered, height);
+        match self.is_look_up {
+            true => self.refuse_as_not_ready(unreadable),
+            // The node has accepted them, and a refusal would say that it had not.
+            false => self.watched.extend(unreadable),
+        }
+    }
+
+    fn refuse_as_not_ready(&mut self, rows: Vec<Asked>) {
+        if !rows.is_empty() {
+            let retry_after_ms = self.watcher.rejections.hint_ms();
+            let refusal = |(row, _)| Refusal { row, code: Code::NotReady, retry_after_ms };
+            self.announce(Event::Refused(rows.into_iter().map(refusal).collect()));
+        }
     }
 }
 

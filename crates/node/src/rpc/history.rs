@@ -1,9 +1,8 @@
-//! Committed blocks as the gateway reads them: the last few from memory, older ones from the store.
+//! Committed blocks as the gateway reads them: the last few from the chain, older ones from the store.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
-use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 use tollway_protocol::{
     Batch, Block, ChainSpec, Code, Entry, Finality, Height, Inclusion, Payee, SignedTransfer,
     StateSummary, Transfer, api::Gap,
@@ -11,8 +10,9 @@ use tollway_protocol::{
 
 use super::Rejection;
 use crate::{
-    Commit, Host, Node, Priority, Tip, Watch,
-    limits::{HISTORY_READS_MAX, RECENT_BLOCKS_MAX, RECENT_TRANSFERS_MAX},
+    Commit, Host, Node, Priority, Tip,
+    chain::ChainHandle,
+    limits::HISTORY_READS_MAX,
     store::{Search, Store},
     sync::Retention,
 };
@@ -22,9 +22,8 @@ pub struct History {
     spec: Arc<ChainSpec>,
     store: Store,
     retention: Retention,
-    recent: Mutex<VecDeque<Arc<Commit>>>,
-    delivered: Watch<Height>,
-    /// Keeps clients from taking the disk away from votes.
+    chain: ChainHandle,
+    /// Limits clients' reads of the disk, which votes have to wait for too.
     reads: Semaphore,
 }
 
@@ -44,53 +43,24 @@ impl History {
             spec: node.network.clone(),
             store: node.store.clone(),
             retention: node.retention.clone(),
-            recent: Mutex::default(),
-            delivered: Watch::default(),
+            chain: node.chain(),
             reads: Semaphore::new(HISTORY_READS_MAX),
         }
     }
 
-    /// The height of the last block remembered. Its transfers are no longer pending.
-    pub fn delivered(&self) -> &Watch<Height> {
-        &self.delivered
-    }
-
-    pub fn remember(&self, commit: Commit) {
-        let height = commit.block.height();
-        let mut recent = self.recent.lock();
-        recent.push_back(Arc::new(commit));
-        let mut transfers = 0;
-        let fits = |commit: &&Arc<Commit>| {
-            transfers += commit.block.header().transfers as usize;
-            transfers <= RECENT_TRANSFERS_MAX
-        };
-        let kept = recent.iter().rev().take_while(fits).count().clamp(1, RECENT_BLOCKS_MAX);
-        let surplus = recent.len() - kept;
-        let forgotten: Vec<_> = recent.drain(..surplus).collect();
-        drop(recent);
-        self.delivered.set(height);
-        // Freeing a block takes long enough to keep out of the lock, and out of the waiters' way.
-        drop(forgotten);
-    }
-
-    /// The blocks that are in memory, ascending.
-    pub fn recent_blocks(&self) -> Vec<Arc<Block>> {
-        self.recent.lock().iter().map(|commit| commit.block.clone()).collect()
-    }
-
     pub async fn finality(&self, height: Height) -> Result<Finality, Rejection> {
-        if let Some(commit) = self.recent(height) {
-            return Ok(commit.finality.clone());
+        if let Some(commit) = self.in_memory(height).await {
+            return Ok(commit.finality);
         }
-        let _turn = self.turn().await;
+        let _permit = self.reads.acquire().await;
         self.store.finality(height).await.ok_or_else(|| self.why_missing(height))
     }
 
     pub async fn block(&self, height: Height) -> Result<Arc<Block>, Rejection> {
-        if let Some(commit) = self.recent(height) {
-            return Ok(commit.block.clone());
+        if let Some(block) = self.store.cached_block_at(height) {
+            return Ok(block);
         }
-        let _turn = self.turn().await;
+        let _permit = self.reads.acquire().await;
         self.store.block_at(height).await.ok_or_else(|| self.why_missing(height))
     }
 
@@ -133,14 +103,13 @@ impl History {
         height: Height,
         indexes: &[u32],
     ) -> Result<Vec<Excerpt>, Rejection> {
-        let Some(commit) = self.recent(height) else {
-            let _turn = self.turn().await;
+        let Some(Commit { block, finality }) = self.in_memory(height).await else {
+            let _permit = self.reads.acquire().await;
             return self
                 .read_excerpts(height, indexes)
                 .await
                 .ok_or_else(|| self.why_missing(height));
         };
-        let Commit { block, finality } = &*commit;
         let excerpt = |number: u32| {
             let blank = block.prove(finality.clone(), number as usize, Vec::new());
             Excerpt::new(block.batches()[number as usize].clone(), blank)
@@ -168,15 +137,17 @@ impl History {
         transfers.iter().zip(found).map(is_final).collect()
     }
 
-    fn recent(&self, height: Height) -> Option<Arc<Commit>> {
-        self.recent.lock().iter().rfind(|commit| commit.block.height() == height).cloned()
+    /// The chain comes first: the store cannot prove a block that a descendant's finalization
+    /// commits until it has that descendant too.
+    async fn in_memory(&self, height: Height) -> Option<Commit> {
+        if let Some(commit) = self.chain.snapshot().commit_at(height) {
+            return Some(commit);
+        }
+        let block = self.store.cached_block_at(height)?;
+        Some(Commit { block, finality: self.store.finality(height).await? })
     }
 
-    async fn turn(&self) -> SemaphorePermit<'_> {
-        self.reads.acquire().await.expect("the semaphore is never closed")
-    }
-
-    /// A committed block that the node has to keep is damaged, or not written or fetched yet.
+    /// A committed block that the node has to keep is damaged, or not fetched yet.
     fn why_missing(&self, height: Height) -> Rejection {
         let code = if height < self.retention.floor() { Code::Pruned } else { Code::NotReady };
         let gap = self.retention.gaps().into_iter().find(|gap| gap.contains(&height));

@@ -24,6 +24,8 @@ pub struct Lookup {
 
 #[derive(Default)]
 pub struct Outcome {
+    /// The height of the tip that it goes by, if there was one.
+    pub height: Option<Height>,
     /// For the rows that are decided, any refusals first.
     pub events: Vec<Event>,
     /// In no committed block that this node knows of.
@@ -65,10 +67,14 @@ impl Lookup {
         let mut findings = Findings::default();
         let mut expired = Vec::new();
         for &asked @ (_, SignedTransfer { transfer, .. }) in rows {
+            // The live ids may be one block ahead of the tip. What that block adds is left for the
+            // next look, and what it made them drop is searched for in the store.
             let ordered = self.node.live_ids.find(transfer.from, transfer.id);
-            if transfer.expires_at < tip.ordered.time {
+            let ordered = ordered.filter(|it| it.position.height <= tip.ordered.height);
+            let expires_at = transfer.expires_at;
+            if expires_at < tip.ordered.time || !self.node.live_ids.remembers(expires_at) {
                 expired.push(asked);
-            } else if let Some(ordered) = ordered.filter(|o| o.expires_at == transfer.expires_at) {
+            } else if let Some(ordered) = ordered.filter(|o| o.expires_at == expires_at) {
                 findings.locate(ordered.position, asked, false);
             } else {
                 findings.unordered.push(asked);
@@ -92,7 +98,7 @@ impl Lookup {
         let refused = (!refused.is_empty()).then_some(Event::Refused(refused));
         let expired = (!absent.is_empty()).then(|| self.declare_absent(absent));
         let events = refused.into_iter().chain(certified).chain(expired).collect();
-        Outcome { events, unordered, unreadable }
+        Outcome { height: Some(tip.ordered.height), events, unordered, unreadable }
     }
 
     /// Live ids forget what has expired, so only the store can say that a transfer is in no block.

@@ -62,6 +62,7 @@ pub struct Gateway {
     rejections: Rejections,
     signatures: Arc<Signatures>,
     pending: Arc<Mutex<Pending>>,
+    delivered: crate::Watch<Height>,
     requests: Arc<AtomicU64>,
     metrics: Arc<Metrics>,
 }
@@ -74,14 +75,10 @@ impl Gateway {
         let rejections = Rejections::new(&host, node.network.rules());
         let lookup = Lookup::new(node.clone(), history.clone(), limiter.clone());
         let gateway = Self {
-            watcher: Arc::new(Watcher::new(
-                node.clone(),
-                history.clone(),
-                lookup,
-                rejections.clone(),
-            )),
+            watcher: Arc::new(Watcher::new(node.clone(), lookup, rejections.clone())),
             signatures: Signatures::start(host.clone(), node.network.clone()),
             pending: Arc::default(),
+            delivered: Default::default(),
             requests: Arc::default(),
             metrics: Arc::new(Metrics::new(&host)),
             node,
@@ -126,7 +123,7 @@ impl Gateway {
     }
 
     pub async fn activity(&self) -> Result<api::Activity, Rejection> {
-        let read = activity::read(&self.node, &self.history, &self.limiter).await;
+        let read = activity::read(&self.node, &self.limiter).await;
         let (mut activity, tip) = self.hinted(read)?;
         for sender in &mut activity.senders {
             sender.pending = self.pending_debits(sender.account, &tip).await.min(sender.spendable);

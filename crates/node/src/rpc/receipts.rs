@@ -33,26 +33,23 @@ pub async fn report(
     if let Some(signed) = pending.filter(|signed| is_meant(signed.transfer.expires_at)) {
         return Ok(TransferReport { transfer: Some(signed.into()), ..report(Stage::Pending) });
     }
-    if let Some(expiry) = expires_at.filter(|&expiry| expiry >= tip.ordered.time) {
-        // The live ids may be ahead of this tip, and after an outage far enough to have dropped it.
-        return match node.live_ids.remembers(expiry) {
-            true => Ok(report(Stage::Unknown)),
-            false => Err(Code::NotReady.into()),
-        };
+    // The live ids may be ahead of this tip, and after an outage far enough to have dropped it.
+    if expires_at.is_some_and(|it| it >= tip.ordered.time && node.live_ids.remembers(it)) {
+        return Ok(report(Stage::Unknown));
     }
 
     // The store goes by the sender, the id and the expiry alone.
-    let sought = [Transfer {
+    let sought = Transfer {
         from,
         id,
         expires_at: expires_at.unwrap_or(tip.ordered.time),
         to: Payee::Account(from),
         amount: Amount::ZERO,
         fee_limit: Amount::ZERO,
-    }];
+    };
     let found = match expires_at {
-        Some(_) => history.search(&sought).await[0].ok_or(Code::NotReady)?,
-        None => node.store.find_all(&sought).await[0],
+        Some(_) => history.search(&[sought]).await[0].ok_or(Code::NotReady)?,
+        None => node.store.find(&sought).await,
     };
     match found {
         Search::Found(position) => {
@@ -72,6 +69,8 @@ async fn report_ordered(
     tip: &Tip,
 ) -> Result<TransferReport, Rejection> {
     let Position { height, index } = position;
+    // The live ids and the store may be one block ahead of the tip.
+    tips::wait_for(node, |tip| tip.ordered.height >= height).await?;
     let excerpt = history.excerpts(height, &[index]).await?.pop().ok_or(Code::NotReady)?;
     let (place, &signed) = excerpt.at(index).ok_or(Code::NotReady)?;
     let certificate =

@@ -1,8 +1,10 @@
 //! The open files: at most a few, however many segments there are.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
+use foldhash::fast::FixedState;
 use parking_lot::Mutex;
+use quick_cache::{Lifecycle, UnitWeighter, unsync::Cache};
 
 use super::segment::SegmentName;
 use crate::{
@@ -12,15 +14,32 @@ use crate::{
 
 pub struct Files {
     disk: Box<dyn Disk>,
-    /// The least recently used first.
-    open: Mutex<VecDeque<(SegmentName, Arc<dyn File>)>>,
+    open: Mutex<Open>,
     /// Held to open, close or remove a file, since the runtime allows one handle to each.
     changing: tokio::sync::Mutex<()>,
 }
 
+/// The hasher is fixed, so that a simulation closes the same files each time.
+type Open = Cache<SegmentName, Arc<dyn File>, UnitWeighter, FixedState, PinInUse>;
+
+/// A file that is in use stays in the cache, since it could not be opened a second time.
+struct PinInUse;
+
+impl Lifecycle<SegmentName, Arc<dyn File>> for PinInUse {
+    type RequestState = ();
+
+    fn begin_request(&self) {}
+
+    fn is_pinned(&self, _: &SegmentName, file: &Arc<dyn File>) -> bool {
+        Arc::strong_count(file) > 1
+    }
+}
+
 impl Files {
     pub fn new(disk: Box<dyn Disk>) -> Self {
-        Self { disk, open: Mutex::default(), changing: tokio::sync::Mutex::default() }
+        let size = STORE_IDLE_FILES_MAX;
+        let open = Cache::with(size, size as u64, UnitWeighter, FixedState::default(), PinInUse);
+        Self { disk, open: Mutex::new(open), changing: tokio::sync::Mutex::default() }
     }
 
     /// Opens or creates a file that is not open yet, and tells its length.
@@ -49,28 +68,17 @@ impl Files {
     pub async fn remove(&self, name: SegmentName) -> Result<(), DiskError> {
         let _changing = self.changing.lock().await;
         // Closed first, so that it is the removal that frees the space, on a thread that may block.
-        self.open.lock().retain(|(open, _)| *open != name);
+        self.open.lock().remove(&name);
         self.disk.remove(&name.to_bytes()).await
     }
 
     fn already_open(&self, name: SegmentName) -> Option<Arc<dyn File>> {
-        let mut open = self.open.lock();
-        let place = open.iter().rposition(|(open, _)| *open == name)?;
-        let (_, file) = open.remove(place)?;
-        open.push_back((name, file.clone()));
-        Some(file)
+        self.open.lock().get(&name).cloned()
     }
 
     async fn open_alone(&self, name: SegmentName) -> Result<(Arc<dyn File>, u64), DiskError> {
         let (file, length) = self.disk.open(&name.to_bytes()).await?;
-        let mut open = self.open.lock();
-        let mut excess = open.len().saturating_sub(STORE_IDLE_FILES_MAX);
-        open.retain(|(_, file)| {
-            let closes = excess > 0 && Arc::strong_count(file) == 1;
-            excess -= usize::from(closes);
-            !closes
-        });
-        open.push_back((name, file.clone()));
+        self.open.lock().insert(name, file.clone());
         Ok((file, length))
     }
 }

@@ -1,4 +1,5 @@
-//! Did this transfer happen? Its expiry names the blocks to ask, and their tables the batches.
+//! Finds transfers in the log. A transfer's expiry limits the blocks that can hold it, and each
+//! block's table of fingerprints limits the batches.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -60,14 +61,14 @@ impl Store {
         };
         let mut searched = stream::iter(blocks).map(search).buffered(STORE_SEARCHED_BLOCKS_MAX);
         let mut seen = BTreeMap::<_, Vec<_>>::new();
-        while let Some((height, time, sightings)) = searched.next().await {
-            let Some(sightings) = sightings else {
+        while let Some((height, time, hits)) = searched.next().await {
+            let Some(hits) = hits else {
                 holes.push(time..=time);
                 continue;
             };
-            for Sighting { transfer, index } in sightings {
-                let place = (Position { height, index }, time, transfer.expires_at);
-                seen.entry((transfer.from, transfer.id)).or_default().push(place);
+            for Hit { transfer, index } in hits {
+                let hit = (Position { height, index }, time, transfer.expires_at);
+                seen.entry((transfer.from, transfer.id)).or_default().push(hit);
             }
         }
 
@@ -78,8 +79,8 @@ impl Store {
             let overlaps = |hole: &RangeInclusive<Timestamp>| {
                 hole.start() <= times.end() && times.start() <= hole.end()
             };
-            // An id may be used again once it expires, so a namesake with another expiry does not
-            // rule out the transfer itself in a block that is missing.
+            // An id may be used again once it expires, so finding it with another expiry does not
+            // rule out that the transfer itself is in a missing block.
             match seen.clone().find(|(.., expires_at)| *expires_at == transfer.expires_at) {
                 Some(&(position, ..)) => Search::Found(position),
                 None if holes.iter().any(overlaps) => Search::Pruned,
@@ -90,19 +91,19 @@ impl Store {
     }
 
     /// The block's transfers that share a sender and id with one wanted. `None` if it is missing.
-    async fn search_block(&self, block: Committed, wanted: &[Transfer]) -> Option<Vec<Sighting>> {
+    async fn search_block(&self, block: Committed, wanted: &[Transfer]) -> Option<Vec<Hit>> {
         if block.transfers == 0 || wanted.is_empty() {
             return Some(Vec::new());
         }
         let hash = block.block;
         let table = self.log.state.lock().index.block(hash)?.table;
-        let suspects = match table {
-            Some(table) => self.suspects(table, wanted).await,
+        let candidates = match table {
+            Some(table) => self.candidates(table, wanted).await,
             None => None,
         };
-        match suspects {
-            Some(suspects) if suspects.entries.is_empty() => Some(Vec::new()),
-            Some(suspects) => self.search_entries(hash, suspects).await,
+        match candidates {
+            Some(candidates) if candidates.entries.is_empty() => Some(Vec::new()),
+            Some(candidates) => self.search_entries(hash, candidates).await,
             None => self.search_whole(hash, wanted.to_vec()).await,
         }
     }
@@ -111,7 +112,7 @@ impl Store {
     ///
     /// The loops run once for each transfer and block, up to millions of times a search. Hashing a
     /// transfer twice is much cheaper than keeping its probe and sorting the probes by page.
-    async fn suspects(&self, table: Table, wanted: &[Transfer]) -> Option<Suspects> {
+    async fn candidates(&self, table: Table, wanted: &[Transfer]) -> Option<Candidates> {
         let (key, page_count) = (Key::new(table.seed), table.page_count());
         let mut is_needed = vec![false; page_count];
         for transfer in wanted {
@@ -125,68 +126,65 @@ impl Store {
             pages[number] = record.body(Kind::Page)?;
         }
 
-        let mut suspects = Suspects::default();
+        let mut candidates = Candidates::default();
         for transfer in wanted {
             let probe = key.probe(transfer, page_count);
             let entries = probe.entries(&pages[probe.page])?;
             if !entries.is_empty() {
-                suspects.transfers.push(*transfer);
-                suspects.entries.extend(entries);
+                candidates.transfers.push(*transfer);
+                candidates.entries.extend(entries);
             }
         }
-        Some(suspects)
+        Some(candidates)
     }
 
-    async fn search_entries(&self, hash: Hash, suspects: Suspects) -> Option<Vec<Sighting>> {
-        let (entries, wanted) = (Vec::from_iter(suspects.entries), suspects.transfers);
+    async fn search_entries(&self, hash: Hash, candidates: Candidates) -> Option<Vec<Hit>> {
+        let (entries, wanted) = (Vec::from_iter(candidates.entries), candidates.transfers);
         let (contents, batches) = self.log.batches(hash, Some(&entries)).await?;
         let search = move || {
             let batches = batches.into_iter().map(|bytes| Batch::decode(bytes).ok());
             let batches: Vec<_> = batches.collect::<Option<_>>()?;
             let entries = entries.iter().map(|&entry| &contents.compact.entries[entry as usize]);
-            Some(sightings(entries.zip(&batches), &wanted))
+            Some(hits(entries.zip(&batches), &wanted))
         };
         self.log.host.compute(Priority::Intake, search).await
     }
 
     /// For a block whose table is missing or damaged. It gets a new one.
-    async fn search_whole(&self, hash: Hash, wanted: Vec<Transfer>) -> Option<Vec<Sighting>> {
+    async fn search_whole(&self, hash: Hash, wanted: Vec<Transfer>) -> Option<Vec<Hit>> {
         let block = self.block(hash).await?;
         let _ = self.unfingerprinted.try_send(block.clone());
-        let search = move || sightings(block.parts().map(|(e, batch)| (e, &**batch)), &wanted);
+        let search = move || hits(block.parts().map(|(e, batch)| (e, &**batch)), &wanted);
         Some(self.log.host.compute(Priority::Background, search).await)
     }
 }
 
 /// The transfers that a block's table does not rule out, and the entries that may hold them.
 #[derive(Default)]
-struct Suspects {
+struct Candidates {
     transfers: Vec<Transfer>,
     entries: BTreeSet<u32>,
 }
 
 /// An ordered transfer, and its index in its block.
-struct Sighting {
+struct Hit {
     transfer: Transfer,
     index: u32,
 }
 
-fn sightings<'a>(
-    parts: impl Iterator<Item = (&'a Entry, &'a Batch)>,
-    wanted: &[Transfer],
-) -> Vec<Sighting> {
+fn hits<'a>(parts: impl Iterator<Item = (&'a Entry, &'a Batch)>, wanted: &[Transfer]) -> Vec<Hit> {
     let wanted: BTreeSet<_> = wanted.iter().map(|transfer| (transfer.from, transfer.id)).collect();
-    let mut sightings = Vec::new();
+    let mut hits = Vec::new();
     for (entry, batch) in parts {
         for (place, &SignedTransfer { transfer, .. }) in (0..).zip(batch.transfers()) {
             if wanted.contains(&(transfer.from, transfer.id))
                 && let Some(index) = entry.index_of(place)
             {
-                sightings.push(Sighting { transfer, index });
+                hits.push(Hit { transfer, index });
             }
         }
     }
-    sightings
+    hits
 }
 
 /// Builds a table for each block that it is sent, and has it written.

@@ -55,13 +55,13 @@ impl Key {
         let (id, _) = transfer.id.0.as_chunks();
         let id = |number: usize| u32::from_le_bytes(id[number]);
         let words = [1, transfer.from.0, id(0), id(1), id(2), id(3)];
-        let [place, fingerprint] = self.0.map(|factors| {
+        let [position, fingerprint] = self.0.map(|factors| {
             let terms = factors.into_iter().zip(words).map(|(a, x)| a.wrapping_mul(x.into()));
             scramble((terms.fold(0, u64::wrapping_add) >> 32) as u32)
         });
-        let place = u64::from(place) * pages as u64;
+        let position = u64::from(position) * pages as u64;
         let fingerprint = (fingerprint >> ENTRY_BITS).max(1);
-        Probe { page: (place >> 32) as usize, within: place as u32, fingerprint }
+        Probe { page: (position >> 32) as usize, within: position as u32, fingerprint }
     }
 }
 
@@ -89,8 +89,8 @@ impl Probe {
     pub fn entries(&self, page: &[u8]) -> Option<Vec<u32>> {
         let (slots, _) = page.as_chunks();
         let mut entries = Vec::new();
-        for place in self.path(slots.len()) {
-            match u32::from_le_bytes(slots[place]) {
+        for slot in self.path(slots.len()) {
+            match u32::from_le_bytes(slots[slot]) {
                 EMPTY => return Some(entries),
                 slot if slot >> ENTRY_BITS == self.fingerprint => {
                     entries.push(slot % (1 << ENTRY_BITS));
@@ -112,7 +112,7 @@ pub fn build(block: &Block, seed: u32) -> Vec<Vec<u8>> {
         for signed in entry.kept(batch) {
             let probe = key.probe(&signed.transfer, pages.len());
             let (page, _) = pages[probe.page].as_chunks_mut();
-            let is_free = |&place: &usize| u32::from_le_bytes(page[place]) == EMPTY;
+            let is_free = |&slot: &usize| u32::from_le_bytes(page[slot]) == EMPTY;
             if let Some(free) = probe.path(slots).find(is_free) {
                 page[free] = (probe.fingerprint << ENTRY_BITS | number).to_le_bytes();
             }

@@ -10,15 +10,15 @@ use rangemap::RangeSet;
 use tollway_protocol::{Hash, Height, Timestamp};
 
 use super::{
+    edit::{Change, Edit},
     fingerprints::Table,
-    note::{News, Note},
     record::Address,
     segment::SegmentName,
 };
 
 #[derive(Default)]
 pub struct Index {
-    segments: BTreeMap<u32, Kept>,
+    segments: BTreeMap<u32, SegmentInfo>,
     bytes: u64,
     blocks: BTreeMap<Hash, Stored>,
     commits: BTreeMap<Height, Committed>,
@@ -30,7 +30,7 @@ pub struct Index {
     top: Height,
 }
 
-struct Kept {
+struct SegmentInfo {
     salt: u64,
     length: u32,
     /// The highest block that needs the segment.
@@ -64,7 +64,7 @@ pub struct Window {
 
 impl Index {
     pub fn set_segment(&mut self, name: SegmentName, length: u32, is_sealed: bool) {
-        let new = Kept { salt: name.salt, length: 0, needed_by: Height::GENESIS, is_sealed };
+        let new = SegmentInfo { salt: name.salt, length: 0, needed_by: Height::GENESIS, is_sealed };
         let kept = self.segments.entry(name.number).or_insert(new);
         self.bytes = self.bytes + u64::from(length) - u64::from(kept.length);
         (kept.length, kept.is_sealed) = (length, is_sealed);
@@ -83,20 +83,20 @@ impl Index {
         self.bytes
     }
 
-    pub fn apply(&mut self, &Note { height, block, ref news }: &Note) {
-        match *news {
-            News::Stored { contents, ref segments } => {
+    pub fn apply(&mut self, &Edit { height, block, ref change }: &Edit) {
+        match *change {
+            Change::Stored { contents, ref segments } => {
                 if segments.iter().all(|&name| self.segment(name.number) == Some(name)) {
                     segments.iter().for_each(|name| self.pin(name.number, height));
                     self.blocks.insert(block, Stored { height, contents, table: None });
                     self.reconcile(height, block);
                 }
             }
-            News::Committed { commit, time, transfers } => {
+            Change::Committed { commit, time, transfers } => {
                 self.pin(commit.segment, height);
                 self.commit(height, Committed { block, time, transfers, record: Some(commit) });
             }
-            News::Fingerprinted(table) => {
+            Change::Fingerprinted(table) => {
                 self.pin(table.pages.segment, height);
                 self.blocks.entry(block).and_modify(|stored| stored.table = Some(table));
             }
@@ -157,7 +157,7 @@ impl Index {
         if below > Height::GENESIS {
             self.whole.remove(0..below.0);
         }
-        let is_spent = |_: &u32, kept: &mut Kept| kept.is_sealed && kept.needed_by < below;
+        let is_spent = |_: &u32, kept: &mut SegmentInfo| kept.is_sealed && kept.needed_by < below;
         let spent = self.segments.extract_if(.., is_spent).map(|(number, kept)| {
             self.bytes -= u64::from(kept.length);
             SegmentName { number, salt: kept.salt }

@@ -1,7 +1,7 @@
 //! The block log: every block that this node vouched for or saw committed.
 //!
 //! It is one append-only run of checksummed records, cut into segment files. Batches are written
-//! as they arrive, so storing a block adds only its outline, the batches that came last, and one
+//! as they arrive, so storing a block adds only its compact form, the batches that came last, and one
 //! short sync. Nothing is moved or overwritten, and pruning removes whole segments.
 //!
 //! - **A block is durable when [`Store::put`] returns**, whatever became of unsynced writes.
@@ -12,13 +12,13 @@
 //!
 //! `journal/block-log.md` has the reasons and the measurements.
 
+mod edit;
 mod files;
 mod find;
 mod fingerprints;
 mod format;
 mod index;
 mod metrics;
-mod note;
 mod open;
 mod read;
 mod recent;
@@ -42,11 +42,11 @@ use tollway_protocol::{
 
 pub use self::find::Search;
 use self::{
+    edit::Commit,
     files::Files,
     metrics::Metrics,
-    note::Commit,
     open::OpenError,
-    searches::Inquiry,
+    searches::Query,
     state::State,
     writer::{Job, Writer},
 };
@@ -54,7 +54,7 @@ use crate::{
     Host, Runtime,
     disk::{self, Disk, DiskError},
     limits::{
-        STORE_DESCENDANTS_MAX, STORE_INQUIRIES_MAX, STORE_JOBS_MAX, STORE_READS_MAX,
+        STORE_DESCENDANTS_MAX, STORE_JOBS_MAX, STORE_QUERIES_MAX, STORE_READS_MAX,
         STORE_SEGMENT_BYTES, STORE_STAGED_WRITE_BYTES, STORE_UNFINGERPRINTED_MAX,
     },
 };
@@ -66,7 +66,7 @@ pub struct Store {
     log: Arc<Log>,
     jobs: mpsc::Sender<Job>,
     unfingerprinted: mpsc::Sender<Arc<Block>>,
-    inquiries: mpsc::Sender<Inquiry>,
+    queries: mpsc::Sender<Query>,
 }
 
 /// What the handles share with the store's own tasks.
@@ -77,7 +77,7 @@ struct Log {
     files: Files,
     metrics: Metrics,
     state: Mutex<State>,
-    /// Turns at reading batches, which bound the memory that reads take.
+    /// Limits concurrent reads of batches, and so the memory that they take.
     reads: Semaphore,
 }
 
@@ -131,9 +131,9 @@ impl Store {
         Writer::start(log.clone(), queue, next_number).await?;
         let (unfingerprinted, blocks) = mpsc::channel(STORE_UNFINGERPRINTED_MAX);
         host.spawn("store_fingerprints", find::fingerprint(host.clone(), blocks, jobs.clone()));
-        let (inquiries, inbox) = mpsc::channel(STORE_INQUIRIES_MAX);
-        let store = Self { log, jobs, unfingerprinted, inquiries };
-        host.spawn("store_searches", store.clone().answer_inquiries(inbox));
+        let (queries, inbox) = mpsc::channel(STORE_QUERIES_MAX);
+        let store = Self { log, jobs, unfingerprinted, queries };
+        host.spawn("store_searches", store.clone().answer_queries(inbox));
         Ok(store)
     }
 
@@ -150,7 +150,7 @@ impl Store {
 
     /// Makes the block durable, whether or not it is committed. Repeating it is harmless.
     pub async fn put(&self, block: Arc<Block>) {
-        if self.holds_intact(block.hash()).await {
+        if self.has_intact(block.hash()).await {
             return;
         }
         let (done, durable) = oneshot::channel();
@@ -166,7 +166,7 @@ impl Store {
     }
 
     /// A copy that was neither written nor read lately is read back before it is relied on.
-    async fn holds_intact(&self, hash: Hash) -> bool {
+    async fn has_intact(&self, hash: Hash) -> bool {
         let is_recent = self.log.state.lock().recent.contains(hash);
         if !is_recent && self.log.batches(hash, None).await.is_none() {
             return false;
@@ -284,8 +284,8 @@ impl Store {
         if let Some(block) = self.block_in_memory(hash) {
             return Some(block);
         }
-        let _turn = self.log.reads.acquire().await;
-        // Whoever had the turn before may have wanted the same block.
+        let _permit = self.log.reads.acquire().await;
+        // Whoever had the permit before may have wanted the same block.
         if let Some(block) = self.block_in_memory(hash) {
             return Some(block);
         }
@@ -300,13 +300,19 @@ impl Store {
         self.block(hash).await
     }
 
+    /// The same, if that needs no disk.
+    pub fn cached_block_at(&self, height: Height) -> Option<Arc<Block>> {
+        let state = self.log.state.lock();
+        state.block_in_memory(state.index.committed(height)?.block)
+    }
+
     /// The batches of these entries of a block. `None` also if a number is not an entry's.
     pub async fn batches(&self, block: Hash, entries: &[u32]) -> Option<Vec<Bytes>> {
         if let Some(block) = self.block_in_memory(block) {
             let bytes = |&entry: &u32| Some(block.batches().get(entry as usize)?.bytes().clone());
             return entries.iter().map(bytes).collect();
         }
-        let _turn = self.log.reads.acquire().await;
+        let _permit = self.log.reads.acquire().await;
         Some(self.log.batches(block, Some(entries)).await?.1)
     }
 

@@ -6,8 +6,8 @@ use tracing::warn;
 
 use super::{
     Log,
+    edit::Edit,
     format::{self, FORMAT_VERSION},
-    note::Note,
     segment::{self, Segment, SegmentName},
 };
 use crate::{
@@ -43,7 +43,7 @@ impl Log {
         let load = |name| async move { (name, self.load_segment(name).await) };
         let mut loaded = stream::iter(names).map(load).buffered(STORE_READS_MAX);
         while let Some((name, outcome)) = loaded.next().await {
-            let (length, notes) = match outcome {
+            let (length, edits) = match outcome {
                 Ok(Some(loaded)) => loaded,
                 Ok(None) => continue,
                 Err(error) if disk::is_bad_header(&error) => {
@@ -55,28 +55,28 @@ impl Log {
             };
             let mut state = self.state.lock();
             state.index.set_segment(name, length, true);
-            notes.iter().for_each(|note| state.index.apply(note));
+            edits.iter().for_each(|edit| state.index.apply(edit));
         }
         Ok(())
     }
 
-    /// The segment's length and notes, or `None` if it was empty and is now removed.
-    async fn load_segment(&self, name: SegmentName) -> Result<Option<(u32, Vec<Note>)>, DiskError> {
+    /// The segment's length and edits, or `None` if it was empty and is now removed.
+    async fn load_segment(&self, name: SegmentName) -> Result<Option<(u32, Vec<Edit>)>, DiskError> {
         let (file, length) = self.files.open(name).await?;
         if length == 0 {
             return self.files.remove(name).await.map(|()| None);
         }
         // No segment comes near this length, and the room above it is for the seal.
         let length = i32::try_from(length).map_err(|_| DiskError::ReadFailed)?.cast_unsigned();
-        let mut segment = Segment { name, file, length, notes: Vec::new() };
-        if let Some(notes) = segment.catalogue().await {
-            return Ok(Some((length, notes)));
+        let mut segment = Segment { name, file, length, edits: Vec::new() };
+        if let Some(edits) = segment.catalogue().await {
+            return Ok(Some((length, edits)));
         }
         let bytes = segment.file.read(0, length as usize, Cache::Bypass).await;
         let bytes = bytes.map_err(|_| DiskError::ReadFailed)?;
         let salvage = move || segment::salvage(name, &bytes);
-        segment.notes = self.host.compute(Priority::Background, salvage).await;
+        segment.edits = self.host.compute(Priority::Background, salvage).await;
         segment.seal().await?;
-        Ok(Some((segment.length, segment.notes)))
+        Ok(Some((segment.length, segment.edits)))
     }
 }

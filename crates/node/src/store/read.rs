@@ -8,7 +8,7 @@ use tracing::warn;
 
 use super::{
     Log,
-    note::{Commit, Contents},
+    edit::{Commit, Contents},
     record::{Address, Kind, Raw},
     segment::SegmentName,
 };
@@ -35,13 +35,13 @@ impl Log {
             let name = self.state.lock().index.segment(segment)?;
             let file = self.file(name).await?;
             let bytes = file.read(start as u64, length, cache).await.ok()?;
-            records.extend(run.iter().map(|&(address, place)| {
+            records.extend(run.iter().map(|&(address, index)| {
                 let range = address.range();
                 let bytes = bytes.slice(range.start - start..range.end - start);
-                (place, Raw { salt: name.salt, offset: address.offset, bytes })
+                (index, Raw { salt: name.salt, offset: address.offset, bytes })
             }));
         }
-        records.sort_unstable_by_key(|&(place, _)| place);
+        records.sort_unstable_by_key(|&(index, _)| index);
         Some(records.into_iter().map(|(_, raw)| raw).collect())
     }
 

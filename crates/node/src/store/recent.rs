@@ -27,7 +27,7 @@ impl Recent {
         self.seen.iter().find(|(seen, _)| *seen == hash)?.1.upgrade()
     }
 
-    /// Returns the blocks that made way, for the caller to free outside its lock.
+    /// Returns the evicted blocks, for the caller to free outside its lock.
     pub fn insert(&mut self, block: Arc<Block>) -> Vec<Arc<Block>> {
         self.seen.push_front((block.hash(), Arc::downgrade(&block)));
         self.seen.truncate(STORE_RECENT_BLOCKS_MAX);

@@ -26,15 +26,15 @@ const CHECKED_BYTES: usize = FRAME_BYTES - size_of::<u32>();
 pub enum Kind {
     /// A batch's bytes.
     Batch = 1,
-    /// A [`Contents`](super::note::Contents).
+    /// A [`Contents`](super::edit::Contents).
     Contents = 2,
-    /// A [`Commit`](super::note::Commit).
+    /// A [`Commit`](super::edit::Commit).
     Commit = 3,
     /// One page of a table of fingerprints.
     Page = 4,
-    /// A [`Note`](super::note::Note).
-    Note = 5,
-    /// All the notes of a sealed segment.
+    /// A [`Edit`](super::edit::Edit).
+    Edit = 5,
+    /// All the edits of a sealed segment.
     Catalogue = 6,
     /// The catalogue's address. It ends a sealed segment.
     Seal = 7,

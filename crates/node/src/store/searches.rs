@@ -1,4 +1,4 @@
-//! Has searches take turns, and share their reads.
+//! Runs searches one at a time, and merges those that are waiting.
 //!
 //! A search reads the tables of a whole lifetime of blocks, and reads little more for ten thousand
 //! transfers than for fifty. Anyone may ask for one, and after an outage everyone does. So one task
@@ -13,7 +13,7 @@ use super::{Search, Store};
 use crate::limits::{STORE_SEARCH_REST_FACTOR, STORE_SEARCH_REST_MAX, STORE_SEARCHED_TRANSFERS};
 
 /// Transfers that expire in the same period, which is as long as the longest lifetime.
-pub struct Inquiry {
+pub struct Query {
     period: u64,
     transfers: Vec<Transfer>,
     answers: oneshot::Sender<Vec<Search>>,
@@ -38,7 +38,7 @@ impl Store {
         // One period at a time, so that asking about many keeps nobody else waiting.
         for (period, (numbers, transfers)) in periods {
             let (answers, answered) = oneshot::channel();
-            let _ = self.inquiries.send(Inquiry { period, transfers, answers }).await;
+            let _ = self.queries.send(Query { period, transfers, answers }).await;
             // The node is stopping, and no answer is better than a wrong one.
             let Ok(answers) = answered.await else { return std::future::pending().await };
             numbers.into_iter().zip(answers).for_each(|(number, answer)| found[number] = answer);
@@ -46,31 +46,31 @@ impl Store {
         found
     }
 
-    pub(super) async fn answer_inquiries(self, mut inbox: mpsc::Receiver<Inquiry>) {
+    pub(super) async fn answer_queries(self, mut inbox: mpsc::Receiver<Query>) {
         while let Some(first) = inbox.recv().await {
-            let (mut periods, mut transfers) = (BTreeMap::<u64, Vec<Inquiry>>::new(), 0);
+            let (mut periods, mut transfers) = (BTreeMap::<u64, Vec<Query>>::new(), 0);
             let mut next = Some(first);
-            while let Some(inquiry) = next.take() {
-                if !inquiry.answers.is_closed() {
-                    transfers += inquiry.transfers.len();
-                    periods.entry(inquiry.period).or_default().push(inquiry);
+            while let Some(query) = next.take() {
+                if !query.answers.is_closed() {
+                    transfers += query.transfers.len();
+                    periods.entry(query.period).or_default().push(query);
                 }
                 if transfers < STORE_SEARCHED_TRANSFERS {
                     next = inbox.try_recv().ok();
                 }
             }
-            for inquiries in periods.into_values() {
-                self.answer_together(inquiries).await;
+            for queries in periods.into_values() {
+                self.answer_together(queries).await;
             }
         }
     }
 
-    /// Rests afterwards, so that more inquiries share the next search and ordering keeps the core.
-    async fn answer_together(&self, inquiries: Vec<Inquiry>) {
+    /// Pauses afterwards, which leaves the core to consensus and lets more queries be merged.
+    async fn answer_together(&self, queries: Vec<Query>) {
         let started = self.log.host.clock();
-        let all: Vec<_> = inquiries.iter().flat_map(|it| &it.transfers).copied().collect();
+        let all: Vec<_> = queries.iter().flat_map(|it| &it.transfers).copied().collect();
         let mut found = self.find_group(&all).await.into_iter();
-        for Inquiry { transfers, answers, .. } in inquiries {
+        for Query { transfers, answers, .. } in queries {
             let _ = answers.send(found.by_ref().take(transfers.len()).collect());
         }
         let rest = self.log.host.since(started) * STORE_SEARCH_REST_FACTOR;

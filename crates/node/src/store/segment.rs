@@ -1,6 +1,6 @@
 //! A segment: one file of the log. It is appended to, then sealed, and at last removed whole.
 //!
-//! Sealing adds a catalogue of the segment's notes, so that opening the store reads a few
+//! Sealing adds a catalogue of the segment's edits, so that opening the store reads a few
 //! kilobytes of each. A segment with no readable catalogue is scanned instead.
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollway_protocol::{decode, encode};
 
 use super::{
-    note::{Contents, News, Note},
+    edit::{Change, Contents, Edit},
     record::{self, Address, Append, FRAME_BYTES, Kind, Raw},
 };
 use crate::disk::{Cache, DiskError, File};
@@ -17,7 +17,9 @@ use crate::disk::{Cache, DiskError, File};
 const SEAL_BYTES: u32 = (FRAME_BYTES + size_of::<Address>()) as u32;
 
 /// The salt is in the file's name, where no damage to its contents can reach it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct SegmentName {
     pub number: u32,
     pub salt: u64,
@@ -39,7 +41,7 @@ pub struct Segment {
     pub name: SegmentName,
     pub file: Arc<dyn File>,
     pub length: u32,
-    pub notes: Vec<Note>,
+    pub edits: Vec<Edit>,
 }
 
 impl Segment {
@@ -57,14 +59,14 @@ impl Segment {
     /// All that was written must be synced first: a catalogue is believed without a scan.
     pub async fn seal(&mut self) -> Result<(), DiskError> {
         let mut append = self.append();
-        let catalogue = append.push(Kind::Catalogue, encode(&self.notes));
+        let catalogue = append.push(Kind::Catalogue, encode(&self.edits));
         append.push(Kind::Seal, encode(&catalogue));
         self.write(append, Cache::Keep).await?;
         self.file.sync().await
     }
 
-    /// The notes of a sealed segment.
-    pub async fn catalogue(&self) -> Option<Vec<Note>> {
+    /// The edits of a sealed segment.
+    pub async fn catalogue(&self) -> Option<Vec<Edit>> {
         let seal = self.read(self.length.checked_sub(SEAL_BYTES)?, SEAL_BYTES).await?;
         let Address { offset, length, .. } = seal.decode(Kind::Seal)?;
         self.read(offset, length).await?.decode(Kind::Catalogue)
@@ -79,24 +81,24 @@ impl Segment {
     }
 }
 
-/// The notes in `bytes`, a whole segment, that announce something intact.
+/// The edits in `bytes`, a whole segment, that announce something intact.
 ///
-/// A crash keeps any part of what was not synced, so a note can outlive what it announces. Only
+/// A crash keeps any part of what was not synced, so an edit can outlive what it announces. Only
 /// this segment needs checking, since each is synced before the next is written to.
-pub fn salvage(name: SegmentName, bytes: &[u8]) -> Vec<Note> {
+pub fn salvage(name: SegmentName, bytes: &[u8]) -> Vec<Edit> {
     let records: BTreeMap<_, _> =
         record::scan(name, bytes).map(|found| (found.address, found)).collect();
     let is_intact =
         |address: &Address| address.segment != name.number || records.contains_key(address);
-    let is_true = |note: &Note| match &note.news {
-        News::Stored { contents, .. } => records
+    let is_true = |edit: &Edit| match &edit.change {
+        Change::Stored { contents, .. } => records
             .get(contents)
             .and_then(|found| decode::<Contents>(found.body).ok())
             .is_some_and(|contents| contents.batches.iter().all(is_intact)),
-        News::Committed { commit, .. } => is_intact(commit),
+        Change::Committed { commit, .. } => is_intact(commit),
         // Whoever finds a page damaged builds the table again.
-        News::Fingerprinted(_) => true,
+        Change::Fingerprinted(_) => true,
     };
-    let notes = records.values().filter(|found| found.is(Kind::Note));
-    notes.filter_map(|found| decode(found.body).ok()).filter(is_true).collect()
+    let edits = records.values().filter(|found| found.is(Kind::Edit));
+    edits.filter_map(|found| decode(found.body).ok()).filter(is_true).collect()
 }

@@ -1,7 +1,7 @@
 //! Batches written ahead of the block that will name them.
 //!
-//! A batch that no block ever names wastes its place until its segment is pruned, and a follower
-//! never prunes. So staging spends credit, which comes back only when a block claims the batch, and
+//! A batch that no block ever names wastes disk space until its segment is pruned, and a follower
+//! never prunes. So staging spends credit, which comes back only when a block uses the batch, and
 //! is earned slowly by storing blocks. Waste stays below the credit plus a small share of history.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -20,14 +20,14 @@ pub struct Staging {
     credit_bytes: usize,
     waiting: BTreeMap<Hash, Bytes>,
     waiting_bytes: usize,
-    /// The batches written lately, claimed or not: a block may name those of an abandoned one.
+    /// The batches written lately, used or not: a block may name those of an abandoned one.
     written: BTreeMap<Hash, Written>,
     oldest_first: VecDeque<Hash>,
 }
 
 struct Written {
     address: Address,
-    /// What to give back when a block claims the batch.
+    /// What to give back when a block uses the batch.
     deposit_bytes: usize,
 }
 
@@ -45,14 +45,14 @@ impl Staging {
 
     /// Queues the batch for writing, unless it is known, the disk is behind or the credit is spent.
     pub fn offer(&mut self, batch: &Batch) {
-        let (name, length) = (batch.name(), batch.bytes().len());
-        let is_known = self.waiting.contains_key(&name) || self.written.contains_key(&name);
+        let (digest, length) = (batch.name(), batch.bytes().len());
+        let is_known = self.waiting.contains_key(&digest) || self.written.contains_key(&digest);
         let has_room = self.waiting_bytes + length <= STORE_STAGED_BYTES_MAX
             && self.waiting.len() < STORE_REMEMBERED_BATCHES_MAX;
         if !is_known && has_room && length <= self.credit_bytes {
             self.credit_bytes -= length;
             self.waiting_bytes += length;
-            self.waiting.insert(name, batch.bytes().clone());
+            self.waiting.insert(digest, batch.bytes().clone());
         }
     }
 
@@ -66,16 +66,16 @@ impl Staging {
         let rest_bytes = self.waiting_bytes.saturating_sub(2 * self.write_bytes);
         let mut taken = Vec::new();
         while self.waiting_bytes > rest_bytes
-            && let Some((name, bytes)) = self.waiting.pop_first()
+            && let Some((digest, bytes)) = self.waiting.pop_first()
         {
             self.waiting_bytes -= bytes.len();
-            taken.push((name, bytes));
+            taken.push((digest, bytes));
         }
         taken
     }
 
     /// Takes the batch for a block, and tells where it is if it was written already.
-    pub fn claim(&mut self, batch: &Batch) -> Option<Address> {
+    pub fn use_in_block(&mut self, batch: &Batch) -> Option<Address> {
         let mut earned_bytes = batch.bytes().len() / STORE_WASTE_ONE_IN;
         if let Some(bytes) = self.waiting.remove(&batch.name()) {
             self.waiting_bytes -= bytes.len();
@@ -89,9 +89,9 @@ impl Staging {
         address
     }
 
-    pub fn remember(&mut self, name: Hash, address: Address, deposit_bytes: usize) {
-        if self.written.insert(name, Written { address, deposit_bytes }).is_none() {
-            self.oldest_first.push_back(name);
+    pub fn remember(&mut self, digest: Hash, address: Address, deposit_bytes: usize) {
+        if self.written.insert(digest, Written { address, deposit_bytes }).is_none() {
+            self.oldest_first.push_back(digest);
         }
         if self.oldest_first.len() > STORE_REMEMBERED_BATCHES_MAX
             && let Some(oldest) = self.oldest_first.pop_front()

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use tollway_protocol::{Batch, Block, Hash, Height};
 
 use super::{
+    edit::{Commit, Edit},
     index::{Committed, Index},
-    note::{Commit, Note},
     recent::Recent,
     record::Address,
     segment::SegmentName,
@@ -32,8 +32,12 @@ impl State {
     }
 
     /// Where the batch is, if it was written already and will be kept as long as `height`.
-    pub fn claim(&mut self, batch: &Batch, height: Height) -> Option<(SegmentName, Address)> {
-        let address = self.staging.claim(batch)?;
+    pub fn use_in_block(
+        &mut self,
+        batch: &Batch,
+        height: Height,
+    ) -> Option<(SegmentName, Address)> {
+        let address = self.staging.use_in_block(batch)?;
         self.index.pin(address.segment, height);
         Some((self.index.segment(address.segment)?, address))
     }
@@ -46,8 +50,8 @@ impl State {
     }
 
     /// Makes what the writer has written readable.
-    pub fn publish(&mut self, notes: &[Note], commits: &[Arc<Commit>]) {
-        notes.iter().for_each(|note| self.index.apply(note));
+    pub fn publish(&mut self, edits: &[Edit], commits: &[Arc<Commit>]) {
+        edits.iter().for_each(|edit| self.index.apply(edit));
         for commit in commits {
             let height = commit.header.height;
             if self.unwritten.get(&height).is_some_and(|latest| Arc::ptr_eq(latest, commit)) {

@@ -1,7 +1,7 @@
 //! The one task that appends to the log.
 //!
 //! It never creates, seals or removes a file, since each of those can take as long as many syncs
-//! and a vote may be waiting. [`turn_over`] does the first two beside it.
+//! and a vote may be waiting. [`rotate`] does the first two beside it.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -10,14 +10,14 @@ use tollway_protocol::{Block, Hash, Height, encode};
 
 use super::{
     Log,
+    edit::{Change, Commit, Edit},
     fingerprints::Table,
-    note::{Commit, News, Note},
     record::{Address, Append, Kind},
     segment::{Segment, SegmentName},
 };
 use crate::{
     disk::{Cache, DiskError},
-    limits::{STORE_SEGMENT_NOTES, STORE_SYNC_DELAY, STORE_UNCACHED_BYTES, STORE_WRITE_BYTES},
+    limits::{STORE_SEGMENT_EDITS, STORE_SYNC_DELAY, STORE_UNCACHED_BYTES, STORE_WRITE_BYTES},
 };
 
 const PAGE_CACHE_PAGE_BYTES: u32 = 4096;
@@ -45,18 +45,18 @@ pub struct Writer {
 }
 
 /// One write, and what follows from it.
-struct Round {
+struct Group {
     append: Append,
-    notes: Vec<Note>,
+    edits: Vec<Edit>,
     commits: Vec<Arc<Commit>>,
     waiting: Vec<oneshot::Sender<()>>,
 }
 
-impl Round {
-    fn note(&mut self, height: Height, block: Hash, news: News) {
-        let note = Note { height, block, news };
-        self.append.push(Kind::Note, encode(&note));
-        self.notes.push(note);
+impl Group {
+    fn edit(&mut self, height: Height, block: Hash, change: Change) {
+        let edit = Edit { height, block, change };
+        self.append.push(Kind::Edit, encode(&edit));
+        self.edits.push(edit);
     }
 }
 
@@ -70,7 +70,7 @@ impl Writer {
         let segment = create(&log, number).await?;
         let (to_writer, fresh) = mpsc::channel(1);
         let (full, from_writer) = mpsc::channel(1);
-        log.spawn("store_segments", turn_over(log.clone(), number, to_writer, from_writer));
+        log.spawn("store_segments", rotate(log.clone(), number, to_writer, from_writer));
         let writer = Self { log: log.clone(), jobs, segment, synced_length: 0, fresh, full };
         log.spawn("store_writer", writer.run());
         Ok(())
@@ -82,15 +82,15 @@ impl Writer {
             if is_staging_due && self.jobs.is_empty() {
                 self.write_ahead().await?;
             } else if let Some(job) = self.next_job().await? {
-                self.carry_out(job).await?;
+                self.write_group(job).await?;
             } else {
                 return self.sync().await;
             }
-            self.move_on_if_full().await?;
+            self.rotate_if_full().await?;
         }
     }
 
-    /// Commits usually ride on the next block's sync. If none comes, they get their own.
+    /// The next block's sync usually covers the commits. If none comes, they get their own.
     async fn next_job(&mut self) -> Result<Option<Job>, DiskError> {
         if self.synced_length < self.segment.length {
             if let Some(job) = self.log.host.timeout(STORE_SYNC_DELAY, self.jobs.recv()).await {
@@ -104,10 +104,10 @@ impl Writer {
     async fn write_ahead(&mut self) -> Result<(), DiskError> {
         let mut append = self.segment.append();
         let batches = self.log.state.lock().staging.take();
-        for (name, bytes) in batches {
+        for (digest, bytes) in batches {
             let deposit_bytes = bytes.len();
             let address = append.push(Kind::Batch, bytes);
-            self.log.state.lock().staging.remember(name, address, deposit_bytes);
+            self.log.state.lock().staging.remember(digest, address, deposit_bytes);
             self.log.metrics.batch_bytes_ahead.inc_by(address.length.into());
         }
         self.write(append).await?;
@@ -115,65 +115,65 @@ impl Writer {
     }
 
     /// Does this job and those queued behind it with one write, and at most one sync.
-    async fn carry_out(&mut self, first: Job) -> Result<(), DiskError> {
+    async fn write_group(&mut self, first: Job) -> Result<(), DiskError> {
         let append = self.segment.append();
-        let mut round = Round { append, notes: vec![], commits: vec![], waiting: vec![] };
-        self.add(first, &mut round);
-        while round.append.range().len() < STORE_WRITE_BYTES
+        let mut group = Group { append, edits: vec![], commits: vec![], waiting: vec![] };
+        self.add(first, &mut group);
+        while group.append.range().len() < STORE_WRITE_BYTES
             && let Ok(job) = self.jobs.try_recv()
         {
-            self.add(job, &mut round);
+            self.add(job, &mut group);
         }
-        self.write(round.append).await?;
-        if !round.waiting.is_empty() {
+        self.write(group.append).await?;
+        if !group.waiting.is_empty() {
             self.sync().await?;
         }
-        self.log.state.lock().publish(&round.notes, &round.commits);
-        self.segment.notes.extend(round.notes);
-        for waiting in round.waiting {
+        self.log.state.lock().publish(&group.edits, &group.commits);
+        self.segment.edits.extend(group.edits);
+        for waiting in group.waiting {
             let _ = waiting.send(());
         }
         Ok(())
     }
 
-    fn add(&self, job: Job, round: &mut Round) {
+    fn add(&self, job: Job, group: &mut Group) {
         match job {
             Job::Put(block, done) => {
-                self.add_block(&block, round);
-                round.waiting.push(done);
+                self.add_block(&block, group);
+                group.waiting.push(done);
             }
             Job::Commit(commit) => {
                 let header = &commit.header;
                 let (time, transfers) = (header.time, header.transfers);
-                let record = round.append.push(Kind::Commit, encode(&*commit));
-                let news = News::Committed { commit: record, time, transfers };
-                round.note(header.height, header.hash(), news);
-                round.commits.push(commit);
+                let record = group.append.push(Kind::Commit, encode(&*commit));
+                let change = Change::Committed { commit: record, time, transfers };
+                group.edit(header.height, header.hash(), change);
+                group.commits.push(commit);
             }
             Job::Fingerprints { height, block, seed, pages } => {
-                let pages = pages.into_iter().map(|page| round.append.push(Kind::Page, page));
+                let pages = pages.into_iter().map(|page| group.append.push(Kind::Page, page));
                 let join = |run: Address, page: Address| Address {
                     length: run.length + page.length,
                     ..run
                 };
                 if let Some(pages) = pages.reduce(join) {
-                    round.note(height, block, News::Fingerprinted(Table { pages, seed }));
+                    group.edit(height, block, Change::Fingerprinted(Table { pages, seed }));
                 }
             }
             Job::Wake => {}
         }
     }
 
-    fn add_block(&self, block: &Block, round: &mut Round) {
+    fn add_block(&self, block: &Block, group: &mut Group) {
         if self.log.state.lock().index.block(block.hash()).is_some() {
             return;
         }
         let mut segments = BTreeSet::from([self.segment.name]);
         let mut batches = Vec::with_capacity(block.batches().len());
         for batch in block.batches() {
-            let written = self.log.state.lock().claim(batch, block.height());
+            let written = self.log.state.lock().use_in_block(batch, block.height());
             let (segment, address) = written.unwrap_or_else(|| {
-                let address = round.append.push(Kind::Batch, batch.bytes().clone());
+                let address = group.append.push(Kind::Batch, batch.bytes().clone());
                 self.log.state.lock().staging.remember(batch.name(), address, 0);
                 self.log.metrics.batch_bytes_with_block.inc_by(address.length.into());
                 (self.segment.name, address)
@@ -181,10 +181,10 @@ impl Writer {
             segments.insert(segment);
             batches.push(address);
         }
-        // The encoding of `Contents`, without cloning the outline into one.
-        let contents = round.append.push(Kind::Contents, encode(&(block.compact(), &batches)));
+        // The encoding of `Contents`, without cloning the compact block into one.
+        let contents = group.append.push(Kind::Contents, encode(&(block.compact(), &batches)));
         let segments = segments.into_iter().collect();
-        round.note(block.height(), block.hash(), News::Stored { contents, segments });
+        group.edit(block.height(), block.hash(), Change::Stored { contents, segments });
     }
 
     async fn write(&mut self, mut append: Append) -> Result<(), DiskError> {
@@ -213,10 +213,10 @@ impl Writer {
     }
 
     /// A full segment grows on while the next is not ready, up to a point.
-    async fn move_on_if_full(&mut self) -> Result<(), DiskError> {
-        let Segment { length, ref notes, .. } = self.segment;
+    async fn rotate_if_full(&mut self) -> Result<(), DiskError> {
+        let Segment { length, ref edits, .. } = self.segment;
         let full_bytes = self.log.sizes.segment_bytes;
-        let is_full = length >= full_bytes || notes.len() >= STORE_SEGMENT_NOTES;
+        let is_full = length >= full_bytes || edits.len() >= STORE_SEGMENT_EDITS;
         let must_move = length >= 4 * full_bytes;
         if must_move || is_full && !self.fresh.is_empty() {
             self.sync().await?;
@@ -230,7 +230,7 @@ impl Writer {
 }
 
 /// Keeps a fresh segment ready for the writer, and seals each one that it fills.
-async fn turn_over(
+async fn rotate(
     log: Arc<Log>,
     mut number: u32,
     fresh: mpsc::Sender<Segment>,
@@ -249,5 +249,5 @@ async fn create(log: &Log, number: u32) -> Result<Segment, DiskError> {
     let name = SegmentName { number, salt: log.host.random() };
     let (file, _) = log.files.open(name).await?;
     log.state.lock().index.set_segment(name, 0, false);
-    Ok(Segment { name, file, length: 0, notes: Vec::new() })
+    Ok(Segment { name, file, length: 0, edits: Vec::new() })
 }

@@ -14,7 +14,7 @@ use crate::{
     chain::ChainHandle,
     lanes::Lanes,
     limits,
-    p2p::{Allowance, Channel, Numbered, PeerId, Peers, Request, Response, VoteReport},
+    p2p::{Channel, Numbered, PeerId, Peers, RateLimit, Request, Response, VoteReport},
     store::Store,
 };
 
@@ -66,13 +66,15 @@ pub struct Server {
 impl Server {
     async fn serve_peer(self, peer: PeerId, mut requests: mpsc::Receiver<Numbered<Request>>) {
         let Self { host, peers, .. } = &self;
-        let share = limits::SERVED_BYTES_A_SECOND / peers.validators().count() as f64;
-        let mut allowance = Allowance::new(share, limits::SERVED_BURST_BYTES);
+        let (total, burst) = (limits::SERVED_BYTES_A_SECOND, limits::MESSAGE_BYTES_MAX);
+        let rate = RateLimit::new(host.clone(), total, peers.validators().count(), burst);
         while let Some(Numbered { number, body }) = requests.recv().await {
             let work = self.work_for(&body);
             let response = self.answer(peer, body).await.unwrap_or(Response::Nothing);
             let bytes = peers.respond(peer, number, response).max(work);
-            host.sleep(allowance.spend(bytes, host.clock())).await;
+            while let Err(wait) = rate.take(bytes) {
+                host.sleep(wait).await;
+            }
         }
     }
 
@@ -123,7 +125,7 @@ impl Server {
             batches.iter().map(Bytes::len).sum::<usize>() <= limits::FETCH_BYTES
         };
 
-        let mut found = lanes.pooled(wanted.iter().map(|&(_, name)| name));
+        let mut found = lanes.pooled(wanted.iter().map(|&(_, digest)| digest));
         if let Some(block) = chain.snapshot().get(block).map(|entry| entry.valid.block.clone()) {
             let batch = |&number: &u32| Some(block.batches().get(number as usize)?.bytes().clone());
             found = numbers.iter().map(batch).collect();
@@ -131,7 +133,8 @@ impl Server {
         if found.contains(&None)
             && let Some(stored) = store.batches(block, &numbers).await
         {
-            // The outline told the asker how much this was, and a refusal would be a free read.
+            // The compact block told the peer the size. Only refusing would let it make this node
+            // read the disk without being charged for the bytes.
             if fits(&stored) {
                 return Some(stored);
             }

@@ -77,7 +77,11 @@ fn a_client_that_waits_for_too_much_is_refused_more_and_can_still_pay() {
         for _ in 0..LOOKED_UP_TRANSFERS_MAX / 2 / SUBMISSION_TRANSFERS_MAX {
             waiting.push(served.patiently(request()).await);
         }
-        assert_eq!(problem(request()).await.code, Code::Overloaded);
+        let refusal = problem(request()).await;
+        assert_eq!(refusal.code, Code::Overloaded);
+        assert!(refusal.detail.unwrap().starts_with("looked_up_transfers: "));
+        let counted = r#"tollway_gateway_overloaded_total{limit="looked_up_transfers"} 1"#;
+        assert!(served.gateway.node.host.metrics_text().contains(counted));
         let signed = served.sign(terms(3, 4, 5));
         proved(&served, &served.submit(&[signed]).await, 0, &signed);
 

@@ -26,8 +26,8 @@ use tower_service::Service;
 use super::{Tls, quota::Quota};
 use crate::{
     limits::{
-        ACCEPT_PAUSE, CONNECTION_IDLE_MAX, CONNECTION_WINDOW_BYTES, CONNECTIONS_MAX,
-        HEAD_BYTES_MAX, HEAD_TIMEOUT, STREAM_WINDOW_BYTES, STREAMS_MAX, WAIT_GRACE,
+        ACCEPT_PAUSE, CLOSE_GRACE, CONNECTION_IDLE_MAX, CONNECTION_WINDOW_BYTES, CONNECTIONS_MAX,
+        HEAD_BYTES_MAX, RECEIVE_TIMEOUT, STREAM_WINDOW_BYTES, STREAMS_MAX,
     },
     rpc::Caller,
 };
@@ -65,8 +65,12 @@ async fn handshake(
     socket.set_nodelay(true)?;
     match tls {
         Some(Tls(acceptor)) => {
-            serve_requests(timeout(HEAD_TIMEOUT, acceptor.accept(socket)).await??, caller, router)
-                .await;
+            serve_requests(
+                timeout(RECEIVE_TIMEOUT, acceptor.accept(socket)).await??,
+                caller,
+                router,
+            )
+            .await;
         }
         None => serve_requests(socket, caller, router).await,
     }
@@ -88,8 +92,8 @@ async fn serve_requests(
     let builder = protocols();
     let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(socket), service));
 
-    // A connection that breaks is its client's to report.
-    let mut idle_limit = HEAD_TIMEOUT;
+    // An error on the connection is not logged: any client could fill the log with them.
+    let mut idle_limit = RECEIVE_TIMEOUT;
     while timeout(idle_limit, &mut connection).await.is_err() {
         if was_asked.swap(false, Ordering::Relaxed) {
             idle_limit = CONNECTION_IDLE_MAX;
@@ -97,7 +101,7 @@ async fn serve_requests(
         }
         if idle_limit == CONNECTION_IDLE_MAX {
             connection.as_mut().graceful_shutdown();
-            let _ = timeout(WAIT_GRACE, connection).await;
+            let _ = timeout(CLOSE_GRACE, connection).await;
         }
         return;
     }

@@ -24,7 +24,7 @@ use super::{
     quota::{Permit, Quota},
 };
 use crate::{
-    limits::{BODY_TIMEOUT, JSON_BYTES_MAX},
+    limits::{JSON_BYTES_MAX, RECEIVE_TIMEOUT},
     rpc::{Caller, Events, Gateway, Rejection, Source, rejection::check_length},
 };
 
@@ -97,7 +97,7 @@ impl FromRequest<Api> for Posted {
 
         let limit = if is_binary { BINARY_BYTES_MAX } else { JSON_BYTES_MAX };
         let bytes =
-            tokio::time::timeout(BODY_TIMEOUT, receive(api, caller.source, body, limit)).await;
+            tokio::time::timeout(RECEIVE_TIMEOUT, receive(api, caller.source, body, limit)).await;
         let bytes = bytes.map_err(|_| malformed("the body came too slowly"))??;
         let stream::Submission { network, transfers } = parse(&bytes, is_binary)?;
         let ours = api.gateway.node.network.id();

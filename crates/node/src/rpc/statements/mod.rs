@@ -34,7 +34,7 @@ use super::{
 };
 use crate::{
     Watch,
-    limits::{STATEMENT_LAG_MAX, STATEMENT_PAUSE, STATEMENT_REBUILD_PAUSE},
+    limits::{STATEMENT_LAG_MAX, STATEMENT_REBUILD_PAUSE},
 };
 
 #[derive(Clone)]
@@ -114,7 +114,9 @@ impl Statements {
             let next = executed.and_then(|top| tried.next(&node.store.runs(Height(1)), top));
             let Some(height) = next else {
                 tried = covered.clone();
-                node.host.sleep(STATEMENT_PAUSE).await;
+                let moved =
+                    node.tip.until(|tip| tip.as_ref().map(|it| it.executed.height()) != executed);
+                node.host.timeout(node.network.rules().block_interval(), moved).await;
                 continue;
             };
             tried.insert(height);

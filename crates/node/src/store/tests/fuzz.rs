@@ -5,9 +5,9 @@ use tollway_protocol::{Hash, Height, Timestamp, encode};
 use crate::{
     fuzz::{Samples, decode_exactly, fuzz},
     store::{
+        edit::{Change, Commit, Contents, Edit},
         fingerprints::{self, Key, Table},
         index::Index,
-        note::{Commit, Contents, News, Note},
         record::{Address, Append, Kind},
         segment::{SegmentName, salvage},
     },
@@ -16,13 +16,13 @@ use crate::{
 const NAME: SegmentName = SegmentName { number: 3, salt: 0x5eed };
 const SOMEWHERE: Address = Address { segment: 3, offset: 0, length: 40 };
 
-fn notes(contents: Address, commit: Address) -> [Note; 3] {
-    let news = [
-        News::Stored { contents, segments: vec![NAME] },
-        News::Committed { commit, time: Timestamp(1000), transfers: 3 },
-        News::Fingerprinted(Table { pages: commit, seed: 1 }),
+fn edits(contents: Address, commit: Address) -> [Edit; 3] {
+    let change = [
+        Change::Stored { contents, segments: vec![NAME] },
+        Change::Committed { commit, time: Timestamp(1000), transfers: 3 },
+        Change::Fingerprinted(Table { pages: commit, seed: 1 }),
     ];
-    news.map(|news| Note { height: Height(1), block: Hash::ZERO, news })
+    change.map(|change| Edit { height: Height(1), block: Hash::ZERO, change })
 }
 
 fn contents(samples: &Samples, batch: Address) -> Vec<u8> {
@@ -39,22 +39,22 @@ fn segments() {
     let (samples, mut append) = (Samples::new(), Append::new(NAME, 0));
     let batch = append.push(Kind::Batch, samples.block.batches()[1].bytes().clone());
     let stored = append.push(Kind::Contents, contents(&samples, batch));
-    let written = notes(stored, append.push(Kind::Commit, commit(&samples)));
-    written.iter().for_each(|note| _ = append.push(Kind::Note, encode(note)));
+    let written = edits(stored, append.push(Kind::Commit, commit(&samples)));
+    written.iter().for_each(|edit| _ = append.push(Kind::Edit, encode(edit)));
     fuzz("segments", &[append.into_parts().concat()], |bytes| {
         let salvaged = salvage(NAME, bytes);
-        assert!(salvaged.iter().all(|note| written.contains(note)));
+        assert!(salvaged.iter().all(|edit| written.contains(edit)));
         salvaged == written
     });
 }
 
 #[test]
 fn catalogues() {
-    fuzz("catalogues", &[encode(&notes(SOMEWHERE, SOMEWHERE).to_vec())], |bytes| {
-        let Some(notes) = decode_exactly::<Vec<Note>>(bytes) else { return false };
+    fuzz("catalogues", &[encode(&edits(SOMEWHERE, SOMEWHERE).to_vec())], |bytes| {
+        let Some(edits) = decode_exactly::<Vec<Edit>>(bytes) else { return false };
         let mut index = Index::default();
         index.set_segment(NAME, 4000, true);
-        notes.iter().for_each(|note| index.apply(note));
+        edits.iter().for_each(|edit| index.apply(edit));
         _ = (index.history(), index.height_at(Timestamp(1000)));
         index.window(Timestamp(0)..=Timestamp(2000));
         index.prune(Height(2));

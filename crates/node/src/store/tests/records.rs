@@ -4,12 +4,12 @@ use proptest::{collection::vec, prelude::*, sample::Index};
 use tollway_protocol::{Hash, Height, Timestamp, encode};
 
 use crate::store::{
-    note::{News, Note},
+    edit::{Change, Edit},
     record::{Address, Append, Kind, Raw, scan},
     segment::{SegmentName, salvage},
 };
 
-const KINDS: [Kind; 5] = [Kind::Batch, Kind::Contents, Kind::Commit, Kind::Page, Kind::Note];
+const KINDS: [Kind; 5] = [Kind::Batch, Kind::Contents, Kind::Commit, Kind::Page, Kind::Edit];
 
 fn records() -> impl Strategy<Value = Vec<(Kind, Vec<u8>)>> {
     vec((proptest::sample::select(&KINDS[..]), vec(any::<u8>(), 0..120)), 1..12)
@@ -50,7 +50,7 @@ proptest! {
         let (bytes, _) = write(SegmentName { number: 0, salt }, &[(Kind::Batch, body.clone())]);
         let raw = |salt, offset, bytes: &[u8]| Raw { salt, offset, bytes: bytes.to_vec().into() };
         prop_assert_eq!(raw(salt, 0, &bytes).body(Kind::Batch), Some(body.into()));
-        prop_assert_eq!(raw(salt, 0, &bytes).body(Kind::Note), None);
+        prop_assert_eq!(raw(salt, 0, &bytes).body(Kind::Edit), None);
         prop_assert_eq!(raw(salt, 1, &bytes).body(Kind::Batch), None);
         prop_assert_eq!(raw(!salt, 0, &bytes).body(Kind::Batch), None);
         for bit in 0..bytes.len() * 8 {
@@ -65,11 +65,11 @@ proptest! {
     fn well_framed_nonsense_yields_no_block(salt: u64, mut records in records(), target: Index) {
         let name = SegmentName { number: 3, salt };
         let contents = *target.get(&write(name, &records).1);
-        let news = News::Stored { contents, segments: vec![name] };
-        records.push((Kind::Note, encode(&Note { height: Height(1), block: Hash::ZERO, news })));
-        let notes = salvage(name, &write(name, &records).0);
-        let is_block = |note: &Note| matches!(note.news, News::Stored { .. });
-        prop_assert!(!notes.iter().any(is_block));
+        let change = Change::Stored { contents, segments: vec![name] };
+        records.push((Kind::Edit, encode(&Edit { height: Height(1), block: Hash::ZERO, change })));
+        let edits = salvage(name, &write(name, &records).0);
+        let is_block = |edit: &Edit| matches!(edit.change, Change::Stored { .. });
+        prop_assert!(!edits.iter().any(is_block));
     }
 }
 
@@ -80,8 +80,8 @@ fn a_record_planted_in_a_batch_is_not_found_when_the_frame_around_it_is_lost() {
         let (_, outer) = write(name, &[(Kind::Batch, Vec::new())]);
         let mut inner = Append::new(SegmentName { salt, ..name }, outer[0].length);
         let commit = inner.push(Kind::Commit, Vec::new());
-        let news = News::Committed { commit, time: Timestamp(0), transfers: 0 };
-        inner.push(Kind::Note, encode(&Note { height: Height(9), block: Hash::ZERO, news }));
+        let change = Change::Committed { commit, time: Timestamp(0), transfers: 0 };
+        inner.push(Kind::Edit, encode(&Edit { height: Height(9), block: Hash::ZERO, change }));
         let (mut bytes, _) = write(name, &[(Kind::Batch, inner.into_parts().concat())]);
         bytes[0] ^= 1;
         salvage(name, &bytes).len()

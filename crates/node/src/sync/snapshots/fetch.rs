@@ -94,8 +94,8 @@ impl Snapshots {
         }
         let mut offers: Vec<_> = offers.into_values().collect();
         offers.sort_by_key(|Offer { finality, holders }| {
-            let backing = if self.has_honest(peers, holders) { usize::MAX } else { holders.len() };
-            Reverse((backing, finality.header.height))
+            let support = if self.has_honest(peers, holders) { usize::MAX } else { holders.len() };
+            Reverse((support, finality.header.height))
         });
         offers.truncate(limits::OFFERS_TRIED);
         offers
@@ -128,11 +128,11 @@ impl Snapshots {
         self.0.host.compute(Priority::Background, check).await
     }
 
-    /// Returns once every chunk is in, or every holder has failed too often.
+    /// Recredits once every chunk is in, or every holder has failed too often.
     ///
-    /// Each holder has a few turns. It gets a turn back, at the front of the line, by delivering, so
-    /// the work drifts to honest and fast peers. Missing chunks are asked for in rotation, even if
-    /// someone has been asked already, so the end never waits on one that stalls.
+    /// Each holder starts with a few credits, each good for one request. A valid chunk recredits the
+    /// credit to the front of the queue, so most requests go to honest and fast peers. Missing chunks
+    /// are asked for in rotation, even if already requested, so a stalling peer cannot delay the end.
     async fn download(
         &self,
         peers: &Peers,
@@ -143,15 +143,15 @@ impl Snapshots {
         let Download { height, restore, chunks } = download;
         let (height, restore, total) = (*height, &*restore, restore.chunks());
         let mut missing: VecDeque<u32> = (0..total).filter(|n| !chunks.contains_key(n)).collect();
-        // In the order in which they made their offers, liars could be first and take every turn.
-        let mut line = peers.shuffled();
-        line.retain(|peer| holders.contains(peer));
-        let mut turns = VecDeque::from(line.repeat(limits::CHUNKS_A_PEER));
+        // In the order in which they made their offers, liars could be first and take every request.
+        let mut order = peers.shuffled();
+        order.retain(|peer| holders.contains(peer));
+        let mut credits = VecDeque::from(order.repeat(limits::CHUNKS_A_PEER));
         let mut asked = FuturesUnordered::new();
         report(FetchProgress { height, chunks_done: chunks.len() as u32, chunks: total });
         while !missing.is_empty() {
             while asked.len() < limits::CHUNKS_IN_FLIGHT
-                && let Some(peer) = turns.pop_front()
+                && let Some(peer) = credits.pop_front()
             {
                 let number = missing[0];
                 missing.rotate_left(1);
@@ -161,14 +161,10 @@ impl Snapshots {
             }
             let Some((peer, number, chunk)) = asked.next().await else { return };
             let Some(chunk) = chunk else { continue };
-            turns.push_front(peer);
+            credits.push_front(peer);
             if chunks.insert(number, chunk).is_none() {
                 missing.retain(|&other| other != number);
-                let chunks_done = chunks.len() as u32;
-                report(FetchProgress { height, chunks_done, chunks: total });
-                if chunks_done.is_multiple_of(limits::CHUNKS_A_LOG) {
-                    tracing::info!(%height, chunks_done, chunks = total, "fetching a snapshot");
-                }
+                report(FetchProgress { height, chunks_done: chunks.len() as u32, chunks: total });
             }
         }
     }
@@ -187,7 +183,7 @@ impl Snapshots {
         };
         let chunk = self.check(restore, number, bytes).await;
         if chunk.is_none() {
-            // Its disk may have rotted, so this is no proof of lying.
+            // Its disk may be damaged, so this is no proof of lying.
             tracing::warn!(%peer, %height, number, "a peer sent a false chunk of a snapshot");
         }
         chunk

@@ -81,12 +81,12 @@ impl Snapshot {
 }
 
 /// A snapshot being written.
-pub struct Draft {
+pub struct Writer {
     file: Arc<dyn File>,
     ends: Vec<u64>,
 }
 
-impl Draft {
+impl Writer {
     pub async fn begin(disk: &dyn Disk, height: Height) -> Result<Self, DiskError> {
         remove(disk, height).await?;
         Ok(Self { file: disk.open(&name(height)).await?.0, ends: Vec::new() })

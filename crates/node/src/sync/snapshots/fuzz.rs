@@ -7,7 +7,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tollway_protocol::Height;
 
-use super::file::{Draft, Snapshot};
+use super::file::{Snapshot, Writer};
 use crate::{
     disk::{Cache, Disk, DiskError, File, Io},
     fuzz::{Samples, fuzz},
@@ -56,9 +56,9 @@ impl File for Lone {
 fn files_of_snapshots() {
     let (Samples { after, finality, .. }, disk) = (Samples::new(), Lone::default());
     let write = async {
-        let mut draft = Draft::begin(&disk, Height(1)).await?;
-        draft.append(after.chunk(0).unwrap()).await?;
-        draft.finish(finality.clone()).await
+        let mut writer = Writer::begin(&disk, Height(1)).await?;
+        writer.append(after.chunk(0).unwrap()).await?;
+        writer.finish(finality.clone()).await
     };
     write.now_or_never().unwrap().unwrap();
     let valid = disk.0.lock().clone();

@@ -19,7 +19,7 @@ use tollway_ledger::{Chunk, Damaged, GenesisKeys, Restore, State};
 use tollway_protocol::{ChainSpec, Finality, Height};
 
 pub use self::fetch::FetchProgress;
-use self::file::{Draft, Snapshot};
+use self::file::{Snapshot, Writer};
 use crate::{
     Host, Priority, Runtime,
     disk::{self, Disk, DiskError, is_damage, stop},
@@ -50,14 +50,14 @@ impl Snapshots {
     ) -> Self {
         let snapshots = Self::empty(context, host, network, genesis_keys);
         let Shared { disk, network, kept, .. } = &*snapshots.0;
-        for height in snapshots.must("list the snapshots", file::heights(&**disk)).await {
+        for height in snapshots.or_stop("list the snapshots", file::heights(&**disk)).await {
             let opening = async {
                 match Snapshot::open(&**disk, height).await {
                     Err(error) if is_damage(&error) => Ok(None),
                     opened => opened,
                 }
             };
-            match snapshots.must("open a snapshot", opening).await {
+            match snapshots.or_stop("open a snapshot", opening).await {
                 Some(snapshot) if snapshot.finality().verify(network).is_ok() => {
                     kept.lock().insert(height, Arc::new(snapshot));
                 }
@@ -89,7 +89,7 @@ impl Snapshots {
     }
 
     /// Saves a settled state, and then drops the oldest snapshots. `finality` is of the block that
-    /// carries it. This takes seconds, on purpose: votes share the disk.
+    /// carries it. It pauses between chunks, and so takes seconds, because votes share the disk.
     pub async fn save(&self, state: State, finality: Finality) -> Result<(), Damaged> {
         assert_eq!(*state.summary(), finality.header.carried, "only a settled state is saved");
         let Shared { host, disk, kept, writing, .. } = &*self.0;
@@ -98,7 +98,7 @@ impl Snapshots {
         if kept.lock().contains_key(&height) {
             return Ok(());
         }
-        let mut draft = self.must("begin a snapshot", Draft::begin(&**disk, height)).await;
+        let mut writer = self.or_stop("begin a snapshot", Writer::begin(&**disk, height)).await;
         for number in 0..state.chunks() {
             let state = state.clone();
             // In the executor's pool, each of these short jobs would wait for a whole block.
@@ -110,10 +110,10 @@ impl Snapshots {
                 }
             };
             let write_began = host.clock();
-            self.must("write a snapshot", draft.append(chunk)).await;
+            self.or_stop("write a snapshot", writer.append(chunk)).await;
             host.sleep(limits::SNAPSHOT_REST + host.since(write_began)).await;
         }
-        let snapshot = self.must("write a snapshot", draft.finish(finality)).await;
+        let snapshot = self.or_stop("write a snapshot", writer.finish(finality)).await;
         kept.lock().insert(height, Arc::new(snapshot));
         for old in self.heights().into_iter().rev().skip(limits::SNAPSHOTS_KEPT) {
             self.discard(old).await;
@@ -178,10 +178,14 @@ impl Snapshots {
 
     async fn discard(&self, height: Height) {
         self.0.kept.lock().remove(&height);
-        self.must("remove a snapshot", file::remove(&*self.0.disk, height)).await;
+        self.or_stop("remove a snapshot", file::remove(&*self.0.disk, height)).await;
     }
 
-    async fn must<T>(&self, attempt: &str, work: impl Future<Output = Result<T, DiskError>>) -> T {
+    async fn or_stop<T>(
+        &self,
+        attempt: &str,
+        work: impl Future<Output = Result<T, DiskError>>,
+    ) -> T {
         match work.await {
             Ok(done) => done,
             Err(error) => stop(&self.0.host, attempt, error).await,

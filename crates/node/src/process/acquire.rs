@@ -1,4 +1,4 @@
-//! Taking the data folder and the ports, with a clear word if another process has them.
+//! Taking the data folder and the ports, with a clear error if another process has them.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -17,7 +17,8 @@ use crate::limits;
 pub fn folder(data: &Path) -> Result<File> {
     let folder = fs::create_dir_all(data).and_then(|()| File::open(data));
     let folder = folder.with_context(|| format!("cannot open {}", data.display()))?;
-    match patiently(|| folder.try_lock(), |error| matches!(error, TryLockError::WouldBlock)) {
+    match retry_while_busy(|| folder.try_lock(), |error| matches!(error, TryLockError::WouldBlock))
+    {
         Ok(()) => Ok(folder),
         Err(TryLockError::WouldBlock) => bail!("another node is running in {}", data.display()),
         Err(error) => Err(error).with_context(|| format!("cannot lock {}", data.display())),
@@ -25,12 +26,12 @@ pub fn folder(data: &Path) -> Result<File> {
 }
 
 pub fn port(address: SocketAddr, setting: &str) -> Result<TcpListener> {
-    patiently(|| TcpListener::bind(address), |error| error.kind() == ErrorKind::AddrInUse)
+    retry_while_busy(|| TcpListener::bind(address), |error| error.kind() == ErrorKind::AddrInUse)
         .with_context(|| format!("cannot listen on {address}, which is `{setting}` in node.toml"))
 }
 
-/// A node that was killed a moment ago may not have let go yet.
-fn patiently<T, E>(
+/// A node that was killed a moment ago may not have released them yet.
+fn retry_while_busy<T, E>(
     attempt: impl Fn() -> Result<T, E>,
     is_busy: impl Fn(&E) -> bool,
 ) -> Result<T, E> {

@@ -13,11 +13,11 @@ use crate::{Node, limits};
 
 /// What the process uses, under the names that Prometheus tools expect.
 #[derive(Debug)]
-pub struct Vitals {
+pub struct ProcessMetrics {
     pub data: PathBuf,
 }
 
-impl Collector for Vitals {
+impl Collector for ProcessMetrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let time = clock_gettime(ClockId::ProcessCPUTime);
         let cpu = ConstCounter::new(time.tv_sec as f64 + time.tv_nsec as f64 / 1e9);
@@ -45,14 +45,14 @@ impl Collector for Vitals {
 }
 
 /// What alert rules need to know of the network, so that they hold for any network.
-pub struct Membership(pub Node);
+pub struct NetworkMetrics(pub Node);
 
-impl Collector for Membership {
+impl Collector for NetworkMetrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let Self(node) = self;
         let silences = node.status().peers.into_iter().filter_map(|peer| peer.silent_ms);
-        let patience = limits::PEER_SILENCE + 2 * node.network.rules().block_interval();
-        let heard = silences.filter(|&ms| Duration::from_millis(ms) < patience).count();
+        let silence_max = limits::PEER_SILENCE + 2 * node.network.rules().block_interval();
+        let heard = silences.filter(|&ms| Duration::from_millis(ms) < silence_max).count();
         let gauges = [
             (
                 "tollway_is_validator",
@@ -76,9 +76,9 @@ impl Collector for Membership {
     }
 }
 
-impl fmt::Debug for Membership {
+impl fmt::Debug for NetworkMetrics {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("Membership")
+        formatter.write_str("NetworkMetrics")
     }
 }
 

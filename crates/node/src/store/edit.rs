@@ -1,11 +1,11 @@
-//! What records say. The index is nothing but the notes, applied in the order they were written.
+//! The bodies of records. The index is rebuilt by applying the edits in the order they were written.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollway_protocol::{CompactBlock, Finalization, Hash, Header, Height, Timestamp};
 
 use super::{fingerprints::Table, record::Address, segment::SegmentName};
 
-/// A block's outline, and where the batch of each entry is.
+/// A compact block, and where the batch of each entry is.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Contents {
     pub compact: CompactBlock,
@@ -21,18 +21,18 @@ pub struct Commit {
 
 /// One change to the index. It is in the same segment as the record that it announces.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Note {
+pub struct Edit {
     pub height: Height,
     pub block: Hash,
-    pub news: News,
+    pub change: Change,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum News {
+pub enum Change {
     Stored {
         contents: Address,
         /// Every segment that holds some of the block. An address has only a segment's number,
-        /// which a file from another copy of the log may bear too.
+        /// which a file from another copy of the log may have too.
         segments: Vec<SegmentName>,
     },
     Committed {
