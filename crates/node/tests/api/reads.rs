@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use reqwest::header::ACCEPT;
 use serde_json::{Value, json};
-use tollway_node::{Tip, limits::RECENT_BLOCKS_MAX};
+use tollway_node::{Tip, limits::STORE_RECENT_BLOCKS_MAX};
 use tollway_protocol::{
     AccountId, Amount, Code, Genesis, Payee, Rules, SecretKey, SignedTransfer, StateSummary,
     Timestamp, Transfer,
@@ -71,7 +71,7 @@ fn a_receipt_names_the_opened_account_and_is_proved_long_after() {
         let opening = served.sign(Transfer { to, fee_limit: Amount(150), ..terms(1, 2, 5) });
         let answer = served.submit(&[served.sign(terms(3, 4, 5)), opening]).await;
         let position = proved(&served, &answer, 1, &opening);
-        let forgotten = position.height.plus(RECENT_BLOCKS_MAX as u64 + 1);
+        let forgotten = position.height.plus(STORE_RECENT_BLOCKS_MAX as u64 + 1);
         eventually(async || (served.gateway.status().ordered_height > forgotten).then_some(()))
             .await;
 
