@@ -16,6 +16,7 @@ use crate::{
     Host, Runtime, Watch,
     chain::ChainHandle,
     consensus::{Committer, Consensus, Proposer, Voter},
+    disk,
     executor::Executor,
     lanes::{Backlog, Company, Lanes},
     limits,
@@ -98,7 +99,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     );
     let latest = Watch::default();
     let conflicts = Conflicts::start(
-        context.child("conflicts"),
+        |name| disk::partition(context.child("conflicts"), name),
         host.clone(),
         network.clone(),
         peers.clone(),

@@ -12,9 +12,9 @@ use tollway_protocol::{ChainSpec, Finality, Finalization, Header, Height, encode
 
 use super::{Finalized, first_block};
 use crate::{
-    Host, Priority, Runtime, Watch,
+    Host, Priority, Watch,
     chain::ChainHandle,
-    disk::{self, names, stop},
+    disk::{Disk, stop},
     limits,
     p2p::{PeerId, Peers, Request, Response},
     store::Store,
@@ -32,6 +32,7 @@ pub struct Conflicts {
     chain: ChainHandle,
     finalized: Watch<Option<Finalized>>,
     alarm: Gauge,
+    evidence: Arc<dyn Disk>,
     pub first_block: Watch<Option<Finality>>,
     /// Set once the node has halted, to a height at or above which the chains differ.
     halted: Watch<Option<Height>>,
@@ -41,7 +42,7 @@ impl Conflicts {
     /// Starts halted if the node had met a conflicting chain before. On halting, it sets
     /// `finalized` back to the node's own highest block.
     pub async fn start(
-        context: impl Runtime,
+        folder: impl Fn(&'static str) -> Box<dyn Disk>,
         host: Host,
         spec: Arc<ChainSpec>,
         peers: Peers,
@@ -52,10 +53,21 @@ impl Conflicts {
         let help = "1 if it has met another chain, and halted";
         let (alarm, halted) =
             (host.metric("conflicting_chain", help, Gauge::default()), Watch::default());
-        let disk = disk::partition(context.child("first_block"), first_block::PARTITION);
+        let (disk, evidence) = (folder(first_block::PARTITION), folder(PARTITION).into());
         let first_block = first_block::keep(&host, &spec, &peers, &store, disk).await;
-        let this = Self { host, spec, peers, store, chain, finalized, alarm, first_block, halted };
-        match names(&context, PARTITION).await {
+        let this = Self {
+            host,
+            spec,
+            peers,
+            store,
+            chain,
+            finalized,
+            alarm,
+            evidence,
+            first_block,
+            halted,
+        };
+        match this.evidence.names().await {
             Ok(evidence) if evidence.is_empty() => {}
             Ok(_) => {
                 this.halt(Height(u64::MAX));
@@ -221,7 +233,13 @@ impl Conflicts {
             describe(&theirs, proof),
         );
         let name = format!("block-{}-at-{}", ours.height, self.host.now());
-        self.host.leave_note(PARTITION, name, evidence).await;
+        let save = async {
+            self.evidence.open(name.as_bytes()).await?.0.write_durably(0, evidence.into()).await
+        };
+        // Unlike other failed writes, this does not stop the node: it would restart and go on.
+        if let Err(error) = save.await {
+            tracing::error!(%error, "could not save the evidence of a conflict");
+        }
     }
 }
 
@@ -229,10 +247,31 @@ impl Conflicts {
 mod tests {
     use std::future::ready;
 
+    use futures::FutureExt;
     use tollway_protocol::{Block, CompactBlock};
 
     use super::*;
-    use crate::testbed::Testbed;
+    use crate::{
+        disk::{File, Io, partition},
+        testbed::Testbed,
+    };
+
+    /// The simulated disk never makes a caller wait, and so never lets one be dropped.
+    struct Slow(Host, Box<dyn Disk>);
+
+    impl Disk for Slow {
+        fn open<'a>(&'a self, name: &'a [u8]) -> Io<'a, (Arc<dyn File>, u64)> {
+            self.0.sleep(limits::COMPARISON_INTERVAL / 4).then(|()| self.1.open(name)).boxed()
+        }
+
+        fn remove<'a>(&'a self, name: &'a [u8]) -> Io<'a, ()> {
+            self.1.remove(name)
+        }
+
+        fn names(&self) -> Io<'_, Vec<Vec<u8>>> {
+            self.1.names()
+        }
+    }
 
     /// Every peer shows the conflict at once. The first answer halts the node, so the others are
     /// dealt with sooner than it, and it is the one that [`Conflicts::may_skip_to`] drops.
@@ -253,16 +292,10 @@ mod tests {
                     ready(shown.clone().map(|it| Response::Compared(it.into())))
                 });
                 let (host, spec, store) = (bed.host.clone(), bed.network.clone(), store.clone());
-                Conflicts::start(
-                    bed.context(),
-                    host,
-                    spec,
-                    peers,
-                    store,
-                    bed.chain(),
-                    Watch::default(),
-                )
-                .await
+                let folder =
+                    |name| Box::new(Slow(bed.host.clone(), partition(bed.context(), name))) as _;
+                Conflicts::start(folder, host, spec, peers, store, bed.chain(), Watch::default())
+                    .await
             };
             assert!(!start(Some(theirs)).await.may_skip_to(&ours).await);
             bed.host.sleep(limits::COMPARISON_INTERVAL / 2).await;
