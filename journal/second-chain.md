@@ -40,6 +40,24 @@ no file, but would change the wire format for every client.
 when the chain changed. A follower that had already replayed its blocks then never served them. One run of the tests in three
 showed it.
 
+**A halt that a restart forgot.** One run of the tests gave up waiting for a halted follower's evidence. Before it takes a
+snapshot, a node compares chains with every peer at once and drops the slowest f comparisons. The first to find the conflict
+halted the node and went on to write the evidence. The others saw that it had halted and returned at once. So the slowest
+comparison, the one dropped, was the only one that would ever write.
+
+- The first test of this passed with the bug put back, because the simulated disk never makes a caller wait. With a disk that
+  takes time it fails without the fix, on the restart, and passes with it.
+- Halting is now a plain function that starts a task to save the evidence. It has no `await` at which to be dropped. It
+  used to read the disk before it halted, so a proof that had been verified could be dropped too.
+- The status showed the halt a moment before the metric and the log did, and the tests read all three. Now it shows it last.
+  Found by reading.
+- Halting sets the latest finalization back, and the engine takes that as its floor. In the instant between the last check and
+  its start, an engine could have been given a floor below the fence. The floor is now read before that check. Found by reading.
+- The other work that a caller can drop is safe. Removing the vote journal leaves a mark, a block's write belongs to the store's
+  own task, a read's round runs in its own task, and no vote is cast for a `certify` that was dropped.
+- A crash between the halt and the write still forgets it, until a halted peer shows its side again. Writing first would
+  leave the node voting meanwhile.
+
 **Figures.** Four validators and a follower at 3,000 transfers a second, with the validators wiped after 12 s. Before: 28,088
 positions were certified twice, and the follower panicked. After: none, and every node refused balances. With the follower
 stopped too, a test network began again as it should, and all five nodes had halted soon after its return.

@@ -37,3 +37,9 @@ waits for a finalization of view 2, and nobody starts. Options, weighed but not 
   durable first.
 - Considered and dropped: make intact validators wait for c + 2 too, for a few seconds at most. It
   helps only while the chain moves without them, and then they start from a recent finalization anyway.
+
+**As a pure machine.** The fence takes plain facts (a view, a kind, whether we signed it) and returns what to do, so it
+can be cloned, hashed and searched. Two things did not fit "one task owns it", and are changed in place under a lock:
+the record of votes seen, and the height voted for. Each must be up to date before a vote leaves the node, and a message
+to an owner would break that (property C of the proof). The machine says which evidence is worth a pairing. Verifying
+all of it first would have made a simpler interface, at up to six pairings for each of 99 reports.

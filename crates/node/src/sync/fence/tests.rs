@@ -5,7 +5,6 @@ use commonware_consensus::{Viewable, simplex::types::Vote};
 use commonware_cryptography::certificate::Verifier;
 use commonware_runtime::{Blob, ReadOptions, Storage, WriteOptions};
 use commonware_storage::journal::segmented::variable;
-use futures::future::BoxFuture;
 
 use super::{
     evidence::{Activity, Artifact},
@@ -51,13 +50,42 @@ impl Testbed {
         ]
     }
 
-    /// The floor that this node is given when validators 1, 2 and 3 say this, if it is given any.
-    async fn floor(&self, said: [Option<VoteReport>; 3]) -> Option<u64> {
-        let [one, two, three] = said;
-        let (said, mut floor) = (Watch::new([one, two, three, None]), None);
-        beside_fence(self, &said, &Watch::new(true), async |_, cleared| floor = cleared().await)
-            .await;
-        floor
+    /// Starts this node's fence, on the journal that its disk has.
+    async fn start_fence(&self, said: Said, may_begin: bool) -> Running {
+        let (said, may_begin, floor) = (Watch::new(said), Watch::new(may_begin), Watch::default());
+        let (script, journal, context) = (said.clone(), self.journal().await, self.context());
+        let peers = self.peers_with_follower(ME, move |peer, _| {
+            ready(script.get()[peer.index() - 1].clone().map(Response::VoteReport))
+        });
+        let witness = Witness::new(self.network.clone(), &journal);
+        let running = Running { host: self.host.clone(), said, may_begin, witness, floor };
+        let Running { host, may_begin, witness, floor, .. } = running.clone();
+        self.host.spawn("fence", async move {
+            floor.set(Some(clear(context, &journal, &witness, &host, &peers, &may_begin).await));
+        });
+        running
+    }
+
+    async fn floor(&self, said: Said) -> Option<u64> {
+        self.start_fence(said, true).await.floor().await
+    }
+}
+
+/// What validators 1, 2 and 3 and a follower report.
+type Said = [Option<VoteReport>; 4];
+
+#[derive(Clone)]
+struct Running {
+    host: Host,
+    said: Watch<Said>,
+    may_begin: Watch<bool>,
+    witness: Witness,
+    floor: Watch<Option<u64>>,
+}
+
+impl Running {
+    async fn floor(&self) -> Option<u64> {
+        self.host.timeout(Duration::from_secs(10), self.floor.find(|floor| *floor)).await
     }
 }
 
@@ -70,57 +98,50 @@ fn wiped() -> Option<VoteReport> {
     Some(VoteReport { has_lost_votes: true, ..VoteReport::default() })
 }
 
-/// What validators 1, 2 and 3 and a follower say, which a test may change.
-type Said = Watch<[Option<VoteReport>; 4]>;
-
-/// Runs this node's fence beside `test`, which can wait for its floor.
-async fn beside_fence(
-    bed: &Testbed,
-    said: &Said,
-    may_begin: &Watch<bool>,
-    test: impl AsyncFnOnce(&Witness, &mut dyn FnMut() -> BoxFuture<'static, Option<u64>>),
-) {
-    let said = said.clone();
-    let peers = bed.peers_with_follower(ME, move |peer, _| {
-        ready(said.get()[peer.index() - 1].clone().map(Response::VoteReport))
-    });
-    let (journal, floor) = (bed.journal().await, Watch::new(None));
-    let witness = Witness::new(bed.network.clone(), &journal);
-    let fence = async {
-        let cleared = clear(bed.context(), &journal, &witness, &bed.host, &peers, may_begin);
-        floor.set(Some(cleared.await));
-        std::future::pending().await
-    };
-    let mut wait = || {
-        let (host, floor) = (bed.host.clone(), floor.clone());
-        async move { host.timeout(Duration::from_secs(10), floor.find(|it| *it)).await }.boxed()
-    };
-    select! {
-        () = fence => {},
-        () = test(&witness, &mut wait) => {},
-    }
-}
-
-/// All that a follower shows which knows a finalization in view 40 that this node signed.
-fn remembers(bed: &Testbed) -> Option<VoteReport> {
-    let tip = Some((&bed.finalization_by(WITH_ME, 40)).into());
+/// The report of a follower that knows a finalization which this node signed.
+fn remembers(bed: &Testbed, view: u64) -> Option<VoteReport> {
+    let tip = Some((&bed.finalization_by(WITH_ME, view)).into());
     Some(VoteReport { has_lost_votes: true, tip, ..VoteReport::default() })
 }
 
 #[test]
-fn a_followers_proof_counts_but_its_word_does_not() {
+fn only_genuine_signatures_raise_a_floor_or_have_a_journal_removed() {
     Testbed::run(4, 3, async |bed| {
-        let (new, sound, forged) = (wiped, || shows(&[]), remembers(&bed.other_network()));
-        for (case, said, floor) in [
-            ("it proves a block", [new(), new(), new(), remembers(&bed)], None),
-            ("it knows more than they", [sound(), sound(), None, remembers(&bed)], Some(42)),
-            ("it forges a proof", [new(), new(), None, forged], Some(0)),
-            ("it stands in for a validator", [new(), None, None, sound()], None),
+        let (history, other) = (bed.history(), bed.other_network());
+        let notarized =
+            |bed: &Testbed, by, view| Artifact::Notarization(bed.notarization(by, view));
+        let nullify = |view| Artifact::Nullify(bed.nullify(0, view));
+        let lie =
+            [Artifact::Notarize(other.notarize(0, 500)), notarized(&other, WITH_ME, u64::MAX)];
+        let skipped = Artifact::Nullification(bed.nullification(OTHERS, 41));
+        // What a third node shows, and the floor with no journal and with the journal.
+        for (case, third, floors) in [
+            ("it is down", None, [13, 0]),
+            ("votes that the journal has", shows(&history[1..]), [13, 0]),
+            ("an old vote", shows(&[nullify(9), notarized(&bed, OTHERS, 90)]), [92, 0]),
+            ("a later certificate", shows(&[skipped]), [43, 0]),
+            ("forgeries", shows(&lie), [13, 0]),
+            ("a forged tip", remembers(&other, 40), [13, 0]),
+            ("a lost nullify", shows(&[nullify(12)]), [13, 13]),
+            ("a lost finalize", shows(&[Artifact::Finalize(bed.finalize(0, 12))]), [13, 13]),
+            ("a lost part in a certificate", shows(&[notarized(&bed, WITH_ME, 30)]), [32, 32]),
+            ("a lost part in a tip", remembers(&bed, 40), [42, 42]),
         ] {
-            beside_fence(&bed, &Watch::new(said), &Watch::new(true), async |_, cleared| {
-                assert_eq!(cleared().await, floor, "{case}");
-            })
-            .await;
+            // It is a validator and then a follower, which makes no difference to a proof.
+            for node in [2, 3] {
+                let mut said = [shows(&history[2..3]), shows(&history[2..3]), None, None];
+                said[node] = third.clone();
+                Journal::discard(&bed.context(), &bed.host).await;
+                assert_eq!(bed.floor(said.clone()).await, Some(floors[0]), "{case}");
+                bed.write_journal(&history).await;
+                assert_eq!(bed.floor(said).await, Some(floors[1]), "{case}");
+                let kept = bed.journal().await;
+                assert_eq!(kept.evidence.is_empty(), floors[1] > 0, "{case}");
+                assert_eq!(
+                    kept.open_votes(),
+                    Vec::from_iter((floors[1] == 0).then(|| block_in(11)))
+                );
+            }
         }
     });
 }
@@ -128,110 +149,42 @@ fn a_followers_proof_counts_but_its_word_does_not() {
 #[test]
 fn a_follower_has_time_to_dial_again_while_the_chain_is_stopped() {
     Testbed::run(4, 3, async |bed| {
-        let said = Watch::new([wiped(), wiped(), wiped(), None]);
-        beside_fence(&bed, &said, &Watch::new(true), async |_, cleared| {
-            bed.host.sleep(limits::CONNECT_TIMEOUT + 2 * limits::REDIAL_PAUSE).await;
-            said.update(|said| said[3] = remembers(&bed));
-            assert_eq!(cleared().await, None);
-        })
-        .await;
+        let fence = bed.start_fence([wiped(), wiped(), wiped(), None], true).await;
+        bed.host.sleep(limits::CONNECT_TIMEOUT + 2 * limits::REDIAL_PAUSE).await;
+        fence.said.update(|said| said[3] = remembers(&bed, 40));
+        assert_eq!(fence.floor().await, None);
+        assert!(fence.witness.has_lost_votes());
     });
 }
 
 #[test]
-fn nobody_begins_from_genesis_without_consent_even_on_a_journal_of_the_first_views() {
+fn genesis_waits_for_consent_or_a_block_and_a_proof_that_came_meanwhile_outweighs_both() {
     Testbed::run(4, 3, async |bed| {
-        for journal in [vec![], vec![Artifact::Nullify(bed.nullify(0, 1))]] {
-            bed.write_journal(&journal).await;
-            let said = Watch::new([wiped(), wiped(), wiped(), wiped()]);
-            let may_begin = Watch::new(false);
-            beside_fence(&bed, &said, &may_begin, async |_, cleared| {
-                assert_eq!(cleared().await, None);
-                may_begin.set(true);
-                assert_eq!(cleared().await, Some(0));
-            })
-            .await;
-        }
-    });
-}
-
-#[test]
-fn consent_does_not_outweigh_a_proof_that_came_while_it_was_awaited() {
-    Testbed::run(4, 3, async |bed| {
-        let (said, may_begin) =
-            (Watch::new([shows(&[]), shows(&[]), None, None]), Watch::new(false));
-        beside_fence(&bed, &said, &may_begin, async |_, cleared| {
-            assert_eq!(cleared().await, None);
-            said.update(|said| said[3] = remembers(&bed));
-            may_begin.set(true);
-            assert_eq!(cleared().await, Some(42));
-        })
-        .await;
-    });
-}
-
-#[test]
-fn a_validator_that_waited_while_others_began_joins_them_at_once() {
-    Testbed::run(4, 3, async |bed| {
-        let said = Watch::new([wiped(), wiped(), None, None]);
-        beside_fence(&bed, &said, &Watch::new(false), async |witness, cleared| {
-            assert_eq!(cleared().await, None);
-            witness.saw(&(&bed.finalization(3, block_in(3))).into());
-            assert_eq!(cleared().await, Some(0));
-        })
-        .await;
-    });
-}
-
-#[test]
-fn a_lone_validator_needs_no_witness() {
-    Testbed::run(1, 3, async |bed| assert_eq!(bed.floor([None, None, None]).await, Some(0)));
-}
-
-#[test]
-fn an_intact_disk_rejoins_at_once_while_f_others_are_down() {
-    Testbed::run(4, 3, async |bed| {
-        let history = bed.history();
-        bed.write_journal(&history).await;
-        let settled = Artifact::Nullify(bed.nullify(0, 9));
-        let without_me = Artifact::Notarization(bed.notarization(OTHERS, 90));
-        let said = [shows(&history[1..]), shows(&[settled, without_me]), None];
-        assert_eq!(bed.floor(said).await, Some(0));
-        assert_eq!(bed.journal().await.open_votes(), [block_in(11)]);
-    });
-}
-
-#[test]
-fn one_forgotten_signature_shows_a_disk_to_be_old() {
-    Testbed::run(4, 3, async |bed| {
-        let reached = shows(&[Artifact::Notarization(bed.notarization(WITH_ME, 11))]);
-        for (forgotten, floor) in [
-            (Artifact::Nullify(bed.nullify(0, 12)), 13),
-            (Artifact::Finalize(bed.finalize(0, 12)), 13),
-            (Artifact::Notarization(bed.notarization(WITH_ME, 30)), 32),
+        for (case, journal, said, follower, has_consent, floor) in [
+            ("consent", vec![], wiped(), wiped(), true, 0),
+            ("a blank view", vec![Artifact::Nullify(bed.nullify(0, 1))], wiped(), wiped(), true, 0),
+            ("others begin", vec![], wiped(), None, false, 0),
+            ("a proof", vec![], shows(&[]), remembers(&bed, 40), true, 42),
         ] {
-            bed.write_journal(&bed.history()).await;
-            let said = [reached.clone(), reached.clone(), shows(&[forgotten])];
-            assert_eq!(bed.floor(said).await, Some(floor));
-            assert!(bed.journal().await.evidence.is_empty());
+            Journal::discard(&bed.context(), &bed.host).await;
+            bed.write_journal(&journal).await;
+            let fence = bed.start_fence([said.clone(), said, None, None], false).await;
+            assert_eq!(fence.floor().await, None, "{case}");
+            assert!(!fence.witness.has_lost_votes(), "{case}");
+            fence.said.update(|said| said[3] = follower);
+            match has_consent {
+                true => fence.may_begin.set(true),
+                false => fence.witness.saw(&(&bed.finalization(3, block_in(3))).into()),
+            }
+            assert_eq!(fence.floor().await, Some(floor), "{case}");
+            assert_eq!(fence.witness.has_lost_votes(), floor > 0, "{case}");
         }
     });
 }
 
 #[test]
-fn forged_evidence_neither_condemns_a_journal_nor_raises_a_floor() {
-    Testbed::run(4, 3, async |bed| {
-        let other = bed.other_network();
-        let lie = shows(&[
-            Artifact::Notarize(other.notarize(0, 500)),
-            Artifact::Notarization(other.notarization(WITH_ME, u64::MAX)),
-        ]);
-        let truth = shows(&[Artifact::Notarization(bed.notarization(WITH_ME, 11))]);
-        let said = [lie, truth.clone(), truth];
-        assert_eq!(bed.floor(said.clone()).await, Some(13));
-        bed.write_journal(&bed.history()).await;
-        assert_eq!(bed.floor(said).await, Some(0));
-    });
+fn a_lone_validator_needs_no_report() {
+    Testbed::run(1, 3, async |bed| assert_eq!(bed.floor(Said::default()).await, Some(0)));
 }
 
 #[test]
@@ -267,7 +220,10 @@ fn a_journal_that_lost_its_last_file_is_noticed_though_no_peer_heard_that_vote()
                     .await
                     .unwrap();
             }
-            assert_eq!(bed.floor([reached.clone(), reached.clone(), None]).await, Some(floor));
+            assert_eq!(
+                bed.floor([reached.clone(), reached.clone(), None, None]).await,
+                Some(floor)
+            );
         }
     });
 }
@@ -298,7 +254,7 @@ fn no_flipped_bit_loses_a_vote_unnoticed() {
                 file.write_at(offset, flipped, WriteOptions::SYNC).await.unwrap();
                 drop(file);
 
-                let floor = bed.floor([latest.clone(), latest.clone(), latest.clone()]).await;
+                let floor = bed.floor([latest.clone(), latest.clone(), latest.clone(), None]).await;
                 let is_whole = bed.journal().await.evidence.len() == 5;
                 assert!(is_whole || floor >= Some(12), "view {view}, byte {offset}: {floor:?}");
             }
@@ -344,12 +300,10 @@ fn a_starting_node_learns_the_highest_genuine_tip() {
     Testbed::run(4, 3, async |bed| {
         let tip = |bed: &Testbed, view| Some((&bed.finalization(view, block_in(view))).into());
         let tips = [tip(&bed, 40), tip(&bed.other_network(), 90), tip(&bed, 30), None];
-        let said = Watch::new(tips.map(|tip| Some(VoteReport { tip, ..VoteReport::default() })));
         bed.write_journal(&bed.history()).await;
-        beside_fence(&bed, &said, &Watch::new(true), async |witness, cleared| {
-            assert_eq!(cleared().await, Some(0));
-            assert_eq!(witness.report(ME).tip, tip(&bed, 40));
-        })
-        .await;
+        let said = tips.map(|tip| Some(VoteReport { tip, ..VoteReport::default() }));
+        let fence = bed.start_fence(said, true).await;
+        assert_eq!(fence.floor().await, Some(0));
+        assert_eq!(fence.witness.report(ME).tip, tip(&bed, 40));
     });
 }
