@@ -4,13 +4,16 @@
 //! locks, waits, reads a clock or does I/O. `tollway-node` owns the machines and carries out their
 //! actions, so every rule can be tested as a table of inputs and outputs.
 
+mod caller;
 pub mod chain;
 pub mod lanes;
 mod limit;
+pub mod mempool;
 mod peer;
 pub mod proposer;
 pub mod sync;
 pub mod voter;
 
+pub use caller::{Caller, Source};
 pub use limit::Limit;
 pub use peer::PeerId;

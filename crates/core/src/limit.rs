@@ -21,6 +21,12 @@ pub enum Limit {
     Downloads,
     #[error("too many bytes of answers have not been read by their clients")]
     UnsentBytes,
+    #[error("this connection's share of the queue for blocks is full")]
+    QueueShare,
+    #[error("this connection's share of the queue for signature checks is full")]
+    SignatureChecks,
+    #[error("execution is too far behind ordering")]
+    ExecutionLag,
 }
 
 impl Limit {
@@ -35,6 +41,9 @@ impl Limit {
             Self::Reads => "reads",
             Self::Downloads => "downloads",
             Self::UnsentBytes => "unsent_bytes",
+            Self::QueueShare => "queue_share",
+            Self::SignatureChecks => "signature_checks",
+            Self::ExecutionLag => "execution_lag",
         }
     }
 }

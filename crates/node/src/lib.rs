@@ -24,7 +24,6 @@ mod testbed;
 mod watch;
 
 pub use host::{Host, Priority, Runtime, Workers};
-pub use lanes::{Backlog, Company};
 pub use leaders::Leaders;
 pub use metrics::Stages;
 pub use node::{Node, Setup, start};

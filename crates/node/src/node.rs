@@ -3,14 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use tokio::sync::mpsc;
+use tollway_core::mempool::Load;
 use tollway_core::{
     chain::{Chain, SyncStatus, Tip, Update},
     sync::Join,
 };
 use tollway_ledger::{DamagedKey, GenesisKeys, LiveIds, State};
-use tollway_protocol::{ChainSpec, Height, SecretKey, SignedTransfer, ValidatorSecret, api};
+use tollway_protocol::{Batch, ChainSpec, Height, SecretKey, ValidatorSecret, api};
 
 use crate::{
     Host, Runtime, Watch,
@@ -18,7 +18,7 @@ use crate::{
     consensus::{Committer, Consensus, Proposer, Voter},
     disk,
     executor::Executor,
-    lanes::{Backlog, Company, Lanes},
+    lanes::Lanes,
     limits,
     metrics::{Metrics, Stages},
     p2p::{Link, Peers},
@@ -63,7 +63,6 @@ pub struct Node {
     may_begin: Watch<bool>,
     join: Watch<Join>,
     is_behind: Watch<bool>,
-    refused: Arc<Mutex<Option<mpsc::Receiver<Vec<SignedTransfer>>>>>,
 }
 
 /// Starts a node on whatever its storage holds. It catches up, and then votes, by itself.
@@ -87,7 +86,6 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     let chain = Chain::new(*network.rules(), live_ids.clone());
     let chain = ChainHandle::start(host.clone(), metrics.clone(), chain);
     let executor = Executor::start(host.clone(), metrics.clone(), chain.clone());
-    let (refusals, refused) = mpsc::channel(limits::UPDATES_QUEUED);
     let lanes = Lanes::start(
         host.clone(),
         network.clone(),
@@ -95,7 +93,6 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         store.clone(),
         executor.clone(),
         metrics.clone(),
-        refusals,
     );
     let latest = Watch::default();
     let conflicts = Conflicts::start(
@@ -164,7 +161,6 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         validator: signer.is_some().then_some(me.0),
         tip: chain.tip(),
         stages: consensus.metrics.stages.clone(),
-        refused: Arc::new(Mutex::new(Some(refused))),
         may_begin: may_begin.clone(),
         join: join.clone(),
         is_behind: catch_up.is_behind(),
@@ -224,22 +220,17 @@ impl Node {
         self.consensus.chain.subscribe()
     }
 
-    /// Transfers that were offered, and that the reserve refused in a batch that no block named.
-    pub fn refused(&self) -> mpsc::Receiver<Vec<SignedTransfer>> {
-        self.refused.lock().take().expect("it has one reader")
-    }
-
-    /// Sends on transfers whose signatures have been checked. They may be left out, or lost.
-    pub fn offer(&self, transfers: Vec<SignedTransfer>, company: Company) {
-        self.consensus.lanes.offer(transfers, company);
+    /// Spreads a batch whose signatures have been checked. It may be left out, or lost.
+    pub fn send(&self, batch: Arc<Batch>) {
+        self.consensus.lanes.send(batch);
     }
 
     pub(crate) fn chain(&self) -> ChainHandle {
         self.consensus.chain.clone()
     }
 
-    pub fn backlog(&self) -> Backlog {
-        self.consensus.lanes.backlog()
+    pub fn load(&self) -> Load {
+        self.consensus.lanes.load()
     }
 
     /// An answer from this height or later is fresh for a read that began before the call.
@@ -286,7 +277,7 @@ impl Node {
         let Consensus { chain, peers, lanes, .. } = &self.consensus;
         let chain = chain.snapshot();
         let (executed, settled) = (chain.executed().map(State::height), chain.settled_height());
-        let (history, backlog, voting) = (self.store.history(), self.backlog(), self.is_voting());
+        let (history, load, voting) = (self.store.history(), self.load(), self.is_voting());
         let activity = match chain.status().clone() {
             _ if self.is_halted() => "halted".into(),
             _ if self.waits_to_begin() => {
@@ -332,8 +323,8 @@ impl Node {
             conflicting_chain: self.is_halted(),
             time_ms: now,
             pending: 0,
-            backlog: backlog.all,
-            budget: backlog.budget,
+            backlog: load.own + load.others,
+            budget: load.budget,
             peers: peers.validators().map(describe).collect(),
         }
     }

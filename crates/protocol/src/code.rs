@@ -45,6 +45,8 @@ codes! {
     Pruned "pruned" "the node no longer keeps that height"
     NotFound "not_found" "there is no such thing"
     ExpiryTooNear "expiry_too_near" "by this node's clock, the transfer may expire before a block"
+    IdPending "id_pending" "another transfer with this sender and id is pending at this node"
+    SenderThrottled "sender_throttled" "the sender may have no more transfers under way at this node"
 }
 
 impl utoipa::ToSchema for Code {}
@@ -89,6 +91,8 @@ impl Code {
                 | Self::InsufficientReserve
                 | Self::Overloaded
                 | Self::NotReady
+                | Self::IdPending
+                | Self::SenderThrottled
         )
     }
 }

@@ -1,5 +1,7 @@
 //! Gets every transfer to every node before the block that orders it is proposed.
 
+pub mod limits;
+
 use std::sync::Arc;
 
 use tollway_ledger::{Draft, Reserve};

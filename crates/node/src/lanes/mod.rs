@@ -1,12 +1,11 @@
 //! Gets every transfer to every node before the block that orders it is proposed.
 //!
-//! Each gateway has a lane: it cuts batches (`cutter`) and sends them to all, who check them
+//! Each gateway has a lane: it sends its batches to all, who check them
 //! (`intake`), keep them (`pool`) and tell the next leader so (`holdings`). A proposal then only
 //! has to name them (`proposals`), and a node that lacks one asks for it (`fetch`). A batch that
 //! is not worth naming is set aside (`sweep`).
 
 mod arrivals;
-mod cutter;
 mod fetch;
 #[cfg(test)]
 mod fuzz;
@@ -24,7 +23,8 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tollway_core::chain::{Commit, Update};
 pub use tollway_core::lanes::{Candidates, Pooled};
-use tollway_protocol::{Block, ChainSpec, Hash, Height, SignedTransfer, Timestamp, encode};
+use tollway_core::mempool::Load;
+use tollway_protocol::{Batch, Block, ChainSpec, Hash, Height, Timestamp, encode};
 
 use self::{arrivals::Arrivals, holdings::Reports, pool::Pool, proposals::Proposals};
 pub use self::{
@@ -44,28 +44,6 @@ use crate::{
     store::Store,
 };
 
-/// Unordered transfers, beside what a block can take.
-#[derive(Clone, Copy, Debug)]
-pub struct Backlog {
-    /// From this gateway.
-    pub own: u64,
-    /// Those of them that the other gateways may not have seen yet.
-    pub unseen: u64,
-    /// From every gateway, as far as this node has them.
-    pub all: u64,
-    pub budget: u64,
-    /// The most that this gateway's lane can hold now.
-    pub own_max: u64,
-}
-
-/// Which other transfers one may share a batch with. A batch that is mostly refused holds the rest
-/// of it back by a block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Company {
-    Ordinary,
-    Doubtful,
-}
-
 #[derive(Clone)]
 pub struct Lanes(Arc<Shared>);
 
@@ -81,8 +59,6 @@ pub struct Shared {
     metrics: Metrics,
     /// The view that ordering is in.
     view: Watch<u64>,
-    /// By [`Company`].
-    uncut: [Watch<Vec<SignedTransfer>>; 2],
     arrivals: Watch<Arrivals>,
     pool: Watch<Pool>,
     proposals: Watch<Proposals>,
@@ -107,7 +83,6 @@ impl Lanes {
         store: Store,
         executor: Executor,
         metrics: Metrics,
-        refused: mpsc::Sender<Vec<SignedTransfer>>,
     ) -> Self {
         let lane_limits = LaneLimits::new(network.validators().len());
         let lanes = Self(Arc::new(Shared {
@@ -121,18 +96,14 @@ impl Lanes {
             executor,
             metrics,
             view: Watch::default(),
-            uncut: Default::default(),
             arrivals: Watch::new(Arrivals::new(lane_limits)),
             pool: Watch::new(Pool::new(lane_limits)),
             proposals: Watch::default(),
             reports: Watch::default(),
             forgers: Mutex::default(),
         }));
-        for company in [Company::Ordinary, Company::Doubtful] {
-            host.spawn("cut_batches", lanes.clone().cut_batches(company));
-        }
         host.spawn("follow_chain", lanes.clone().follow(lanes.chain.subscribe()));
-        host.spawn("sweep", lanes.clone().sweep(refused));
+        host.spawn("sweep", lanes.clone().sweep());
         host.spawn("take_batches", lanes.clone().take_batches());
         host.spawn("check_batches", lanes.clone().check_batches());
         host.spawn("take_proposals", lanes.clone().take_proposals());
@@ -143,22 +114,23 @@ impl Lanes {
         lanes
     }
 
-    /// Sends on transfers whose signatures this node has checked.
-    pub fn offer(&self, mut transfers: Vec<SignedTransfer>, company: Company) {
-        self.uncut[company as usize].update(|uncut| uncut.append(&mut transfers));
+    /// Spreads a batch whose signatures this node has checked.
+    pub fn send(&self, batch: Arc<Batch>) {
+        self.peers.send(To::All, Channel::Batches, batch.bytes().clone());
+        self.store.stage(&batch);
+        let pooled = Pooled { batch, checked_below: u32::MAX };
+        self.pool.update(|pool| pool.insert(self.peers.me(), pooled, self.host.now()));
     }
 
-    pub fn backlog(&self) -> Backlog {
-        let uncut = self.uncut.iter().map(|uncut| uncut.read(Vec::len) as u64).sum::<u64>();
+    pub fn load(&self) -> Load {
         let (own, all) = self.pool.read(|pool| (pool.lane(self.peers.me()), pool.waiting()));
-        let lately = self.host.now().minus(limits::UNSEEN_FOR);
-        let unseen = uncut + self.pool.read(|pool| pool.arrived_since(self.peers.me(), lately));
-        Backlog {
-            own: own.waiting + uncut,
-            unseen,
-            all: all + uncut,
+        Load {
             budget: self.executor.capacity().into(),
-            own_max: (own.waiting + self.lane_limits.window).saturating_sub(own.in_window()),
+            own: own.waiting,
+            others: all - own.waiting,
+            window: self.lane_limits.window,
+            window_free: self.lane_limits.window.saturating_sub(own.in_window()),
+            batching_delay: self.patience(limits::CUT_HASTE),
         }
     }
 

@@ -179,12 +179,6 @@ impl Pool {
         lanes
     }
 
-    /// How many of a lane's transfers arrived after `time`.
-    pub fn arrived_since(&self, lane: PeerId, time: Timestamp) -> u64 {
-        let recent = self.slots.values().rev().take_while(|slot| slot.arrived_at > time);
-        recent.filter(|slot| slot.lane == lane).map(|slot| slot.length() as u64).sum()
-    }
-
     /// The waiting batches that arrived before `time`.
     pub fn waiting_since(&self, time: Timestamp) -> impl Iterator<Item = Hash> {
         let early = self.slots.values().take_while(move |slot| slot.arrived_at < time);

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+pub use tollway_core::lanes::limits::POOL_AGE_BLOCKS;
+
 // Lanes, the pool and proposals
 
 /// The least time between two batches, or two reports to a leader. Each is a message to or from
@@ -33,9 +35,6 @@ pub const OVERDUE_DIVISOR: u32 = 16;
 pub const GATHER_DIVISOR: u32 = 8;
 pub const GATHER_MIN: Duration = Duration::from_millis(1);
 
-/// A block takes batches whole, so they must be small beside its budget if it is to be filled.
-pub const BATCHES_A_BUDGET_MIN: u32 = 16;
-
 /// Signatures checked in one go. More gain little, and keep the first waiting.
 pub const CHECK_TOGETHER_TRANSFERS: usize = 1024;
 
@@ -50,10 +49,6 @@ pub const LANE_JUDGED_IN_BLOCKS: u64 = 32;
 /// message, and enough that a lane's share has room for at most so many batches.
 pub const BATCH_COST_TRANSFERS_MIN: u64 = 16;
 pub const LANE_BATCHES_MAX: u64 = 1024;
-
-/// A batch that this many blocks have passed over is dropped. Its gateway offers it again. So a lane
-/// can have a node check at most its share of the pool in vain in this many blocks.
-pub const POOL_AGE_BLOCKS: u64 = 16;
 
 /// For this many blocks, the pool remembers which batches were ordered.
 pub const POOL_MEMORY_BLOCKS: usize = 8;

@@ -4,72 +4,11 @@ use std::time::Duration;
 
 // Submissions
 
-/// The network's queue of unordered transfers, in blocks. One is the block being filled, and the
-/// other rides out bursts.
-pub const QUEUE_BLOCKS: u64 = 2;
-
-/// The margin that a transfer's expiry must leave is at most the longest lifetime over this. Clients
-/// sign for half of the longest, and would otherwise all be refused where that is only a few blocks.
-pub const EXPIRY_MARGIN_DIVISOR_MIN: u32 = 4;
-
-/// For this long after a batch is sent, a gateway supposes that the others have not seen it.
-pub const UNSEEN_FOR: Duration = Duration::from_millis(100);
-
-/// What they have not seen may take the queue over this, or an equal part if that is more.
-pub const UNSEEN_DIVISOR: u64 = 16;
-
-/// Accepted transfers that are neither ordered nor expired.
-pub const PENDING_TRANSFERS_MAX: usize = 1 << 19;
-
-/// Those of them that wait for their sender to be paid. They cost their sender nothing, so the rest
-/// are let go.
-pub const PARKED_TRANSFERS_MAX: usize = PENDING_TRANSFERS_MAX / 8;
+/// Submissions and questions that wait for the mempool's task. Beyond this, requests wait their turn.
+pub const MEMPOOL_REQUESTS_QUEUED: usize = 1024;
 
 /// Transfers that requests look out for, but that are not pending on their behalf.
 pub const WATCHED_TRANSFERS_MAX: usize = 1 << 19;
-
-/// Transfers awaiting a signature check: from sources in good standing, and as many from the rest.
-pub const UNVERIFIED_TRANSFERS_MAX: usize = 1 << 15;
-
-/// Signatures in one batch. A larger one would be little cheaper, and keep its first request waiting.
-pub const SIGNATURE_BATCH_MAX: usize = 512;
-
-/// Fewer signatures than this wait for the batch being checked, rather than take another core.
-pub const SIGNATURE_BATCH_WORTH_A_CORE: usize = 128;
-
-/// A source that sent a forgery is checked apart for between one and two such periods.
-pub const SUSPECT_MEMORY: Duration = Duration::from_secs(10);
-
-/// Forgers remembered in one period.
-pub const SUSPECTS_MAX: usize = 1 << 16;
-
-/// A sender with this many transfers in flight is hot, for so many blocks.
-pub const HOT_TRANSFERS_MIN: u64 = 8;
-pub const HOT_MEMORY_BLOCKS: u64 = 16;
-
-/// A caller's share of a full queue is so many times smaller while its source holds more than all
-/// the free places and its own part. It is not nothing, or a back end could shut out the till next door.
-pub const SWAMPED_SOURCE_DIVISOR: u64 = 4;
-
-/// The longest that a sender which keeps overspending is kept waiting between tries.
-pub const RESTRAINT_PAUSE_BLOCKS_MAX: u64 = 16;
-
-/// How long after its last pause a sender is free of restraint.
-pub const RESTRAINT_MEMORY_BLOCKS: u64 = 64;
-
-/// For how long a source that spoiled a batch has its transfers cut apart, and how many such are
-/// remembered.
-pub const SPOILER_MEMORY_BLOCKS: u64 = 128;
-pub const SPOILERS_MAX: usize = 1 << 12;
-
-/// How long an offered transfer may go unseen before it is offered again: once it has left the
-/// lane, and while it seems to be still there. Both double with each loss.
-pub const LOST_AFTER_BLOCKS: u64 = 3;
-pub const LOST_IN_QUEUE_AFTER_BLOCKS: u64 = 16;
-
-/// An omitted transfer is judged again after every block, then every second one, and so on: this
-/// many times at each pace.
-pub const RECHECKS_PER_BACKOFF: u32 = 16;
 
 /// The least that hints to retry average, however short the blocks.
 pub const RETRY_HINT_MIN: Duration = Duration::from_millis(100);

@@ -198,7 +198,7 @@ impl Events {
     }
 }
 
-async fn or_never<T>(work: Option<impl Future<Output = T>>) -> T {
+pub(super) async fn or_never<T>(work: Option<impl Future<Output = T>>) -> T {
     match work {
         Some(work) => work.await,
         None => std::future::pending().await,

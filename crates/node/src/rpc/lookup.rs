@@ -3,13 +3,14 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use prometheus_client::metrics::counter::Counter;
+use tollway_core::mempool::check_each;
 use tollway_ledger::State;
 use tollway_protocol::{
     Absence, Code, Height, Position, SignedTransfer,
     stream::{Event, Refusal, Row},
 };
 
-use super::{History, ReadLimiter, signatures::check_each};
+use super::{History, ReadLimiter};
 use crate::{Node, store::Search};
 
 /// A transfer, and its row in the request.
@@ -166,7 +167,7 @@ impl Lookup {
         let absent = std::mem::take(&mut findings.absent);
         let transfers: Vec<_> = absent.iter().map(|&(_, signed)| signed).collect();
         let network = self.node.network.clone();
-        let check = move || check_each(&network, &keys, &transfers);
+        let check = move || check_each(&network, &keys, transfers.iter());
         match self.limiter.compute(check).await {
             Ok(verdicts) => {
                 for (asked, is_signed) in absent.into_iter().zip(verdicts) {

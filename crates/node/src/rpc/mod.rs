@@ -1,55 +1,38 @@
 //! Where clients meet a node.
 //!
-//! A transfer comes in through `intake`, which asks `room`, `lifetime` and `signatures`. It waits in
-//! `pending` until `delivery` finds it in a committed block, and its certificate goes out through
-//! `events`. Whatever misses that way, or is asked about later, is answered by `lookup` from
+//! A transfer comes in through `intake`, and is held by the `mempool` until a committed block orders
+//! it. Its certificate goes out through `events`. Whatever misses that way, or is asked about later,
+//! is answered by `lookup` from
 //! `history`. Only [`http`] knows of sockets, so a simulation calls [`Gateway`] directly.
 
 mod accounts;
 mod activity;
 mod blocks;
-mod caller;
-mod delivery;
 mod events;
 mod history;
 pub mod http;
 mod intake;
-mod lag;
-mod lifetime;
 mod lookup;
-mod metrics;
-mod pending;
+mod mempool;
 mod read_limiter;
 mod receipts;
 mod rejection;
-mod restraint;
-mod riders;
-mod room;
-mod senders;
-mod signatures;
-mod spoilers;
 pub(crate) mod statements;
 mod tips;
 
-use std::{
-    sync::{Arc, atomic::AtomicU64},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-use parking_lot::Mutex;
+use tollway_core::mempool::BlockTimes;
+pub use tollway_core::{Caller, Source};
 use tollway_ledger::State;
 use tollway_protocol::{
     AccountId, Block, Code, Height, SignedTransfer, Timestamp, TransferId, api,
 };
 
-pub use self::{
-    caller::{Caller, Source},
-    events::Events,
-    rejection::Rejection,
-};
+pub use self::{events::Events, rejection::Rejection};
 use self::{
-    events::Watcher, history::History, lookup::Lookup, metrics::Metrics, pending::Pending,
-    read_limiter::ReadLimiter, rejection::Rejections, signatures::Signatures,
+    events::Watcher, history::History, intake::Intake, lookup::Lookup, mempool::MempoolHandle,
+    read_limiter::ReadLimiter, rejection::Rejections,
 };
 use crate::Node;
 
@@ -60,34 +43,34 @@ pub struct Gateway {
     watcher: Arc<Watcher>,
     limiter: ReadLimiter,
     rejections: Rejections,
-    signatures: Arc<Signatures>,
-    pending: Arc<Mutex<Pending>>,
-    delivered: crate::Watch<Height>,
-    requests: Arc<AtomicU64>,
-    metrics: Arc<Metrics>,
+    mempool: MempoolHandle,
+    intake: Arc<Intake>,
 }
 
 impl Gateway {
     pub fn start(node: Node) -> Self {
-        let (updates, refused) = (node.updates(), node.refused());
         let (host, node) = (node.host.clone(), Arc::new(node));
         let (history, limiter) = (Arc::new(History::new(&node)), ReadLimiter::new(host.clone()));
         let rejections = Rejections::new(&host, node.network.rules());
         let lookup = Lookup::new(node.clone(), history.clone(), limiter.clone());
-        let gateway = Self {
-            watcher: Arc::new(Watcher::new(node.clone(), lookup, rejections.clone())),
-            signatures: Signatures::start(host.clone(), node.network.clone()),
-            pending: Arc::default(),
-            delivered: Default::default(),
-            requests: Arc::default(),
-            metrics: Arc::new(Metrics::new(&host)),
-            node,
-            history,
-            limiter,
-            rejections,
-        };
-        host.spawn("delivery", gateway.clone().follow(updates, refused));
-        gateway
+        let watcher = Watcher::new(node.clone(), lookup, rejections.clone());
+        let (watcher, mempool) = (Arc::new(watcher), MempoolHandle::start(node.clone()));
+        let intake =
+            Intake::new(node.clone(), mempool.clone(), watcher.clone(), rejections.clone());
+        Self { node, history, watcher, limiter, rejections, mempool, intake: Arc::new(intake) }
+    }
+
+    /// Accepts what it can of `transfers`, and tells what becomes of them for as long as `wait`.
+    ///
+    /// What was accepted stays accepted if the events are dropped.
+    pub async fn submit(
+        &self,
+        caller: Caller,
+        transfers: Vec<SignedTransfer>,
+        wait: Duration,
+    ) -> Result<Events, Rejection> {
+        rejection::check_length(&transfers)?;
+        self.intake.submit(caller, &transfers, wait).await
     }
 
     /// Tells what became of `transfers`, and what becomes of them for as long as `wait`.
@@ -106,7 +89,7 @@ impl Gateway {
         id: TransferId,
         expires_at: Option<Timestamp>,
     ) -> Result<api::TransferReport, Rejection> {
-        let pending = async { self.pending.lock().get(from, id).copied() };
+        let pending = self.mempool.get(from, id);
         let report = receipts::report(&self.node, &self.history, (from, id), expires_at, pending);
         self.hinted(report.await)
     }
@@ -116,20 +99,31 @@ impl Gateway {
         account: AccountId,
         query: api::AccountQuery,
     ) -> Result<api::Account, Rejection> {
-        let (mut answer, tip) = self.hinted(accounts::read(&self.node, account, query).await)?;
-        let pending = self.pending_debits(account, &tip).await;
-        answer.spendable = answer.spendable.checked_sub(pending).unwrap_or_default();
-        Ok(answer)
+        // A block may commit between the two steps, though hardly twice in a row.
+        for _ in 0..2 {
+            let (mut answer, tip) =
+                self.hinted(accounts::read(&self.node, account, query).await)?;
+            if let Some(pending) = self.mempool.debits(account, tip.ordered.height).await {
+                answer.spendable = answer.spendable.checked_sub(pending).unwrap_or_default();
+                return Ok(answer);
+            }
+        }
+        self.hinted(Err(Code::NotReady))
     }
 
     pub async fn activity(&self) -> Result<api::Activity, Rejection> {
-        let read = activity::read(&self.node, &self.limiter).await;
-        let (mut activity, tip) = self.hinted(read)?;
-        for sender in &mut activity.senders {
-            sender.pending = self.pending_debits(sender.account, &tip).await.min(sender.spendable);
-            sender.spendable = sender.spendable.checked_sub(sender.pending).unwrap_or_default();
+        'read: for _ in 0..2 {
+            let (mut activity, tip) =
+                self.hinted(activity::read(&self.node, &self.limiter).await)?;
+            for sender in &mut activity.senders {
+                let pending = self.mempool.debits(sender.account, tip.ordered.height).await;
+                let Some(pending) = pending else { continue 'read };
+                sender.pending = pending.min(sender.spendable);
+                sender.spendable = sender.spendable.checked_sub(sender.pending).unwrap_or_default();
+            }
+            return Ok(activity);
         }
-        Ok(activity)
+        self.hinted(Err(Code::NotReady))
     }
 
     pub async fn whole_state(&self) -> Result<State, Rejection> {
@@ -157,8 +151,7 @@ impl Gateway {
     }
 
     pub fn status(&self) -> api::Status {
-        let pending = self.pending.lock().len() as u64;
-        api::Status { pending, ..self.node.status() }
+        api::Status { pending: self.mempool.pending(), ..self.node.status() }
     }
 
     /// The status, if the node can give a fresh answer and, load apart, would take a submission.
@@ -167,7 +160,8 @@ impl Gateway {
             return self.hinted(Err(Code::NotReady));
         }
         let tip = self.hinted(tips::executed(&self.node).await)?;
-        if self.block_times(&tip).is_clock_far_ahead(self.node.network.rules()) {
+        if BlockTimes::at(&tip, self.node.host.now()).is_clock_far_ahead(self.node.network.rules())
+        {
             return self.hinted(Err(Code::NotReady));
         }
         Ok(self.status())
@@ -175,13 +169,10 @@ impl Gateway {
 
     /// Whether the node is in touch with a quorum, has nearly all of its blocks, and is not halted.
     fn is_current(&self) -> bool {
-        !matches!(self.open_tip(), Err(Code::NotReady))
+        !matches!(intake::check_lag(&self.node), Err(Code::NotReady))
     }
 
     fn hinted<T>(&self, result: Result<T, impl Into<Rejection>>) -> Result<T, Rejection> {
         result.map_err(|rejection| self.rejections.retry(rejection))
     }
 }
-
-#[cfg(test)]
-mod tests;

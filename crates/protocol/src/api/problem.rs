@@ -35,10 +35,10 @@ impl Problem {
         let status = match code {
             Code::Malformed | Code::WrongNetwork => 400,
             Code::NotFound | Code::UnknownAccount => 404,
-            Code::Duplicate => 409,
+            Code::Duplicate | Code::IdPending => 409,
             Code::Pruned => 410,
             Code::Oversized => 413,
-            Code::Overloaded => 429,
+            Code::Overloaded | Code::SenderThrottled => 429,
             Code::NotReady => 503,
             _ => 422,
         };

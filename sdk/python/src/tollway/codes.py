@@ -26,6 +26,8 @@ class Code(StrEnum):
     PRUNED = auto()
     NOT_FOUND = auto()
     EXPIRY_TOO_NEAR = auto()
+    ID_PENDING = auto()
+    SENDER_THROTTLED = auto()
 
     @property
     def is_certain(self) -> bool:

@@ -54,17 +54,15 @@ impl Api {
     }
 }
 
-impl Caller {
-    pub(super) fn of(request: &Parts) -> Self {
-        request.extensions.get().copied().unwrap_or_default()
-    }
+pub fn caller_of(request: &Parts) -> Caller {
+    request.extensions.get().copied().unwrap_or_default()
 }
 
-impl<S: Sync> FromRequestParts<S> for Source {
+impl FromRequestParts<Api> for Source {
     type Rejection = Infallible;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
-        Ok(Caller::of(parts).source)
+    async fn from_request_parts(parts: &mut Parts, _: &Api) -> Result<Self, Infallible> {
+        Ok(caller_of(parts).source)
     }
 }
 

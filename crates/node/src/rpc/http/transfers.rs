@@ -90,7 +90,7 @@ impl FromRequest<Api> for Posted {
     async fn from_request(request: Request, api: &Api) -> Result<Self, Rejection> {
         let (mut head, body) = request.into_parts();
         let Parameters(Wait { wait_ms }) = Parameters::from_request_parts(&mut head, api).await?;
-        let caller = Caller::of(&head);
+        let caller = super::quotas::caller_of(&head);
         let content_type = head.headers.get(CONTENT_TYPE).map(|value| value.as_bytes());
         let is_binary =
             content_type.is_some_and(|t| t.starts_with(stream::CONTENT_TYPE.as_bytes()));

@@ -6,7 +6,8 @@
 
 use tollway_protocol::{Code, Rules, Timestamp};
 
-use crate::limits::{EXPIRY_MARGIN_DIVISOR_MIN, QUEUE_BLOCKS};
+use super::limits::{EXPIRY_MARGIN_DIVISOR_MIN, QUEUE_BLOCKS};
+use crate::chain::Tip;
 
 /// What a gateway knows and expects of block times at one moment.
 #[derive(Clone, Copy)]
@@ -19,15 +20,22 @@ pub struct BlockTimes {
     pub next_min: Timestamp,
     /// The earliest expiry that is accepted.
     expiry_min: Timestamp,
+    /// The earliest expiry that is still sent from the queue, with time to miss one block.
+    pub spreading_min: Timestamp,
 }
 
 impl BlockTimes {
-    pub fn new(rules: &Rules, committed: Timestamp, now: Timestamp) -> Self {
+    pub fn at(tip: &Tip, now: Timestamp) -> Self {
+        Self::new(tip.reserve.rules(), tip.ordered.time, now)
+    }
+
+    fn new(rules: &Rules, committed: Timestamp, now: Timestamp) -> Self {
         let next_min = committed.plus(rules.block_interval());
         let next = now.max(next_min);
         let margin = (rules.block_interval() * QUEUE_BLOCKS as u32)
             .min(rules.lifetime_max() / EXPIRY_MARGIN_DIVISOR_MIN);
-        Self { committed, next, next_min, expiry_min: next.plus(margin) }
+        let (expiry_min, spreading_min) = (next.plus(margin), next_min.plus(margin / 2));
+        Self { committed, next, next_min, expiry_min, spreading_min }
     }
 
     /// The block time at which to apply the admission rule. At that time the rule says `Expired`

@@ -1,0 +1,215 @@
+//! Submissions that wait for their signatures to be checked, in batches that span requests.
+//!
+//! Nothing waits for a batch to fill: a batch is whatever arrived while the last was being checked.
+//! One forgery fails a whole batch, so each submission from an address in debt is checked alone.
+
+use std::{hint::black_box, sync::Arc};
+
+use foldhash::HashMap;
+use tollway_ledger::{DamagedKey, State};
+use tollway_protocol::{Amount, ChainSpec, Code, SignedTransfer, Timestamp, stream::Row};
+
+use super::{
+    BlockTimes,
+    limits::{SIGNATURE_BATCH_MAX, SIGNATURE_BATCH_WORTH_A_CORE, UNVERIFIED_TRANSFERS_MAX},
+    queue::{FairQueue, Flow},
+    waste::Waste,
+};
+use crate::{Caller, Limit, chain::Tip};
+
+/// At most [`SIGNATURE_BATCH_MAX`] rows of one request. Each moves from `undecided` to the verdict.
+pub struct Submission<R> {
+    pub submitter: R,
+    pub verdict: Verdict,
+    pub(super) caller: Caller,
+    pub(super) undecided: Vec<Candidate>,
+}
+
+pub(super) struct Candidate {
+    pub row: Row,
+    pub signed: SignedTransfer,
+    /// Known once it is checked.
+    pub debit: Amount,
+}
+
+/// The rows that it does not list were accepted.
+#[derive(Default)]
+pub struct Verdict {
+    pub refused: Vec<(Row, Code)>,
+    /// The same bytes are already pending for an earlier submission.
+    pub repeated: Vec<(Row, SignedTransfer)>,
+    /// Why rows were refused as overloaded.
+    pub limit: Option<Limit>,
+    /// The states whose balances the reserve went by. A balance found too low may be damaged.
+    pub bases: Vec<State>,
+    /// If a key is damaged, no row was accepted.
+    pub damage: Option<DamagedKey>,
+}
+
+impl Verdict {
+    pub(super) fn refuse(&mut self, row: Row, code: Code) {
+        self.refused.push((row, code));
+        if code == Code::Overloaded {
+            self.limit.get_or_insert(Limit::QueueShare);
+        }
+    }
+}
+
+impl<R> Submission<R> {
+    pub fn new(caller: Caller, submitter: R, first_row: Row, rows: &[SignedTransfer]) -> Self {
+        assert!((1..=SIGNATURE_BATCH_MAX).contains(&rows.len()), "a request is split in parts");
+        let candidate = |(row, &signed)| Candidate { row, signed, debit: Amount::ZERO };
+        let undecided = (first_row..).zip(rows).map(candidate).collect();
+        Self { submitter, verdict: Verdict::default(), caller, undecided }
+    }
+
+    /// Refuses the undecided rows that fail `test`.
+    pub(super) fn sift(&mut self, mut test: impl FnMut(&mut Candidate) -> Result<(), Code>) {
+        self.undecided.retain_mut(|candidate| {
+            test(candidate).map_err(|code| self.verdict.refuse(candidate.row, code)).is_ok()
+        });
+    }
+
+    fn transfers(&self) -> impl Iterator<Item = &SignedTransfer> + Clone {
+        self.undecided.iter().map(|candidate| &candidate.signed)
+    }
+}
+
+pub(super) struct Checks<R> {
+    queue: FairQueue<Submission<R>>,
+    cores: usize,
+    /// The checks under way for addresses that are not in debt, and for those that are.
+    running: [usize; 2],
+    /// Each connection's transfers that are queued or being checked.
+    unverified: HashMap<Caller, u64>,
+}
+
+/// Work for one thread.
+pub struct Check<R> {
+    tip: Option<Arc<Tip>>,
+    is_for_debtors: bool,
+    /// Each with the number of rows that it came with.
+    submissions: Vec<(u64, Submission<R>)>,
+}
+
+/// A [`Check`] that has been run. Its undecided rows are signed, and each fits the reserve alone.
+pub struct Checked<R>(Check<R>);
+
+impl<R> Checks<R> {
+    pub fn new(cores: usize) -> Self {
+        Self { queue: FairQueue::new(), cores, running: [0; 2], unverified: HashMap::default() }
+    }
+
+    pub fn unverified(&self, caller: Caller) -> u64 {
+        self.unverified.get(&caller).copied().unwrap_or(0)
+    }
+
+    /// Gives the submission back if none of its rows is left to check.
+    pub fn push(&mut self, mut submission: Submission<R>) -> Option<Submission<R>> {
+        let expiries = submission.transfers().map(|signed| signed.transfer.expires_at);
+        let Some(expires_at) = expiries.min() else { return Some(submission) };
+        let (flow, size) = (Flow::new(submission.caller, None), submission.undecided.len() as u64);
+        if !self.queue.has_room(flow, expires_at, 0, UNVERIFIED_TRANSFERS_MAX) {
+            submission.verdict.limit = Some(Limit::SignatureChecks);
+            submission.sift(|_| Err(Code::Overloaded));
+            return Some(submission);
+        }
+        *self.unverified.entry(submission.caller).or_default() += size;
+        self.queue.push(flow, expires_at, size, submission);
+        None
+    }
+
+    /// Small batches cost more for each signature, so a second core is taken only for a large one.
+    pub fn start(&mut self, tip: &Option<Arc<Tip>>, waste: &Waste) -> Option<Check<R>> {
+        let is_worth_a_core = self.queue.size() >= SIGNATURE_BATCH_WORTH_A_CORE;
+        let has_core = |running, cores| running == 0 || (is_worth_a_core && running < cores);
+        let mut may_start =
+            [has_core(self.running[0], self.cores), has_core(self.running[1], self.cores / 2)];
+        let (mut submissions, mut transfers, mut is_for_debtors) = (Vec::new(), 0, false);
+        while transfers < SIGNATURE_BATCH_MAX
+            && let Some(submission) = self.queue.pop(|source| {
+                waste.quantum(source) * i64::from(may_start[usize::from(waste.is_in_debt(source))])
+            })
+        {
+            is_for_debtors = waste.is_in_debt(submission.caller.source);
+            may_start = [!is_for_debtors, is_for_debtors];
+            transfers += submission.undecided.len();
+            submissions.push((submission.undecided.len() as u64, submission));
+        }
+        (transfers > 0).then(|| {
+            self.running[usize::from(is_for_debtors)] += 1;
+            Check { tip: tip.clone(), is_for_debtors, submissions }
+        })
+    }
+
+    /// The submissions, and the tip that they were judged by.
+    pub fn finish(&mut self, Checked(check): Checked<R>) -> (Vec<Submission<R>>, Option<Arc<Tip>>) {
+        self.running[usize::from(check.is_for_debtors)] -= 1;
+        let release = |(size, submission): (u64, Submission<R>)| {
+            match self.unverified(submission.caller) - size {
+                0 => self.unverified.remove(&submission.caller),
+                left => self.unverified.insert(submission.caller, left),
+            };
+            submission
+        };
+        (check.submissions.into_iter().map(release).collect(), check.tip)
+    }
+}
+
+impl<R> Check<R> {
+    /// The cheap refusals, and then the signatures. No row counts against another's sender here, or
+    /// a forgery could take a real transfer's id or reserve.
+    pub fn run(mut self, spec: &ChainSpec, now: Timestamp) -> Checked<R> {
+        let Some(tip) = &self.tip else {
+            self.submissions.iter_mut().for_each(|(_, it)| it.sift(|_| Err(Code::NotReady)));
+            return Checked(self);
+        };
+        // The base is a committed state, so no fork can give a sender another key.
+        let (keys, times) = (tip.reserve.base(), BlockTimes::at(tip, now));
+        for (_, submission) in &mut self.submissions {
+            // Most senders' balances are in no cache. Asked for together, they are fetched together.
+            submission.transfers().for_each(|it| _ = black_box(keys.balance(it.transfer.from)));
+            submission.verdict.bases.push(keys.clone());
+            submission.sift(
+                |Candidate { signed: SignedTransfer { transfer, .. }, debit, .. }| {
+                    let time = times.judging_time(transfer.expires_at);
+                    *debit = tip.reserve.judge(transfer, time, Amount::ZERO)?;
+                    times.check_margin(transfer.expires_at)
+                },
+            );
+        }
+
+        let all = || self.submissions.iter().flat_map(|(_, submission)| submission.transfers());
+        let is_shared = !self.is_for_debtors && self.submissions.len() > 1;
+        if is_shared && keys.are_signed(spec, all()) == Ok(true) {
+            return Checked(self);
+        }
+        for (_, submission) in &mut self.submissions {
+            match check_each(spec, keys, submission.transfers()).map(Vec::into_iter) {
+                Ok(mut signed) => submission.sift(|_| match signed.next() {
+                    Some(true) => Ok(()),
+                    _ => Err(Code::BadSignature),
+                }),
+                Err(damage) => {
+                    submission.verdict.damage = Some(damage);
+                    submission.sift(|_| Err(Code::NotReady));
+                }
+            }
+        }
+        Checked(self)
+    }
+}
+
+/// Whether each transfer is signed. Halving a failed batch would find one forgery sooner, but many
+/// far later.
+pub fn check_each<'a>(
+    spec: &ChainSpec,
+    keys: &State,
+    transfers: impl Iterator<Item = &'a SignedTransfer> + Clone,
+) -> Result<Vec<bool>, DamagedKey> {
+    let count = transfers.clone().count();
+    if count > 1 && keys.are_signed(spec, transfers.clone())? {
+        return Ok(vec![true; count]);
+    }
+    transfers.map(|signed| keys.are_signed(spec, [signed])).collect()
+}

@@ -1,0 +1,237 @@
+//! This gateway's lane: how fast it is filled, and its batches that no block has named yet.
+//!
+//! A lane is first in, first out, and knows nothing of flows. So the lanes together hold little more
+//! than one block, and the backlog waits in the gateways' fair queues. They are filled evenly over the
+//! interval: a burst after each block would put every later arrival behind a full block.
+
+use std::{sync::Arc, time::Duration};
+
+use foldhash::HashMap;
+use tollway_ledger::Reserve;
+use tollway_protocol::{
+    AccountId, Amount, Batch, Block, Code, Hash, Height, SignedTransfer, Timestamp,
+    limits::BATCH_TRANSFERS_MAX,
+};
+
+use super::limits::{BATCHES_A_BUDGET_MIN, HEAD_START_INTERVALS, QUEUE_BLOCKS, STALE_AFTER_BLOCKS};
+use crate::{
+    Source,
+    chain::Tip,
+    lanes::{limits::POOL_AGE_BLOCKS, mostly_refused},
+};
+
+/// What the lanes hold at one moment, in transfers.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    /// What a block can take.
+    pub budget: u64,
+    /// What waits in this gateway's lane, and in all the others.
+    pub own: u64,
+    pub others: u64,
+    /// The most that this lane may hold, and how much of that is free.
+    pub window: u64,
+    pub window_free: u64,
+    /// How long a batch that is not full may wait for more transfers.
+    pub batching_delay: Duration,
+}
+
+/// Transfers on their way to the lane. Hashing them is work for another thread.
+pub struct Cut(Vec<(Vec<SignedTransfer>, Vec<Source>)>);
+
+pub struct OwnBatch {
+    pub batch: Arc<Batch>,
+    /// Who brought each transfer. By the time that a copy is found, its original is not pending.
+    sources: Vec<Source>,
+}
+
+/// A transfer that has left the queue.
+pub(super) struct Outgoing {
+    /// Only transfers of one class share a batch.
+    pub class: (u8, bool),
+    pub serial: u64,
+    pub signed: SignedTransfer,
+    pub source: Source,
+}
+
+/// A transfer that was spread, and that no block will order from this lane.
+pub(super) struct Returned {
+    pub signed: SignedTransfer,
+    pub source: Source,
+    /// Why the reserve refused it, if it did.
+    pub refusal: Option<Code>,
+}
+
+struct Sent {
+    own: OwnBatch,
+    at: Timestamp,
+    /// The last committed block when it was sent.
+    after: Height,
+}
+
+#[derive(Default)]
+pub(super) struct Lane {
+    interval: Duration,
+    validators: u64,
+    /// The last committed block, and when its interval began by this node's clock.
+    height: Height,
+    began_at: Timestamp,
+    /// Oldest first.
+    unnamed: Vec<Sent>,
+    /// When to cut a batch that is not full. `None` while there is nothing to cut.
+    cut_at: Option<Timestamp>,
+    is_cutting: bool,
+}
+
+impl Load {
+    fn batch_length_max(&self) -> usize {
+        ((self.budget / BATCHES_A_BUDGET_MIN) as usize).clamp(1, BATCH_TRANSFERS_MAX)
+    }
+}
+
+impl Cut {
+    pub fn run(self) -> Vec<OwnBatch> {
+        let hash = |(transfers, sources): (Vec<_>, _)| OwnBatch {
+            batch: Arc::new(Batch::new(&transfers)),
+            sources,
+        };
+        self.0.into_iter().map(hash).collect()
+    }
+}
+
+impl Lane {
+    pub fn new(interval: Duration, validators: usize) -> Self {
+        Self { interval, validators: validators as u64, ..Self::default() }
+    }
+
+    /// A slow clock must not hold the lane back, so an interval begins at the latest on its commit.
+    pub fn enter(&mut self, tip: &Tip, now: Timestamp) {
+        if tip.ordered.height != self.height {
+            (self.height, self.began_at) = (tip.ordered.height, tip.ordered.time.min(now));
+        }
+    }
+
+    /// How many transfers may wait for this lane.
+    pub fn queue_depth(&self, load: &Load, now: Timestamp) -> u64 {
+        QUEUE_BLOCKS * self.share(load, now).min(load.window)
+    }
+
+    /// How many of the `queued` transfers to cut now. Large batches are cheap and small ones are
+    /// quick, so a full one goes at once and a short one after the batching delay.
+    pub fn due(&mut self, queued: u64, load: &Load, now: Timestamp) -> usize {
+        if queued == 0 || self.is_cutting {
+            self.cut_at = None;
+            return 0;
+        }
+        let latest = now.plus(load.batching_delay);
+        let cut_at = self.cut_at.map_or(latest, |at| at.min(latest));
+        let count = self.room(load, now).min(queued) as usize;
+        let is_due = now >= cut_at || count >= load.batch_length_max();
+        self.cut_at = Some(if is_due { latest } else { cut_at });
+        if is_due { count } else { 0 }
+    }
+
+    /// Room grows with time, and can be enough for a full batch before a short one is due.
+    pub fn wake_at(&self, now: Timestamp) -> Option<Timestamp> {
+        Some(self.cut_at?.min(now.plus(self.interval / BATCHES_A_BUDGET_MIN as u32)))
+    }
+
+    pub fn cut(&mut self, mut outgoing: Vec<Outgoing>, load: &Load) -> Option<Cut> {
+        // A request's rows stay together, so that one proof covers them.
+        outgoing.sort_by_cached_key(|it| (it.class, it.serial));
+        let batches =
+            outgoing.chunk_by(|left, right| left.class == right.class).flat_map(|class| {
+                class.chunks(class.len().div_ceil(class.len().div_ceil(load.batch_length_max())))
+            });
+        let split = |batch: &[Outgoing]| batch.iter().map(|it| (it.signed, it.source)).unzip();
+        let cut = (!outgoing.is_empty()).then(|| Cut(batches.map(split).collect()))?;
+        self.is_cutting = true;
+        Some(cut)
+    }
+
+    pub fn sent(&mut self, batches: Vec<OwnBatch>, now: Timestamp) {
+        assert!(std::mem::take(&mut self.is_cutting), "only what was cut is sent");
+        let after = self.height;
+        self.unnamed.extend(batches.into_iter().map(|own| Sent { own, at: now, after }));
+    }
+
+    pub fn holds(&self, digest: Hash) -> bool {
+        self.unnamed.iter().any(|sent| sent.own.batch.name() == digest)
+    }
+
+    /// Forgets the batches that the block names, and returns what it left out of them. A leader may
+    /// leave out what it likes, so each is judged by the block's own `reserve`, if that is known.
+    pub fn take_named(&mut self, block: &Block, reserve: Option<&Reserve>) -> Vec<Returned> {
+        let mut omitted = Vec::new();
+        for (entry, batch) in block.parts() {
+            for sent in self.unnamed.extract_if(.., |sent| sent.own.batch.name() == entry.batch) {
+                let indexes = entry.omitted.iter().map(|&index| usize::from(index));
+                omitted.extend(indexes.map(|at| (batch.transfers()[at], sent.own.sources[at])));
+            }
+        }
+        let spent = spent_in(block, omitted.iter().map(|(signed, _)| signed.transfer.from));
+        let judge = |(signed, source): (SignedTransfer, _)| {
+            let (time, spent) = (block.header().time, spent[&signed.transfer.from]);
+            let refusal = reserve.and_then(|it| it.judge(&signed.transfer, time, spent).err());
+            Returned { signed, source, refusal }
+        };
+        omitted.into_iter().map(judge).collect()
+    }
+
+    /// Gives up the batches that no block will name: those that are mostly refused, and those that
+    /// are old enough for every node to have dropped them.
+    pub fn take_hopeless(&mut self, tip: &Tip) -> Vec<Returned> {
+        let (mut returned, time) = (Vec::new(), tip.ordered.time.plus(self.interval));
+        self.unnamed.retain(|Sent { own: OwnBatch { batch, sources }, at, after }| {
+            let is_passed_over = *at < tip.ordered.time;
+            let is_dropped = tip.ordered.height.above(*after) > POOL_AGE_BLOCKS + 1;
+            let refused = is_passed_over.then(|| mostly_refused(&tip.reserve, time, batch));
+            let Some(refused) = refused.flatten().or(is_dropped.then(Vec::new)) else {
+                return true;
+            };
+            let mut refused = refused.into_iter().peekable();
+            for (index, (&signed, &source)) in batch.transfers().iter().zip(sources).enumerate() {
+                let refusal = refused.next_if(|&(at, _)| at == index).map(|(_, code)| code);
+                returned.push(Returned { signed, source, refusal });
+            }
+            false
+        });
+        returned
+    }
+
+    /// How many transfers may be sent now.
+    fn room(&self, load: &Load, now: Timestamp) -> u64 {
+        let allowed = self.share(load, now) as f64 * (HEAD_START_INTERVALS + self.elapsed(now));
+        let fresh =
+            self.unnamed.iter().filter(|it| self.height.above(it.after) < STALE_AFTER_BLOCKS);
+        let held: usize = fresh.map(|sent| sent.own.sources.len()).sum();
+        (allowed.ceil() as u64).saturating_sub(held as u64).min(load.window_free)
+    }
+
+    /// This lane's part of a block: what the others leave at their present rate, or an equal part if
+    /// that is more. So a lying gateway that fills its lane throttles nobody below that.
+    ///
+    /// The others' rate is overstated by their head start. Otherwise their batches in transit would
+    /// look like free room, and every gateway would take it at once.
+    fn share(&self, load: &Load, now: Timestamp) -> u64 {
+        let others = load.others as f64 / self.elapsed(now).max(HEAD_START_INTERVALS);
+        load.budget.saturating_sub(others as u64).max(load.budget.div_ceil(self.validators))
+    }
+
+    /// Intervals since the last committed block. A late block makes room for no more than a queue.
+    fn elapsed(&self, now: Timestamp) -> f64 {
+        now.since(self.began_at).div_duration_f64(self.interval).min(QUEUE_BLOCKS as f64)
+    }
+}
+
+/// The worst-case debits in `block` of each of `senders`.
+fn spent_in(block: &Block, senders: impl Iterator<Item = AccountId>) -> HashMap<AccountId, Amount> {
+    let mut spent: HashMap<_, _> = senders.map(|sender| (sender, Amount::ZERO)).collect();
+    if !spent.is_empty() {
+        for SignedTransfer { transfer, .. } in block.transfers() {
+            if let Some(total) = spent.get_mut(&transfer.from) {
+                *total = total.saturating_add(transfer.amount).saturating_add(transfer.fee_limit);
+            }
+        }
+    }
+    spent
+}

@@ -1,0 +1,50 @@
+//! Bounds on what a gateway holds for its clients.
+
+/// The depth of the queue, in blocks' worth of this gateway's lane. Clients refill it about once a
+/// block, so with less the lane would run dry.
+pub const QUEUE_BLOCKS: u64 = 2;
+
+/// The transfers in one queue, however many flows there are.
+pub const QUEUED_TRANSFERS_MAX: u64 = 1 << 19;
+
+/// The transfers that a flow is served in one turn.
+pub const QUANTUM_TRANSFERS: i64 = 16;
+
+/// Expiries are compared to this precision, which bounds the cost of counting the earlier ones.
+pub const EXPIRY_STEP_MS: u64 = 128;
+
+/// A sender is hot, and has a flow of its own, once it has lately offered this many transfers.
+pub const HOT_TRANSFERS_MIN: u32 = 8;
+
+/// The depth of the queue for signature checks.
+pub const UNVERIFIED_TRANSFERS_MAX: u64 = 1 << 15;
+
+/// Signatures in one batch. A larger one would be little cheaper, and keep its first request waiting.
+pub const SIGNATURE_BATCH_MAX: usize = 512;
+
+/// Fewer signatures than this wait for the batch being checked, rather than take another core.
+pub const SIGNATURE_BATCH_WORTH_A_CORE: u64 = 128;
+
+/// A lane is filled this part of an interval ahead of time, to cover the batches in transit and an
+/// error in the budget. Under overload, every transfer waits that much longer in the lane.
+pub const HEAD_START_INTERVALS: f64 = 0.25;
+
+/// A batch that this many blocks have passed over may never be named. It no longer holds back others.
+pub const STALE_AFTER_BLOCKS: u64 = 3;
+
+/// A block takes batches whole, so they must be small beside its budget if it is to be filled.
+pub const BATCHES_A_BUDGET_MIN: u64 = 16;
+
+/// Transfers that wait for their sender to be paid. Each is judged again after every block.
+pub const PARKED_TRANSFERS_MAX: usize = 1 << 14;
+
+/// Addresses whose debts are remembered.
+pub const DEBTORS_MAX: usize = 1 << 16;
+
+/// The longest pause for a sender that keeps overspending, and how long after it the throttle lasts.
+pub const THROTTLE_PAUSE_BLOCKS_MAX: u64 = 16;
+pub const THROTTLE_BLOCKS: u64 = 64;
+
+/// The margin that a transfer's expiry must leave is at most the longest lifetime over this. Clients
+/// sign for half of the longest, and would otherwise all be refused where that is only a few blocks.
+pub const EXPIRY_MARGIN_DIVISOR_MIN: u32 = 4;

@@ -1,0 +1,131 @@
+//! The transfers that this gateway has accepted, and what they add up to for each sender.
+
+use std::collections::hash_map;
+
+use foldhash::HashMap;
+use tollway_protocol::{AccountId, Amount, SignedTransfer, Timestamp, TransferId, stream::Row};
+
+use crate::Caller;
+
+pub type Key = (AccountId, TransferId);
+
+pub fn key_of(signed: &SignedTransfer) -> Key {
+    (signed.transfer.from, signed.transfer.id)
+}
+
+pub struct Entry<R> {
+    pub signed: SignedTransfer,
+    pub debit: Amount,
+    pub caller: Caller,
+    pub submitter: R,
+    pub row: Row,
+    /// Ascends in the order of acceptance.
+    pub serial: u64,
+    /// How many batches it has been in.
+    pub attempts: u8,
+    pub stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    Queued,
+    InLane,
+    /// It waits to be judged again, and meanwhile does not count against its sender.
+    Parked,
+}
+
+/// One sender's transfers that are queued or in the lane.
+#[derive(Clone, Copy, Default)]
+pub struct UnderWay {
+    pub transfers: u64,
+    pub debits: Amount,
+}
+
+pub struct Pending<R> {
+    entries: HashMap<Key, Entry<R>>,
+    senders: Senders,
+}
+
+#[derive(Default)]
+struct Senders(HashMap<AccountId, UnderWay>);
+
+impl<R> Pending<R> {
+    pub fn new() -> Self {
+        Self { entries: HashMap::default(), senders: Senders::default() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn get(&self, key: Key) -> Option<&Entry<R>> {
+        self.entries.get(&key)
+    }
+
+    /// Whether these very bytes are pending.
+    pub fn holds(&self, signed: &SignedTransfer) -> bool {
+        self.get(key_of(signed)).is_some_and(|entry| entry.signed == *signed)
+    }
+
+    pub fn under_way(&self, sender: AccountId) -> UnderWay {
+        self.senders.0.get(&sender).copied().unwrap_or_default()
+    }
+
+    pub fn insert(&mut self, entry: Entry<R>) {
+        self.senders.add(&entry);
+        let replaced = self.entries.insert(key_of(&entry.signed), entry);
+        assert!(replaced.is_none(), "an id is pending at most once");
+    }
+
+    /// Removes the entry for these very bytes. Other terms under the same id stay.
+    pub fn remove(&mut self, signed: &SignedTransfer) -> Option<Entry<R>> {
+        self.holds(signed).then_some(())?;
+        self.entries.remove(&key_of(signed)).inspect(|entry| self.senders.subtract(entry))
+    }
+
+    /// Removes what expired before `time`, in the order of acceptance.
+    pub fn expire(&mut self, time: Timestamp) -> Vec<Entry<R>> {
+        let expired = self.entries.extract_if(|_, entry| entry.signed.transfer.expires_at < time);
+        let mut expired: Vec<_> = expired.map(|(_, entry)| entry).collect();
+        expired.iter().for_each(|entry| self.senders.subtract(entry));
+        expired.sort_by_cached_key(|entry| entry.serial);
+        expired
+    }
+
+    /// Moves an entry on, if it is at stage `from`. Queues keep the keys of transfers that were
+    /// ordered through other lanes, and learn of that here.
+    pub fn advance(&mut self, key: Key, from: Stage, to: Stage) -> Option<&mut Entry<R>> {
+        let entry = self.entries.get_mut(&key).filter(|entry| entry.stage == from)?;
+        if to == Stage::Parked {
+            self.senders.subtract(entry);
+        }
+        entry.stage = to;
+        if from == Stage::Parked {
+            self.senders.add(entry);
+        }
+        Some(entry)
+    }
+}
+
+impl Senders {
+    /// The debit was judged to fit beside the sender's others, so their sum fits a balance.
+    fn add<R>(&mut self, entry: &Entry<R>) {
+        let sender = self.0.entry(entry.signed.transfer.from).or_default();
+        sender.transfers += 1;
+        sender.debits.0 += entry.debit.0;
+    }
+
+    fn subtract<R>(&mut self, entry: &Entry<R>) {
+        if entry.stage == Stage::Parked {
+            return;
+        }
+        let hash_map::Entry::Occupied(mut sender) = self.0.entry(entry.signed.transfer.from) else {
+            panic!("a transfer under way was added to its sender");
+        };
+        sender.get_mut().transfers -= 1;
+        sender.get_mut().debits.0 -= entry.debit.0;
+        if sender.get().transfers == 0 {
+            assert_eq!(sender.remove().debits, Amount::ZERO, "each debit is subtracted once");
+        }
+    }
+}

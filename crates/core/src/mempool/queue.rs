@@ -1,0 +1,147 @@
+//! A bounded deficit round robin over a tree of flows.
+//!
+//! Addresses take turns. Within an address its connections do. Within a connection the riders
+//! alternate with the hot senders, who take turns in their half. Within a flow the earliest expiry
+//! goes first. Room in the queue is divided in the same way, and nothing in it is ever evicted.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use foldhash::HashMap;
+use tollway_protocol::{AccountId, Timestamp};
+
+use super::limits::{EXPIRY_STEP_MS, QUANTUM_TRANSFERS, QUEUED_TRANSFERS_MAX};
+use crate::{Caller, Source};
+
+/// The path from the root of the tree to one flow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Flow([u64; 4]);
+
+impl Flow {
+    /// Riders send too little to have a flow each, so those on one connection share one.
+    pub fn new(Caller { source, port }: Caller, hot_sender: Option<AccountId>) -> Self {
+        let sender = hot_sender.map_or(0, |sender| sender.0.into());
+        Self([source.0, port.into(), hot_sender.is_some().into(), sender])
+    }
+}
+
+pub struct FairQueue<T>(Node<T>);
+
+struct Node<T> {
+    /// The transfers queued at or below this node.
+    size: u64,
+    /// What is left of its turn, in transfers. A large item overdraws it.
+    deficit: i64,
+    /// None is empty. `turns` has their keys, starting with the one being served.
+    children: HashMap<u64, Node<T>>,
+    turns: VecDeque<u64>,
+    /// In a flow, by step of expiry: the size of the step's items, and each item with its own.
+    steps: BTreeMap<u64, (u64, VecDeque<(u64, T)>)>,
+}
+
+impl<T> FairQueue<T> {
+    pub fn new() -> Self {
+        Self(Node::new())
+    }
+
+    /// In transfers.
+    pub fn size(&self) -> u64 {
+        self.0.size
+    }
+
+    /// Whether a queue of this `depth` admits a transfer, after `extra` more of its flow.
+    ///
+    /// At each level a flow's share is an equal part, or what the others leave if that is more.
+    /// Transfers that expire later than this one count for a quarter, since it is served before them.
+    /// So a full flow still admits older transfers, and a backlog drains oldest first.
+    pub fn has_room(&self, flow: Flow, expires_at: Timestamp, extra: u64, depth: u64) -> bool {
+        let root = &self.0;
+        if root.size + extra < depth.min(QUEUED_TRANSFERS_MAX / 2) {
+            return true;
+        }
+        // Every new flow gets a share, so shares alone bound nothing.
+        let address_size = root.children.get(&flow.0[0]).map_or(0, |address| address.size);
+        if address_size >= QUEUED_TRANSFERS_MAX.saturating_sub(root.size) {
+            return false;
+        }
+        let (mut node, mut share) = (root, depth);
+        for key in flow.0 {
+            let child = node.children.get(&key);
+            let others = node.size - child.map_or(0, |child| child.size);
+            let parts = node.children.len() as u64 + u64::from(child.is_none());
+            share = share.div_ceil(parts).max(share.saturating_sub(others));
+            let Some(child) = child else { return extra < share };
+            node = child;
+        }
+        let later = node.steps.range(expires_at.0 / EXPIRY_STEP_MS + 1..);
+        let later: u64 = later.map(|(_, (size, _))| size).sum();
+        extra + (node.size - later) + later / 4 < share
+    }
+
+    /// Adds an item that stands for `size` transfers, whether or not there is room.
+    pub fn push(&mut self, flow: Flow, expires_at: Timestamp, size: u64, item: T) {
+        assert!(size > 0, "a node with an item would look empty");
+        let mut node = &mut self.0;
+        for key in flow.0 {
+            node.size += size;
+            node = node.children.entry(key).or_insert_with(|| {
+                node.turns.push_back(key);
+                Node::new()
+            });
+        }
+        node.size += size;
+        let (step_size, items) = node.steps.entry(expires_at.0 / EXPIRY_STEP_MS).or_default();
+        *step_size += size;
+        items.push_back((size, item));
+    }
+
+    /// The next item. `quantum` gives the length of each address's turn: with 0 it is passed over.
+    pub fn pop(&mut self, quantum: impl Fn(Source) -> i64) -> Option<T> {
+        self.0.pop(&|address| quantum(Source(address))).map(|(_, item)| item)
+    }
+}
+
+impl<T> Node<T> {
+    fn new() -> Self {
+        let (children, turns, steps) = Default::default();
+        Self { size: 0, deficit: 0, children, turns, steps }
+    }
+
+    fn pop(&mut self, quantum: &dyn Fn(u64) -> i64) -> Option<(u64, T)> {
+        let (size, item) = match self.steps.first_entry() {
+            None => self.pop_child(quantum)?,
+            Some(mut step) => {
+                let (step_size, items) = step.get_mut();
+                let (size, item) = items.pop_front().expect("no step is empty");
+                *step_size -= size;
+                if *step_size == 0 {
+                    step.remove();
+                }
+                (size, item)
+            }
+        };
+        self.size -= size;
+        Some((size, item))
+    }
+
+    fn pop_child(&mut self, quantum: &dyn Fn(u64) -> i64) -> Option<(u64, T)> {
+        let mut passed_over = 0;
+        while passed_over < self.turns.len() {
+            let key = self.turns[0];
+            let child = self.children.get_mut(&key).expect("every turn is a child's");
+            let quantum = quantum(key);
+            if quantum > 0 && child.deficit > 0 {
+                let (size, item) = child.pop(&|_| QUANTUM_TRANSFERS).expect("no child is empty");
+                child.deficit -= size as i64;
+                if child.size == 0 {
+                    self.children.remove(&key);
+                    self.turns.pop_front();
+                }
+                return Some((size, item));
+            }
+            child.deficit += quantum;
+            passed_over = if quantum == 0 { passed_over + 1 } else { 0 };
+            self.turns.rotate_left(1);
+        }
+        None
+    }
+}

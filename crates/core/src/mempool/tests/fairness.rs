@@ -1,0 +1,152 @@
+//! Who gets the queue and the lane when there is not enough for all.
+
+use std::collections::BTreeMap;
+
+use super::{network::STEPS_A_BLOCK, *};
+
+const DEPTH: u64 = 1000;
+
+/// An address, a port, and a hot sender unless it is 0.
+type Path = (u64, u16, u32);
+
+fn flow((source, port, sender): Path) -> Flow {
+    Flow::new(Caller { source: Source(source), port }, (sender > 0).then_some(AccountId(sender)))
+}
+
+/// Adds transfers for as long as there is room, and counts them.
+fn fill(queue: &mut FairQueue<Path>, path: Path, expiry: u64) -> usize {
+    let (flow, at) = (flow(path), Timestamp(expiry));
+    std::iter::from_fn(|| queue.has_room(flow, at, 0, DEPTH).then(|| queue.push(flow, at, 1, path)))
+        .count()
+}
+
+#[test]
+fn a_flow_that_fills_the_queue_leaves_every_other_its_share_of_room_and_of_turns() {
+    // Each in turn takes all that it can, and then gets so many of the next 256 turns.
+    let cases: [&[(Path, usize, usize)]; 4] = [
+        &[((1, 1, 7), 1000, 64), ((1, 1, 0), 500, 128), ((1, 1, 8), 250, 64)],
+        &[((1, 1, 0), 1000, 128), ((1, 1, 7), 500, 128)],
+        &[((1, 1, 0), 1000, 64), ((2, 1, 0), 500, 128), ((1, 2, 0), 250, 64)],
+        &[((1, 1, 0), 1000, 32), ((1, 2, 0), 500, 64), ((1, 1, 7), 250, 32), ((2, 1, 7), 500, 128)],
+    ];
+    for case in cases {
+        let mut queue = FairQueue::new();
+        let room: Vec<_> = case.iter().map(|it| fill(&mut queue, it.0, 0)).collect();
+        let served: Vec<_> =
+            (0..256).flat_map(|_| queue.pop(|_| limits::QUANTUM_TRANSFERS)).collect();
+        let turns = |path| served.iter().filter(|&&it| it == path).count();
+        let got: Vec<_> =
+            case.iter().zip(room).map(|(it, room)| (it.0, room, turns(it.0))).collect();
+        assert_eq!(got, case);
+    }
+}
+
+#[test]
+fn an_address_gains_no_turns_by_connecting_again_and_takes_no_room_from_another() {
+    let mut queue = FairQueue::new();
+    assert_eq!(fill(&mut queue, (2, 0, 0), 0), 1000);
+    (0..u16::MAX)
+        .for_each(|port| (0..9).for_each(|sender| _ = fill(&mut queue, (1, port, sender), 0)));
+    assert!(queue.size() <= QUEUED_TRANSFERS_MAX / 2 + DEPTH);
+    assert_eq!(fill(&mut queue, (3, 0, 0), 0), 334);
+    let served = (0..960).flat_map(|_| queue.pop(|_| limits::QUANTUM_TRANSFERS));
+    assert_eq!(served.filter(|it| it.0 == 1).count(), 320);
+}
+
+#[test]
+fn a_full_flow_admits_older_transfers_within_a_bound_and_no_newer_one() {
+    let mut queue = FairQueue::new();
+    let room = [50_000, 60_000, 40_000, 45_000].map(|at| fill(&mut queue, (1, 1, 0), at));
+    assert_eq!(room, [1000, 0, 750, 0]);
+    (0..40).rev().for_each(|second| _ = fill(&mut queue, (1, 1, 0), 1000 * second));
+    assert!(queue.size() <= 4 * DEPTH);
+}
+
+#[test]
+fn a_burst_at_one_gateway_of_a_calm_network_makes_the_next_block() {
+    for step in [0, STEPS_A_BLOCK - 2] {
+        let mut network = Network::new(16);
+        network.budget = 1600;
+        (0..step).for_each(|_| network.step());
+        let burst: Vec<_> = (10..1610).map(|rider| network.payment(rider, 0, 2)).collect();
+        assert_eq!(network.offer(0, TILL, &burst), []);
+        (step..STEPS_A_BLOCK).for_each(|_| network.step());
+        assert_eq!(network.lead().header().transfers, 1600);
+    }
+}
+
+#[test]
+fn a_lying_lane_that_holds_many_blocks_leaves_a_gateway_its_equal_part() {
+    let mut network = Network::new(4);
+    network.budget = 400;
+    network.pool.extend(vec![(1, Arc::new(Batch::new(&[network.payment(BANK, 0, 2); 1000]))); 50]);
+    let fares: Vec<_> = (10..1010).map(|rider| network.payment(rider, 0, 2)).collect();
+    assert_eq!(network.offer(0, TILL, &fares).len(), 800);
+    network.wait_for_block();
+    assert_eq!(network.spread, 125);
+}
+
+#[test]
+fn a_client_that_sends_only_copies_leaves_others_half_of_the_window_and_is_not_shut_out() {
+    let mut network = Network::new(1);
+    network.window = 200;
+    let (mut riders, mut copied) = (10.., 0);
+    for round in 0..3 * POOL_AGE_BLOCKS {
+        let copies: Vec<_> =
+            riders.by_ref().take(400).map(|it| network.payment(it, 0, 2)).collect();
+        network.offer(0, TILL, &copies);
+        network.run_elsewhere(&copies[..].iter().rev().copied().collect::<Vec<_>>());
+        assert!(network.load(0).window_free >= 100, "after {round} blocks");
+        copied += std::mem::take(&mut network.spread);
+    }
+    assert!((401..=600).contains(&copied), "{copied} copies were spread");
+}
+
+/// A bulk client offers 1.6 times what blocks take, and resends the oldest that were refused. A till
+/// pays once in every step.
+#[test]
+fn a_backlog_drains_in_order_from_full_blocks_while_a_till_waits_under_two_intervals() {
+    const BUDGET: u64 = 400;
+    const OFFERED_A_STEP: u64 = 64;
+    const FLOOD_STEPS: u64 = 24 * STEPS_A_BLOCK;
+    let bulk = Caller { port: 2, ..TILL };
+    let mut network = Network::new(4);
+    network.budget = BUDGET;
+    let (mut riders, mut refused, mut unordered) = (10.., BTreeMap::new(), 0);
+    let (mut worst_ms, mut till_worst_ms, mut sizes) = (0, 0, Vec::new());
+    for step in 0.. {
+        let gateway = step as usize % 4;
+        let oldest = std::iter::from_fn(|| refused.pop_first()).map(|(_, signed)| signed);
+        let old: Vec<_> = oldest.take(2 * (BUDGET / STEPS_A_BLOCK) as usize).collect();
+        let new =
+            riders.by_ref().take(if step < FLOOD_STEPS { OFFERED_A_STEP as usize } else { 0 });
+        let new: Vec<_> = new.map(|rider| network.payment(rider, 0, 2)).collect();
+        unordered += new.len();
+        for rows in [new, old] {
+            let again =
+                network.offer(gateway, bulk, &rows).into_iter().map(|it| rows[it.0 as usize]);
+            refused.extend(again.map(|signed| (signed.transfer.from, signed)));
+        }
+        assert_eq!(network.offer(gateway, TILL, &[network.payment(BANK, step as u32, 2)]), []);
+        network.step();
+        if (step + 1) % STEPS_A_BLOCK > 0 {
+            continue;
+        }
+        let block = network.lead();
+        for SignedTransfer { transfer, .. } in block.transfers() {
+            let is_bulk = transfer.from.0 != BANK;
+            let worst = if is_bulk { &mut worst_ms } else { &mut till_worst_ms };
+            *worst = (network.now.0 + 100 * BLOCK_MS - transfer.expires_at.0).max(*worst);
+            unordered -= usize::from(is_bulk);
+        }
+        if unordered == 0 {
+            break;
+        }
+        sizes.push(u64::from(block.header().transfers));
+    }
+    let in_order_ms = network.now.0 - FLOOD_STEPS * BLOCK_MS / STEPS_A_BLOCK;
+    println!("waits of {worst_ms} and {till_worst_ms} ms, in order {in_order_ms}, from {sizes:?}");
+    assert!(sizes.iter().all(|&size| 10 * size >= 9 * BUDGET));
+    assert!(10 * worst_ms <= 11 * in_order_ms);
+    assert!(till_worst_ms < 2 * BLOCK_MS);
+}

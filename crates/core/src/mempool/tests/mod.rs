@@ -1,0 +1,287 @@
+//! A transfer's life, from acceptance to its end.
+
+mod fairness;
+mod network;
+
+use tollway_protocol::{Batch, Signature};
+
+use self::network::{BANK, BLOCK_MS, Network, PAYER};
+use super::*;
+use crate::{Source, lanes::limits::POOL_AGE_BLOCKS};
+
+const TILL: Caller = Caller { source: Source(1), port: 1 };
+
+impl Network {
+    /// One gateway, which has accepted a payment.
+    fn with_payment(debit: u64, life_blocks: u64) -> (Self, SignedTransfer) {
+        let mut network = Self::new(1);
+        let expires_at = Timestamp(life_blocks * BLOCK_MS);
+        let signed =
+            network.sign(Transfer { expires_at, ..network.payment(PAYER, 1, debit).transfer });
+        assert_eq!(network.offer(0, TILL, &[signed]), []);
+        (network, signed)
+    }
+
+    fn pay(&mut self, id: u32, debit: u64) -> Option<Code> {
+        self.offer(0, TILL, &[self.payment(PAYER, id, debit)]).pop().map(|(_, code)| code)
+    }
+
+    /// Whether the till's address is in debt, and whether any sender is throttled.
+    fn blame(&self) -> (bool, bool) {
+        let waste = &self.gateways[0].waste;
+        (waste.is_in_debt(TILL.source), waste.throttled_senders() > 0)
+    }
+
+    /// An interval, and then a block of `first` and of all that waits.
+    fn name_all(&mut self, first: &[SignedTransfer], censored: &[usize]) {
+        self.wait_for_block();
+        let first = first.chunks(1024).map(|transfers| Arc::new(Batch::new(transfers)));
+        self.commit(first.chain(self.pool.iter().map(|it| it.1.clone())).collect(), censored);
+    }
+
+    /// How many empty blocks are committed before anything is queued again.
+    fn blocks_until_resubmission(&mut self) -> Option<u64> {
+        (1..50).find(|_| {
+            self.run_elsewhere(&[]);
+            self.gateways[0].counts().queued > 0
+        })
+    }
+}
+
+#[test]
+fn a_debit_counts_against_its_sender_exactly_once_wherever_it_is() {
+    let (mut network, _) = Network::with_payment(60, 100);
+    assert_eq!(network.pay(2, 41), Some(Code::InsufficientReserve));
+    network.run();
+    assert_eq!(network.ordered, [0]);
+    let debits = |height| network.gateways[0].debits(AccountId(PAYER), Height(height));
+    assert_eq!([debits(0), debits(1)], [None, Some(Amount::ZERO)]);
+    assert_eq!([network.pay(2, 41), network.pay(3, 40)], [Some(Code::InsufficientReserve), None]);
+}
+
+#[test]
+fn a_block_that_commits_during_the_signature_check_is_taken_into_account() {
+    let mut network = Network::new(1);
+    let (rows, load) = ([network.payment(PAYER, 1, 60)], network.load(0));
+    network.gateways[0].submit(Submission::new(TILL, (), 0, &rows), &load, network.now);
+    let checked = network.gateways[0].next_check().unwrap().run(&network.spec, network.now);
+    network.run_elsewhere(&[network.payment(PAYER, 2, 60)]);
+    let decided = network.gateways[0].accept(checked, &load, network.now);
+    assert_eq!(decided[0].verdict.refused, [(0, Code::InsufficientReserve)]);
+}
+
+#[test]
+fn a_forgery_takes_no_id_or_reserve_and_its_address_is_then_checked_apart_on_half_the_cores() {
+    let mut network = Network::new(1);
+    let real = network.payment(PAYER, 1, 100);
+    let forged = SignedTransfer { signature: Signature([0; 64]), ..real };
+    assert_eq!(network.offer(0, TILL, &[forged, real]), [(0, Code::BadSignature)]);
+    assert_eq!(network.blame(), (true, false));
+
+    let (load, mempool) = (network.load(0), &mut network.gateways[0]);
+    let mut submit = |caller, rows: &[_]| {
+        mempool.submit(Submission::new(caller, (), 0, rows), &load, network.now);
+        mempool.next_check()
+    };
+    assert!(submit(TILL, &[forged; 500]).is_some() && submit(TILL, &[forged; 500]).is_none());
+    let checked = submit(Caller::default(), &[forged]).unwrap().run(&network.spec, network.now);
+    assert_eq!(mempool.accept(checked, &load, network.now).len(), 1);
+}
+
+#[test]
+fn other_terms_under_the_same_id_are_never_taken_for_the_transfer() {
+    let (mut network, _) = Network::with_payment(10, 100);
+    assert_eq!(network.pay(1, 20), Some(Code::IdPending));
+    network.name_all(&[network.payment(PAYER, 1, 20)], &[]);
+    assert_eq!((network.ordered, network.released), (vec![], vec![0]));
+}
+
+#[test]
+fn a_transfer_omitted_in_one_place_and_ordered_in_another_is_simply_ordered() {
+    let (mut network, signed) = Network::with_payment(10, 100);
+    network.name_all(&[signed, network.payment(BANK, 1, 2)], &[2]);
+    assert_eq!((&network.ordered, network.gateways[0].counts().pending), (&vec![0], 0));
+    assert!(!network.blame().1);
+}
+
+#[test]
+fn a_copy_that_is_still_queued_when_its_original_is_ordered_is_never_spread() {
+    let (mut network, signed) = Network::with_payment(10, 100);
+    network.commit(vec![Batch::new(&[signed]).into()], &[]);
+    network.run();
+    assert_eq!((&network.ordered, network.spread, network.blame()), (&vec![0], 0, (false, false)));
+}
+
+#[test]
+fn a_censored_transfer_goes_again_at_once_and_nobody_is_blamed() {
+    let (mut network, _) = Network::with_payment(10, 100);
+    for round in 1..10 {
+        network.name_all(&[], &[0]);
+        assert_eq!((network.spread, network.blame()), (round, (false, false)));
+    }
+}
+
+#[test]
+fn an_omitted_transfer_holds_up_no_other_and_is_not_spread_again_until_it_can_be_paid() {
+    let (mut network, _) = Network::with_payment(80, 100);
+    network.name_all(&[network.payment(PAYER, 2, 80)], &[]);
+    assert_eq!(network.pay(3, 20), None);
+    (0..5).for_each(|_| _ = network.run());
+    assert_eq!((network.spread, network.ordered.len()), (2, 1));
+    network.run_elsewhere(&[network.payment(BANK, 1, 81)]);
+    assert_eq!(network.blocks_until_resubmission(), Some(network.spec.rules().k - 1));
+    network.run();
+    assert_eq!(network.ordered.len(), 2);
+}
+
+#[test]
+fn a_transfer_refused_in_a_mostly_refused_batch_is_parked_and_held_against_its_sender() {
+    let (mut network, _) = Network::with_payment(80, 100);
+    network.run_elsewhere(&[network.payment(PAYER, 2, 80)]);
+    assert_eq!(network.gateways[0].debits(AccountId(PAYER), Height(1)), Some(Amount::ZERO));
+    assert_eq!((network.gateways[0].counts().pending, network.blame()), (1, (true, true)));
+    assert_eq!([network.pay(3, 2), network.pay(4, 2)], [None, Some(Code::SenderThrottled)]);
+    (0..limits::THROTTLE_BLOCKS).for_each(|_| _ = network.run());
+    assert_eq!(network.blame(), (false, false));
+}
+
+#[test]
+fn a_copy_puts_its_address_in_debt_however_long_ago_the_original_was_ordered() {
+    let (mut network, signed) = Network::with_payment(10, 100);
+    // The batch is too new for the first blocks to count as having passed it over.
+    network.now.0 += 3 * BLOCK_MS;
+    network.step();
+    network.commit(vec![Batch::new(&[signed, network.payment(BANK, 1, 2)]).into()], &[]);
+    for _ in 0..3 {
+        assert_eq!(network.blame(), (false, false));
+        network.commit(Vec::new(), &[]);
+    }
+    assert_eq!((network.blame(), network.pay(2, 2)), ((true, false), None));
+}
+
+#[test]
+fn what_can_be_paid_of_a_mostly_refused_batch_goes_again_with_nothing_added() {
+    let (mut network, fare) = Network::with_payment(10, 100);
+    let copies: Vec<_> = (0..4).map(|id| network.payment(BANK, id, 2)).collect();
+    network.offer(0, TILL, &copies[..2]);
+    network.run_elsewhere(&copies[..2]);
+    network.offer(0, TILL, &copies[2..]);
+    network.step();
+    assert!(network.pool.iter().map(|it| it.1.transfers()).eq([&copies[2..], &[fare]]));
+}
+
+#[test]
+fn transfers_whose_money_was_moved_away_cannot_fill_the_gateway() {
+    let mut network = Network::new(1);
+    let unpayable = (0..PARKED_TRANSFERS_MAX as u32 + 100).map(|id| network.payment(BANK, id, 2));
+    assert_eq!(network.offer(0, TILL, &unpayable.collect::<Vec<_>>()), []);
+    network.run_elsewhere(&[network.payment(BANK, u32::MAX, 1_000_000)]);
+    let Counts { pending, queued, .. } = network.gateways[0].counts();
+    assert_eq!((pending, queued, network.released.len()), (PARKED_TRANSFERS_MAX as u64, 0, 100));
+}
+
+#[test]
+fn a_batch_that_no_block_names_goes_again_only_once_it_is_dropped_even_by_a_fast_clock() {
+    let (mut network, _) = Network::with_payment(10, POOL_AGE_BLOCKS + 4);
+    network.now.0 += 8 * BLOCK_MS;
+    assert_eq!(network.blocks_until_resubmission(), Some(POOL_AGE_BLOCKS + 2));
+    network.pool.clear();
+    network.run();
+    assert_eq!((&network.ordered, network.blame()), (&vec![0], (false, false)));
+}
+
+#[test]
+fn a_transfer_ordered_in_a_block_that_the_gateway_skipped_is_released() {
+    let (mut network, signed) = Network::with_payment(10, 100);
+    network.wait_for_block();
+    network.commit_unseen(vec![Batch::new(&[signed]).into()], &[]);
+    assert_eq!(network.blocks_until_resubmission(), None);
+    assert_eq!((&network.released, network.gateways[0].counts().pending), (&vec![0], 0));
+}
+
+#[test]
+fn a_transfer_that_expires_in_the_lane_is_released_only_then_and_counts_as_waste() {
+    for life in 3..2 * POOL_AGE_BLOCKS {
+        let (mut network, _) = Network::with_payment(10, life);
+        (0..life).for_each(|_| network.run_elsewhere(&[]));
+        assert!(network.released.is_empty());
+        network.run_elsewhere(&[]);
+        assert_eq!((&network.released, network.gateways[0].counts().pending), (&vec![0], 0));
+        // One that was taken back too late to go again is in no lane when it expires.
+        let was_taken_back = life == POOL_AGE_BLOCKS + 3;
+        assert_eq!(network.blame(), (!was_taken_back, !was_taken_back), "after {life} blocks");
+    }
+}
+
+#[test]
+fn a_transfer_that_grew_too_old_in_the_queue_is_not_spread() {
+    let (mut network, _) = Network::with_payment(10, 3);
+    (0..2).for_each(|_| _ = network.commit(Vec::new(), &[]));
+    (0..2).for_each(|_| _ = network.run());
+    assert_eq!((&network.released, network.spread, network.blame()), (&vec![0], 0, (false, false)));
+}
+
+#[test]
+fn a_sender_whose_backlog_expired_over_many_blocks_soon_has_its_whole_rate_again() {
+    const RATE: u32 = 16;
+    let mut network = Network::new(1);
+    for id in 0..6 * RATE {
+        let expires_at = Timestamp(BLOCK_MS * u64::from(3 + id / RATE));
+        let signed = network.sign(Transfer { expires_at, ..network.payment(BANK, id, 2).transfer });
+        assert_eq!(network.offer(0, TILL, &[signed]), []);
+    }
+    while network.gateways[0].counts().pending > 0 {
+        network.run_elsewhere(&[]);
+    }
+    let ordered = [1, 2, 3, 4, 5].map(|round| {
+        let fresh: Vec<_> =
+            (0..RATE).map(|id| network.payment(BANK, 1000 * round + id, 2)).collect();
+        network.offer(0, TILL, &fresh);
+        network.run().header().transfers
+    });
+    assert!(
+        ordered.iter().zip([0, 0, 0, RATE / 2, RATE]).all(|(got, least)| *got >= least),
+        "{ordered:?}"
+    );
+}
+
+#[test]
+fn a_sender_that_races_twenty_gateways_soon_wastes_little_and_still_spends_all_its_income() {
+    const INCOME: u64 = 100;
+    const SETTLING_BLOCKS: u32 = 30;
+    let (mut network, mut ids) = (Network::new(20), 1..);
+    let (mut carried, mut ordered) = (Vec::new(), Vec::new());
+    for round in 0..SETTLING_BLOCKS + 30 {
+        for gateway in 0..20 {
+            let caller = Caller { source: Source(round.into()), port: 0 };
+            while network
+                .offer(gateway, caller, &[network.payment(PAYER, ids.next().unwrap(), 4)])
+                .is_empty()
+            {}
+        }
+        network.wait_for_block();
+        network.pool.sort_by_key(|&(lane, _)| (lane + round as usize) % 20);
+        let income = Arc::new(Batch::new(&[network.payment(BANK, round, INCOME + 1)]));
+        let batches = network.pool.iter().map(|it| it.1.clone()).chain([income]).collect();
+        ordered.push(u64::from(network.commit(batches, &[]).header().transfers) - 1);
+        carried.push(std::mem::take(&mut network.spread) as u64);
+    }
+    let late = |counts: &[u64]| counts[SETTLING_BLOCKS as usize..].iter().sum::<u64>();
+    println!("carried {} and ordered {}", late(&carried), late(&ordered));
+    assert_eq!(carried[0], 20 * ordered[0]);
+    assert!(late(&carried) <= 3 * late(&ordered));
+    assert!(late(&ordered) * 4 >= 29 * INCOME);
+}
+
+#[test]
+fn a_throttled_senders_pauses_grow_to_a_bound() {
+    let (mut waste, payer) = (Waste::default(), AccountId(PAYER));
+    let pauses = [(); 8].map(|()| {
+        waste.charge(TILL.source, Some(payer));
+        (0..).find(|_| {
+            waste.settle(waste.settled.next());
+            waste.allows(payer, 0)
+        })
+    });
+    assert_eq!(pauses, [0, 1, 2, 4, 8, 16, 16, 16].map(Some));
+}

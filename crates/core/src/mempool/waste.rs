@@ -1,0 +1,109 @@
+//! Who pays for work that earns no fee: forgeries, and transfers that are spread and not ordered.
+//!
+//! The address that brought them goes into debt, which its ordered transfers and time pay off. A
+//! liar can put an address in debt by copying its transfers, so a debtor is slowed and never refused:
+//! its turns are half as long, its transfers are checked and batched apart from others', and all
+//! debtors together get half of the cores and half of the lane's window.
+//!
+//! A sender can also overspend through many gateways at once, from any number of addresses. Nobody
+//! else can make it do so. So a sender that wastes more than it gets ordered is throttled.
+
+use foldhash::HashMap;
+use tollway_protocol::{AccountId, Height};
+
+use super::limits::{DEBTORS_MAX, QUANTUM_TRANSFERS, THROTTLE_BLOCKS, THROTTLE_PAUSE_BLOCKS_MAX};
+use crate::{Source, lanes::limits::POOL_AGE_BLOCKS};
+
+/// No result depends on the order in which these maps are visited.
+#[derive(Default)]
+pub struct Waste {
+    debts: HashMap<Source, u64>,
+    throttles: HashMap<AccountId, Throttle>,
+    /// The last block that was settled, and what has happened since.
+    pub settled: Height,
+    ordered: Vec<(Source, AccountId)>,
+    wasted: HashMap<AccountId, u64>,
+}
+
+#[derive(Default)]
+struct Throttle {
+    /// The most transfers that the sender may have under way. It is never 0, so no sender starves.
+    window: u64,
+    paused_until: Height,
+    /// Doubles with each block that wastes all of the sender's transfers.
+    next_pause_blocks: u64,
+}
+
+impl Waste {
+    pub fn is_in_debt(&self, source: Source) -> bool {
+        self.debts.contains_key(&source)
+    }
+
+    /// The length of the address's turn in a queue.
+    pub fn quantum(&self, source: Source) -> i64 {
+        QUANTUM_TRANSFERS >> u32::from(self.is_in_debt(source))
+    }
+
+    /// Whether a sender with so many transfers under way may add one.
+    pub fn allows(&self, sender: AccountId, under_way: u64) -> bool {
+        let allows = |it: &Throttle| self.settled >= it.paused_until && under_way < it.window;
+        self.throttles.get(&sender).is_none_or(allows)
+    }
+
+    pub fn throttled_senders(&self) -> usize {
+        self.throttles.len()
+    }
+
+    /// Notes one wasted transfer, and its sender if that is to blame. It can hold its place in the
+    /// lane for as long as this many ordered transfers would, one after another.
+    pub fn charge(&mut self, source: Source, sender: Option<AccountId>) {
+        if self.debts.len() < DEBTORS_MAX || self.is_in_debt(source) {
+            *self.debts.entry(source).or_default() += POOL_AGE_BLOCKS;
+        }
+        sender.inspect(|&sender| *self.wasted.entry(sender).or_default() += 1);
+    }
+
+    /// Notes one ordered transfer.
+    pub fn credit(&mut self, source: Source, sender: AccountId) {
+        self.ordered.push((source, sender));
+    }
+
+    /// Weighs the waste that block `height` showed against what it ordered.
+    pub fn settle(&mut self, height: Height) {
+        self.settled = height;
+        let mut tallies: HashMap<_, _> = self.wasted.drain().map(|(it, n)| (it, (0, n))).collect();
+        for (source, sender) in self.ordered.drain(..) {
+            self.debts.entry(source).and_modify(|debt| *debt = debt.saturating_sub(1));
+            if tallies.contains_key(&sender) || self.throttles.contains_key(&sender) {
+                tallies.entry(sender).or_default().0 += 1;
+            }
+        }
+        self.debts.retain(|_, debt| {
+            *debt -= debt.div_ceil(POOL_AGE_BLOCKS);
+            *debt > 0
+        });
+        for (sender, (ordered, wasted)) in tallies {
+            if wasted > ordered {
+                self.throttles.entry(sender).or_default().tighten(height, ordered, wasted);
+            } else if let Some(throttle) = self.throttles.get_mut(&sender) {
+                throttle.window += ordered - wasted;
+                throttle.next_pause_blocks = 0;
+            }
+        }
+        self.throttles.retain(|_, it| height.above(it.paused_until) < THROTTLE_BLOCKS);
+    }
+}
+
+impl Throttle {
+    fn tighten(&mut self, height: Height, ordered: u64, wasted: u64) {
+        self.window = (ordered + wasted).div_ceil(2);
+        // What is wasted during a pause was sent before it. Otherwise one backlog, expiring over
+        // several blocks, would earn an honest sender the longest pause.
+        if height >= self.paused_until {
+            let doubled = (2 * self.next_pause_blocks).clamp(1, THROTTLE_PAUSE_BLOCKS_MAX);
+            let (pause, next) =
+                if ordered == 0 { (self.next_pause_blocks, doubled) } else { (0, 0) };
+            (self.paused_until, self.next_pause_blocks) = (height.plus(pause), next);
+        }
+    }
+}
