@@ -285,6 +285,8 @@ impl Saboteur {
         if has_room {
             let loss = Loss { at: self.world.moment(), view: self.world.record.lock().view };
             self.losses.lock().insert(machine.number, loss);
+        } else if plan.liars.is_empty() && plan.twins.is_empty() && self.losses.lock().is_empty() {
+            self.world.count("loss_refused_before_a_first_vote", 1);
         }
         has_room
     }

@@ -3,16 +3,19 @@
 //! A seed draws a [`Plan`]. Its run fills a [`History`](crate::check::History), which the same
 //! checker judges as judges real processes. A seed repeats exactly, for as long as the code does.
 
+mod client;
 mod disk;
 mod faults;
 mod hot_sender;
 #[cfg(test)]
 mod lost_disks;
 mod machine;
+mod overload;
 mod payers;
 mod plan;
 mod process;
 mod readers;
+mod request;
 mod run;
 mod runtime;
 mod tally;
@@ -37,6 +40,7 @@ use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;
 
 pub use self::{
+    overload::Service,
     plan::Plan,
     run::Outcome,
     tally::{RARE_PATHS, Tally},
@@ -59,6 +63,9 @@ pub struct Simulate {
     /// if a commit gap or a funded transfer's wait passes 5 s.
     #[arg(long, conflicts_with = "plan")]
     waiting: bool,
+    /// Draw overload for every seed, and print how clients were served.
+    #[arg(long, conflicts_with_all = ["plan", "waiting"])]
+    overload: bool,
     #[command(flatten)]
     attack: Attack,
     /// Print each seed's plan, as `--plan` reads it, and run nothing.
@@ -85,6 +92,7 @@ impl Simulate {
         let plan_of = |seed| match &fixed {
             Some(plan) => Plan { seed, ..plan.clone() },
             None if self.waiting => self.attack.plan(seed),
+            None if self.overload => Plan::draw_overloaded(seed),
             None => Plan::draw(seed),
         };
         if self.print_plans {
@@ -99,7 +107,7 @@ impl Simulate {
         let should_stop = AtomicBool::new(false);
         let seeds = self.seeds.clone().take_while(|_| !should_stop.load(Relaxed));
         let tally = simulate(seeds.map(plan_of), self.jobs, |outcome| {
-            let Outcome { seed, digest, events, waits, failures, .. } = outcome;
+            let Outcome { seed, digest, events, waits, service, failures, .. } = outcome;
             progress.suspend(|| {
                 if self.log.is_some() {
                     println!("{}", plan_of(*seed).to_text());
@@ -108,6 +116,9 @@ impl Simulate {
                 if let Some(waits) = waits {
                     let lies: Vec<_> = plan_of(*seed).lies.iter().map(Lie::to_string).collect();
                     println!("seed {seed} ({}): {waits}", lies.join(","));
+                }
+                if let Some(service) = service.as_ref().filter(|_| self.overload) {
+                    println!("seed {seed} (overload): {service}");
                 }
                 failures.iter().for_each(|failure| println!("seed {seed}: {failure}"));
             });

@@ -1,17 +1,30 @@
-//! Clients that pay: riders, a hot sender at its limit, and some who try what must not work.
+//! Those who pay: riders and bulk clients through the Rust client, and, straight to single nodes, a
+//! hot sender at its limit and some who try what must not work.
 
-use std::{collections::BTreeSet, future::ready, sync::Arc, time::Duration};
-
-use futures::{StreamExt, stream::FuturesUnordered};
-use rand::RngExt;
-use tollway_node::rpc::{Caller, Gateway, Rejection, Source};
-use tollway_protocol::{
-    AccountId, Amount, Code, Payee, SecretKey, SignedTransfer, Transfer, TransferId,
-    stream::{Event, Refusal, Row},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
-use super::{machine::Machine, plan::Plan, waiting::Payment, world::World};
-use crate::check::{Heard, Moment, NodeNumber, Sent, Ticket, moment};
+use futures::future::join_all;
+use rand::RngExt;
+use tollway_client::{Answer, submitter::Kind};
+use tollway_node::rpc::{Caller, Gateway, Source};
+use tollway_protocol::{AccountId, Amount, Payee, SecretKey, SignedTransfer, Transfer, TransferId};
+
+use super::{
+    client::Client,
+    machine::Machine,
+    overload::Bulk,
+    plan::Plan,
+    request::{Request, WAIT_GRACE},
+    waiting::Payment,
+    world::World,
+};
+use crate::check::{Sent, Ticket, moment};
 
 pub const HOT_SENDER: AccountId = AccountId(1);
 
@@ -25,21 +38,34 @@ const FORTUNE: u64 = 1_000_000_000;
 const HOT_AMOUNT: u64 = 8;
 const HOT_FEE_LIMIT: u64 = 2;
 
-/// A client waits this many block intervals at one node, and this much more.
+/// Whoever asks a single node waits this many block intervals, and [`WAIT_GRACE`] more.
 const WAIT_BLOCKS: u32 = 4;
-const WAIT_GRACE: Duration = Duration::from_secs(1);
 
-/// How long a payment goes without a certificate before it is offered to the next node as well.
-const FAILOVER: Duration = Duration::from_millis(900);
+/// Bulk clients have the addresses from this one up, and all others those below it.
+const FIRST_BULK_ADDRESS: u64 = 64;
 
-#[derive(Clone, Copy)]
-enum Call {
-    Submit,
-    LookUp,
+/// How often in a block interval a bulk client hands over transfers.
+const BULK_HANDOVERS: u32 = 8;
+
+/// The clients that last the whole run, and so remember which nodes have failed them.
+pub struct Clients {
+    tills: [Client; 2],
+    bulk: Vec<Client>,
+}
+
+impl Clients {
+    pub fn start(world: &Arc<World>) -> Self {
+        let start = |address, port| Client::start(world, Caller { source: Source(address), port });
+        let bulk = (0..).zip(world.plan.bulk_clients());
+        Self {
+            tills: [0, 1].map(|address| start(address, 0)),
+            bulk: bulk.map(|(port, it)| start(FIRST_BULK_ADDRESS + it.address, port)).collect(),
+        }
+    }
 }
 
 pub fn first_balances(plan: &Plan) -> Vec<Amount> {
-    let mut balances = vec![Amount(FORTUNE); plan.workload.accounts as usize];
+    let mut balances = vec![Amount(FORTUNE); plan.accounts() as usize];
     balances[HOT_SENDER.index()] = Amount(hot_income(plan) * plan.rules.k.max(1));
     balances
 }
@@ -54,7 +80,7 @@ impl World {
     pub fn start_payments(self: &Arc<Self>) {
         let workload = self.plan.workload;
         for _ in 0..workload.rides {
-            self.start_soon(async |world| _ = world.ride(None).await);
+            self.start_soon(Self::ride);
         }
         for _ in 0..workload.stunts {
             self.start_soon(Self::stunt);
@@ -81,27 +107,42 @@ impl World {
         });
     }
 
-    /// A funded payment, tried at node after node or only at the one given. Whether it committed.
-    pub async fn ride(self: &Arc<Self>, only_at: Option<&Machine>) -> bool {
-        let (from, amount) = (self.any_rider(), self.roll(1..100));
-        let to = Payee::Account(AccountId(self.roll(0..from.0) & !HOT_SENDER.0));
-        let signed = self.sign(self.terms(from, to, amount, self.roll(1..4)));
-        match only_at {
-            Some(machine) => self.call(machine, Call::Submit, self.send(vec![signed])).await,
-            None => self.time(signed).await,
-        }
+    /// Has each bulk client offer its load, and returns when all of it has an outcome.
+    pub async fn overload(self: &Arc<Self>) {
+        let Some(overload) = &self.plan.overload else { return };
+        let pause = self.interval() / BULK_HANDOVERS;
+        let handovers =
+            (overload.during.end - overload.during.start).div_duration_f64(pause) as u32;
+        let offer = async |(number, &Bulk { senders, rate, .. }): (usize, &Bulk)| {
+            let start = overload.during.start + self.roll(Duration::ZERO..pause);
+            let due_by = |handover| rate * handover / BULK_HANDOVERS;
+            let hand_over = async |handover| {
+                self.sleep_until(start + pause * handover).await;
+                let from = |nth| AccountId(self.plan.accounts_before(number) + nth % senders);
+                let fare = |nth| self.sign(self.terms(from(nth), Payee::Account(PATRON), 1, 1));
+                let fares = (due_by(handover)..due_by(handover + 1)).map(fare).collect();
+                self.clients().bulk[number].deliver(self.note_sent(fares)).await
+            };
+            join_all((0..handovers).map(hand_over)).await.into_iter().flatten().collect()
+        };
+        let payments = join_all(overload.clients.iter().enumerate().map(offer)).await;
+        self.record.lock().timings.bulk = payments;
     }
 
-    /// Pursues a funded payment, and notes how long it waited.
-    async fn time(self: &Arc<Self>, signed: SignedTransfer) -> bool {
-        let first = self.any_machine().number;
-        let machines = self.machines.iter().cycle().skip(first);
-        let liars = machines.take_while(|machine| !self.plan.is_honest(machine.peer)).count();
-        let offered_at = self.moment() + moment(FAILOVER * liars as u32);
-        let has_committed = self.pursue_from(first, signed).await;
-        let certified_at = has_committed.then(|| self.moment());
-        self.record.lock().timings.payments.push(Payment { offered_at, certified_at });
-        has_committed
+    /// Whether this node alone has a funded payment certified.
+    pub async fn pay_at(self: &Arc<Self>, machine: &Machine) -> bool {
+        self.call(machine, Kind::Submit, self.note_sent(vec![self.fare()])).await
+    }
+
+    async fn ride(self: Arc<Self>) {
+        let payment = self.pursue(self.fare()).await;
+        self.record.lock().timings.payments.push(payment);
+    }
+
+    fn fare(&self) -> SignedTransfer {
+        let (from, amount) = (self.any_rider(), self.roll(1..100));
+        let to = Payee::Account(AccountId(self.roll(0..from.0) & !HOT_SENDER.0));
+        self.sign(self.terms(from, to, amount, self.roll(1..4)))
     }
 
     pub fn any_ticket(&self) -> Option<(Ticket, SignedTransfer)> {
@@ -123,14 +164,14 @@ impl World {
 
     async fn stunt(self: Arc<Self>) {
         let terms = self.terms(self.any_rider(), Payee::Account(PATRON), 5, 1);
-        match self.roll(0..8) {
+        match self.roll(0..10) {
             0..=3 => {
                 let repeats = (0..4).filter_map(|_| self.any_ticket());
                 let mut repeats: Vec<_> = repeats.collect();
                 repeats.sort_by_key(|&(ticket, _)| ticket);
                 repeats.dedup();
-                let call = if self.roll(0..4) == 0 { Call::LookUp } else { Call::Submit };
-                self.call(self.any_machine(), call, repeats).await;
+                let kind = if self.roll(0..4) == 0 { Kind::LookUp } else { Kind::Submit };
+                self.call(self.any_machine(), kind, repeats).await;
             }
             4 => {
                 let forgery = terms.sign(&self.network, &self.seed.account_key(PATRON));
@@ -146,22 +187,41 @@ impl World {
                 let expires_at = self.now().plus(self.roll(Duration::ZERO..self.interval() * 5));
                 self.offer_once(vec![self.sign(Transfer { expires_at, ..terms })]).await;
             }
-            _ => drop(self.open_and_spend(terms.from).await),
+            7 => drop(self.open_and_spend(terms.from).await),
+            _ => self.deliver_a_doubtful_one(terms).await,
         }
+    }
+
+    /// Gives the client a transfer whose outcome it has to find out: one that is about to expire,
+    /// and perhaps also forged, unfunded, already sent, or sharing its id with another.
+    async fn deliver_a_doubtful_one(self: &Arc<Self>, terms: Transfer) {
+        let life = (self.interval() * 10).min(self.plan.rules.lifetime_max() / 2);
+        let expires_at = self.now().plus(self.roll(Duration::ZERO..life));
+        let terms = Transfer { expires_at, ..terms };
+        let (signed, earlier) = match self.roll(0..5) {
+            0 => (terms.sign(&self.network, &self.seed.account_key(PATRON)), None),
+            1 => (self.sign(Transfer { amount: Amount(2 * FORTUNE), ..terms }), None),
+            2 => (self.sign(terms), Some(terms)),
+            3 => (self.sign(terms), Some(Transfer { amount: Amount(6), ..terms })),
+            _ => (self.sign(terms), None),
+        };
+        self.offer_once(earlier.map(|it| self.sign(it)).into_iter().collect()).await;
+        self.any_light_client().deliver(self.note_sent(vec![signed])).await;
     }
 
     async fn open_and_spend(self: &Arc<Self>, sponsor: AccountId) -> Option<()> {
         let key = SecretKey::from_seed(self.rng().random());
         let fee = self.plan.rules.opening_fee.0;
         let opening = self.sign(self.terms(sponsor, Payee::New(key.public()), 20, fee));
-        self.pursue(opening).await.then_some(())?;
+        self.pursue(opening).await.certified_at?;
         self.sleep(self.interval()).await;
         let Transfer { from, id, expires_at, .. } = opening.transfer;
         let read =
             |gateway: Gateway| async move { gateway.transfer(from, id, Some(expires_at)).await };
         let report = self.any_machine().ask(self, self.wait(), read).await?.ok()?;
         let spending = self.terms(report.receipt?.opened?, Payee::Account(PATRON), 19, 1);
-        let has_spent = self.pursue(spending.sign(&self.network, &key)).await;
+        let has_spent =
+            self.pursue(spending.sign(&self.network, &key)).await.certified_at.is_some();
         self.count("opened_account_spent", has_spent.into());
         Some(())
     }
@@ -180,153 +240,62 @@ impl World {
         terms.sign(&self.network, &self.seed.account_key(terms.from))
     }
 
-    fn send(&self, transfers: Vec<SignedTransfer>) -> Vec<(Ticket, SignedTransfer)> {
+    /// For transfers that P6 does not cover: they are offered once, or are unfit, or exceed a share.
+    fn note_sent(&self, transfers: Vec<SignedTransfer>) -> Vec<(Ticket, SignedTransfer)> {
         let sent = |signed| Sent { signed, at: self.moment(), pursued_until: None };
         self.diary(|diary| transfers.into_iter().map(|it| (diary.send(sent(it)), it)).collect())
     }
 
     async fn offer_once(self: &Arc<Self>, transfers: Vec<SignedTransfer>) {
-        self.call(self.any_machine(), Call::Submit, self.send(transfers)).await;
+        self.call(self.any_machine(), Kind::Submit, self.note_sent(transfers)).await;
     }
 
-    async fn pursue(self: &Arc<Self>, signed: SignedTransfer) -> bool {
-        self.pursue_from(self.any_machine().number, signed).await
-    }
-
-    /// Offers it to node after node until it commits or expires.
-    async fn pursue_from(self: &Arc<Self>, first: usize, signed: SignedTransfer) -> bool {
+    /// Has a light client deliver it.
+    async fn pursue(self: &Arc<Self>, signed: SignedTransfer) -> Payment {
         let (at, life) = (self.moment(), signed.transfer.expires_at.since(self.now()));
         let sent = Sent { signed, at, pursued_until: Some(at + moment(life)) };
-        let rows = vec![(self.diary(|diary| diary.send(sent)), signed)];
-        self.pursuits.update(|pursuits| *pursuits += 1);
-        let turns = 0..=life.div_duration_f64(FAILOVER) as u32;
-        let attempt = async |turn: u32| {
-            self.sleep(FAILOVER * turn).await;
-            let machine = &self.machines[(first + turn as usize) % self.machines.len()];
-            // Bytes that are already ordered are refused, and only a look-up gets their certificate.
-            self.call(machine, Call::Submit, rows.clone()).await
-                || self.call(machine, Call::LookUp, rows.clone()).await
+        let ticket = self.diary(|diary| diary.send(sent));
+        self.any_light_client().deliver(vec![(ticket, signed)]).await[0]
+    }
+
+    /// A till, or a client made for one payment. Under overload that may have a bulk client's
+    /// address, and a payment may even share a hot sender's connection.
+    fn any_light_client(self: &Arc<Self>) -> Client {
+        let (Clients { tills, bulk }, plans) = (self.clients(), self.plan.bulk_clients());
+        let address = match self.roll(0..plans.len() + 2).checked_sub(2) {
+            None if self.rng().random() => return tills[self.roll(0..tills.len())].clone(),
+            None => self.roll(0..FIRST_BULK_ADDRESS),
+            Some(number) if plans[number].senders == 1 && self.rng().random() => {
+                return bulk[number].clone();
+            }
+            Some(number) => FIRST_BULK_ADDRESS + plans[number].address,
         };
-        let attempts: FuturesUnordered<_> = turns.map(attempt).collect();
-        let has_committed = attempts.any(ready).await;
-        if !has_committed {
-            self.call(self.any_machine(), Call::LookUp, rows).await;
-        }
-        self.pursuits.update(|pursuits| *pursuits -= 1);
-        has_committed
+        Client::start(self, Caller { source: Source(address), port: self.roll(1024..=u16::MAX) })
+    }
+
+    fn clients(&self) -> &Clients {
+        self.clients.get().expect("they start with the world")
     }
 
     pub fn wait(&self) -> Duration {
         self.interval() * WAIT_BLOCKS + WAIT_GRACE
     }
 
-    /// One request, with all that it is told. Whether that included a certificate.
+    /// One request, with no retry. Whether it brought a certificate.
     async fn call(
         self: &Arc<Self>,
         machine: &Machine,
-        call: Call,
+        kind: Kind,
         rows: Vec<(Ticket, SignedTransfer)>,
     ) -> bool {
         if rows.is_empty() {
             return false;
         }
-        let (node, began) = (machine.peer.0, self.moment());
-        let request = Request { world: self.clone(), node, began, rows };
-        let run = |gateway| request.run(gateway, call);
-        machine.ask(self, self.wait() + WAIT_GRACE, run).await == Some(true)
-    }
-}
-
-struct Request {
-    world: Arc<World>,
-    node: NodeNumber,
-    began: Moment,
-    rows: Vec<(Ticket, SignedTransfer)>,
-}
-
-impl Request {
-    async fn run(self, gateway: Gateway, call: Call) -> bool {
-        let (transfers, wait) = (self.rows.iter().map(|row| row.1).collect(), self.world.wait());
-        self.hear_status(&gateway);
-        let events = match call {
-            Call::Submit => {
-                let caller = Caller { source: Source(self.began % 64), port: 0 };
-                gateway.submit(caller, transfers, wait).await
-            }
-            Call::LookUp => gateway.look_up(transfers, wait).await,
-        };
-        let mut events = match events {
-            Ok(events) => events,
-            Err(Rejection { code, retry_after_ms, .. }) => {
-                self.refused(Refusal { row: 0, code, retry_after_ms });
-                return false;
-            }
-        };
-        let mut unjudged = matches!(call, Call::Submit).then(|| 0..self.rows.len() as Row);
-        let mut is_certified = false;
-        let mut pending: BTreeSet<_> = (0..self.rows.len() as Row).collect();
-        while let Some(event) = events.next().await {
-            if let (Event::Refused(refusals), Some(rows)) = (&event, unjudged.take()) {
-                let accepted = rows.filter(|&row| refusals.iter().all(|it| it.row != row));
-                self.hear(Heard::Accepted(self.pick(&accepted.collect::<Vec<_>>()).0));
-                self.hear_status(&gateway);
-            }
-            is_certified |= matches!(event, Event::Certified { .. });
-            match &event {
-                Event::Refused(refusals) => {
-                    pending.retain(|&row| refusals.iter().all(|it| it.row != row))
-                }
-                Event::Certified { rows, .. } | Event::Expired { rows, .. } => {
-                    pending.retain(|row| !rows.contains(row));
-                }
-            }
-            self.note(event);
-        }
-        if let Call::LookUp = call {
-            self.hear(Heard::Pending(self.pick(&Vec::from_iter(pending)).0));
-        }
-        is_certified
-    }
-
-    fn note(&self, event: Event) {
-        let network = &self.world.network;
-        let heard = match event {
-            Event::Refused(refusals) => {
-                return refusals.into_iter().for_each(|it| self.refused(it));
-            }
-            Event::Certified { rows, inclusion } => {
-                let (tickets, transfers) = self.pick(&rows);
-                let positions = inclusion.verify(network, &transfers);
-                positions.map(|at| Heard::Certified(tickets.into_iter().zip(at).collect()))
-            }
-            Event::Expired { rows, absence } => {
-                let (tickets, transfers) = self.pick(&rows);
-                let signed = absence.map_or(Ok(()), |absence| absence.verify(network, &transfers));
-                signed.map(|()| Heard::Absent(tickets))
-            }
-        };
-        self.hear(heard.unwrap_or_else(|error| Heard::Nonsense(error.to_string())));
-    }
-
-    fn refused(&self, Refusal { row, code, retry_after_ms }: Refusal) {
-        let (ticket, signed) = self.rows[row as usize];
-        if (signed.transfer.from, code) == (HOT_SENDER, Code::InsufficientReserve) {
-            self.world.record.lock().hot_refusals.push(self.world.now());
-        }
-        let (is_certain, retry_after_ms) = (code.is_certain(), Some(retry_after_ms));
-        self.hear(Heard::Refused { ticket, code, is_certain, retry_after_ms });
-    }
-
-    fn pick(&self, rows: &[Row]) -> (Vec<Ticket>, Vec<SignedTransfer>) {
-        rows.iter().map(|&row| self.rows[row as usize]).unzip()
-    }
-
-    /// Those on either side of a submission show whether the node was too far behind to take it.
-    fn hear_status(&self, gateway: &Gateway) {
-        self.world.hear(self.node, self.world.moment(), (&gateway.status()).into());
-    }
-
-    fn hear(&self, heard: Heard) {
-        self.world.hear(self.node, self.began, heard);
+        let caller = Caller { source: Source(self.roll(0..FIRST_BULK_ADDRESS)), port: 0 };
+        let is_certified = Arc::new(AtomicBool::new(false));
+        let flag = is_certified.clone();
+        let listen = move |it| _ = flag.fetch_or(matches!(it, Answer::Certified { .. }), Relaxed);
+        Request { caller, kind, rows, wait: self.wait() }.send(self, machine, listen).await;
+        is_certified.load(Relaxed)
     }
 }

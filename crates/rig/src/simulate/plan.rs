@@ -17,6 +17,7 @@ use tollway_node::{
 use tollway_protocol::{Rules, limits::BATCH_TRANSFERS_MAX};
 
 use super::{
+    overload::{Bulk, Overload},
     process::{Fuse, Step},
     wires::{Group, Traffic},
 };
@@ -44,6 +45,8 @@ pub struct Plan {
     #[serde(with = "humantime_serde")]
     pub latency: Duration,
     pub workload: Workload,
+    #[serde(default)]
+    pub overload: Option<Overload>,
     /// How long faults go on for, if the last does not outlast it.
     #[serde(with = "humantime_serde")]
     pub storm: Duration,
@@ -78,7 +81,7 @@ pub struct Episode {
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Range<Duration>")]
-struct Span {
+pub struct Span {
     #[serde(with = "humantime_serde")]
     start: Duration,
     #[serde(with = "humantime_serde")]
@@ -167,8 +170,38 @@ struct Draw {
 
 impl Plan {
     pub fn draw(seed: u64) -> Self {
-        let rng = ChaCha8Rng::seed_from_u64(seed);
-        let mut draw = Draw { rng, machines: 0, interval: Duration::ZERO };
+        Self::draw_at(seed, None)
+    }
+
+    /// Half of these have faults, which the backlog often outlasts.
+    pub fn draw_overloaded(seed: u64) -> Self {
+        // Not the stream that draws the rest of the plan, or the two would be correlated.
+        let mut draw = Draw::new(!seed);
+        let mut plan = Self::draw_at(seed, Some(draw.one_of([500, 500, 1000])));
+        let interval = plan.rules.block_interval();
+        plan.rules.block_transfers_max = BATCH_TRANSFERS_MAX as u32;
+        // Longer than the largest backlog takes to drain.
+        plan.rules.lifetime_max_ms = 120 * plan.rules.block_interval_ms;
+        plan.workload.rides = 6;
+        let mut start = draw.up_to(plan.storm);
+        if draw.rng.random() {
+            (plan.twins, plan.liars, plan.lies, plan.episodes) = Default::default();
+            (plan.storm, start) = (WARM_UP, WARM_UP + interval * 2 + draw.up_to(interval));
+        }
+        // No client is owed more than half of a block.
+        let addresses = draw.one_of([&[0, 1][..], &[0, 1, 2], &[0, 0, 1], &[0, 0, 1, 2]]);
+        let client = |address| Bulk {
+            address,
+            senders: draw.one_of([1, 40, 2000]),
+            rate: plan.rules.block_transfers_max * draw.one_of([3, 4, 6]) / 4,
+        };
+        let clients = addresses.iter().copied().map(client).collect();
+        plan.overload = Some(Overload { during: start..start + interval * 10, clients });
+        plan
+    }
+
+    fn draw_at(seed: u64, block_interval_ms: Option<u64>) -> Self {
+        let mut draw = Draw::new(seed);
         // A vote's signature is most of a run's cost, so most networks are small.
         let validators = match draw.rng.random_range(0..20) {
             0 => draw.one_of([8, 9, 10, 10]),
@@ -179,7 +212,8 @@ impl Plan {
         let twins = (0..validators).sample(&mut draw.rng, twins).into_iter().collect();
         let rules = Rules {
             k: draw.one_of([0, 1, 1, 2, 2, 3, 3, 3, 4, 5, 6, 7, 8]),
-            block_interval_ms: draw.one_of([50, 200, 500, 500, 1000, 1000, 2000]),
+            block_interval_ms: block_interval_ms
+                .unwrap_or_else(|| draw.one_of([50, 200, 500, 500, 1000, 1000, 2000])),
             lifetime_max_ms: draw.one_of([4000, 4000, 8000, 15_000, 60_000]),
             ..Rules::default()
         };
@@ -202,6 +236,7 @@ impl Plan {
                 reads: draw.one_of([1, 3]),
                 stunts: draw.one_of([0, 1, 2]),
             },
+            overload: None,
             storm: rules.block_interval() * draw.rng.random_range(20..=50) + WARM_UP,
             episodes: Vec::new(),
             wait_max: None,
@@ -234,6 +269,20 @@ impl Plan {
     pub fn identities(&self) -> Vec<PeerId> {
         let first = 0..self.validators + usize::from(self.has_follower);
         first.chain(self.twins.iter().copied()).map(|number| PeerId(number as u16)).collect()
+    }
+
+    pub fn bulk_clients(&self) -> &[Bulk] {
+        self.overload.as_ref().map_or(&[], |overload| &overload.clients)
+    }
+
+    /// The workload's accounts come first in genesis, and then each bulk client's.
+    pub fn accounts_before(&self, bulk_client: usize) -> u32 {
+        let senders = self.bulk_clients().iter().take(bulk_client).map(|client| client.senders);
+        self.workload.accounts + senders.sum::<u32>()
+    }
+
+    pub fn accounts(&self) -> u32 {
+        self.accounts_before(self.bulk_clients().len())
     }
 
     pub fn is_honest(&self, peer: PeerId) -> bool {
@@ -284,6 +333,10 @@ impl Plan {
 const WARM_UP: Duration = Duration::from_secs(2);
 
 impl Draw {
+    fn new(seed: u64) -> Self {
+        Self { rng: ChaCha8Rng::seed_from_u64(seed), machines: 0, interval: Duration::ZERO }
+    }
+
     fn episode(&mut self, storm: Duration) -> Episode {
         Episode { during: self.span(storm), fault: self.fault() }
     }

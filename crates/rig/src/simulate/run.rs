@@ -9,12 +9,12 @@ use std::{
 
 use commonware_macros::select;
 use commonware_runtime::{Runner, deterministic};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tollway_protocol::{Hash, Header, Height, encode};
 
 use super::{
-    disk::Image, faults::Saboteur, hot_sender, machine::Machine, plan::Plan, readers, start_time,
-    waiting::Waits, world::World,
+    disk::Image, faults::Saboteur, hot_sender, machine::Machine, overload::Service, plan::Plan,
+    readers, start_time, waiting::Waits, world::World,
 };
 use crate::check::{Act, Heard, check, moment};
 
@@ -39,6 +39,8 @@ pub struct Outcome {
     pub headers: Vec<Header>,
     /// If the plan bounds them.
     pub waits: Option<Waits>,
+    /// If the plan has overload.
+    pub service: Option<Service>,
     /// Empty if every promise was kept.
     pub failures: Vec<String>,
 }
@@ -49,8 +51,8 @@ pub fn run(plan: Plan) -> Outcome {
         let text = panic.downcast_ref::<&str>().copied();
         let text = text.or(panic.downcast_ref::<String>().map(String::as_str));
         let failures = vec![format!("panic: {}", text.unwrap_or("no message"))];
-        let (events, headers, waits) = Default::default();
-        Outcome { seed, digest: Hash::ZERO, events, headers, waits, failures }
+        let (events, headers, waits, service) = Default::default();
+        Outcome { seed, digest: Hash::ZERO, events, headers, waits, service, failures }
     })
 }
 
@@ -74,11 +76,19 @@ fn run_and_check(plan: Plan) -> Outcome {
     if record.events.get("divergence") > record.events.get("damage_reported") {
         failures.push("a node diverged that no fault had damaged".into());
     }
+    let calm = &record.history.diaries[0].calm;
+    let is_in_the_calm = |(_, at): &&(_, _)| calm.iter().any(|calm| calm.contains(at));
+    if let Some(&(ticket, _)) = record.given_up.iter().find(is_in_the_calm) {
+        let sent = record.history.diaries[0].sent[ticket as usize];
+        failures.push(format!("a transfer that expires in the calm gets an outcome: {sent:?}"));
+    }
     let waits = plan.wait_max.and_then(|_| record.timings.waits(end));
     if let Some(bound) = plan.wait_max.filter(|&it| !waits.is_some_and(|w| w.are_within(it))) {
         let found = waits.map_or("some node committed nothing".into(), |waits| waits.to_string());
         failures.insert(0, format!("no commit gap or wait passes {bound:?}: {found}"));
     }
+    let service = plan.overload.as_ref().map(|overload| overload.service(&plan, &record));
+    failures.extend(service.iter().flat_map(Service::failures));
     let mut events = record.events.clone();
     let acts = record.history.vote_logs.iter().flat_map(|log| log.acts.array_windows());
     let withdrawals =
@@ -91,10 +101,11 @@ fn run_and_check(plan: Plan) -> Outcome {
         ("transfer_left_out_for_its_reserve", omissions.unwrap_or_default()),
         ("leader_changed_with_hot_sender_at_limit", hot_sender::leader_changes(&record)),
     ];
-    events.extend(counts.into_iter().filter(|count| count.1 > 0).map(|(a, b)| (a.into(), b)));
+    let counts = counts.into_iter().chain(service.iter().flat_map(Service::events));
+    events.extend(counts.filter(|count| count.1 > 0).map(|(a, b)| (a.into(), b)));
     let digest = Hash::of(&[&encode(&record.history), schedule.as_bytes()]);
     let headers = record.history.ledger.iter().map(|block| block.header.clone()).collect();
-    Outcome { seed, digest, events, headers, waits, failures }
+    Outcome { seed, digest, events, headers, waits, service, failures }
 }
 
 impl World {
@@ -104,12 +115,12 @@ impl World {
         self.spawn(self.clone().observe());
         self.machines.iter().for_each(|machine| machine.start(self, Image::default()));
         let failures = select! {
-            failures = self.storm_and_calm() => failures,
+            (failures, ()) = join(self.storm_and_calm(), self.overload()) => failures,
             never = self.keep_busy() => never,
         };
         // Those that were sent in the last moments have yet to start.
         self.sleep(self.interval()).await;
-        self.pursuits.until(|&pursuits| pursuits == 0).await;
+        self.undecided.until(|&undecided| undecided == 0).await;
         self.diary(|diary| diary.calm.iter_mut().for_each(|calm| calm.end = self.moment()));
 
         let heard = self.diary(|diary| diary.exchanges.len());
@@ -151,7 +162,7 @@ impl World {
                 || self.record.lock().history.vote_logs[machine.number].acts.iter().any(is_new)
         };
         self.insist("vouch for a new block", has_vouched).await?;
-        self.insist("have a payment ordered", || self.ride(Some(machine))).await?;
+        self.insist("have a payment ordered", || self.pay_at(machine)).await?;
         let now = self.moment();
         let healed_at = self.diary(|diary| diary.healed_at).unwrap_or_default();
         let is_slow = now - healed_at > moment(RECOVERY_SLOW + self.interval() * 4);

@@ -29,6 +29,7 @@ fn calm_network(seed: u64, rules: Rules) -> Plan {
         retention: None,
         latency: Duration::from_millis(5),
         workload: Workload { accounts: 16, rides: 6, hot_debits: 4, reads: 1, stunts: 0 },
+        overload: None,
         storm: Duration::from_secs(6),
         episodes: Vec::new(),
         wait_max: None,

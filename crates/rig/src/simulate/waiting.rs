@@ -99,6 +99,7 @@ impl Attack {
             retention: None,
             latency: LATENCY,
             workload: Workload { accounts: 300, rides: 10, hot_debits: 4, reads: 1, stunts: 1 },
+            overload: None,
             // Every validator leads once in this time, even if each liar uses all of its turn.
             storm: Duration::from_secs(validators as u64),
             episodes: Vec::new(),
@@ -149,12 +150,14 @@ pub struct Timings {
     /// For each honest node, the moments at which its committed chain grew.
     pub commits: BTreeMap<usize, Vec<Moment>>,
     pub payments: Vec<Payment>,
+    /// Those of each bulk client.
+    pub bulk: Vec<Vec<Payment>>,
 }
 
 #[derive(Clone, Copy)]
 pub struct Payment {
     /// When it was first offered to an honest node. A lying one may drop it, for as long as its
-    /// client takes to try another.
+    /// client takes to try another. If the client takes too long, the excess is counted as waiting.
     pub offered_at: Moment,
     pub certified_at: Option<Moment>,
 }
@@ -222,6 +225,7 @@ mod tests {
         let timings = Timings {
             commits: commits.iter().map(moments).enumerate().collect(),
             payments: payments.iter().map(payment).collect(),
+            bulk: Vec::new(),
         };
         timings.waits(end * SECOND).is_some_and(|waits| waits.are_within(WAIT_MAX))
     }

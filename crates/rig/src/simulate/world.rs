@@ -1,6 +1,10 @@
 //! The machines of one run, and the record of what was heard from them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use commonware_runtime::{Clock, Spawner, Supervisor, deterministic};
@@ -17,8 +21,15 @@ use tollway_protocol::{
     limits::PROTOCOL_VERSION, test_seed::TestSeed,
 };
 
-use super::{machine::Machine, payers, plan::Plan, start_time, waiting::Timings, wires::Wires};
-use crate::check::{Diary, Exchange, Heard, History, Moment, NodeNumber, VoteLog, moment};
+use super::{
+    machine::Machine,
+    payers::{self, Clients},
+    plan::Plan,
+    start_time,
+    waiting::Timings,
+    wires::Wires,
+};
+use crate::check::{Diary, Exchange, Heard, History, Moment, NodeNumber, Ticket, VoteLog, moment};
 
 pub struct World {
     pub plan: Plan,
@@ -31,8 +42,9 @@ pub struct World {
     pub wires: Arc<Wires>,
     pub machines: Vec<Machine>,
     pub record: Arc<Mutex<Record>>,
-    /// Payments that their clients are still trying to have ordered.
-    pub pursuits: Watch<usize>,
+    pub clients: OnceLock<Clients>,
+    /// Transfers that a client holds, and has no outcome for yet.
+    pub undecided: Watch<usize>,
     rng: Mutex<ChaCha8Rng>,
 }
 
@@ -47,6 +59,8 @@ pub struct Record {
     pub view: u64,
     /// When a gateway told the hot sender that it could not spend so much.
     pub hot_refusals: Vec<Timestamp>,
+    /// The transfers whose clients found no outcome, each with the moment of its expiry.
+    pub given_up: Vec<(Ticket, Moment)>,
     pub timings: Timings,
 }
 
@@ -73,7 +87,7 @@ fn test_seed(plan: &Plan) -> TestSeed {
 
 fn genesis_keys(plan: &Plan) -> Bytes {
     let seed = test_seed(plan);
-    let keys = (0..plan.workload.accounts).map(|number| seed.account_key(AccountId(number)));
+    let keys = (0..plan.accounts()).map(|number| seed.account_key(AccountId(number)));
     keys.flat_map(|key| key.public().0).collect()
 }
 
@@ -93,14 +107,15 @@ impl World {
             history.vote_logs.push(VoteLog { validator: peer.0, acts: Vec::new() });
             history.liars.extend((!plan.is_honest(peer)).then_some(peer.0));
         }
-        let (blocks, events, view, hot_refusals, timings) = Default::default();
-        let record = Record { history, blocks, events, view, hot_refusals, timings };
-        Arc::new(Self {
+        let (blocks, events, view, hot_refusals, given_up, timings) = Default::default();
+        let record = Record { history, blocks, events, view, hot_refusals, given_up, timings };
+        let world = Arc::new(Self {
             directory: Directory::new(&network, follower.as_slice()).expect("the keys are sound"),
             machines: (0..).zip(&identities).map(|(n, &peer)| Machine::new(n, peer)).collect(),
             wires: Wires::new(context.child("wires"), identities, plan.latency),
             record: Arc::new(Mutex::new(record)),
-            pursuits: Watch::default(),
+            clients: OnceLock::new(),
+            undecided: Watch::default(),
             rng: Mutex::new(ChaCha8Rng::from_rng(&mut context)),
             plan,
             context,
@@ -108,7 +123,9 @@ impl World {
             seed,
             genesis_keys,
             genesis_balances,
-        })
+        });
+        world.clients.get_or_init(|| Clients::start(&world));
+        world
     }
 
     pub fn now(&self) -> Timestamp {

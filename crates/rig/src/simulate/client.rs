@@ -1,0 +1,220 @@
+//! The Rust client's retry machine, driven by simulated time in place of HTTP.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use commonware_macros::select;
+use foldhash::HashMap;
+use futures::{
+    FutureExt, StreamExt,
+    channel::{mpsc, oneshot},
+    future::{AbortHandle, Abortable},
+};
+use rand::RngExt;
+use tollway_client::{
+    Answer, Outcome, Policy,
+    submitter::{self, Action, End, Kind, Now, Order, RequestId, Submitter},
+};
+use tollway_node::rpc::Caller;
+use tollway_protocol::SignedTransfer;
+
+use super::{request::Request, waiting::Payment, world::World};
+use crate::check::{Exchange, Heard, Moment, Ticket, moment};
+
+/// How long after a transfer expires its client goes on asking what became of it.
+const OUTCOME_WAIT: Duration = Duration::from_secs(10);
+
+/// How many block intervals a lying node may cost a payment before the client must try another.
+const FAILOVER_BLOCKS: u32 = 4;
+
+/// It runs until every clone is dropped and every transfer has an outcome.
+#[derive(Clone)]
+pub struct Client(mpsc::UnboundedSender<Vec<Waiter>>);
+
+struct Waiter {
+    ticket: Ticket,
+    signed: SignedTransfer,
+    payment: oneshot::Sender<Payment>,
+}
+
+/// How a transfer has been offered so far.
+struct Offers {
+    ticket: Ticket,
+    /// When its wait began to count: see [`Payment::offered_at`].
+    since: Moment,
+    has_reached_honest_node: bool,
+}
+
+impl submitter::Ticket for Waiter {}
+
+struct Driver {
+    world: Arc<World>,
+    caller: Caller,
+    submitter: Submitter<Waiter>,
+    /// The machine that each node's address leads to. Of twins, a client knows one.
+    machines: Vec<usize>,
+    offers: HashMap<SignedTransfer, Offers>,
+    requests: BTreeMap<RequestId, AbortHandle>,
+    responses: mpsc::UnboundedSender<(RequestId, Result<Answer, End>)>,
+}
+
+impl Client {
+    pub fn start(world: &Arc<World>, caller: Caller) -> Self {
+        let mut machines = BTreeMap::new();
+        for machine in &world.machines {
+            let known = machines.entry(machine.peer).or_insert(machine.number);
+            *known = [*known, machine.number][world.roll(0..2)];
+        }
+        let seed = world.rng().random();
+        let ((orders, inbox), (responses, answers)) = (mpsc::unbounded(), mpsc::unbounded());
+        let driver = Driver {
+            submitter: Submitter::new(
+                world.network.clone(),
+                machines.len(),
+                &Policy::default(),
+                seed,
+            ),
+            machines: machines.into_values().collect(),
+            world: world.clone(),
+            caller,
+            offers: HashMap::default(),
+            requests: BTreeMap::new(),
+            responses,
+        };
+        world.spawn(driver.run(inbox, answers));
+        Self(orders)
+    }
+
+    /// Hands over transfers that expire together, and returns when each has an outcome.
+    pub async fn deliver(&self, rows: Vec<(Ticket, SignedTransfer)>) -> Vec<Payment> {
+        let wait_for = |(ticket, signed)| {
+            let (payment, outcome) = oneshot::channel();
+            (Waiter { ticket, signed, payment }, outcome)
+        };
+        let (waiters, outcomes): (Vec<_>, Vec<_>) = rows.into_iter().map(wait_for).unzip();
+        self.0.unbounded_send(waiters).expect("the driver outlives its handles");
+        let mut payments = Vec::new();
+        for outcome in outcomes {
+            payments.push(outcome.await.expect("every transfer gets an outcome"));
+        }
+        payments
+    }
+}
+
+impl Driver {
+    async fn run(
+        mut self,
+        mut inbox: mpsc::UnboundedReceiver<Vec<Waiter>>,
+        mut answers: mpsc::UnboundedReceiver<(RequestId, Result<Answer, End>)>,
+    ) {
+        let (world, mut is_open) = (self.world.clone(), true);
+        while is_open || !self.submitter.is_idle() {
+            let wake_at = self.submitter.wake_at();
+            select! {
+                order = or_never(is_open.then(|| inbox.next())) => match order {
+                    Some(order) => self.submit(order),
+                    None => is_open = false,
+                },
+                (id, response) = answers.select_next_some() => match response {
+                    Ok(answer) => self.submitter.on_answer(self.now(), id, answer),
+                    Err(end) => {
+                        self.requests.remove(&id);
+                        self.submitter.on_end(self.now(), id, end);
+                    }
+                },
+                _ = or_never(wake_at.map(|at| world.sleep_until(at))) => {},
+            }
+            self.submitter.poll(self.now());
+            Vec::from_iter(self.submitter.actions()).into_iter().for_each(|it| self.act(it));
+        }
+        self.requests.values().for_each(AbortHandle::abort);
+    }
+
+    fn now(&self) -> Now {
+        Now { elapsed: self.world.elapsed(), clock: self.world.now() }
+    }
+
+    fn submit(&mut self, waiters: Vec<Waiter>) {
+        let (Now { elapsed, clock }, since) = (self.now(), self.world.moment());
+        for &Waiter { ticket, signed, .. } in &waiters {
+            self.offers.insert(signed, Offers { ticket, since, has_reached_honest_node: false });
+        }
+        self.world.undecided.update(|undecided| *undecided += waiters.len());
+        let life = waiters.iter().map(|it| it.signed.transfer.expires_at.since(clock)).max();
+        let deadline = elapsed + life.unwrap_or_default() + OUTCOME_WAIT;
+        let transfers = waiters.into_iter().map(|waiter| (waiter.signed, waiter));
+        let order = Order { kind: Kind::Submit, deadline, avoided: None };
+        self.submitter.submit(order, transfers.map(|(signed, waiter)| (waiter, signed)));
+    }
+
+    fn act(&mut self, action: Action<Waiter>) {
+        match action {
+            Action::Send { id, node, kind, transfers, wait } => {
+                let machine = self.machines[node];
+                let rows = transfers.into_iter().map(|it| (self.offer(&it, machine), it)).collect();
+                self.send(id, machine, Request { caller: self.caller, kind, rows, wait });
+            }
+            Action::Cancel(id) => self.requests.remove(&id).iter().for_each(AbortHandle::abort),
+            Action::Done { ticket: Waiter { ticket, signed, payment }, outcome, .. } => {
+                let certified_at = outcome.position().map(|_| self.world.moment());
+                _ = payment.send(Payment { offered_at: self.offers[&signed].since, certified_at });
+                self.note(ticket, outcome);
+                self.world.undecided.update(|undecided| *undecided -= 1);
+            }
+        }
+    }
+
+    fn offer(&mut self, signed: &SignedTransfer, machine: usize) -> Ticket {
+        let (world, offers) = (&self.world, self.offers.get_mut(signed).expect("it was submitted"));
+        if !offers.has_reached_honest_node {
+            offers.since = offers.since.min(world.moment());
+            offers.has_reached_honest_node = world.plan.is_honest(world.machines[machine].peer);
+            if !offers.has_reached_honest_node {
+                offers.since += moment(world.interval() * FAILOVER_BLOCKS);
+            }
+        }
+        offers.ticket
+    }
+
+    fn send(&mut self, id: RequestId, machine: usize, request: Request) {
+        let (world, responses) = (self.world.clone(), self.responses.clone());
+        let (handle, registration) = AbortHandle::new_pair();
+        self.requests.insert(id, handle);
+        let exchange = async move {
+            let answers = responses.clone();
+            let listen = move |answer| _ = answers.unbounded_send((id, Ok(answer)));
+            let end = request.send(&world, &world.machines[machine], listen).await;
+            _ = responses.unbounded_send((id, Err(end)));
+        };
+        self.world.spawn(Abortable::new(exchange, registration).map(drop));
+    }
+
+    /// What the client concluded must be true, whichever nodes lie.
+    fn note(&self, ticket: Ticket, outcome: Outcome) {
+        let (world, now) = (&self.world, self.world.moment());
+        let (event, heard) = match outcome {
+            Outcome::Certified { position, .. } => {
+                ("client_got_certificate", Heard::Certified(vec![(ticket, position)]))
+            }
+            Outcome::Refused(code) => {
+                let heard = Heard::Refused { ticket, code, is_certain: true, retry_after_ms: None };
+                ("client_got_refusal", heard)
+            }
+            Outcome::Expired { .. } => ("client_got_expiry", Heard::Absent(vec![ticket])),
+            Outcome::Unknown { .. } => {
+                world.count("client_gave_up", 1);
+                let expired_at = now.saturating_sub(moment(OUTCOME_WAIT));
+                return world.record.lock().given_up.push((ticket, expired_at));
+            }
+        };
+        world.count(event, 1);
+        let exchange = Exchange { node: None, began: now, ended: now, heard };
+        world.diary(|diary| diary.exchanges.push(exchange));
+    }
+}
+
+async fn or_never<T>(work: Option<impl Future<Output = T>>) -> T {
+    match work {
+        Some(work) => work.await,
+        None => std::future::pending().await,
+    }
+}

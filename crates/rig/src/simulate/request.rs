@@ -1,0 +1,142 @@
+//! One submission or look-up at one node. All that it is told goes into the history.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use commonware_macros::select;
+use futures::channel::oneshot;
+use tollway_client::{
+    Answer, AnswerChecker,
+    submitter::{End, Kind},
+};
+use tollway_node::rpc::{Caller, Gateway, Rejection};
+use tollway_protocol::{
+    Code, SignedTransfer,
+    stream::{Refusal, Row},
+};
+
+use super::{machine::Machine, payers::HOT_SENDER, world::World};
+use crate::check::{Heard, Moment, NodeNumber, Ticket};
+
+/// How much longer than it was asked to wait a node may take.
+pub const WAIT_GRACE: Duration = Duration::from_secs(1);
+
+pub struct Request {
+    pub caller: Caller,
+    pub kind: Kind,
+    pub rows: Vec<(Ticket, SignedTransfer)>,
+    pub wait: Duration,
+}
+
+/// A request that has reached its node.
+struct Call {
+    request: Request,
+    world: Arc<World>,
+    node: NodeNumber,
+    began: Moment,
+}
+
+impl Request {
+    /// `listen` gets each answer once it is verified. Dropping the future hangs up.
+    pub async fn send(
+        self,
+        world: &Arc<World>,
+        machine: &Machine,
+        listen: impl FnMut(Answer) + Send + 'static,
+    ) -> End {
+        if machine.gateway().is_none() {
+            return End::Unreachable;
+        }
+        let (timeout, (_connection, closed)) = (self.wait + WAIT_GRACE, oneshot::channel::<()>());
+        let (node, began) = (machine.peer.0, world.moment());
+        let call = Call { request: self, world: world.clone(), node, began };
+        let run = async |gateway| {
+            select! {
+                end = call.run(gateway, listen) => end,
+                _ = closed => End::Broken,
+            }
+        };
+        machine.ask(world, timeout, run).await.unwrap_or(End::Broken)
+    }
+}
+
+impl Call {
+    async fn run(self, gateway: Gateway, mut listen: impl FnMut(Answer)) -> End {
+        let Request { caller, kind, ref rows, wait } = self.request;
+        let transfers: Vec<_> = rows.iter().map(|row| row.1).collect();
+        let mut checker = AnswerChecker::new(self.world.network.clone(), transfers.clone());
+        self.hear_status(&gateway);
+        let events = match kind {
+            Kind::Submit => gateway.submit(caller, transfers, wait).await,
+            Kind::LookUp => gateway.look_up(transfers, wait).await,
+        };
+        let mut events = match events {
+            Ok(events) => events,
+            Err(Rejection { code, retry_after_ms, .. }) => {
+                self.refused(&Refusal { row: 0, code, retry_after_ms });
+                return End::Refused { code, retry_after_ms };
+            }
+        };
+        let mut unanswered: BTreeSet<_> = (0..rows.len() as Row).collect();
+        let mut awaits_acceptance = kind == Kind::Submit;
+        while let Some(event) = events.next().await {
+            let answer = match checker.check(event) {
+                Ok(answer) => answer,
+                Err(error) => {
+                    self.hear(Heard::Nonsense(error.to_string()));
+                    return End::Broken;
+                }
+            };
+            self.note(&answer).iter().for_each(|row| _ = unanswered.remove(row));
+            if std::mem::take(&mut awaits_acceptance) {
+                self.hear(Heard::Accepted(self.tickets(&unanswered)));
+                self.hear_status(&gateway);
+            }
+            listen(answer);
+        }
+        if kind == Kind::LookUp {
+            self.hear(Heard::Pending(self.tickets(&unanswered)));
+        }
+        End::Finished
+    }
+
+    /// Returns the rows that it answers.
+    fn note(&self, answer: &Answer) -> Vec<Row> {
+        match answer {
+            Answer::Refused(refusals) => {
+                refusals.iter().for_each(|refusal| self.refused(refusal));
+                refusals.iter().map(|refusal| refusal.row).collect()
+            }
+            Answer::Certified { rows, positions, .. } => {
+                let certified = self.tickets(rows).into_iter().zip(positions.iter().copied());
+                self.hear(Heard::Certified(certified.collect()));
+                rows.clone()
+            }
+            Answer::Expired { rows, .. } => {
+                self.hear(Heard::Absent(self.tickets(rows)));
+                rows.clone()
+            }
+        }
+    }
+
+    fn refused(&self, &Refusal { row, code, retry_after_ms }: &Refusal) {
+        let (ticket, signed) = self.request.rows[row as usize];
+        if (signed.transfer.from, code) == (HOT_SENDER, Code::InsufficientReserve) {
+            self.world.record.lock().hot_refusals.push(self.world.now());
+        }
+        let (is_certain, retry_after_ms) = (code.is_certain(), Some(retry_after_ms));
+        self.hear(Heard::Refused { ticket, code, is_certain, retry_after_ms });
+    }
+
+    fn tickets<'a>(&self, rows: impl IntoIterator<Item = &'a Row>) -> Vec<Ticket> {
+        rows.into_iter().map(|&row| self.request.rows[row as usize].0).collect()
+    }
+
+    /// Those on either side of a submission show whether the node was too far behind to take it.
+    fn hear_status(&self, gateway: &Gateway) {
+        self.world.hear(self.node, self.world.moment(), (&gateway.status()).into());
+    }
+
+    fn hear(&self, heard: Heard) {
+        self.world.hear(self.node, self.began, heard);
+    }
+}
