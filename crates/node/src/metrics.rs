@@ -31,7 +31,7 @@ pub struct Metrics {
     pub stages: Stages,
     ordered_transfers: Counter,
     omitted_transfers: Counter,
-    pub spoiled_transfers: Counter,
+    pub rejected_transfers: Counter,
     pub executed_transfers: Counter,
     pub budget: Gauge,
     pub backlog: Gauge,
@@ -53,9 +53,9 @@ impl Metrics {
             stages: Stages(host.metric("stage_seconds", "Time spent in each stage", stages)),
             ordered_transfers: counter("ordered_transfers", "Transfers in committed blocks"),
             omitted_transfers: counter("omitted_transfers", "Transfers that blocks left out"),
-            spoiled_transfers: counter(
-                "spoiled_transfers",
-                "Transfers refused in batches set aside",
+            rejected_transfers: counter(
+                "rejected_transfers",
+                "Transfers refused in rejected batches",
             ),
             executed_transfers: counter("executed_transfers", "Transfers executed, on any fork"),
             budget: gauge("budget_transfers", "Transfers a block that this node can execute"),

@@ -18,7 +18,7 @@ use crate::{
     consensus::{Committer, Consensus, Proposer, Voter},
     disk,
     executor::Executor,
-    lanes::Lanes,
+    lanes::{Fetcher, Lanes},
     limits,
     metrics::{Metrics, Stages},
     p2p::{Link, Peers},
@@ -94,6 +94,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         executor.clone(),
         metrics.clone(),
     );
+    let fetcher = Fetcher::new(&lanes);
     let latest = Watch::default();
     let conflicts = Conflicts::start(
         |name| disk::partition(context.child("conflicts"), name),
@@ -124,6 +125,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
             spec: network.clone(),
             chain: chain.clone(),
             lanes: lanes.clone(),
+            fetcher: fetcher.clone(),
             store: store.clone(),
             finalized: finalized.latest.clone(),
             metrics: metrics.clone(),
@@ -136,7 +138,8 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
             lanes: lanes.clone(),
             metrics: metrics.clone(),
         },
-        lanes: lanes.clone(),
+        lanes,
+        fetcher: fetcher.clone(),
         freshness: freshness.clone(),
         witness: witness.clone(),
         host: host.clone(),
@@ -176,7 +179,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         host: host.clone(),
         peers: peers.clone(),
         store: store.clone(),
-        lanes,
+        fetcher,
         chain: chain.clone(),
         conflicts,
         snapshots,

@@ -1,11 +1,10 @@
 //! Which batches a leader names, and what of them it leaves out.
 //!
 //! A transfer that is left out pays no fee, yet every node stores it. So each lane has a *waste
-//! budget* in each block: an equal part of [`BLOCK_OMISSIONS_FREE`], and one more for each transfer
-//! that it gets ordered. A batch that would overdraw its lane's budget is passed over. Only a batch
-//! that is mostly refused can, and the budgets add up to what a valid block may leave out.
+//! budget*, which it earns by getting transfers ordered, in this block or in earlier ones. A batch
+//! that would overdraw it is passed over. Only a batch that is mostly refused can.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use rayon::prelude::*;
 use tollway_ledger::{Draft, Reserve, Summary};
@@ -22,13 +21,14 @@ pub struct Body {
     pub batches: Vec<Arc<Batch>>,
 }
 
-/// The block so far: each batch with the indexes that it leaves out.
+/// The block so far.
+#[derive(Clone, Default)]
 struct Named {
+    /// Each with the indexes that it leaves out.
     batches: Vec<(Arc<Batch>, Vec<u16>)>,
-    /// By lane: how many more transfers it may have left out.
-    waste_budgets: Vec<usize>,
-    ordered: usize,
-    carried: usize,
+    waste_budgets: BTreeMap<PeerId, u64>,
+    ordered: u64,
+    omitted: u64,
 }
 
 /// Makes a block of the candidates that are sound. If none of their transfers is refused, this is
@@ -36,14 +36,15 @@ struct Named {
 pub fn fill(
     reserve: &Reserve,
     time: Timestamp,
-    Candidates { room, lanes, fitting, spare }: Candidates,
+    Candidates { room, fitting, spare, waste_budgets }: Candidates,
     is_sound: impl Fn(&Pooled) -> bool + Sync,
 ) -> (Body, Summary) {
     let fitting: Vec<_> = fitting.into_par_iter().filter(|(_, pooled)| is_sound(pooled)).collect();
     let transfers: Vec<_> = fitting.iter().flat_map(|(_, pooled)| transfers_of(pooled)).collect();
     let admission = reserve.admit(time, &transfers);
 
-    let mut named = Named::new(lanes);
+    let empty = Named { waste_budgets, ..Named::default() };
+    let mut named = empty.clone();
     let (mut refused, mut end) = (admission.refused.iter().map(|&(index, _)| index).peekable(), 0);
     let is_within_budgets = fitting.iter().all(|(lane, Pooled { batch, .. })| {
         let start = end;
@@ -61,7 +62,7 @@ pub fn fill(
     // batch of junk would get their originals passed over too, in block after block, for nothing.
     let (mut draft, mut named, mut group) = match is_within_budgets {
         true => (Draft::resume(reserve, time, admission.summary), named, Vec::new()),
-        false => (Draft::new(reserve, time), Named::new(lanes), fitting),
+        false => (Draft::new(reserve, time), empty, fitting),
     };
     // Spare batches are looked up in groups that double, since the first few often fill the block.
     let (mut spare, mut group_length) = (spare.as_slice(), 1);
@@ -71,15 +72,10 @@ pub fn fill(
         for ((lane, Pooled { batch, .. }), lookup) in group.iter().zip(lookups) {
             let mut is_full = false;
             draft.add(lookup, |refused| {
-                let omitted = refused.iter().map(|&(index, _)| index as u16).collect();
-                is_full = named.ends_before(
-                    reserve.rules(),
-                    room,
-                    *lane,
-                    batch.transfers().len(),
-                    refused.len(),
-                );
-                !is_full && named.add(*lane, batch, omitted)
+                // A batch that is passed over ends nothing, however long it is.
+                is_full = named.budget_after(*lane, batch, refused.len()).is_some()
+                    && !named.has_room(reserve.rules(), room, batch, refused.len());
+                !is_full && named.add(*lane, batch, refused.iter().map(|it| it.0 as u16).collect())
             });
             if is_full {
                 return (named.into_body(), draft.finish());
@@ -98,47 +94,35 @@ fn transfers_of(pooled: &Pooled) -> impl Iterator<Item = &Transfer> {
 }
 
 impl Named {
-    fn new(lanes: usize) -> Self {
-        let waste_budgets = vec![BLOCK_OMISSIONS_FREE as usize / lanes; lanes];
-        Self { batches: Vec::new(), waste_budgets, ordered: 0, carried: 0 }
+    /// What would be left of the lane's budget. `None` if the batch orders nothing, overdraws the
+    /// budget, or would have the block leave out more than a valid one may.
+    fn budget_after(&self, lane: PeerId, batch: &Batch, omitted: usize) -> Option<u64> {
+        let (ordered, omitted) = ((batch.transfers().len() - omitted) as u64, omitted as u64);
+        let omitted_max = self.ordered + ordered + u64::from(BLOCK_OMISSIONS_FREE);
+        (ordered > 0 && self.omitted + omitted <= omitted_max).then_some(())?;
+        (self.waste_budgets.get(&lane).unwrap_or(&0) + ordered).checked_sub(omitted)
     }
 
-    /// The lane's budget after a batch that orders and leaves out so many, if it may be named.
-    fn budget_after(&self, lane: PeerId, ordered: usize, omitted: usize) -> Option<usize> {
-        (self.waste_budgets[lane.index()] + ordered).checked_sub(omitted).filter(|_| ordered > 0)
+    /// The first batch is named whatever its size, so that no small `room` stops the queue.
+    fn has_room(&self, rules: &Rules, room: u64, batch: &Batch, omitted: usize) -> bool {
+        let length = batch.transfers().len() as u64;
+        self.batches.is_empty()
+            || self.ordered + length - omitted as u64 <= room
+                && self.ordered + self.omitted + length <= u64::from(rules.block_transfers_max)
+                && self.batches.len() < rules.block_batches_max as usize
     }
 
-    /// Whether the block ends before this batch. The first batch is named whatever its size, so
-    /// that no small `room` stops the queue, and one that would be passed over ends nothing.
-    fn ends_before(
-        &self,
-        rules: &Rules,
-        room: u64,
-        lane: PeerId,
-        length: usize,
-        omitted: usize,
-    ) -> bool {
-        let fits = (self.ordered + length - omitted) as u64 <= room
-            && self.carried + length <= rules.block_transfers_max as usize
-            && self.batches.len() < rules.block_batches_max as usize;
-        !fits
-            && !self.batches.is_empty()
-            && self.budget_after(lane, length - omitted, omitted).is_some()
-    }
-
-    /// Names the batch, unless it orders nothing or overdraws its lane's budget.
+    /// Names the batch if its lane can afford that.
     fn add(&mut self, lane: PeerId, batch: &Arc<Batch>, omitted: Vec<u16>) -> bool {
-        let ordered = batch.transfers().len() - omitted.len();
-        let Some(budget) = self.budget_after(lane, ordered, omitted.len()) else { return false };
-        self.waste_budgets[lane.index()] = budget;
-        self.ordered += ordered;
-        self.carried += batch.transfers().len();
+        let Some(budget) = self.budget_after(lane, batch, omitted.len()) else { return false };
+        self.waste_budgets.insert(lane, budget);
+        self.ordered += (batch.transfers().len() - omitted.len()) as u64;
+        self.omitted += omitted.len() as u64;
         self.batches.push((batch.clone(), omitted));
         true
     }
 
     fn into_body(self) -> Body {
-        assert!(self.carried <= 2 * self.ordered + BLOCK_OMISSIONS_FREE as usize, "too much waste");
         let (batches, omissions): (Vec<_>, Vec<_>) = self.batches.into_iter().unzip();
         let entries = Entry::list(batches.iter().map(|batch| &**batch).zip(omissions));
         Body { entries, batches }
@@ -164,8 +148,8 @@ mod tests {
 
     use super::*;
 
-    const LANES: usize = 100;
     const BALANCE: u64 = 1000;
+    const WASTE_BUDGET: u64 = 80;
 
     fn payment(from: u32, id: u32, debit: u64) -> SignedTransfer {
         let transfer = Transfer {
@@ -194,8 +178,9 @@ mod tests {
         let reserve = Reserve::new(rules, Height(1), base, Vec::new(), Arc::default());
         let pooled = |batch: &Vec<_>| Pooled { batch: Batch::new(batch).into(), checked_below: 0 };
         let mut all: Vec<_> = (0..).map(PeerId).zip(batches.iter().map(pooled)).collect();
+        let waste_budgets = all.iter().map(|&(lane, _)| (lane, WASTE_BUDGET)).collect();
         let candidates =
-            Candidates { room, lanes: LANES, spare: all.split_off(fitting), fitting: all };
+            Candidates { room, spare: all.split_off(fitting), fitting: all, waste_budgets };
         let (body, summary) = super::fill(&reserve, Timestamp(0), candidates, |_| true);
 
         let verdict = reserve.admit(Timestamp(0), &body.terms());
@@ -204,18 +189,21 @@ mod tests {
     }
 
     #[test]
-    fn a_lane_may_waste_its_equal_part_and_as_much_as_it_gets_ordered() {
-        let mut named = Named::new(64);
+    fn a_lane_may_waste_as_much_as_it_has_had_ordered_while_the_block_stays_valid() {
+        let waste_budgets = [(PeerId(1), 16), (PeerId(4), 5000)].into();
+        let mut named = Named { waste_budgets, ..Named::default() };
         for (case, lane, ordered, omitted, is_named) in [
-            ("more than its part", 1, 1, 18, false),
-            ("its part", 1, 1, 17, true),
-            ("its part again", 1, 1, 17, false),
+            ("more than it earned in earlier blocks", 1, 1, 18, false),
+            ("what it earned", 1, 1, 17, true),
+            ("the same again", 1, 1, 17, false),
             ("half refused, with no budget left", 1, 500, 500, true),
-            ("nothing ordered", 2, 0, 1, false),
+            ("nothing ordered", 4, 0, 1, false),
             ("nothing left out", 3, 1000, 0, true),
-            ("paid for by another lane", 4, 64, 960, false),
-            ("paid for earlier", 3, 1, 1000, true),
-            ("paid for earlier, but spent", 3, 1, 19, false),
+            ("earned by another lane", 2, 1, 2, false),
+            ("earned earlier in the block", 3, 1, 1000, true),
+            ("earned earlier in the block, but spent", 3, 1, 3, false),
+            ("the last that the block may leave out", 4, 1, 1010, true),
+            ("earned, but more than is valid", 4, 1, 2, false),
         ] {
             let batch = Batch::new(&fares(0..u32::from(ordered + omitted))).into();
             assert_eq!(named.add(PeerId(lane), &batch, (0..omitted).collect()), is_named, "{case}");

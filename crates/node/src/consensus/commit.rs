@@ -12,7 +12,7 @@ use tollway_ledger::{LiveIds, State};
 use tollway_protocol::{Block, CompactBlock, Finality, Finalization, Hash, Header, Height};
 
 use super::{Consensus, lineage::Missing};
-use crate::{Priority, lanes::Need, limits, sync::Finalized};
+use crate::{Priority, lanes::Urgency, limits, sync::Finalized};
 
 pub struct Committer {
     consensus: Consensus,
@@ -53,7 +53,8 @@ impl Committer {
 
     /// The header that `target` finalizes.
     pub async fn top(&self, target: Finalized) -> Result<Ancestry, Missing> {
-        let compact = self.consensus.lanes.compact(target.hash, Need::Proposal { leader: None });
+        let compact =
+            self.consensus.fetcher.compact(target.hash, Urgency::Proposal { leader: None });
         let ancestry = vec![(compact.await.ok_or(Missing)?.header, Some(target.finalization))];
         self.consensus.conflicts.fits_own_chain(&ancestry).await.then_some(ancestry).ok_or(Missing)
     }
@@ -83,14 +84,14 @@ impl Committer {
         let consensus = self.consensus.clone();
         consensus.conflicts.fits_own_chain(&ancestry).await.then_some(()).ok_or(Missing)?;
         let top = ancestry[0].0.height;
-        let below = consensus.need_below(top);
+        let below = consensus.urgency_below(top);
         let blocks = (0..ancestry.len()).rev().map(|index| {
-            let need = if index == 0 { Need::Proposal { leader: None } } else { below };
-            (index, ancestry[index].0.hash(), need)
+            let urgency = if index == 0 { Urgency::Proposal { leader: None } } else { below };
+            (index, ancestry[index].0.hash(), urgency)
         });
         let mut blocks = stream::iter(blocks.collect::<Vec<_>>())
-            .map(|(index, hash, need)| {
-                let valid = consensus.obtain(hash, need);
+            .map(|(index, hash, urgency)| {
+                let valid = consensus.obtain(hash, urgency);
                 async move { (index, valid.await) }
             })
             .buffered(limits::CATCH_UP_BLOCKS_AHEAD);
@@ -136,7 +137,11 @@ impl Committer {
 
 impl Consensus {
     /// Gets a committed block and saves it. It starts at once, so that several can be on their way.
-    fn obtain(&self, hash: Hash, need: Need) -> impl Future<Output = Option<ValidBlock>> + use<> {
+    fn obtain(
+        &self,
+        hash: Hash,
+        urgency: Urgency,
+    ) -> impl Future<Output = Option<ValidBlock>> + use<> {
         let (store, known) =
             (self.store.clone(), self.chain.snapshot().get(hash).map(|it| it.valid.clone()));
         let save = async move |valid: ValidBlock| {
@@ -148,7 +153,7 @@ impl Consensus {
         }
         let (consensus, (done, obtained)) = (self.clone(), oneshot::channel());
         self.host.spawn("obtain_block", async move {
-            let Some(block) = consensus.lanes.block(hash, need).await else { return };
+            let Some(block) = consensus.fetcher.block(hash, urgency).await else { return };
             let valid =
                 consensus.host.compute(Priority::Vote, || ValidBlock::notarized(block)).await;
             let _ = done.send(save(valid).await);

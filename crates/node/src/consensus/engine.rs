@@ -76,7 +76,7 @@ impl Consensus {
                 timeout: certification_timeout + limits::SKIP_GRACE,
                 budget: SkipBudget::Participants,
             },
-            fetch_timeout: NonZeroDuration::new_panic(limits::HISTORY_PATIENCE),
+            fetch_timeout: NonZeroDuration::new_panic(limits::HISTORY_HEDGE_DELAY),
             fetch_retry_delay: limits::FETCH_RETRY,
             forward: ForwardPolicy::Disabled,
         };

@@ -6,7 +6,7 @@ use tollway_protocol::{Header, Height};
 use super::Consensus;
 use crate::{
     Priority,
-    lanes::Need,
+    lanes::Urgency,
     limits,
     p2p::{Request, Response},
 };
@@ -18,12 +18,12 @@ impl Consensus {
     /// How urgently the ancestors of the committed block at `top` are needed. A node that lacks
     /// only the last few is not catching up: its clients wait for them, and with the patience for
     /// history each liar that it asked could add most of a second to that wait.
-    pub(super) fn need_below(&self, top: Height) -> Need {
+    pub(super) fn urgency_below(&self, top: Height) -> Urgency {
         let ordered = self.chain.snapshot().ordered().map(|header| header.height);
         let lacking = ordered.map(|ordered| top.above(ordered) as usize);
         match lacking {
-            Some(1..=limits::CATCH_UP_BLOCKS_AHEAD) => Need::Proposal { leader: None },
-            _ => Need::History,
+            Some(1..=limits::CATCH_UP_BLOCKS_AHEAD) => Urgency::Proposal { leader: None },
+            _ => Urgency::History,
         }
     }
 
@@ -36,7 +36,7 @@ impl Consensus {
         if let Some(parent) = stored.filter(|(header, _)| header.hash() == child.parent) {
             return Ok(vec![parent]);
         }
-        if let Some(parent) = self.lanes.own_compact(child.parent).await {
+        if let Some(parent) = self.fetcher.own_compact(child.parent).await {
             return Ok(vec![(parent.header, None)]);
         }
         if let Some(committed) =
@@ -44,8 +44,11 @@ impl Consensus {
         {
             return Ok(committed);
         }
-        let parent =
-            self.lanes.compact(child.parent, self.need_below(child.height)).await.ok_or(Missing)?;
+        let parent = self
+            .fetcher
+            .compact(child.parent, self.urgency_below(child.height))
+            .await
+            .ok_or(Missing)?;
         Ok(vec![(parent.header, None)])
     }
 
@@ -66,8 +69,8 @@ impl Consensus {
             self.host.compute(Priority::Intake, move || proven(&spec, anchor, headers)).await
         };
         let request = || Request::Headers { top, count: limits::FETCH_HEADERS_MAX };
-        let patience = self.need_below(top.next()).patience();
-        self.peers.fetch(self.peers.shuffled(), request, patience, accept).await
+        let hedge_delay = self.urgency_below(top.next()).hedge_delay();
+        self.peers.fetch(self.peers.shuffled(), request, hedge_delay, accept).await
     }
 }
 

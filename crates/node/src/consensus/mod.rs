@@ -27,7 +27,7 @@ pub use self::{commit::Committer, lineage::Missing, proposer::Proposer, voter::V
 use crate::{
     Host,
     chain::ChainHandle,
-    lanes::Lanes,
+    lanes::{Fetcher, Lanes},
     metrics::Metrics,
     p2p::Peers,
     store::Store,
@@ -41,6 +41,7 @@ pub struct Consensus {
     pub peers: Peers,
     pub store: Store,
     pub lanes: Lanes,
+    pub fetcher: Fetcher,
     pub chain: ChainHandle,
     pub voter: Voter,
     pub proposer: Proposer,

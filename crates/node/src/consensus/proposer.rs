@@ -74,7 +74,7 @@ impl Proposer {
             };
             match are_signed {
                 Ok(true) => {}
-                Ok(false) => self.lanes.discard(batch.name()),
+                Ok(false) => self.lanes.reject(batch.name()),
                 Err(damage) => self.chain.report_damaged_key(damage),
             }
             are_signed == Ok(true)

@@ -14,7 +14,7 @@ use tollway_protocol::{Block, ChainSpec, Hash};
 use crate::{
     Host, Priority, Watch,
     chain::ChainHandle,
-    lanes::{Lanes, Need},
+    lanes::{Fetcher, Lanes, Urgency},
     limits,
     metrics::Metrics,
     p2p::PeerId,
@@ -28,6 +28,7 @@ pub struct Voter {
     pub spec: Arc<ChainSpec>,
     pub chain: ChainHandle,
     pub lanes: Lanes,
+    pub fetcher: Fetcher,
     pub store: Store,
     pub finalized: Watch<Option<Finalized>>,
     pub metrics: Metrics,
@@ -42,12 +43,12 @@ impl Voter {
         parent: Hash,
         hash: Hash,
     ) -> Result<(), Objection> {
-        let Self { host, lanes, metrics, .. } = self;
+        let Self { host, fetcher, metrics, .. } = self;
         let view_timeout =
             self.spec.rules().block_interval() + limits::LEADER_GRACE + limits::VOTING_GRACE;
         let mut ballot =
             Ballot { view, parent, view_timeout, compact: None, block: None, judgement: None };
-        let source = Need::Proposal { leader };
+        let source = Urgency::Proposal { leader };
         loop {
             let (chain, started) = (self.chain.snapshot(), host.clock());
             let need = match ballot.verdict(&chain, host.now()) {
@@ -58,7 +59,7 @@ impl Voter {
             };
             match need {
                 voter::Need::CompactBlock => {
-                    let compact = self.retry(|| lanes.compact(hash, source));
+                    let compact = self.retry(|| fetcher.compact(hash, source));
                     let compact = host.timeout(limits::PROPOSAL_WAIT, compact).await;
                     let compact = ballot.compact.insert(compact.ok_or(Doubt::Withheld)?);
                     metrics
@@ -69,7 +70,7 @@ impl Voter {
                 voter::Need::Batches(compact) => {
                     // For as long as the view lasts: liars can make an honest leader's batches slow to get.
                     ballot.block =
-                        Some(self.retry(|| lanes.assemble(*compact.clone(), source)).await);
+                        Some(self.retry(|| fetcher.assemble(*compact.clone(), source)).await);
                     metrics.stages.observe("assemble", host.since(started));
                 }
                 voter::Need::Execution => {
@@ -130,10 +131,10 @@ impl Voter {
     }
 
     async fn fetch_notarized(&self, mut hash: Hash) -> Option<()> {
-        let source = Need::Proposal { leader: None };
+        let source = Urgency::Proposal { leader: None };
         let mut missing = Vec::new();
         while self.chain.snapshot().get(hash).is_none() {
-            let compact = self.lanes.compact(hash, source).await?;
+            let compact = self.fetcher.compact(hash, source).await?;
             // What is finalized is for the committer to fetch, and it may be a long way.
             let finalized = self.finalized.read(|latest| latest.as_ref().map(|it| it.view));
             (Some(compact.header.view) > finalized).then_some(())?;
@@ -141,7 +142,7 @@ impl Voter {
             missing.push(compact);
         }
         while let Some(compact) = missing.pop() {
-            let block = self.lanes.assemble(compact, source).await?;
+            let block = self.fetcher.assemble(compact, source).await?;
             let valid = self.host.compute(Priority::Vote, || ValidBlock::notarized(block)).await;
             self.chain.apply(Event::Insert(valid, None)).await;
         }

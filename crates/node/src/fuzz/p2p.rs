@@ -4,13 +4,13 @@ use bytes::Bytes;
 use commonware_codec::{Copying, Decode, DecodeExt, Encode};
 use commonware_consensus::simplex::types::{Certificate, Vote};
 use commonware_cryptography::{certificate::Verifier, sha256::Digest};
+use tollway_core::lanes::AvailabilityReport;
 use tollway_core::sync::Progress;
 use tollway_ledger::Restore;
 use tollway_protocol::{Batch, Block, CompactBlock, Entry, Hash, Height, VoteScheme, encode};
 
 use super::{Samples, decode_exactly, fuzz};
 use crate::{
-    lanes::Holdings,
     p2p::{Numbered, Request, Response, SnapshotRequest, VoteReport},
     testbed::Testbed,
 };
@@ -49,8 +49,11 @@ fn compacts() {
 
 #[test]
 fn holdings() {
-    let valid = Holdings { view: 3, executed: Height(1), budget: 9, batches: vec![[7; 16]; 3] };
-    fuzz("holdings", &[encode(&valid)], |bytes| decode_exactly::<Holdings>(bytes).is_some());
+    let valid =
+        AvailabilityReport { view: 3, executed: Height(1), budget: 9, batches: vec![[7; 16]; 3] };
+    fuzz("holdings", &[encode(&valid)], |bytes| {
+        decode_exactly::<AvailabilityReport>(bytes).is_some()
+    });
 }
 
 #[test]

@@ -2,28 +2,36 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use commonware_macros::select;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tollway_core::lanes::Machine;
 use tollway_protocol::{Batch, Block, CompactBlock, Hash, Header, limits::TRANSFER_BYTES_MAX};
 
-use super::{Lanes, Pool};
+use super::Lanes;
 use crate::{
-    Priority, limits,
+    Leaders, Priority, limits,
     p2p::{PeerId, Request, Response},
 };
 
+#[derive(Clone)]
+pub struct Fetcher {
+    lanes: Arc<Lanes>,
+    leaders: Leaders,
+}
+
 /// Why a block is wanted, which decides how long to wait and whom to ask.
 #[derive(Clone, Copy)]
-pub enum Need {
+pub enum Urgency {
     /// It has just been proposed, so its parts are probably on their way.
     Proposal { leader: Option<PeerId> },
     /// It was committed a while ago.
     History,
 }
 
-impl Need {
+impl Urgency {
     fn grace(self) -> Duration {
         match self {
             Self::Proposal { .. } => limits::PROPOSAL_GRACE,
@@ -38,27 +46,32 @@ impl Need {
         }
     }
 
-    pub fn patience(self) -> Duration {
+    pub fn hedge_delay(self) -> Duration {
         match self {
-            Self::Proposal { .. } => limits::PROPOSAL_PATIENCE,
-            Self::History => limits::HISTORY_PATIENCE,
+            Self::Proposal { .. } => limits::PROPOSAL_HEDGE_DELAY,
+            Self::History => limits::HISTORY_HEDGE_DELAY,
         }
     }
 }
 
-impl Lanes {
+impl Fetcher {
+    pub fn new(lanes: &Lanes) -> Self {
+        Self { lanes: Arc::new(lanes.clone()), leaders: Leaders::new(&lanes.spec) }
+    }
+
     /// `None` if no peer has it just now.
-    pub async fn compact(&self, hash: Hash, need: Need) -> Option<CompactBlock> {
-        let proposed = || self.proposals.find(|proposals| proposals.get(hash).cloned());
+    pub async fn compact(&self, hash: Hash, urgency: Urgency) -> Option<CompactBlock> {
+        let Lanes { host, peers, machine, .. } = &*self.lanes;
+        let proposed = || machine.find(|machine| machine.proposal(hash).cloned());
         if let Some(compact) = self.own_compact(hash).await {
             return Some(compact);
         }
-        if let Some(compact) = self.host.timeout(need.grace(), proposed()).await {
+        if let Some(compact) = host.timeout(urgency.grace(), proposed()).await {
             return Some(compact);
         }
-        let leader = match need {
-            Need::Proposal { leader } => leader,
-            Need::History => None,
+        let leader = match urgency {
+            Urgency::Proposal { leader } => leader,
+            Urgency::History => None,
         };
         let accept = async |response| match response {
             Response::CompactBlock(compact)
@@ -68,49 +81,53 @@ impl Lanes {
             }
             _ => None,
         };
-        let peers = leader.into_iter().chain(self.peers.shuffled()).collect();
+        let order = leader.into_iter().chain(peers.shuffled()).collect();
         // What was only late is still nearer than an answer, which takes a round trip.
         select! {
             compact = proposed() => Some(compact),
-            compact = self.peers.fetch(peers, || Request::CompactBlock(hash), need.patience(), accept) => compact,
+            compact = peers.fetch(order, || Request::CompactBlock(hash), urgency.hedge_delay(), accept) => compact,
         }
     }
 
-    /// The outline, if this node has it anywhere.
+    /// The compact block, if this node has it anywhere.
     pub async fn own_compact(&self, hash: Hash) -> Option<CompactBlock> {
-        let held = self.chain.snapshot().get(hash).map(|it| it.valid.block.compact().clone());
-        match held.or_else(|| self.proposals.read(|proposals| proposals.get(hash).cloned())) {
+        let Lanes { executor, store, machine, .. } = &*self.lanes;
+        let held = executor.chain.snapshot().get(hash).map(|it| it.valid.block.compact().clone());
+        match held.or_else(|| machine.read(|machine| machine.proposal(hash).cloned())) {
             Some(compact) => Some(compact),
-            None => self.store.compact(hash).await,
+            None => store.compact(hash).await,
         }
     }
 
-    /// `None` if some batch cannot be had just now, or is not what the outline says.
-    pub async fn assemble(&self, compact: CompactBlock, need: Need) -> Option<Arc<Block>> {
-        let hash = compact.header.hash();
+    /// Each of the batches with these digests, if it waits for a block.
+    pub fn pooled(&self, digests: impl Iterator<Item = Hash>) -> Vec<Option<Bytes>> {
+        let bytes = |machine: &Machine, digest| Some(machine.pool().batch(digest)?.bytes().clone());
+        self.lanes.machine.read(|machine| digests.map(|digest| bytes(machine, digest)).collect())
+    }
+
+    /// `None` if some batch cannot be had just now, or is not what the compact block says.
+    pub async fn assemble(&self, compact: CompactBlock, urgency: Urgency) -> Option<Arc<Block>> {
+        let (Lanes { host, store, machine, .. }, hash) = (&*self.lanes, compact.header.hash());
         let mut batches = vec![None; compact.entries.len()];
-        let take_from = |pool: &Pool, batches: &mut [Option<Arc<Batch>>]| {
-            for (batch, entry) in batches.iter_mut().zip(&compact.entries) {
-                if batch.is_none() {
-                    *batch = pool.batch(entry.batch).cloned();
-                }
-            }
-            batches.iter().all(Option::is_some)
+        let is_whole = |machine: &Machine, batches: &mut [_]| {
+            fill_from(machine, &compact, batches).next().is_none()
         };
-        if !self.pool.read(|pool| take_from(pool, &mut batches)) {
-            if let Some(block) = self.store.block(hash).await {
+        if !machine.read(|machine| is_whole(machine, &mut batches)) {
+            if let Some(block) = store.block(hash).await {
                 return Some(block);
             }
-            let arrived = self.pool.until(|pool| take_from(pool, &mut batches));
-            self.host.timeout(need.grace(), arrived).await;
+            let arrived = machine.until(|machine| is_whole(machine, &mut batches));
+            host.timeout(urgency.grace(), arrived).await;
         }
 
-        let missing: Vec<_> = (0..batches.len()).filter(|&n| batches[n].is_none()).collect();
+        let missing: Vec<_> = machine.read(|it| fill_from(it, &compact, &mut batches).collect());
         let fetches = stream::iter(requests(&compact, missing.into_iter()))
-            .map(async |wanted| self.fetch_batches(&compact.header, wanted, need).await.ok_or(()))
-            .buffer_unordered(need.requests_at_once());
+            .map(async |wanted| {
+                self.fetch_batches(&compact.header, wanted, urgency).await.ok_or(())
+            })
+            .buffer_unordered(urgency.requests_at_once());
         let fetched: Vec<Vec<(u32, Arc<Batch>)>> = select! {
-            _ = self.pool.until(|pool| take_from(pool, &mut batches)) => Vec::new(),
+            _ = machine.until(|machine| is_whole(machine, &mut batches)) => Vec::new(),
             fetched = fetches.try_collect::<Vec<_>>() => fetched.ok()?,
         };
         for (number, batch) in fetched.into_iter().flatten() {
@@ -119,8 +136,8 @@ impl Lanes {
         Block::new(compact, batches.into_iter().collect::<Option<_>>()?).ok().map(Arc::new)
     }
 
-    pub async fn block(&self, hash: Hash, need: Need) -> Option<Arc<Block>> {
-        self.assemble(self.compact(hash, need).await?, need).await
+    pub async fn block(&self, hash: Hash, urgency: Urgency) -> Option<Arc<Block>> {
+        self.assemble(self.compact(hash, urgency).await?, urgency).await
     }
 
     /// Lying gateways can see to it that nobody but the leader has all of a proposal's batches. So
@@ -130,40 +147,49 @@ impl Lanes {
         &self,
         block: &Header,
         wanted: Vec<(u32, Hash)>,
-        need: Need,
+        urgency: Urgency,
     ) -> Option<Vec<(u32, Arc<Batch>)>> {
-        let mut peers = self.peers.shuffled();
-        if let Need::Proposal { .. } = need {
-            self.metrics.event("batches_fetched");
-            peers.insert(peers.len().min(1), self.leaders.of(block.view));
+        let Lanes { host, peers, metrics, machine, .. } = &*self.lanes;
+        let mut order = peers.shuffled();
+        if let Urgency::Proposal { .. } = urgency {
+            metrics.event("batches_fetched");
+            order.insert(order.len().min(1), self.leaders.of(block.view));
         }
-        let (hash, got) = (block.hash(), Mutex::new(HashMap::<Hash, Arc<Batch>>::default()));
+        let got: HashMap<Hash, Option<Arc<Batch>>> = wanted.iter().map(|it| (it.1, None)).collect();
+        let (hash, got) = (block.hash(), Mutex::new(got));
         let request = || {
             let got = got.lock();
-            let missing = wanted.iter().filter(|(_, name)| !got.contains_key(name));
+            let missing = wanted.iter().filter(|(_, digest)| got[digest].is_none());
             Request::Batches { block: hash, wanted: missing.copied().collect() }
         };
         let accept = async |response| {
             let Response::Batches(offered) = response else { return None };
-            let names: HashSet<Hash> = wanted.iter().map(|&(_, name)| name).collect();
             let decoded = offered.into_iter().take(wanted.len()).flat_map(Batch::decode);
-            let sound = decoded.filter(move |batch| names.contains(&batch.name())).map(Arc::new);
-            let sound: Vec<_> = self.host.compute(Priority::Intake, || sound.collect()).await;
-            if let Need::Proposal { .. } = need {
-                self.keep_fetched(&sound);
-            }
+            let mut sound: Vec<_> =
+                host.compute(Priority::Intake, || decoded.map(Arc::new).collect()).await;
             let mut got = got.lock();
-            got.extend(sound.into_iter().map(|batch| (batch.name(), batch)));
-            wanted.iter().map(|(number, name)| Some((*number, got.get(name)?.clone()))).collect()
+            sound.retain(|batch| got.contains_key(&batch.name()));
+            if let Urgency::Proposal { .. } = urgency {
+                machine.update(|machine| machine.on_fetched(&sound));
+            }
+            got.extend(sound.into_iter().map(|batch| (batch.name(), Some(batch))));
+            wanted.iter().map(|(number, digest)| Some((*number, got[digest].clone()?))).collect()
         };
-        self.peers.fetch(peers, request, need.patience(), accept).await
+        peers.fetch(order, request, urgency.hedge_delay(), accept).await
     }
+}
 
-    fn keep_fetched(&self, batches: &[Arc<Batch>]) {
-        let cost_max = self.network.rules().block_transfers_max.into();
-        self.pool
-            .update(|pool| batches.iter().for_each(|b| pool.keep_fetched(b.clone(), cost_max)));
-    }
+/// Takes the batches that are missing from the pool, and yields the number of each that it lacks.
+fn fill_from(
+    machine: &Machine,
+    compact: &CompactBlock,
+    batches: &mut [Option<Arc<Batch>>],
+) -> impl Iterator<Item = usize> {
+    let missing = batches.iter_mut().enumerate().filter(|(_, batch)| batch.is_none());
+    missing.filter_map(|(number, batch)| {
+        *batch = machine.pool().batch(compact.entries[number].batch).cloned();
+        batch.is_none().then_some(number)
+    })
 }
 
 /// Groups the entries with these numbers so that each group's batches fit one response.

@@ -1,8 +1,10 @@
 //! Whatever a leader sends in place of a proposal.
 
-use tollway_protocol::{Timestamp, decode, encode};
+use std::time::SystemTime;
 
-use super::{LaneLimits, Pool, Pooled, Proposal};
+use tollway_core::lanes::{Config, Machine, Proposal};
+use tollway_protocol::{decode, encode};
+
 use crate::{
     fuzz::{Samples, fuzz},
     p2p::PeerId,
@@ -10,14 +12,17 @@ use crate::{
 
 #[test]
 fn proposals() {
-    let (Samples { block, .. }, mut pool) = (Samples::new(), Pool::new(LaneLimits::new(4)));
-    for batch in block.batches() {
-        pool.insert(PeerId(0), Pooled { batch: batch.clone(), checked_below: 0 }, Timestamp(0));
-    }
+    let (Samples { block, network, .. }, me, now) =
+        (Samples::new(), PeerId(0), SystemTime::UNIX_EPOCH);
+    let rules = *network.rules();
     fuzz("proposals", &[encode(&Proposal::from(block.compact()))], |bytes| {
-        let compact = decode::<Proposal>(bytes).ok().and_then(|p| p.expand(&pool));
-        let Some(compact) = compact.filter(|compact| compact.is_whole()) else { return false };
-        assert_eq!(compact.entries, block.compact().entries);
-        true
+        let config = Config { rules, me, leaders: vec![me], quorum: 1, lanes: 1, checks_max: 1 };
+        let mut machine = Machine::new(config, now);
+        let header = decode::<Proposal>(bytes).map(|proposal| proposal.header);
+        machine.on_view(header.as_ref().map_or(0, |header| header.view), now);
+        block.batches().iter().for_each(|batch| machine.on_own_batch(batch.clone(), now));
+        machine.on_proposal(me, bytes);
+        let compact = header.ok().and_then(|header| machine.proposal(header.hash()));
+        compact.inspect(|compact| assert_eq!(compact.entries, block.compact().entries)).is_some()
     });
 }

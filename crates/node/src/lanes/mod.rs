@@ -1,41 +1,25 @@
-//! Gets every transfer to every node before the block that orders it is proposed.
-//!
-//! Each gateway has a lane: it sends its batches to all, who check them
-//! (`intake`), keep them (`pool`) and tell the next leader so (`holdings`). A proposal then only
-//! has to name them (`proposals`), and a node that lacks one asks for it (`fetch`). A batch that
-//! is not worth naming is set aside (`sweep`).
+//! Runs [`tollway_core::lanes`]. The rest of the node knows the lanes only as [`Lanes`], and gets
+//! blocks through a [`Fetcher`].
 
-mod arrivals;
+mod check;
+mod driver;
 mod fetch;
 #[cfg(test)]
 mod fuzz;
-mod holdings;
-mod intake;
-mod pool;
-mod proposals;
-mod sweep;
 
-use std::{ops::Deref, sync::Arc, time::Duration};
-
-use bytes::Bytes;
-use foldhash::{HashMap, HashSet};
-use parking_lot::Mutex;
-use tokio::sync::mpsc;
-use tollway_core::chain::{Commit, Update};
-pub use tollway_core::lanes::{Candidates, Pooled};
-use tollway_core::mempool::Load;
-use tollway_protocol::{Batch, Block, ChainSpec, Hash, Height, Timestamp, encode};
-
-use self::{arrivals::Arrivals, holdings::Reports, pool::Pool, proposals::Proposals};
-pub use self::{
-    fetch::Need,
-    holdings::{Holdings, half_name},
-    pool::LaneLimits,
-    proposals::Proposal,
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
 };
+
+pub use tollway_core::lanes::{Candidates, Pooled, Proposal};
+use tollway_core::lanes::{Config, Machine, limits::BATCH_RUSH};
+use tollway_core::mempool::Load;
+use tollway_protocol::{Batch, Block, ChainSpec, Hash, Height, encode};
+
+pub use self::fetch::{Fetcher, Urgency};
 use crate::{
     Host, Watch,
-    chain::ChainHandle,
     executor::Executor,
     leaders::Leaders,
     limits,
@@ -45,101 +29,76 @@ use crate::{
 };
 
 #[derive(Clone)]
-pub struct Lanes(Arc<Shared>);
-
-pub struct Shared {
+pub struct Lanes {
     host: Host,
-    network: Arc<ChainSpec>,
+    spec: Arc<ChainSpec>,
     peers: Peers,
-    leaders: Leaders,
-    lane_limits: LaneLimits,
     store: Store,
-    chain: ChainHandle,
     executor: Executor,
     metrics: Metrics,
-    /// The view that ordering is in.
+    /// The view that consensus is in.
     view: Watch<u64>,
-    arrivals: Watch<Arrivals>,
-    pool: Watch<Pool>,
-    proposals: Watch<Proposals>,
-    reports: Watch<Reports>,
-    /// Gateways caught sending what no honest one would, and until when each is ignored.
-    forgers: Mutex<HashMap<PeerId, Timestamp>>,
-}
-
-impl Deref for Lanes {
-    type Target = Shared;
-
-    fn deref(&self) -> &Shared {
-        &self.0
-    }
+    /// Shared with the driver, so that a proposal or a vote never queues behind peers' messages.
+    machine: Watch<Machine>,
 }
 
 impl Lanes {
     pub fn start(
         host: Host,
-        network: Arc<ChainSpec>,
+        spec: Arc<ChainSpec>,
         peers: Peers,
         store: Store,
         executor: Executor,
         metrics: Metrics,
     ) -> Self {
-        let lane_limits = LaneLimits::new(network.validators().len());
-        let lanes = Self(Arc::new(Shared {
-            lane_limits,
-            leaders: Leaders::new(&network),
-            host: host.clone(),
-            network,
-            peers,
-            store,
-            chain: executor.chain.clone(),
-            executor,
-            metrics,
-            view: Watch::default(),
-            arrivals: Watch::new(Arrivals::new(lane_limits)),
-            pool: Watch::new(Pool::new(lane_limits)),
-            proposals: Watch::default(),
-            reports: Watch::default(),
-            forgers: Mutex::default(),
-        }));
-        host.spawn("follow_chain", lanes.clone().follow(lanes.chain.subscribe()));
-        host.spawn("sweep", lanes.clone().sweep());
-        host.spawn("take_batches", lanes.clone().take_batches());
-        host.spawn("check_batches", lanes.clone().check_batches());
-        host.spawn("take_proposals", lanes.clone().take_proposals());
-        host.spawn("take_holdings", lanes.clone().take_holdings());
-        if lanes.peers.is_validator(lanes.peers.me()) {
-            host.spawn("report_holdings", lanes.clone().report_holdings());
-        }
+        let leaders = Leaders::new(&spec);
+        let config = Config {
+            rules: *spec.rules(),
+            me: peers.me(),
+            leaders: (0..spec.validators().len() as u64).map(|view| leaders.of(view)).collect(),
+            quorum: spec.quorum(),
+            lanes: peers.directory().keys().len(),
+            checks_max: host.parallelism(),
+        };
+        let (machine, view) = (Watch::new(Machine::new(config, host.clock())), Watch::default());
+        let lanes = Self { host, spec, peers, store, executor, metrics, view, machine };
+        lanes.host.spawn("lanes", driver::run(lanes.clone(), lanes.executor.chain.subscribe()));
         lanes
     }
 
-    /// Spreads a batch whose signatures this node has checked.
+    /// Sends every node a batch whose signatures this one has checked. The caller keeps within
+    /// [`Load::window_free`], or the others may drop it.
     pub fn send(&self, batch: Arc<Batch>) {
         self.peers.send(To::All, Channel::Batches, batch.bytes().clone());
         self.store.stage(&batch);
-        let pooled = Pooled { batch, checked_below: u32::MAX };
-        self.pool.update(|pool| pool.insert(self.peers.me(), pooled, self.host.now()));
+        self.update(|machine, now| machine.on_own_batch(batch, now));
     }
 
     pub fn load(&self) -> Load {
-        let (own, all) = self.pool.read(|pool| (pool.lane(self.peers.me()), pool.waiting()));
-        Load {
-            budget: self.executor.capacity().into(),
-            own: own.waiting,
-            others: all - own.waiting,
-            window: self.lane_limits.window,
-            window_free: self.lane_limits.window.saturating_sub(own.in_window()),
-            batching_delay: self.patience(limits::CUT_HASTE),
-        }
+        let (me, budget) = (self.peers.me(), self.executor.capacity().into());
+        self.read(|machine, now| {
+            let (pool, own) = (machine.pool(), machine.pool().waiting_in(me));
+            Load {
+                budget,
+                own,
+                others: pool.waiting() - own,
+                window: pool.limits().window,
+                window_free: pool.room_in(me),
+                batching_delay: machine.batching_delay(BATCH_RUSH, now),
+            }
+        })
     }
 
-    /// The view that ordering is in.
+    /// The time until the next block is due, by this node's clock.
+    pub fn next_block_in(&self) -> Duration {
+        self.read(Machine::next_block_in)
+    }
+
     pub fn view(&self) -> Watch<u64> {
         self.view.clone()
     }
 
-    /// Notes that ordering has reached `view`.
+    /// Notes that consensus has reached `view`.
     pub fn enter(&self, view: u64) {
         if view > self.view.get() {
             self.view.update(|current| *current = view.max(*current));
@@ -149,40 +108,33 @@ impl Lanes {
     /// The batches for the block of `view`, leaving out those in its ancestors. The block is at
     /// most the size that a quorum can execute, halved `halvings` times.
     pub async fn candidates(&self, view: u64, parent: Hash, halvings: u32) -> Candidates {
-        let rules = self.network.rules();
         // Committed ancestors count too, since the pool may not have heard of the last commit yet.
-        let chain = self.chain.snapshot();
+        let chain = self.executor.chain.snapshot();
         let entries = chain.ancestry(parent).flat_map(|it| &it.valid.block.compact().entries);
-        let named: HashSet<Hash> =
-            entries.filter(|it| it.transfers() > 0).map(|it| it.batch).collect();
-        let quorum = self.network.quorum();
-        let is_held = |reports: &Reports, name| reports.holders(name) + 1 >= quorum;
+        let named = entries.filter(|it| it.transfers() > 0).map(|it| it.batch).collect();
+
         let others = self.peers.validators().filter(|&peer| peer != self.peers.me());
         let awake: Vec<_> = others.filter(|&peer| !self.peers.is_silent(peer)).collect();
-        let started = self.host.clock();
-        let hear = async |others| {
-            let heard = self.reports.until(|reports| reports.reporters(view) >= others);
-            let wait = limits::HOLDINGS_WAIT.saturating_sub(self.host.since(started));
-            self.host.timeout(wait, heard).await;
+        let hear = |others| self.machine.until(move |machine| machine.reporters(view) >= others);
+        let reports = async {
+            hear(self.spec.quorum() - 1).await;
+            // The first quorum to report may take in f liars, who say that they hold nothing.
+            if !self.read(Machine::is_fully_reported) {
+                hear(awake.len()).await;
+            }
         };
+        self.host.timeout(limits::REPORT_WAIT, reports).await;
 
-        hear(quorum - 1).await;
-        // The first quorum to report may take in f liars, who say that they hold nothing.
-        let reported_by = self.host.now().minus(limits::HOLDINGS_LEAD);
-        let due: Vec<_> = self.pool.read(|pool| pool.waiting_since(reported_by).collect());
-        if !self.reports.read(|reports| due.iter().all(|&name| is_held(reports, name))) {
-            hear(awake.len()).await;
-        }
-
-        let own = self.executor.budget();
-        self.reports.read(|reports| {
-            let budget = reports.budget(view, &awake, own, quorum).min(rules.block_transfers_max);
-            let room = budget.unbounded_shr(halvings).into();
-            let is_eligible = |name| !named.contains(&name) && is_held(reports, name);
-            let (entries, lanes) =
-                (rules.block_batches_max as usize, self.peers.directory().keys().len());
-            self.pool.read(|pool| pool.select(room, entries, lanes, is_eligible))
+        let own_budget = self.executor.budget();
+        self.machine.read(|machine| {
+            let room = machine.budget(view, &awake, own_budget).unbounded_shr(halvings);
+            machine.candidates(room.into(), &named)
         })
+    }
+
+    /// Keeps a batch out of this node's blocks.
+    pub fn reject(&self, digest: Hash) {
+        self.machine.update(|machine| machine.reject(digest));
     }
 
     /// Sends out a block that this node proposes.
@@ -192,55 +144,23 @@ impl Lanes {
 
     /// For each of a block's batches, its [`Pooled::checked_below`].
     pub fn checked_below(&self, block: &Block) -> Vec<u32> {
-        let bound = |pool: &Pool, name| pool.get(name).map_or(0, |pooled| pooled.checked_below);
-        self.pool.read(|pool| block.batches().iter().map(|b| bound(pool, b.name())).collect())
-    }
-
-    /// Keeps a batch out of this node's blocks.
-    pub fn discard(&self, batch: Hash) {
-        self.pool.update(|pool| pool.spoil(batch));
-    }
-
-    async fn follow(self, mut updates: mpsc::Receiver<Update>) {
-        while let Some(update) = updates.recv().await {
-            let Some(Commit { block, .. }) = update.commit else { continue };
-            let waiting = self.pool.update(|pool| {
-                pool.commit(&block);
-                pool.waiting()
-            });
-            self.metrics.backlog.set(waiting as i64);
-        }
-    }
-
-    /// Each of the batches with these names, if it waits for a block.
-    pub fn pooled(&self, names: impl Iterator<Item = Hash>) -> Vec<Option<Bytes>> {
-        self.pool.read(|pool| names.map(|name| Some(pool.batch(name)?.bytes().clone())).collect())
+        self.machine.read(|machine| {
+            let pooled = block.batches().iter().map(|batch| machine.pool().get(batch.name()));
+            pooled.map(|pooled| pooled.map_or(0, |pooled| pooled.checked_below)).collect()
+        })
     }
 
     /// How far a validator said it had executed, when this node last led.
     pub fn executed_by(&self, peer: PeerId) -> Option<Height> {
-        self.reports.read(|reports| reports.executed_by(peer))
+        self.machine.read(|machine| machine.executed_by(peer))
     }
 
-    /// How long to gather before sending. Only what is sent in the last moments before a block has
-    /// to be quick: within `haste` of it this is one tick, and until then most of the time to spare.
-    /// Once the block is due it is too late for haste, which would only get in the votes' way.
-    fn patience(&self, haste: Duration) -> Duration {
-        let validators = self.network.validators().len() as u32;
-        let tick =
-            (limits::TICK_A_VALIDATOR * validators).clamp(limits::TICK_MIN, limits::TICK_MAX);
-        match self.next_block_in() {
-            Duration::ZERO => {
-                self.network.rules().block_interval() / limits::OVERDUE_DIVISOR + tick
-            }
-            left => left.saturating_sub(haste) * 2 / 3 + tick,
-        }
+    fn read<R>(&self, look: impl FnOnce(&Machine, SystemTime) -> R) -> R {
+        self.machine.read(|machine| look(machine, self.host.clock()))
     }
 
-    /// The time until the next block is due, by this node's clock.
-    pub fn next_block_in(&self) -> Duration {
-        let interval = self.network.rules().block_interval();
-        let latest = self.chain.snapshot().entries().map(|entry| entry.header().time).max();
-        latest.unwrap_or_default().plus(interval).since(self.host.now()).min(interval)
+    /// The clock is read under the lock, so that the machine never sees it go back.
+    fn update<R>(&self, change: impl FnOnce(&mut Machine, SystemTime) -> R) -> R {
+        self.machine.update(|machine| change(machine, self.host.clock()))
     }
 }

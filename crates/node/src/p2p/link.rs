@@ -12,6 +12,7 @@ use commonware_runtime::Quota;
 use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
 pub use tollway_core::PeerId;
+use tollway_core::lanes::AvailabilityReport;
 use tollway_protocol::{
     ChainSpec, PublicKey,
     limits::{BATCH_TRANSFERS_MAX, TRANSFER_BYTES_MAX},
@@ -37,7 +38,7 @@ pub enum Channel {
     Repairs,
     Proposals,
     Batches,
-    Holdings,
+    Reports,
     Requests,
     Responses,
 }
@@ -49,7 +50,7 @@ impl Channel {
         Self::Repairs,
         Self::Proposals,
         Self::Batches,
-        Self::Holdings,
+        Self::Reports,
         Self::Requests,
         Self::Responses,
     ];
@@ -59,7 +60,7 @@ impl Channel {
     pub fn quota(self) -> Quota {
         let (per_second, burst) = match self {
             Self::Votes | Self::Certificates | Self::Repairs | Self::Proposals => (512, 64),
-            Self::Holdings => (1024, 64),
+            Self::Reports => (1024, 64),
             Self::Batches | Self::Requests | Self::Responses => (4096, 256),
         };
         let count = |count| NonZeroU32::new(count).expect("no quota is zero");
@@ -71,7 +72,7 @@ impl Channel {
         match self {
             Self::Votes | Self::Certificates | Self::Repairs => limits::ENGINE_MESSAGE_BYTES_MAX,
             Self::Batches => BATCH_TRANSFERS_MAX * TRANSFER_BYTES_MAX,
-            Self::Holdings => limits::REPORT_BYTES_MAX,
+            Self::Reports => AvailabilityReport::BYTES_MAX,
             Self::Requests => limits::REQUEST_BYTES_MAX,
             Self::Proposals | Self::Responses => limits::MESSAGE_BYTES_MAX,
         }

@@ -272,7 +272,7 @@ mod tests {
             let accept = async |response| matches!(response, Response::Kept(_)).then_some(());
             for _ in 0..20 {
                 let began = testbed.host.clock();
-                let hedge_delay = limits::PROPOSAL_PATIENCE;
+                let hedge_delay = limits::PROPOSAL_HEDGE_DELAY;
                 let fetch =
                     peers.fetch(peers.shuffled(), || Request::Progress, hedge_delay, accept);
                 assert_eq!(fetch.await, Some(()));

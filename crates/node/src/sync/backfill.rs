@@ -12,7 +12,7 @@ use tollway_protocol::{Height, limits::TRANSFER_BYTES_MAX};
 use super::Retention;
 use crate::{
     consensus::Consensus,
-    lanes::Need,
+    lanes::Urgency,
     limits,
     p2p::{Request, Response},
 };
@@ -97,10 +97,10 @@ impl Backfill {
 
     /// Goes up from the bottom of the run, since peers prune from there. Stops at a failure.
     async fn fetch_blocks(&self, run: Run) -> Option<()> {
-        let Consensus { host, store, lanes, .. } = &self.consensus;
+        let Consensus { host, store, fetcher, .. } = &self.consensus;
         let fetch = async |height| {
             let (header, _) = store.header(height).await?;
-            let block = lanes.block(header.hash(), Need::History).await?;
+            let block = fetcher.block(header.hash(), Urgency::History).await?;
             store.put(block).await;
             Some(header.transfers)
         };

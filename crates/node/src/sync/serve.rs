@@ -12,7 +12,7 @@ use super::{Conflicts, Freshness, Snapshots, Witness};
 use crate::{
     Host,
     chain::ChainHandle,
-    lanes::Lanes,
+    lanes::Fetcher,
     limits,
     p2p::{Channel, Numbered, PeerId, Peers, RateLimit, Request, Response, VoteReport},
     store::Store,
@@ -57,7 +57,7 @@ pub struct Server {
     pub host: Host,
     pub peers: Peers,
     pub store: Store,
-    pub lanes: Lanes,
+    pub fetcher: Fetcher,
     pub chain: ChainHandle,
     pub conflicts: Conflicts,
     pub snapshots: Snapshots,
@@ -93,7 +93,7 @@ impl Server {
     async fn answer(&self, peer: PeerId, request: Request) -> Option<Response> {
         match request {
             Request::CompactBlock(hash) => {
-                self.lanes.own_compact(hash).await.map(Response::CompactBlock)
+                self.fetcher.own_compact(hash).await.map(Response::CompactBlock)
             }
             Request::Batches { block, wanted } => {
                 self.batches(peer, block, wanted).await.map(Response::Batches)
@@ -118,14 +118,14 @@ impl Server {
         block: Hash,
         wanted: Vec<(u32, Hash)>,
     ) -> Option<Vec<Bytes>> {
-        let Self { peers, lanes, chain, store, .. } = self;
+        let Self { peers, fetcher, chain, store, .. } = self;
         let numbers: Vec<u32> = wanted.iter().map(|&(number, _)| number).collect();
         numbers.is_sorted_by(|earlier, later| earlier < later).then_some(())?;
         let fits = |batches: &[Bytes]| {
             batches.iter().map(Bytes::len).sum::<usize>() <= limits::FETCH_BYTES
         };
 
-        let mut found = lanes.pooled(wanted.iter().map(|&(_, digest)| digest));
+        let mut found = fetcher.pooled(wanted.iter().map(|&(_, digest)| digest));
         if let Some(block) = chain.snapshot().get(block).map(|entry| entry.valid.block.clone()) {
             let batch = |&number: &u32| Some(block.batches().get(number as usize)?.bytes().clone());
             found = numbers.iter().map(batch).collect();

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tollway_node::{
-    limits::{HISTORY_PATIENCE, PROPOSAL_PATIENCE},
+    limits::{HISTORY_HEDGE_DELAY, PROPOSAL_HEDGE_DELAY},
     p2p::{Channel, Numbered, Response, To, VoteReport},
 };
 use tollway_protocol::{Finalization, Hash, Height, decode, encode};
@@ -51,9 +51,9 @@ impl Tactic for Answers {
 fn patience_for(response: &Response) -> Option<Duration> {
     match response {
         Response::Nothing | Response::CompactBlock(_) | Response::Batches(_) => {
-            Some(PROPOSAL_PATIENCE)
+            Some(PROPOSAL_HEDGE_DELAY)
         }
-        Response::Headers(_) => Some(HISTORY_PATIENCE),
+        Response::Headers(_) => Some(HISTORY_HEDGE_DELAY),
         _ => None,
     }
 }

@@ -7,10 +7,11 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use tollway_core::lanes::limits::{
+    CHECK_TOGETHER_TRANSFERS, LaneLimits, POOL_AGE_BLOCKS, REPORTED_BATCHES_MAX,
+};
 use tollway_node::{
     Priority,
-    lanes::LaneLimits,
-    limits::{CHECK_TOGETHER_TRANSFERS, POOL_AGE_BLOCKS, REPORTED_BATCHES_MAX},
     p2p::{Channel, Link, PeerId, To},
 };
 use tollway_protocol::{Batch, SignedTransfer, encode, limits::BATCH_TRANSFERS_MAX};

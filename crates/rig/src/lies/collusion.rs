@@ -24,7 +24,7 @@ use super::{
 
 pub type Vote = types::Vote<VoteScheme, Digest>;
 
-/// Marks a [`Whisper`] among the messages on [`Channel::Holdings`].
+/// Marks a [`Whisper`] among the messages on [`Channel::Reports`].
 const PASSWORD: &[u8] = b"between ourselves";
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -41,7 +41,7 @@ impl Whisper {
     /// Has the liar and all its allies vote as the whisper says.
     pub fn spread(&self, liar: &Liar) {
         let bytes = [PASSWORD, &encode(self)].concat();
-        liar.wire.send(To::Some(liar.allies.clone()), Channel::Holdings, bytes.into());
+        liar.wire.send(To::Some(liar.allies.clone()), Channel::Reports, bytes.into());
         self.obey(liar);
     }
 

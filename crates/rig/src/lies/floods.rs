@@ -19,13 +19,8 @@ use super::{Liar, Lie};
 const WAVES_A_SECOND: u32 = 10;
 
 /// The engine's own channels are left out: it disconnects the sender, which ends the flood.
-const DAMAGED_CHANNELS: [Channel; 5] = [
-    Channel::Proposals,
-    Channel::Batches,
-    Channel::Holdings,
-    Channel::Requests,
-    Channel::Responses,
-];
+const DAMAGED_CHANNELS: [Channel; 5] =
+    [Channel::Proposals, Channel::Batches, Channel::Reports, Channel::Requests, Channel::Responses];
 
 #[derive(Clone)]
 pub struct Flood {

@@ -6,10 +6,8 @@
 
 use std::sync::Arc;
 
-use tollway_node::{
-    limits::POOL_AGE_BLOCKS,
-    p2p::{Channel, Link, To},
-};
+use tollway_core::lanes::limits::POOL_AGE_BLOCKS;
+use tollway_node::p2p::{Channel, Link, To};
 use tollway_protocol::limits::BATCH_TRANSFERS_MAX;
 
 use super::{Liar, Lie, stock::Stock};

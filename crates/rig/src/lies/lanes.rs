@@ -3,10 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tollway_node::{
-    lanes::Holdings,
-    p2p::{Channel, To},
-};
+use tollway_core::lanes::AvailabilityReport;
+use tollway_node::p2p::{Channel, To};
 use tollway_protocol::{Batch, Height, decode, encode};
 
 use super::{
@@ -22,7 +20,7 @@ impl Tactic for Lanes {
         let liar = &layer.liar;
         let sent = match channel {
             Channel::Batches => censor(liar, bytes).map(|bytes| (audience(liar, to), bytes)),
-            Channel::Holdings => report(liar, bytes).map(|bytes| (to, bytes)),
+            Channel::Reports => report(liar, bytes).map(|bytes| (to, bytes)),
             Channel::Votes if liar.tells(Lie::NoVotes) => None,
             _ => Some((to, bytes)),
         };
@@ -58,16 +56,16 @@ fn audience(liar: &Liar, to: To) -> To {
 }
 
 fn report(liar: &Liar, bytes: Bytes) -> Option<Bytes> {
-    let mut holdings: Holdings = decode(&bytes).ok()?;
+    let mut report: AvailabilityReport = decode(&bytes).ok()?;
     let needs_silence = |lie| matches!(lie, &Lie::Bury | &Lie::FillPool);
     if liar.lies.iter().any(needs_silence) || liar.tells(Lie::NoHoldings) {
         return None;
     } else if liar.tells(Lie::DenyHoldings) {
-        (holdings.budget, holdings.executed) = (0, Height::GENESIS);
-        holdings.batches.clear();
+        (report.budget, report.executed) = (0, Height::GENESIS);
+        report.batches.clear();
     } else if liar.tells(Lie::BoastHoldings) {
-        (holdings.budget, holdings.executed) = (u32::MAX, Height(u64::MAX));
-        holdings.batches.extend((0..64).map(|_| liar.noise()));
+        (report.budget, report.executed) = (u32::MAX, Height(u64::MAX));
+        report.batches.extend((0..64).map(|_| liar.noise()));
     }
-    Some(encode(&holdings).into())
+    Some(encode(&report).into())
 }

@@ -9,10 +9,10 @@ use std::{collections::BTreeMap, slice, sync::Arc};
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
 use parking_lot::Mutex;
+use tollway_core::lanes::{AvailabilityReport, half_digest};
 use tollway_node::{
     Priority, Watch,
-    lanes::{Holdings, half_name},
-    limits::PROPOSAL_PATIENCE,
+    limits::PROPOSAL_HEDGE_DELAY,
     p2p::{Channel, Link, Numbered, PeerId, Request, Response, To},
 };
 use tollway_protocol::{Batch, Hash, SignedTransfer, decode, encode};
@@ -23,7 +23,7 @@ use super::{
     layer::{self, Layer, Tactic},
 };
 
-/// Marks a wave's transfers, sent to the allies, among the messages on [`Channel::Holdings`].
+/// Marks a wave's transfers, sent to the allies, among the messages on [`Channel::Reports`].
 const PASSWORD: &[u8] = b"report these";
 
 /// Block intervals between two waves.
@@ -65,7 +65,7 @@ impl Scatter {
 
             self.note(liar.me, &transfers);
             let wave = [PASSWORD, Batch::new(&transfers).bytes()].concat();
-            liar.wire.send(To::Some(liar.allies.clone()), Channel::Holdings, wave.into());
+            liar.wire.send(To::Some(liar.allies.clone()), Channel::Reports, wave.into());
             for signed in &transfers {
                 let mut audience = liar.honest.clone();
                 audience.sort_by_cached_key(|_| liar.host.random());
@@ -90,11 +90,11 @@ impl Scatter {
     }
 
     fn add_to_report(&self, to: &To, bytes: &Bytes) -> Option<Bytes> {
-        let mut holdings: Holdings = decode(bytes).ok()?;
+        let mut holdings: AvailabilityReport = decode(bytes).ok()?;
         let report = Some((holdings.view, to.clone()));
         (std::mem::replace(&mut *self.0.reported.lock(), report.clone()) != report).then_some(())?;
         let waves = self.0.waves.lock();
-        holdings.batches.extend(waves.values().flat_map(BTreeMap::keys).copied().map(half_name));
+        holdings.batches.extend(waves.values().flat_map(BTreeMap::keys).copied().map(half_digest));
         Some(encode(&holdings).into())
     }
 
@@ -120,7 +120,7 @@ impl Tactic for Scatter {
             }
             return;
         }
-        if channel == Channel::Holdings {
+        if channel == Channel::Reports {
             bytes = tactic.add_to_report(&to, &bytes).unwrap_or(bytes);
         }
         outbox.send(to, channel, bytes);
@@ -128,7 +128,7 @@ impl Tactic for Scatter {
 
     fn hear(layer: &Arc<Layer<Self>>, peer: PeerId, channel: Channel, bytes: &Bytes) -> bool {
         let Layer { liar, tactic, .. } = &**layer;
-        if channel == Channel::Holdings
+        if channel == Channel::Reports
             && bytes.starts_with(PASSWORD)
             && let Ok(wave) = Batch::decode(bytes.slice(PASSWORD.len()..))
         {
@@ -142,7 +142,7 @@ impl Tactic for Scatter {
         {
             let answer = encode(&Numbered { number, body: tactic.least_answer(&wanted) });
             // With the round trip, it comes before the asker would take this peer for a slow one.
-            let (pause, wire) = (liar.host.sleep(PROPOSAL_PATIENCE / 2), liar.wire.clone());
+            let (pause, wire) = (liar.host.sleep(PROPOSAL_HEDGE_DELAY / 2), liar.wire.clone());
             liar.host.spawn("slow_answer", async move {
                 pause.await;
                 wire.send(To::One(peer), Channel::Responses, answer.into());

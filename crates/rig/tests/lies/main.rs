@@ -79,7 +79,7 @@ async fn three_equivocators_of_ten_cannot_fork_the_chain() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn floods_of_junk_replays_and_requests_are_left_out_of_the_ledger() -> Result<()> {
     let trial = Trial::start(4, 1, &FLOODS).await?;
-    trial.until_counted("tollway_spoiled_transfers_total", 5000).await?;
+    trial.until_counted("tollway_rejected_transfers_total", 5000).await?;
     trial.judge().await
 }
 
@@ -91,9 +91,9 @@ async fn a_lane_of_crumbs_is_cut_short_and_crowds_no_one_out() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_lane_of_forgeries_is_shunned_and_garbage_stops_no_node() -> Result<()> {
+async fn a_lane_of_forgeries_is_banned_and_garbage_stops_no_node() -> Result<()> {
     let trial = Trial::start(4, 1, &GARBAGE).await?;
-    trial.until_counted(r#"tollway_events_total{kind="lane_shunned"}"#, 1).await?;
+    trial.until_counted(r#"tollway_events_total{kind="lane_banned"}"#, 1).await?;
     trial.judge().await
 }
 

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use tollway_protocol::limits::TRANSFER_BYTES_MIN;
 
-use super::LaneLimits;
-use crate::{limits::BATCH_COST_TRANSFERS_MIN, p2p::PeerId};
+use super::limits::{LaneLimits, batch_work};
+use crate::PeerId;
 
 pub struct Arrivals {
     limits: LaneLimits,
@@ -33,9 +33,8 @@ fn transfers_at_most(batch: &Bytes) -> usize {
     batch.len() / TRANSFER_BYTES_MIN
 }
 
-/// What checking the batch takes, in transfers.
 fn work(batch: &Bytes) -> u64 {
-    BATCH_COST_TRANSFERS_MIN.max(transfers_at_most(batch) as u64)
+    batch_work(transfers_at_most(batch))
 }
 
 impl Arrivals {
@@ -71,41 +70,19 @@ impl Arrivals {
         }
     }
 
+    /// Drops the lane's batches that are still queued.
+    pub fn clear(&mut self, lane: PeerId) {
+        let queued = self.by_tag.extract_if(.., |&(_, from), _| from == lane);
+        let dropped: Vec<_> = queued.map(|(_, batch)| (lane, batch)).collect();
+        self.queued -= dropped.iter().map(|(_, batch)| work(batch)).sum::<u64>();
+        self.release(&dropped);
+    }
+
     pub fn queued(&self) -> u64 {
         self.queued
     }
 
     pub fn cost_of(&self, lane: PeerId) -> u64 {
         self.lanes.get(&lane).map_or(0, |lane| lane.cost)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn batch(transfers: usize) -> Bytes {
-        vec![0; transfers * TRANSFER_BYTES_MIN].into()
-    }
-
-    #[test]
-    fn a_batch_waits_for_no_more_of_another_lanes_burst_than_its_own_size() {
-        let mut arrivals = Arrivals::new(LaneLimits::new(100));
-        (0..100).for_each(|_| arrivals.push(PeerId(1), batch(100)));
-        assert_eq!(arrivals.take(1).len(), 1);
-        arrivals.push(PeerId(2), batch(250));
-        let order = arrivals.take(u64::MAX);
-        assert_eq!(order.iter().position(|(from, _)| *from == PeerId(2)), Some(2));
-    }
-
-    #[test]
-    fn a_lane_is_charged_from_arrival_until_its_batch_has_been_checked() {
-        let mut arrivals = Arrivals::new(LaneLimits::new(100));
-        arrivals.push(PeerId(1), batch(70));
-        assert_eq!(arrivals.cost_of(PeerId(1)), 70);
-        let taken = arrivals.take(1);
-        assert_eq!((arrivals.queued(), arrivals.cost_of(PeerId(1))), (0, 70));
-        arrivals.release(&taken);
-        assert_eq!(arrivals.cost_of(PeerId(1)), 0);
     }
 }
