@@ -7,7 +7,7 @@ use std::time::Duration;
 /// Submissions and questions that wait for the mempool's task. Beyond this, requests wait their turn.
 pub const MEMPOOL_REQUESTS_QUEUED: usize = 1024;
 
-/// Transfers that requests look out for, but that are not pending on their behalf.
+/// Transfers that requests look up after each block, since the gateway does not hold them.
 pub const WATCHED_TRANSFERS_MAX: usize = 1 << 19;
 
 /// The least that hints to retry average, however short the blocks.
@@ -75,7 +75,7 @@ pub const BODIES_BYTES_MAX: usize = 256 << 20;
 pub const WAITING_REQUESTS_MAX: usize = 1 << 17;
 pub const WAITING_TRANSFERS_MAX: usize = 1 << 21;
 
-/// Transfers that requests only ask after. They leave room to watch those submitted twice.
+/// Transfers in look-ups. The other half of the watched are for those that were submitted twice.
 pub const LOOKED_UP_TRANSFERS_MAX: usize = WATCHED_TRANSFERS_MAX / 2;
 
 /// Reads being answered.

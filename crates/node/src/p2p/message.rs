@@ -19,7 +19,7 @@ pub struct Numbered<T> {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
     CompactBlock(Hash),
-    /// Batches of a block, each by the number of its entry and by its name, in ascending order.
+    /// Batches of a block, each by the number of its entry and by its digest, in ascending order.
     Batches {
         block: Hash,
         wanted: Vec<(u32, Hash)>,
@@ -34,7 +34,7 @@ pub enum Request {
     /// How far the peer has voted and committed.
     Progress,
     Snapshot(SnapshotRequest),
-    /// One of the asker's committed blocks, for the peer to hold against its own chain.
+    /// One of the asker's committed blocks, for the peer to compare with its own chain.
     Compare(Box<Finality>),
     FirstBlock,
     /// Which committed blocks the peer keeps, from this height up.
@@ -45,7 +45,8 @@ pub enum Request {
 
 impl Request {
     /// Whether it asks for blocks or state. Such an answer is not charged to its sender, since this
-    /// node asks only for what it lacks. Other questions are put to every peer, again and again.
+    /// node asks only for what it lacks. Other requests go to every peer repeatedly, so their
+    /// answers count against its rate limit.
     pub(super) fn is_for_bulk(&self) -> bool {
         matches!(
             self,

@@ -150,7 +150,7 @@ impl Peers {
         self.0.inbound.block(peer, offence);
     }
 
-    /// Charges a peer for work that it caused and that served nothing. Returns whether that was
+    /// Charges a peer for useless work that it caused. Returns whether that was
     /// within its rate limit. If not, it is disconnected for a while.
     pub fn charge(&self, peer: PeerId, bytes: usize) -> bool {
         self.0.inbound.charge(peer, bytes)

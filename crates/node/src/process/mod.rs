@@ -69,7 +69,7 @@ pub fn run(
     let config = Config::read(dir)?;
     let setup = load(dir, &config)?;
     let tls = config.api.tls.as_ref();
-    let tls = tls.map(|files| http::Tls::load(dir.join(&files.certificate), dir.join(&files.key)));
+    let tls = tls.map(|it| http::Tls::load(&dir.join(&it.certificate), &dir.join(&it.key)));
     let tls = tls.transpose().context("cannot use `api.tls`")?;
     let data = dir.join("data");
     let _lock = acquire::folder(&data)?;

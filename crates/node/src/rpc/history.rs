@@ -1,4 +1,4 @@
-//! Committed blocks as the gateway reads them: the last few from the chain, older ones from the store.
+//! Reads committed blocks for clients: the last few from the chain, older ones from the store.
 
 use std::sync::Arc;
 
@@ -32,7 +32,7 @@ pub struct Excerpt {
     batch: Arc<Batch>,
     /// The places of the transfers that are in the ledger.
     places: Vec<u16>,
-    /// The proof of no transfer.
+    /// The entry's proof, with no transfer selected yet.
     blank: Inclusion,
 }
 

@@ -1,5 +1,5 @@
-//! Answers peers' requests. Each peer has its own queue and its own share of the link, so that no
-//! few of them can use up either.
+//! Answers peers' requests. Each peer has its own queue and its own share of the link, so that a
+//! few peers cannot use up either.
 
 use std::ops::RangeInclusive;
 

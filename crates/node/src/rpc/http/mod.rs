@@ -27,7 +27,7 @@ use self::quotas::{Quotas, limit_reads, limit_unsent};
 pub use self::{
     problem::{Parameters, Segments},
     server::serve,
-    tls::{Tls, TlsError},
+    tls::Tls,
 };
 use super::{Gateway, Rejection};
 

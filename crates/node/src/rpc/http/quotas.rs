@@ -27,7 +27,7 @@ pub struct Quotas {
     pub body_bytes: Quota,
     pub waiting_requests: Quota,
     pub submitted_transfers: Quota,
-    /// Apart from those submitted, since waiting for a transfer that never comes is free.
+    /// Separate from submissions: look-ups cost their sender nothing, and must not crowd those out.
     pub looked_up_transfers: Quota,
     pub downloads: Quota,
     reads: Quota,

@@ -41,7 +41,7 @@ pub async fn serve(router: Router, listener: TcpListener, tls: Option<Tls>) {
             accepted = listener.accept() => match accepted {
                 Ok((socket, address)) => {
                     let caller = Caller::from(address);
-                    // One too many is closed at once, so that its client turns to another node.
+                    // A connection over the limit is closed at once, so that its client turns to another node.
                     let Ok(permit) = quota.take(caller.source, 1) else { continue };
                     let connection = handshake(socket, caller, router.clone(), tls.clone());
                     connections.spawn(async move { (connection.await, permit) });

@@ -46,7 +46,7 @@ impl Index {
     pub fn write(&self, lines: Vec<(AccountId, StatementLine)>, covered: &Covered) -> Result<()> {
         let keyed = lines.into_iter().map(|(account, line)| (key(account, line.position), line));
         let mut keyed: Vec<_> = keyed.collect();
-        // The tree's buffer is a skip list, in which neighbours find their path still in cache.
+        // The tree's buffer is a skip list, into which sorted keys go with fewer cache misses.
         keyed.sort_unstable_by_key(|(key, _)| *key);
         let mut batch = self.database.batch();
         for (key, line) in keyed {
@@ -56,7 +56,7 @@ impl Index {
         Ok(batch.commit()?)
     }
 
-    /// The page, or the hole that keeps it from being the same as with no block missing.
+    /// The page, or the missing blocks that could have lines on it.
     pub fn read(
         &self,
         account: AccountId,

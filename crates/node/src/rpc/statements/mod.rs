@@ -1,7 +1,7 @@
 //! Account statements: an index of the block log by account, which only followers keep.
 //!
-//! It is derived, so it is never synced, and it is thrown away and written again if damaged. It
-//! trails execution by as much as it must, and nothing waits for it.
+//! It is derived, so it is never synced, and it is thrown away and written again if damaged. It may
+//! fall any distance behind execution, and nothing waits for it.
 
 #![allow(clippy::disallowed_methods, reason = "only a real process keeps statements")]
 
@@ -103,8 +103,8 @@ impl Statements {
         let index = Arc::new(spawn_blocking(move || Index::open(&folder)).await??);
         let mut covered = index.covered()?;
         self.index.set(Some(index.clone()));
-        // Blocks that could not be read are put off until there is nothing else to enter. The
-        // last few below a gap are such, since their receipts depend on headers in the gap.
+        // A block that cannot be read is tried again only when no other is left. That happens to the
+        // last k below a gap, since their receipts depend on headers in the gap.
         let mut tried = covered.clone();
         while self.index.read(Option::is_some) {
             shown.set(covered.top().0 as i64);

@@ -3,28 +3,29 @@
 //! A snapshot comes with proof that a committed block carries its root, and each of its chunks can
 //! be checked alone against that root. So neither the disk nor a peer has to be trusted.
 
-mod fetch;
 mod file;
 #[cfg(test)]
 mod fuzz;
+mod restorer;
 #[cfg(test)]
 mod tests;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tollway_ledger::{Chunk, Damaged, GenesisKeys, Restore, State};
+use tollway_ledger::{Damaged, GenesisKeys, State};
 use tollway_protocol::{ChainSpec, Finality, Height};
 
-pub use self::fetch::FetchProgress;
-use self::file::{Snapshot, Writer};
+pub use self::restorer::FetchProgress;
+use self::{
+    file::{Snapshot, Writer},
+    restorer::Restorer,
+};
 use crate::{
     Host, Priority, Runtime,
     disk::{self, Disk, DiskError, is_damage, stop},
     limits,
-    p2p::{Response, SnapshotRequest},
+    p2p::{Peers, Response, SnapshotRequest},
 };
 
 #[derive(Clone)]
@@ -32,8 +33,7 @@ pub struct Snapshots(Arc<Shared>);
 
 struct Shared {
     host: Host,
-    network: Arc<ChainSpec>,
-    genesis_keys: GenesisKeys,
+    restorer: Restorer,
     disk: Box<dyn Disk>,
     kept: Mutex<BTreeMap<Height, Arc<Snapshot>>>,
     /// Held while a snapshot is written, so that the disk sees one at a time.
@@ -48,8 +48,11 @@ impl Snapshots {
         network: Arc<ChainSpec>,
         genesis_keys: GenesisKeys,
     ) -> Self {
-        let snapshots = Self::empty(context, host, network, genesis_keys);
-        let Shared { disk, network, kept, .. } = &*snapshots.0;
+        let restorer = Restorer { host: host.clone(), spec: network.clone(), genesis_keys };
+        let disk = disk::partition(context, file::PARTITION);
+        let (kept, writing) = Default::default();
+        let snapshots = Self(Arc::new(Shared { host, restorer, disk, kept, writing }));
+        let Shared { disk, kept, .. } = &*snapshots.0;
         for height in snapshots.or_stop("list the snapshots", file::heights(&**disk)).await {
             let opening = async {
                 match Snapshot::open(&**disk, height).await {
@@ -58,24 +61,13 @@ impl Snapshots {
                 }
             };
             match snapshots.or_stop("open a snapshot", opening).await {
-                Some(snapshot) if snapshot.finality().verify(network).is_ok() => {
+                Some(snapshot) if snapshot.finality().verify(&network).is_ok() => {
                     kept.lock().insert(height, Arc::new(snapshot));
                 }
                 _ => snapshots.discard(height).await,
             }
         }
         snapshots
-    }
-
-    fn empty(
-        context: impl Runtime,
-        host: Host,
-        network: Arc<ChainSpec>,
-        genesis_keys: GenesisKeys,
-    ) -> Self {
-        let disk = disk::partition(context, file::PARTITION);
-        let (kept, writing) = (Mutex::default(), Default::default());
-        Self(Arc::new(Shared { host, network, genesis_keys, disk, kept, writing }))
     }
 
     /// The heights of the states that are saved, ascending.
@@ -126,7 +118,7 @@ impl Snapshots {
     pub async fn load(&self) -> Option<(State, Finality)> {
         loop {
             let snapshot = self.0.kept.lock().last_key_value()?.1.clone();
-            if let Some(state) = self.restore(&snapshot).await {
+            if let Some(state) = self.0.restorer.read(&snapshot).await {
                 return Some((state, snapshot.finality().clone()));
             }
             tracing::warn!(height = %snapshot.height(), "a snapshot is damaged: doing without it");
@@ -149,31 +141,14 @@ impl Snapshots {
         }
     }
 
-    async fn restore(&self, snapshot: &Snapshot) -> Option<State> {
-        let restore = self.restorer(snapshot.finality());
-        let read = |number| {
-            let restore = &restore;
-            async move {
-                let bytes = snapshot.chunk(number).await.ok_or(())?;
-                self.check(restore, number, bytes).await.ok_or(())
-            }
-        };
-        let chunks = stream::iter(0..restore.chunks()).map(read);
-        let chunks = chunks.buffered(limits::CHUNKS_IN_FLIGHT).try_collect().await.ok()?;
-        self.assemble(restore, chunks).await
-    }
-
-    fn restorer(&self, finality: &Finality) -> Arc<Restore> {
-        Arc::new(Restore::new(finality.header.carried, self.0.genesis_keys.clone()))
-    }
-
-    async fn check(&self, restore: &Arc<Restore>, number: u32, bytes: Bytes) -> Option<Chunk> {
-        let restore = restore.clone();
-        self.0.host.compute(Priority::Background, move || restore.check(number, bytes).ok()).await
-    }
-
-    async fn assemble(&self, restore: Arc<Restore>, chunks: Vec<Chunk>) -> Option<State> {
-        self.0.host.compute(Priority::Background, move || restore.finish(chunks).ok()).await
+    /// A state above `above`, which is not saved here. `None` if no peer hands one over for now.
+    pub async fn fetch(
+        &self,
+        peers: &Peers,
+        above: Height,
+        report: impl Fn(FetchProgress),
+    ) -> Option<(State, Finality)> {
+        self.0.restorer.fetch(peers, above, report).await
     }
 
     async fn discard(&self, height: Height) {

@@ -8,7 +8,7 @@ use tollway_protocol::{AccountId, Amount, Header, Rules};
 
 use super::*;
 use crate::{
-    p2p::{PeerId, Peers, Request},
+    p2p::{PeerId, Request},
     testbed::Testbed,
 };
 
@@ -54,9 +54,9 @@ impl Testbed {
     }
 
     async fn fetch(&self, peers: &Peers, above: u64) -> Option<u64> {
-        let empty =
-            Snapshots::empty(self.context(), self.host.clone(), self.network.clone(), keys());
-        empty.fetch(peers, Height(above), |_| ()).await.map(checked_height)
+        let (host, spec) = (self.host.clone(), self.network.clone());
+        let restorer = Restorer { host, spec, genesis_keys: keys() };
+        restorer.fetch(peers, Height(above), |_| ()).await.map(checked_height)
     }
 
     /// Peers that serve `snapshots`, and then pass each answer through `twist`.

@@ -1,4 +1,5 @@
-//! Fetching a snapshot from peers, any of whom may lie, stall or drop it meanwhile.
+//! Turns a snapshot back into a state, checking each chunk. It comes from the disk, or from peers,
+//! any of whom may lie, stall or drop it meanwhile.
 
 use std::{
     cmp::Reverse,
@@ -6,13 +7,17 @@ use std::{
     sync::Arc,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
-use tollway_ledger::{Chunk, Restore, State};
-use tollway_protocol::{Finality, Hash, Height};
+use bytes::Bytes;
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, FuturesUnordered},
+};
+use tollway_ledger::{Chunk, GenesisKeys, Restore, State};
+use tollway_protocol::{ChainSpec, Finality, Hash, Height};
 
-use super::Snapshots;
+use super::file::Snapshot;
 use crate::{
-    Priority, limits,
+    Host, Priority, limits,
     p2p::{PeerId, Peers, Request, Response, SnapshotRequest},
 };
 
@@ -37,15 +42,32 @@ struct Download {
     chunks: BTreeMap<u32, Chunk>,
 }
 
-impl Snapshots {
-    /// A state above `above`, which is not saved here. `None` if no peer hands one over for now.
+pub struct Restorer {
+    pub host: Host,
+    pub spec: Arc<ChainSpec>,
+    pub genesis_keys: GenesisKeys,
+}
+
+impl Restorer {
+    /// `None` if the file is damaged.
+    pub async fn read(&self, snapshot: &Snapshot) -> Option<State> {
+        let restore = &self.begin(snapshot.finality());
+        let read = |number| async move {
+            let bytes = snapshot.chunk(number).await.ok_or(())?;
+            self.check(restore, number, bytes).await.ok_or(())
+        };
+        let chunks = stream::iter(0..restore.chunks()).map(read);
+        let chunks = chunks.buffered(limits::CHUNKS_IN_FLIGHT).try_collect().await.ok()?;
+        self.assemble(restore.clone(), chunks).await
+    }
+
     pub async fn fetch(
         &self,
         peers: &Peers,
         above: Height,
         report: impl Fn(FetchProgress),
     ) -> Option<(State, Finality)> {
-        let began = self.0.host.clock();
+        let began = self.host.clock();
         let mut unfinished: Option<Download> = None;
         'survey: loop {
             for Offer { finality, holders } in self.offers(peers, above).await {
@@ -53,7 +75,7 @@ impl Snapshots {
                 let resumed = unfinished.take_if(|download| download.height == height);
                 let mut download = resumed.unwrap_or_else(|| Download {
                     height,
-                    restore: self.restorer(&finality),
+                    restore: self.begin(&finality),
                     chunks: BTreeMap::new(),
                 });
                 tracing::info!(%height, peers = holders.len(), "fetching a snapshot");
@@ -62,7 +84,7 @@ impl Snapshots {
                 if download.chunks.len() == download.restore.chunks() as usize {
                     let chunks = download.chunks.into_values().collect();
                     let state = self.assemble(download.restore, chunks).await?;
-                    tracing::info!(%height, took = ?self.0.host.since(began), "fetched a snapshot");
+                    tracing::info!(%height, took = ?self.host.since(began), "fetched a snapshot");
                     return Some((state, finality));
                 }
                 // An offer that only liars hold must not be able to keep this loop going.
@@ -110,22 +132,22 @@ impl Snapshots {
         };
         let mut unheard: FuturesUnordered<_> = peers.shuffled().into_iter().map(ask).collect();
         let mut answers = Vec::new();
-        while unheard.len() > self.0.network.faults() {
+        while unheard.len() > self.spec.faults() {
             answers.extend(unheard.next().await);
         }
-        let late = unheard.take_until(self.0.host.sleep(limits::OFFERS_GRACE));
+        let late = unheard.take_until(self.host.sleep(limits::OFFERS_GRACE));
         answers.extend(late.collect::<Vec<_>>().await);
         answers
     }
 
     fn has_honest(&self, peers: &Peers, holders: &[PeerId]) -> bool {
-        holders.iter().filter(|&&peer| peers.is_validator(peer)).count() > self.0.network.faults()
+        holders.iter().filter(|&&peer| peers.is_validator(peer)).count() > self.spec.faults()
     }
 
     async fn verified(&self, finality: Finality) -> Option<Finality> {
-        let network = self.0.network.clone();
-        let check = move || finality.verify(&network).is_ok().then_some(finality);
-        self.0.host.compute(Priority::Background, check).await
+        let spec = self.spec.clone();
+        let check = move || finality.verify(&spec).is_ok().then_some(finality);
+        self.host.compute(Priority::Background, check).await
     }
 
     /// Recredits once every chunk is in, or every holder has failed too often.
@@ -187,5 +209,18 @@ impl Snapshots {
             tracing::warn!(%peer, %height, number, "a peer sent a false chunk of a snapshot");
         }
         chunk
+    }
+
+    fn begin(&self, finality: &Finality) -> Arc<Restore> {
+        Arc::new(Restore::new(finality.header.carried, self.genesis_keys.clone()))
+    }
+
+    async fn check(&self, restore: &Arc<Restore>, number: u32, bytes: Bytes) -> Option<Chunk> {
+        let restore = restore.clone();
+        self.host.compute(Priority::Background, move || restore.check(number, bytes).ok()).await
+    }
+
+    async fn assemble(&self, restore: Arc<Restore>, chunks: Vec<Chunk>) -> Option<State> {
+        self.host.compute(Priority::Background, move || restore.finish(chunks).ok()).await
     }
 }
