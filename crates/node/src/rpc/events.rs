@@ -7,7 +7,7 @@ use std::{
 };
 
 use commonware_macros::select;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tollway_core::Limit;
 use tollway_protocol::{
     Code, Height, SignedTransfer,
@@ -15,11 +15,11 @@ use tollway_protocol::{
 };
 
 use super::{
-    Rejection, Rejections,
+    Rejection,
     lookup::{Asked, Lookup, Outcome},
     tips,
 };
-use crate::{Node, Tip, limits::WATCHED_TRANSFERS_MAX};
+use crate::{Node, Tip};
 
 /// What the write path tells a request about rows that it accepted.
 pub enum Notice {
@@ -31,17 +31,8 @@ pub enum Notice {
     Over(Row, SignedTransfer),
 }
 
-/// What all requests share in order to watch for transfers in committed blocks.
-pub struct Watcher {
-    node: Arc<Node>,
-    lookup: Lookup,
-    rejections: Rejections,
-    /// One for each transfer that is being watched for.
-    permits: Arc<Semaphore>,
-}
-
 pub struct Events {
-    watcher: Arc<Watcher>,
+    lookup: Arc<Lookup>,
     ready: VecDeque<Event>,
     /// About the rows that the gateway holds for this request, while there are any.
     notices: Option<mpsc::Receiver<Notice>>,
@@ -56,22 +47,15 @@ pub struct Events {
     deadline: SystemTime,
 }
 
-impl Watcher {
-    pub fn new(node: Arc<Node>, lookup: Lookup, rejections: Rejections) -> Self {
-        let permits = Arc::new(Semaphore::new(WATCHED_TRANSFERS_MAX));
-        Self { node, lookup, rejections, permits }
-    }
-}
-
 impl Events {
     pub(super) fn new(
-        watcher: Arc<Watcher>,
+        lookup: Arc<Lookup>,
         notices: mpsc::Receiver<Notice>,
         wait: Duration,
     ) -> Self {
         Self {
-            deadline: watcher.node.host.clock() + wait,
-            watcher,
+            deadline: lookup.node.host.clock() + wait,
+            lookup,
             ready: VecDeque::new(),
             notices: Some(notices),
             watched: Vec::new(),
@@ -83,14 +67,14 @@ impl Events {
 
     /// Silence about a row says that it is not ordered, so it must be as fresh as any read (P4).
     pub(super) async fn look_up(
-        watcher: &Arc<Watcher>,
+        lookup: &Arc<Lookup>,
         transfers: Vec<SignedTransfer>,
         wait: Duration,
     ) -> Result<Self, Rejection> {
-        let Watcher { node, rejections, .. } = &**watcher;
+        let Lookup { node, rejections, .. } = &**lookup;
         tips::current(node).map_err(|code| rejections.retry(code))?;
         let no_notices = mpsc::channel(1).1;
-        let mut events = Self { is_look_up: true, ..Self::new(watcher.clone(), no_notices, wait) };
+        let mut events = Self { is_look_up: true, ..Self::new(lookup.clone(), no_notices, wait) };
         if events.watch((0..).zip(transfers).collect()).is_err() {
             return Err(rejections.overloaded(Limit::WatchedTransfers));
         }
@@ -121,8 +105,7 @@ impl Events {
         if rows.is_empty() {
             return Ok(());
         }
-        let Ok(permit) = self.watcher.permits.clone().try_acquire_many_owned(rows.len() as u32)
-        else {
+        let Some(permit) = self.lookup.permit_to_watch(rows.len()) else {
             return Err(rows.into_iter().map(|(row, _)| row).collect());
         };
         (self.watched, self.watched_permit) = (rows, Some(permit));
@@ -140,7 +123,7 @@ impl Events {
             if let Some(event) = self.ready.pop_front() {
                 return Some(event);
             }
-            let Node { host, tip, .. } = &*self.watcher.node;
+            let Node { host, tip, .. } = &*self.lookup.node;
             let (looked, is_watching) = (self.looked, !self.watched.is_empty());
             if self.notices.is_none() && !is_watching {
                 return None;
@@ -166,7 +149,7 @@ impl Events {
     fn take(&mut self, notice: Notice) {
         match notice {
             Notice::Certified { event, committed_at } => {
-                let node = &self.watcher.node;
+                let node = &self.lookup.node;
                 node.stages.observe("certificate", node.host.since(committed_at));
                 self.ready.push_back(event);
             }
@@ -179,7 +162,7 @@ impl Events {
 
     async fn look(&mut self) {
         let Outcome { height, events, unordered, unreadable } =
-            self.watcher.lookup.run(&self.watched).await;
+            self.lookup.run(&self.watched).await;
         self.ready.extend(events);
         (self.watched, self.looked) = (unordered, height);
         match self.is_look_up {
@@ -191,7 +174,7 @@ impl Events {
 
     fn refuse_as_not_ready(&mut self, rows: Vec<Asked>) {
         if !rows.is_empty() {
-            let retry_after_ms = self.watcher.rejections.hint_ms();
+            let retry_after_ms = self.lookup.rejections.hint_ms();
             let refusal = |(row, _)| Refusal { row, code: Code::NotReady, retry_after_ms };
             self.announce(Event::Refused(rows.into_iter().map(refusal).collect()));
         }

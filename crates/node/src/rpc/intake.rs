@@ -15,7 +15,8 @@ use tollway_protocol::{
 
 use super::{
     accounts::damaged,
-    events::{Events, Watcher},
+    events::Events,
+    lookup::Lookup,
     mempool::{MempoolHandle, Submitter},
     rejection::{Rejection, Rejections},
 };
@@ -24,7 +25,7 @@ use crate::Node;
 pub struct Intake {
     node: Arc<Node>,
     mempool: MempoolHandle,
-    watcher: Arc<Watcher>,
+    lookup: Arc<Lookup>,
     rejections: Rejections,
     /// In the order of [`Code::ALL`].
     refused: Vec<Counter>,
@@ -34,14 +35,14 @@ impl Intake {
     pub fn new(
         node: Arc<Node>,
         mempool: MempoolHandle,
-        watcher: Arc<Watcher>,
+        lookup: Arc<Lookup>,
         rejections: Rejections,
     ) -> Self {
         let refused = Family::<[(&str, &str); 1], Counter>::default();
         let refused = node.host.metric("gateway_refused", "Transfers refused, by reason", refused);
         let by_code = |code: &Code| refused.get_or_create(&[("code", code.name())]).clone();
         let refused = Code::ALL.iter().map(by_code).collect();
-        Self { node, mempool, watcher, rejections, refused }
+        Self { node, mempool, lookup, rejections, refused }
     }
 
     pub async fn submit(
@@ -72,7 +73,7 @@ impl Intake {
         }
         self.node.stages.observe("intake", self.node.host.since(arrived_at));
 
-        let mut events = Events::new(self.watcher.clone(), inbox, wait);
+        let mut events = Events::new(self.lookup.clone(), inbox, wait);
         if let Err(rows) = events.watch(repeated) {
             refused.extend(rows.into_iter().map(|row| (row, Code::Overloaded)));
             limit = limit.or(Some(Limit::WatchedTransfers));

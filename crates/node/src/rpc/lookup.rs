@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use prometheus_client::metrics::counter::Counter;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tollway_core::mempool::check_each;
 use tollway_ledger::State;
 use tollway_protocol::{
@@ -10,16 +11,19 @@ use tollway_protocol::{
     stream::{Event, Refusal, Row},
 };
 
-use super::{History, ReadLimiter};
-use crate::{Node, store::Search};
+use super::{History, ReadLimiter, Rejections};
+use crate::{Node, limits::WATCHED_TRANSFERS_MAX, store::Search};
 
 /// A transfer, and its row in the request.
 pub type Asked = (Row, SignedTransfer);
 
 pub struct Lookup {
-    node: Arc<Node>,
+    pub node: Arc<Node>,
+    pub rejections: Rejections,
     history: Arc<History>,
     limiter: ReadLimiter,
+    /// One for each transfer that a request looks up again after every block.
+    watch_permits: Arc<Semaphore>,
     expired: Counter,
 }
 
@@ -55,10 +59,20 @@ struct Findings {
 }
 
 impl Lookup {
-    pub fn new(node: Arc<Node>, history: Arc<History>, limiter: ReadLimiter) -> Self {
+    pub fn new(
+        node: Arc<Node>,
+        history: Arc<History>,
+        limiter: ReadLimiter,
+        rejections: Rejections,
+    ) -> Self {
         let help = "Transfers reported to have expired unordered";
         let expired = node.host.metric("gateway_expired", help, Counter::default());
-        Self { node, history, limiter, expired }
+        let watch_permits = Arc::new(Semaphore::new(WATCHED_TRANSFERS_MAX));
+        Self { node, rejections, history, limiter, watch_permits, expired }
+    }
+
+    pub fn permit_to_watch(&self, transfers: usize) -> Option<OwnedSemaphorePermit> {
+        self.watch_permits.clone().try_acquire_many_owned(transfers as u32).ok()
     }
 
     pub async fn run(&self, rows: &[Asked]) -> Outcome {

@@ -2,8 +2,8 @@
 //!
 //! A transfer comes in through `intake`, and is held by the `mempool` until a committed block orders
 //! it. Its certificate goes out through `events`. Whatever misses that way, or is asked about later,
-//! is answered by `lookup` from
-//! `history`. Only [`http`] knows of sockets, so a simulation calls [`Gateway`] directly.
+//! is answered by `lookup`. Every other read takes a tip from `tips`, and blocks from `history`. Only
+//! [`http`] knows of sockets, so a simulation calls [`Gateway`] directly.
 
 mod accounts;
 mod activity;
@@ -31,7 +31,7 @@ use tollway_protocol::{
 
 pub use self::{events::Events, rejection::Rejection};
 use self::{
-    events::Watcher, history::History, intake::Intake, lookup::Lookup, mempool::MempoolHandle,
+    history::History, intake::Intake, lookup::Lookup, mempool::MempoolHandle,
     read_limiter::ReadLimiter, rejection::Rejections,
 };
 use crate::Node;
@@ -40,7 +40,7 @@ use crate::Node;
 pub struct Gateway {
     pub node: Arc<Node>,
     history: Arc<History>,
-    watcher: Arc<Watcher>,
+    lookup: Arc<Lookup>,
     limiter: ReadLimiter,
     rejections: Rejections,
     mempool: MempoolHandle,
@@ -52,12 +52,11 @@ impl Gateway {
         let (host, node) = (node.host.clone(), Arc::new(node));
         let (history, limiter) = (Arc::new(History::new(&node)), ReadLimiter::new(host.clone()));
         let rejections = Rejections::new(&host, node.network.rules());
-        let lookup = Lookup::new(node.clone(), history.clone(), limiter.clone());
-        let watcher = Watcher::new(node.clone(), lookup, rejections.clone());
-        let (watcher, mempool) = (Arc::new(watcher), MempoolHandle::start(node.clone()));
-        let intake =
-            Intake::new(node.clone(), mempool.clone(), watcher.clone(), rejections.clone());
-        Self { node, history, watcher, limiter, rejections, mempool, intake: Arc::new(intake) }
+        let lookup =
+            Lookup::new(node.clone(), history.clone(), limiter.clone(), rejections.clone());
+        let (lookup, mempool) = (Arc::new(lookup), MempoolHandle::start(node.clone()));
+        let intake = Intake::new(node.clone(), mempool.clone(), lookup.clone(), rejections.clone());
+        Self { node, history, lookup, limiter, rejections, mempool, intake: Arc::new(intake) }
     }
 
     /// Accepts what it can of `transfers`, and tells what becomes of them for as long as `wait`.
@@ -80,7 +79,7 @@ impl Gateway {
         wait: Duration,
     ) -> Result<Events, Rejection> {
         rejection::check_length(&transfers)?;
-        Events::look_up(&self.watcher, transfers, wait).await
+        Events::look_up(&self.lookup, transfers, wait).await
     }
 
     pub async fn transfer(
