@@ -249,6 +249,9 @@ impl<R: Clone> Mempool<R> {
         }
         let Some(tip) = tip else { return };
         assert_eq!(tip.reserve.height(), tip.ordered.height.next(), "a debit would count twice");
+        if previous.is_none() {
+            self.end_skipped(&tip, &mut notify);
+        }
         self.lane.enter(&tip, now);
         // A cautious reserve refuses transfers that a block would take, so it blames nobody.
         if tip.reserve.is_exact() && tip.ordered.height != self.waste.settled {
@@ -321,10 +324,24 @@ impl<R: Clone> Mempool<R> {
 
     /// Only what expired in the lane was spread for no fee.
     fn end_expired(&mut self, time: Timestamp, notify: &mut impl FnMut(Notice<R>)) {
-        for Entry { signed, caller, submitter, row, stage, .. } in self.pending.expire(time) {
+        for Entry { signed, caller, submitter, row, stage, .. } in
+            self.pending.remove_all(|it| it.expires_at < time)
+        {
             if stage == Stage::InLane {
                 self.waste.charge(caller.source, Some(signed.transfer.from));
             }
+            notify(Notice::Released { submitter, row, signed });
+        }
+    }
+
+    /// A node that has recovered may have skipped blocks. What they ordered is in the tip's reserve,
+    /// and would count against its sender twice.
+    fn end_skipped(&mut self, tip: &Tip, notify: &mut impl FnMut(Notice<R>)) {
+        let is_over = |transfer: &Transfer| {
+            let verdict = tip.reserve.judge(transfer, tip.ordered.time, Amount::ZERO);
+            matches!(verdict, Err(Code::Duplicate | Code::Expired))
+        };
+        for Entry { signed, submitter, row, .. } in self.pending.remove_all(is_over) {
             notify(Notice::Released { submitter, row, signed });
         }
     }

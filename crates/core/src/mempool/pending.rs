@@ -3,7 +3,7 @@
 use std::collections::hash_map;
 
 use foldhash::HashMap;
-use tollway_protocol::{AccountId, Amount, SignedTransfer, Timestamp, TransferId, stream::Row};
+use tollway_protocol::{AccountId, Amount, SignedTransfer, Transfer, TransferId, stream::Row};
 
 use crate::Caller;
 
@@ -83,13 +83,13 @@ impl<R> Pending<R> {
         self.entries.remove(&key_of(signed)).inspect(|entry| self.senders.subtract(entry))
     }
 
-    /// Removes what expired before `time`, in the order of acceptance.
-    pub fn expire(&mut self, time: Timestamp) -> Vec<Entry<R>> {
-        let expired = self.entries.extract_if(|_, entry| entry.signed.transfer.expires_at < time);
-        let mut expired: Vec<_> = expired.map(|(_, entry)| entry).collect();
-        expired.iter().for_each(|entry| self.senders.subtract(entry));
-        expired.sort_by_cached_key(|entry| entry.serial);
-        expired
+    /// Removes the transfers that `is_over` picks, in the order of acceptance.
+    pub fn remove_all(&mut self, is_over: impl Fn(&Transfer) -> bool) -> Vec<Entry<R>> {
+        let over = self.entries.extract_if(|_, entry| is_over(&entry.signed.transfer));
+        let mut over: Vec<_> = over.map(|(_, entry)| entry).collect();
+        over.iter().for_each(|entry| self.senders.subtract(entry));
+        over.sort_by_cached_key(|entry| entry.serial);
+        over
     }
 
     /// Moves an entry on, if it is at stage `from`. Queues keep the keys of transfers that were

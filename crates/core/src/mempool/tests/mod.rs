@@ -191,6 +191,16 @@ fn a_batch_that_no_block_names_goes_again_only_once_it_is_dropped_even_by_a_fast
 }
 
 #[test]
+fn a_debit_ordered_while_the_node_recovered_does_not_count_beside_its_first_tip() {
+    let (mut network, signed) = Network::with_payment(10, 100);
+    network.gateways[0].update(None, None, network.now, |_| {});
+    network.commit_unseen(vec![Batch::new(&[signed]).into()], &[]);
+    network.publish(None);
+    assert_eq!(network.gateways[0].debits(AccountId(PAYER), Height(1)), Some(Amount::ZERO));
+    assert_eq!(network.released, [0]);
+}
+
+#[test]
 fn a_transfer_ordered_in_a_block_that_the_gateway_skipped_is_released() {
     let (mut network, signed) = Network::with_payment(10, 100);
     network.wait_for_block();

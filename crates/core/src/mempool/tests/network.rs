@@ -227,7 +227,7 @@ impl Network {
         block
     }
 
-    fn publish(&mut self, block: Option<&Block>) {
+    pub fn publish(&mut self, block: Option<&Block>) {
         let tip = Arc::new(Tip {
             ordered: self.last.clone(),
             reserve: self.reserve(),
