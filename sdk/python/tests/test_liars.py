@@ -6,12 +6,16 @@ import math
 import time
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from dataclasses import replace
 from functools import partial
 
 import pytest
 from test_vectors import NETWORK, VECTORS, signed
 
 from tollway import Certificate, Certified, Client, Code, Expired, Refused, SecretKey, Unknown
+from tollway.errors import RefusedError
+from tollway.node import Node
+from tollway.transfer import SignedTransfer
 from tollway.wire import sha256, sized, u16, u32, vector
 
 pytestmark = pytest.mark.anyio
@@ -108,6 +112,27 @@ async def test_a_retry_waits_as_long_as_it_was_asked_to() -> None:
 
 async def test_a_hint_of_many_days_does_not_put_off_the_retry_for_good() -> None:
     assert await pause_after(2**32 - 1) < math.inf
+
+
+async def test_what_a_full_network_refused_is_sent_again_oldest_first(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    sent: list[int] = []
+
+    async def refuse(_node: Node, _path: str, transfers: list[SignedTransfer], *_: object) -> None:
+        sent.append(transfers[0].transfer.expires_at)
+        raise RefusedError(Code.OVERLOADED, retry_after=0.5)
+
+    monkeypatch.setattr(Node, "post", refuse)
+    expiries, [model] = [5, 2, 8, 1, 7, 3, 6, 4], TRANSFERS
+    transfers = [replace(model, transfer=replace(model.transfer, expires_at=at)) for at in expiries]
+    async with Client(NETWORK, ["http://127.0.0.1:1"]) as client:
+        deliveries = [asyncio.create_task(client.deliver([each])) for each in transfers]
+        while len(sent) < 2 * len(expiries):
+            await asyncio.sleep(0.01)
+        for delivery in deliveries:
+            delivery.cancel()
+    assert sent[: 2 * len(expiries)] == expiries + sorted(expiries)
 
 
 async def test_a_certificate_of_another_transfer_is_no_outcome() -> None:

@@ -10,15 +10,16 @@ from typing import Any, Self, TypeVar
 import httpx
 
 from . import limits
+from .backlog import Backlog
 from .certificate import Position
 from .codes import Code
-from .delivery import Delivery, Parcel
+from .delivery import Delivery, Pending
+from .endpoints import Endpoints
 from .errors import MalformedError, ProofError, RefusedError, TollwayError
 from .history import FeedPage, Statement
 from .network import Network
 from .node import SHAPE_ERRORS, Node
 from .outcome import Outcome
-from .roster import Roster
 from .state import BalanceProof, Receipt, ReceiptProof
 from .transfer import SignedTransfer
 
@@ -53,7 +54,10 @@ class Client:
             limits=httpx.Limits(max_connections=None, max_keepalive_connections=len(distinct) * 8),
             headers={"accept-encoding": "identity"},
         )
-        self._roster = Roster([Node(network, self._http, url) for url in distinct], network.rules)
+        self._endpoints = Endpoints(
+            [Node(network, self._http, url) for url in distinct], network.rules
+        )
+        self._backlog = Backlog()
         self._room = asyncio.Semaphore(limits.BATCHES_UNDER_WAY_MAX)
 
     async def __aenter__(self) -> Self:
@@ -69,7 +73,7 @@ class Client:
 
         Delivering the same signed bytes again is safe, at any time.
         """
-        return await self._carry(transfers, timeout, submits=True)
+        return await self._run(transfers, timeout, submits=True)
 
     async def resolve(
         self, transfers: Sequence[SignedTransfer], timeout: float = 60
@@ -78,7 +82,7 @@ class Client:
 
         One that is in no block has no certain outcome until it expires, and this waits for that.
         """
-        return await self._carry(transfers, timeout, submits=False)
+        return await self._run(transfers, timeout, submits=False)
 
     async def balance(self, account: int, min_height: int = 0, timeout: float = 30) -> Account:
         """A settled balance.
@@ -142,20 +146,21 @@ class Client:
             query["until_height"] = until_height
         return await self._read(path, query, Statement.parse, timeout, Code.NOT_FOUND)
 
-    async def _carry(
+    async def _run(
         self, transfers: Sequence[SignedTransfer], timeout: float, submits: bool
     ) -> list[Outcome]:
-        parcels = [Parcel(self.network, signed) for signed in transfers]
+        pending = [Pending(self.network, signed) for signed in transfers]
+        oldest_first = sorted(pending, key=lambda each: each.signed.transfer.expires_at)
 
-        async def carry(batch: list[Parcel]) -> None:
+        async def run(batch: list[Pending]) -> None:
             async with self._room:
-                await Delivery(self.network, self._roster, batch, submits).run()
+                await Delivery(self.network, self._endpoints, self._backlog, batch, submits).run()
 
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout), asyncio.TaskGroup() as batches:
-                for start in range(0, len(parcels), limits.REQUEST_ROWS_MAX):
-                    batches.create_task(carry(parcels[start : start + limits.REQUEST_ROWS_MAX]))
-        return [parcel.conclusion() for parcel in parcels]
+                for start in range(0, len(pending), limits.REQUEST_ROWS_MAX):
+                    batches.create_task(run(oldest_first[start : start + limits.REQUEST_ROWS_MAX]))
+        return [each.conclusion() for each in pending]
 
     async def _read(
         self,
@@ -169,9 +174,9 @@ class Client:
 
         `denial` ends the read early once enough nodes give it.
         """
-        roster = self._roster
+        endpoints = self._endpoints
         # Any honest node knows every account, but one alone may keep a block or statements.
-        witnesses = len(roster.nodes)
+        witnesses = len(endpoints.nodes)
         if denial == Code.UNKNOWN_ACCOUNT:
             witnesses = min(witnesses, self.network.faults + 1)
         deniers: set[Node] = set()
@@ -183,14 +188,14 @@ class Client:
             except SHAPE_ERRORS as error:
                 raise MalformedError("the answer is not what was asked for") from error
 
-        nodes = roster.rounds()
+        nodes = endpoints.rounds()
         try:
             async with asyncio.timeout(timeout):
                 while True:
                     node = next(nodes)
                     readings[asyncio.create_task(read(node))] = node
                     done, _ = await asyncio.wait(
-                        readings, timeout=roster.interval, return_when=asyncio.FIRST_COMPLETED
+                        readings, timeout=endpoints.interval, return_when=asyncio.FIRST_COMPLETED
                     )
                     for reading in done:
                         node = readings.pop(reading)
@@ -202,9 +207,9 @@ class Client:
                             if len(deniers) >= witnesses:
                                 raise
                         except TollwayError:
-                            roster.shun(node)
+                            endpoints.shun(node)
                     if done:
-                        await asyncio.sleep(roster.pause(0))
+                        await asyncio.sleep(endpoints.pause(0))
         finally:
             for reading in readings:
                 reading.cancel()

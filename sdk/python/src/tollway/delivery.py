@@ -5,19 +5,21 @@ from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from typing import Any
 
 from . import limits
+from .backlog import Backlog
 from .codes import Code
+from .endpoints import Endpoints
 from .errors import RefusedError, TollwayError
 from .network import Network
 from .node import Node
 from .outcome import Certified, Expired, Outcome, Refused, Unknown
-from .roster import Roster
 from .stream import Absent, Answer, Refusal
 from .transfer import SignedTransfer
 
 
-class Parcel:
+class Pending:
     """One transfer, and what the nodes' answers about it add up to."""
 
     __slots__ = ("_absent_by", "_last_refusal", "_refused_by", "outcome", "signed")
@@ -66,26 +68,33 @@ class _Visit:
 
     is_broken: bool = False
     has_helped: bool = False
+    is_full: bool = False
     hint: float = 0
 
 
 class Delivery:
     def __init__(
-        self, network: Network, roster: Roster, parcels: Sequence[Parcel], submits: bool
+        self,
+        network: Network,
+        endpoints: Endpoints,
+        backlog: Backlog,
+        transfers: Sequence[Pending],
+        submits: bool,
     ) -> None:
         self._network = network
-        self._roster = roster
-        self._parcels = parcels
+        self._endpoints = endpoints
+        self._backlog = backlog
+        self._transfers = transfers
         self._submits = submits
-        self._patience = roster.interval * limits.PATIENCE_INTERVALS
+        self._patience = endpoints.interval * limits.PATIENCE_INTERVALS
         #: A visit that is given up on goes on listening, in case it brings a proof yet.
         self._visits: set[asyncio.Task[_Visit]] = set()
 
     async def run(self) -> None:
-        """Returns once every parcel has its outcome."""
-        patience, setbacks = self._patience, 0
+        """Returns once every transfer has its outcome."""
+        patience, failures = self._patience, 0
         try:
-            for turn, node in enumerate(self._roster.rounds()):
+            for turn, node in enumerate(self._endpoints.rounds()):
                 if not self._waiting():
                     return
                 task = asyncio.create_task(self._visit(node))
@@ -95,64 +104,73 @@ class Delivery:
                 if not self._waiting():
                     return
                 if not task.done():
-                    self._roster.shun(node)
+                    self._endpoints.shun(node)
                     patience = min(patience * limits.PATIENCE_GROWTH, limits.SUBMISSION_WAIT)
                     continue
                 visit = task.result()
-                has_untried = turn + 1 < len(self._roster.nodes)
-                if visit.hint or not (visit.has_helped or (visit.is_broken and has_untried)):
-                    await self._listen(self._roster.pause(setbacks, visit.hint))
-                    setbacks += 1
+                has_untried = turn + 1 < len(self._endpoints.nodes)
+                pause = self._endpoints.pause(failures, visit.hint)
+                if visit.is_full:
+                    expires_at = min(each.signed.transfer.expires_at for each in self._waiting())
+                    await self._listen(None, self._backlog.turn(expires_at, pause))
+                    failures += 1
+                elif visit.hint or not (visit.has_helped or (visit.is_broken and has_untried)):
+                    await self._listen(pause)
+                    failures += 1
         finally:
             for task in self._visits:
                 task.cancel()
             await asyncio.gather(*self._visits, return_exceptions=True)
 
-    async def _listen(self, seconds: float, awaited: asyncio.Task[_Visit] | None = None) -> None:
-        """Waits that long, or until `awaited` ends, or until no parcel is waiting."""
+    async def _listen(
+        self, seconds: float | None, awaited: asyncio.Future[Any] | None = None
+    ) -> None:
+        """Waits that long, or until `awaited` ends, or until no transfer is waiting."""
+        awaited = awaited or asyncio.get_running_loop().create_future()
         with suppress(TimeoutError):
             async with asyncio.timeout(seconds):
-                while self._waiting() and not (awaited and awaited.done()):
-                    if not self._visits:
-                        await asyncio.sleep(seconds)
-                        return
-                    _, self._visits = await asyncio.wait(
-                        self._visits, return_when=asyncio.FIRST_COMPLETED
+                while self._waiting() and not awaited.done():
+                    done, _ = await asyncio.wait(
+                        {awaited, *self._visits}, return_when=asyncio.FIRST_COMPLETED
                     )
+                    self._visits -= done
 
     async def _visit(self, node: Node) -> _Visit:
-        visit, parcels = _Visit(), self._waiting()
+        visit, transfers = _Visit(), self._waiting()
         try:
             if self._submits:
-                parcels = await self._ask(node, "transfers", parcels, limits.SUBMISSION_WAIT, visit)
-            if parcels:
-                await self._ask(node, "certificates", parcels, self._patience, visit)
+                transfers = await self._ask(
+                    node, "transfers", transfers, limits.SUBMISSION_WAIT, visit
+                )
+            if transfers:
+                await self._ask(node, "certificates", transfers, self._patience, visit)
         except TollwayError:
-            self._roster.shun(node)
+            self._endpoints.shun(node)
             visit.is_broken = True
         return visit
 
     async def _ask(
-        self, node: Node, path: str, parcels: list[Parcel], wait: float, visit: _Visit
-    ) -> list[Parcel]:
-        """Returns the parcels of which the node says that it has an answer to look up."""
+        self, node: Node, path: str, transfers: list[Pending], wait: float, visit: _Visit
+    ) -> list[Pending]:
+        """Returns the transfers of which the node says that it has an answer to look up."""
         referred = []
 
         def hear(row: int, answer: Answer) -> None:
-            visit.has_helped |= parcels[row].hear(node, answer, self._network.faults)
+            visit.has_helped |= transfers[row].hear(node, answer, self._network.faults)
             if isinstance(answer, Refusal):
                 visit.hint = max(visit.hint, answer.retry_after)
+                visit.is_full |= answer.code in (Code.OVERLOADED, Code.NOT_READY)
                 if answer.code in (Code.DUPLICATE, Code.EXPIRED):
-                    referred.append(parcels[row])
+                    referred.append(transfers[row])
 
         try:
-            await node.post(path, [parcel.signed for parcel in parcels], wait, hear)
+            await node.post(path, [pending.signed for pending in transfers], wait, hear)
         except RefusedError as refusal:
             if refusal.code != Code.OVERLOADED:
                 raise
-            for row in range(len(parcels)):
+            for row in range(len(transfers)):
                 hear(row, Refusal(refusal.code, refusal.retry_after))
         return referred
 
-    def _waiting(self) -> list[Parcel]:
-        return [parcel for parcel in self._parcels if parcel.outcome is None]
+    def _waiting(self) -> list[Pending]:
+        return [pending for pending in self._transfers if pending.outcome is None]

@@ -10,7 +10,7 @@ from .network import Rules
 from .node import Node
 
 
-class Roster:
+class Endpoints:
     def __init__(self, nodes: Sequence[Node], rules: Rules) -> None:
         self.nodes = nodes
         self.interval = max(rules.block_interval_ms / 1000, limits.INTERVAL_MIN)
@@ -33,9 +33,9 @@ class Roster:
     def is_shunned(self, node: Node) -> bool:
         return time.monotonic() < self._shunned_until.get(node, 0)
 
-    def pause(self, setbacks: int, hint: float = 0) -> float:
+    def pause(self, failures: int, hint: float = 0) -> float:
         """Jittered, so that clients refused together do not come back together."""
-        intervals = limits.BACKOFF_MIN_INTERVALS * (1 << min(setbacks, 32))
+        intervals = limits.BACKOFF_MIN_INTERVALS * (1 << min(failures, 32))
         backoff = self.interval * min(intervals, limits.BACKOFF_MAX_INTERVALS)
         hint_max = max(limits.HINT_FOLLOWED, self.interval * limits.HINT_FOLLOWED_INTERVALS)
         return max(backoff * random.uniform(0.75, 1), min(hint, hint_max))
