@@ -53,6 +53,9 @@ pub const HINT_MAX: Duration = Duration::from_secs(1);
 /// A transfer with less life than this leaves the backlog, and backs off by itself.
 pub const BACKLOG_LIFE_MIN_INTERVALS: u32 = 4;
 
+/// A sender with this many transfers in the backlog is hot.
+pub const HOT_TRANSFERS_MIN: u32 = 8;
+
 /// Transfers resent to find out whether a network that certifies nothing has room again.
 pub const PROBE_ROWS: usize = 16;
 

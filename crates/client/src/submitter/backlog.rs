@@ -8,21 +8,27 @@
 //! When nothing is being certified, a small probe goes as often as the nodes' hint allows. Each
 //! acceptance then pays for two resends, until one is refused: a slow start, as in TCP.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, hash_map::Entry},
+    time::Duration,
+};
 
-use tollway_protocol::Timestamp;
+use tollway_protocol::{AccountId, Timestamp, Transfer};
 
 use super::{Now, pending::Key};
 use crate::{
-    limits::{BACKLOG_LIFE_MIN_INTERVALS, PROBE_ROWS, TICK},
+    limits::{BACKLOG_LIFE_MIN_INTERVALS, HOT_TRANSFERS_MIN, PROBE_ROWS, TICK},
     timing::Timing,
 };
 
+#[derive(Default)]
 pub(super) struct Backlog {
-    timing: Timing,
-    /// It may still hold a transfer that an earlier request has since concluded.
-    by_expiry: BTreeSet<(Timestamp, Key)>,
-    /// Resends that may leave at the next tick.
+    /// Riders' transfers, and hot senders'. Each queue may use half the budget, so that a flood of
+    /// one kind does not hold up the other.
+    queues: [BTreeMap<(Timestamp, Key), AccountId>; 2],
+    /// How many each sender has waiting. It is never iterated, so its order does not matter.
+    counts: foldhash::HashMap<AccountId, u32>,
+    /// Resends that may leave at the next tick. What is not spent then is lost.
     budget: usize,
     /// Earned and not yet in the budget. Certificates come a block at a time, but room comes
     /// steadily, so they are paid in over a block interval.
@@ -32,18 +38,22 @@ pub(super) struct Backlog {
 }
 
 impl Backlog {
-    pub fn new(timing: Timing) -> Self {
-        let by_expiry = BTreeSet::new();
-        Self { timing, by_expiry, budget: 0, earned: 0, probe_at: None, is_slow_start: false }
+    /// A transfer that expires before this does not belong here. It might expire in a node's queue,
+    /// and under lasting overload the oldest would all be such.
+    pub fn expiry_min(now: Now, timing: Timing) -> Timestamp {
+        now.clock.plus(timing.interval * BACKLOG_LIFE_MIN_INTERVALS)
     }
 
-    pub fn add(&mut self, key: Key, expires_at: Timestamp, probe_at: Duration) {
-        self.by_expiry.insert((expires_at, key));
+    pub fn add(&mut self, key: Key, transfer: &Transfer, probe_at: Duration) {
+        let count = self.counts.entry(transfer.from).or_default();
+        *count += 1;
+        let queue = &mut self.queues[usize::from(*count >= HOT_TRANSFERS_MIN)];
+        queue.insert((transfer.expires_at, key), transfer.from);
         self.probe_at.get_or_insert(probe_at);
     }
 
     pub fn oldest(&self) -> Option<Timestamp> {
-        self.by_expiry.first().map(|&(expires_at, _)| expires_at)
+        self.queues.iter().filter_map(|queue| Some(queue.first_key_value()?.0.0)).min()
     }
 
     pub fn on_certified(&mut self, rows: usize) {
@@ -56,37 +66,35 @@ impl Backlog {
         self.budget += (rows - refused) * if self.is_slow_start { 2 } else { 1 };
     }
 
-    /// A transfer that expires before this does not belong here. It might expire in a node's queue,
-    /// and under lasting overload the oldest would all be such.
-    pub fn expiry_min(&self, now: Now) -> Timestamp {
-        now.clock.plus(self.timing.interval * BACKLOG_LIFE_MIN_INTERVALS)
-    }
-
-    pub fn take_expiring(&mut self, now: Now, most: usize) -> Vec<Key> {
-        self.take_before(self.expiry_min(now), most)
-    }
-
     /// What the budget allows at this tick.
-    pub fn take_oldest(&mut self, now: Now, most: usize) -> Vec<Key> {
-        let paid_in = self.earned.div_ceil(self.timing.interval.div_duration_f32(TICK) as usize);
+    pub fn take_oldest(&mut self, now: Now, timing: Timing, most: usize) -> Vec<Key> {
+        let paid_in = self.earned.div_ceil(timing.interval.div_duration_f32(TICK) as usize);
         self.earned -= paid_in;
-        self.budget += paid_in;
-        if self.probe_at.take_if(|at| *at <= now.elapsed).is_some() && self.budget < PROBE_ROWS {
-            (self.budget, self.is_slow_start) = (PROBE_ROWS, true);
+        let mut budget = std::mem::take(&mut self.budget) + paid_in;
+        if self.probe_at.take_if(|at| *at <= now.elapsed).is_some() && budget < PROBE_ROWS {
+            (budget, self.is_slow_start) = (PROBE_ROWS, true);
         }
-        let keys = self.take_before(Timestamp(u64::MAX), self.budget.min(most));
-        // What is not spent now is not saved for a burst.
-        self.budget = 0;
-        if self.by_expiry.is_empty() {
-            self.probe_at = None;
-        } else {
-            self.probe_at.get_or_insert(now.elapsed + self.timing.interval);
-        }
+        let keys = self.take_before(Timestamp(u64::MAX), budget.min(most));
+        let next_probe_at = self.probe_at.unwrap_or(now.elapsed + timing.interval);
+        self.probe_at = (!self.counts.is_empty()).then_some(next_probe_at);
         keys
     }
 
-    fn take_before(&mut self, expiry: Timestamp, most: usize) -> Vec<Key> {
-        let oldest = self.by_expiry.extract_if(..(expiry, Key::default()), |_| true);
-        oldest.take(most).map(|(_, key)| key).collect()
+    /// Some of them may have been concluded by an earlier request meanwhile.
+    pub fn take_before(&mut self, expiry: Timestamp, most: usize) -> Vec<Key> {
+        let mut keys = Vec::new();
+        let short = usize::from(self.queues[1].len() < self.queues[0].len());
+        for (queue, until) in [(short, most.div_ceil(2)), (1 - short, most), (short, most)] {
+            let oldest = self.queues[queue].extract_if(..(expiry, Key::default()), |_, _| true);
+            for ((_, key), sender) in oldest.take(until - keys.len()) {
+                keys.push(key);
+                match self.counts.entry(sender) {
+                    Entry::Occupied(mut count) if *count.get() > 1 => *count.get_mut() -= 1,
+                    Entry::Occupied(count) => _ = count.remove(),
+                    Entry::Vacant(_) => unreachable!("it was counted when it was added"),
+                }
+            }
+        }
+        keys
     }
 }

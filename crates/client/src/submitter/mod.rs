@@ -71,7 +71,7 @@ impl<T: Ticket> Submitter<T> {
         Self {
             endpoints: Endpoints::new(nodes, rng.random_range(0..nodes), timing),
             hedging: Hedging::new(nodes, timing),
-            backlog: Backlog::new(timing),
+            backlog: Backlog::default(),
             policy: *policy,
             spec,
             timing,
@@ -187,7 +187,7 @@ impl<T: Ticket> Submitter<T> {
         self.pending.values_mut().for_each(|transfer| transfer.order.deadline = now.elapsed);
         let unsent = self.pending.iter().filter(|(_, transfer)| transfer.request.is_none());
         Vec::from_iter(unsent.map(|(key, _)| key)).into_iter().for_each(|key| self.give_up(key));
-        (self.timers, self.backlog) = (BTreeSet::new(), Backlog::new(self.timing));
+        (self.timers, self.backlog) = (BTreeSet::new(), Backlog::default());
     }
 
     /// Does what is due. Call it after any events, and at [`Self::wake_at`].
@@ -228,10 +228,10 @@ impl<T: Ticket> Submitter<T> {
 
         let retries_max =
             (self.policy.retries_per_second as f64 * TICK.as_secs_f64()).ceil() as usize;
-        for key in self.backlog.take_expiring(now, retries_max) {
+        for key in self.backlog.take_before(Backlog::expiry_min(now, self.timing), retries_max) {
             self.retry_later(now, key, Duration::ZERO, false);
         }
-        let oldest = self.backlog.take_oldest(now, retries_max);
+        let oldest = self.backlog.take_oldest(now, self.timing, retries_max);
         self.send(now, &oldest, true);
 
         let mut ready = take(&mut self.ready);
@@ -323,18 +323,14 @@ impl<T: Ticket> Submitter<T> {
         let Some(transfer) = self.pending.get_mut(key) else { return };
         let backoff = self.timing.backoff(transfer.failures, &mut self.rng);
         transfer.failures = transfer.failures.saturating_add(1);
-        let (expires_at, deadline) = (transfer.signed.transfer.expires_at, transfer.order.deadline);
-        if !waits_for_room || expires_at < self.backlog.expiry_min(now) {
+        let (terms, deadline) = (&transfer.signed.transfer, transfer.order.deadline);
+        if waits_for_room && terms.expires_at >= Backlog::expiry_min(now, self.timing) {
+            self.backlog.add(key, terms, now.elapsed + backoff.min(self.timing.interval).max(hint));
+            if deadline < now.elapsed + terms.expires_at.since(now.clock) {
+                self.timers.insert((deadline, key));
+            }
+        } else {
             self.timers.insert((deadline.min(now.elapsed + backoff.max(hint)), key));
-            return;
-        }
-        self.backlog.add(
-            key,
-            expires_at,
-            now.elapsed + backoff.min(self.timing.interval).max(hint),
-        );
-        if deadline < now.elapsed + expires_at.since(now.clock) {
-            self.timers.insert((deadline, key));
         }
     }
 

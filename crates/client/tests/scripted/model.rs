@@ -17,7 +17,7 @@ const STEP_MS: usize = 10;
 pub enum Gateway {
     /// First come, first served, in one queue.
     Fifo,
-    /// A queue by expiry for each client's light and heavy senders, served in turn.
+    /// A queue by expiry for each client's service and riders, served in turn.
     Fair,
     Dead,
     Paused,
@@ -36,8 +36,8 @@ pub struct Model {
     /// blocks' worth before it in its queue.
     pub capacity: usize,
     pub is_halted: bool,
-    /// Transfers whose numbers are multiples of this are a light sender's.
-    pub light: usize,
+    /// By number: which transfers are one service's. Each of the rest is another rider's.
+    pub is_service: fn(usize) -> bool,
     pub now_ms: usize,
     /// By number: when each transfer was offered, and certified.
     pub times: Vec<(usize, Option<usize>)>,
@@ -70,7 +70,7 @@ impl Model {
             gateways: gateways.to_vec(),
             capacity,
             is_halted: false,
-            light: usize::MAX,
+            is_service: |_| false,
             now_ms: 0,
             times: vec![],
             submitted: vec![],
@@ -89,6 +89,9 @@ impl Model {
             let now = Now { elapsed, clock: Timestamp(0).plus(elapsed) };
             for _ in (step * rate).div_ceil(1000)..((step + STEP_MS) * rate).div_ceil(1000) {
                 let (number, mut signed) = (self.times.len(), self.proof.1.transfers[0]);
+                if !(self.is_service)(number) {
+                    signed.transfer.from = AccountId(number as u32 + 3);
+                }
                 signed.transfer.amount = Amount(number as u64 + 1);
                 signed.transfer.expires_at = now.clock.plus(Duration::from_secs(30));
                 let order = Order { kind: Kind::Submit, deadline: Duration::MAX, avoided: None };
@@ -163,10 +166,9 @@ impl Model {
         for (row, SignedTransfer { transfer, .. }) in (0..).zip(rows) {
             let number = transfer.amount.0 as usize - 1;
             let (flow, rank) = match gateway {
-                Gateway::Fair => (
-                    2 * client + usize::from(number.is_multiple_of(self.light)),
-                    transfer.expires_at,
-                ),
+                Gateway::Fair => {
+                    (2 * client + usize::from(transfer.from == AccountId(1)), transfer.expires_at)
+                }
                 _ => (0, now.clock),
             };
             let queue = &mut self.queues[node][flow];

@@ -8,7 +8,7 @@ use crate::model::{Gateway::*, Model};
 fn a_backlog_drains_oldest_first_at_full_capacity_with_no_storm_of_retries() {
     for (gateway, nodes, clients) in [(Fifo, 5, 1), (Fair, 5, 1), (Fair, 17, 4), (Fair, 85, 5)] {
         let mut model = Model::new(&vec![gateway; nodes], clients, 17_000);
-        model.light = 271;
+        model.is_service = |number| number % 271 == 0;
         model.run(12_000, 27_000);
         let (waits, case) = (model.drain(), format!("{nodes} {gateway:?}"));
         let (worst, all) = (waits.iter().max().unwrap(), waits.len());
@@ -17,8 +17,22 @@ fn a_backlog_drains_oldest_first_at_full_capacity_with_no_storm_of_retries() {
         assert!(model.now_ms * 95 <= fifo_end_ms * 100, "{case}: done at {} ms", model.now_ms);
         assert!(model.submitted.len() <= 3 * all, "{case}: sent {}", model.submitted.len());
         assert_eq!(model.ordered, all, "{case}: a transfer that was only queued was hedged");
-        let mut light = waits.iter().step_by(model.light);
+        let mut light = waits.iter().step_by(271);
         assert!(gateway == Fifo || light.all(|&wait| wait <= 1000), "{case}");
+    }
+}
+
+#[test]
+fn a_light_flow_that_is_refused_does_not_wait_behind_the_backlog() {
+    for is_service in [|number| number % 30 == 0, |number| number % 30 != 0] {
+        let mut model = Model::new(&[Fifo; 4], 1, 4000);
+        model.is_service = is_service;
+        model.run(4000, 12_000);
+        let waits = model.drain();
+        assert!(waits.iter().any(|&wait| wait > 7000));
+        // A hot sender's first seven count as riders'.
+        let late = waits.iter().step_by(30).filter(|&&wait| wait > 2500).count();
+        assert!(late <= 16, "{late} of 1,600 were late");
     }
 }
 
