@@ -18,8 +18,8 @@ has at least been answered while this one heard nothing. In a stall nothing over
 payment has nothing to be compared with, so one request in each 2.5 intervals is sent again on suspicion
 alone. A test halts a scripted chain under 100 requests and holds the client to that count.
 
-A node at fault is shunned, but never more than a third for being slow: past that, it is the chain. It
-comes back by a trial with one transfer, and at most one transfer in 256 is staked so. Letting it back
+A fault opens a node's circuit breaker, and it is avoided, but never more than a third for being slow: past that, it is the chain. It
+comes back by a trial with one transfer, and at most one transfer in 256 is risked so. Letting it back
 in on a timer would, on paper, put about 4% of transfers behind a dead node, which is the whole p99.
 
 Measured once, with four validators at 5,000 a second and one paused from second 10 to second 28, on 32
@@ -31,7 +31,68 @@ cores shared with other work (load average over 200, so the figures are poor):
 
 All 199,728 transfers were certified. Seconds with no fault had p99s of up to 1,981 ms in the same run.
 
-## Who gets a place after an outage
+### Under overload, being overtaken shows nothing
+
+A gateway serves light flows first, and each flow by expiry. So an honest one can hold an accepted transfer for as long as the
+whole backlog lasts, while it certifies later requests. Hedging those would waste blocks and open every breaker.
+
+| Option | Verdict |
+|---|---|
+| Do not hedge while nodes say `overloaded` | Queues are deep for seconds before the first refusal. Rejected on paper. |
+| Scale patience by the median wait | Misses a flow that floods but is a minority of the traffic. Rejected on paper. |
+| Never hedge a node that brings certificates | A node that censors some senders would never be left. Rejected on paper. |
+| Compare the node with the others | Chosen. |
+
+A node that has lately brought certificates is given twice the wait that more than a third of such nodes show, which liars
+alone cannot raise. The wait counts from when the backlog held nothing older. A node that brings none is judged as above.
+In the model of `tests/scripted/model.rs`, with fair gateways, no transfer of 324,000 was ordered twice. With two censors among seven real validators
+at 10,000/s, the victim's p99 was 2,093 ms before and 2,145 ms after, and its worst wait 2,933 and 2,483 ms (one run each).
+
+## How a backlog drains
+
+**The problem.** Offered 270,000/s for 12 s, the worst wait was 17 s, where first in, first out would give about 8 s. Every
+refused transfer had its own timer, so places went by lot, and the oldest had backed off furthest.
+
+Now, once more than a third of the nodes are overloaded or down, the refused wait in order of expiry with no timers. Until then a
+refusal may be a liar's, and the transfer follows the hint and tries another node.
+
+| Option | Verdict |
+|---|---|
+| Wait out the hint, then join the queue | If 4 tries in 10 succeed, the unluckiest of a million needs 28 tries, or 14 s. Rejected on paper. |
+| One resend for each certificate, and no more | Refusals use them up, so the rate can only fall. Rejected on paper. |
+| Two resends for each acceptance | Two refusals for each certificate, for as long as the backlog lasts. Rejected on paper, but kept for the restart after a probe. |
+| **Each certificate pays for one *refused* resend** | Chosen. |
+
+In the model, 27,000/s against 17,000/s for 12 s, where first in, first out gives 7.56 s:
+
+| Gateways | Clients | Worst wait, s | Rows sent for each transfer |
+|---|---|---|---|
+| 5, fair | 1 | 7.58 | 2.7 |
+| 17, fair | 4 | 7.67 | 1.8 |
+| 85, fair | 5 | 8.44 | 1.6 |
+| 5, first come, first served | 1 | 8.00 | 2.4 |
+| 17, first come, first served | 4 | **12.53** | 2.0 |
+| 85, first come, first served | 5 | **13.67** | 2.4 |
+
+The last two rows are a limit of the design: a client that gets more certificates resends more, so only the gateway can
+keep clients' shares equal. These figures are from before the backlog had two queues.
+
+On four real validators on a crowded machine, one run each, with blocks capped so that first in, first out gives about 7.6 s:
+
+| Offered for 12 s, capacity | Gateway | Client | Worst wait, s: riders | The service |
+|---|---|---|---|---|
+| 27,000/s, 17,000/s | Old | Old | 10.1 | 9.4 |
+| | Old | One queue | 8.2 | 8.1 |
+| 270,000/s, 170,000/s | Old | Old | 12.3 | 1.9 |
+| | Old | One queue | 10.6 | **9.6** |
+| | Fair queue | Two queues | 8.1 | 5.9, with a p99 of 2.2 |
+
+**A wrong guess** was that the gateway alone would protect a light flow. One refusal put the service behind a million riders.
+A queue for each sender would give the oldest no more than any of thousands of others. So there are two, for riders and for hot
+senders, and each may use half the budget. A hot sender's first seven waiting transfers still count as riders', and two
+hot senders share a queue. The shorter queue goes first in a request: with riders always first, 775 of a light flow's 1,600 were late in the model.
+
+### Earlier: who gets a place after an outage
 
 **The problem.** In fault seed 9966 the chain stood still for 13 s, and four fares then expired while newer ones on the same
 connection got through. A pause doubles with each refusal, so the oldest transfers tried least often. The seed alone did not
@@ -53,16 +114,17 @@ In three pairs of those fault runs, side by side, P6 was broken by 1,408, 617 an
 Six runs at once on 20 cores broke it either way, by 57,000 to 82,000: they carried 6,600 to 8,800/s before the outage,
 and 3,300 to 5,400/s after it. [starved-cores.md](starved-cores.md) says why.
 
-## One task, not one for each transfer or request
+## One pure machine, not a task for each transfer or request
 
-Retries from a task for each request would go out as thousands of tiny requests. So one task holds every
-transfer in a map, and a 20 ms tick gathers what is due. Requests have tasks of their own, which hash the
+Retries from a task for each request would go out as thousands of tiny requests. So one task owns a
+machine that holds every transfer, and a 20 ms tick gathers what is due. The machine has no clock or I/O, so its
+pacing is tested in simulated time, and the simulation runs it. Requests have tasks of their own, which hash the
 proofs. The first answer to name a block checks its BLS signature, and the rest wait for that one.
 
 With everything but that check on one thread, against one validator on the same crowded machine, six
 runs of 72,000 transfers in requests of 180 or 800 cost that thread 1.7 to 5.2 µs a transfer. A profile of
 two of them put about 0.2 µs in the one task's own functions. That suggests one or two cores for 400,000
-a second. The rate itself was not reached in these runs.
+a second. The rate itself was not reached in these runs. Later, one client carried 400,000/s for 10 s to four validators, with a p99 of 845 ms.
 
 ## What counts as a no
 
@@ -90,5 +152,5 @@ lie. That would cost a validator a signature for junk, so they are not.
 ## Python
 
 The same rules of certainty, with simpler pacing: each request has a timer that grows by half every time,
-and a bad node is passed over for 10 s. `py-arkworks-bls12381` was taken because it hashes to G1 under a
+and a bad node is passed over for 10 s. Requests that find the network full share one pause, and then go in order of expiry. `py-arkworks-bls12381` was taken because it hashes to G1 under a
 tag of our choosing, and it agreed with the engine's signatures at the first try. No other was tried.
