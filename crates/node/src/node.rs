@@ -4,10 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tokio::sync::mpsc;
-use tollway_core::mempool::Load;
 use tollway_core::{
     chain::{Chain, SyncStatus, Tip, Update},
-    sync::Join,
+    mempool::Load,
+    sync::{CatchUp, Join},
 };
 use tollway_ledger::{DamagedKey, GenesisKeys, LiveIds, State};
 use tollway_protocol::{Batch, ChainSpec, Height, SecretKey, ValidatorSecret, api};
@@ -15,7 +15,7 @@ use tollway_protocol::{Batch, ChainSpec, Height, SecretKey, ValidatorSecret, api
 use crate::{
     Host, Runtime, Watch,
     chain::ChainHandle,
-    consensus::{Committer, Consensus, Proposer, Voter},
+    consensus::{Consensus, Proposer, Voter},
     disk,
     executor::Executor,
     lanes::{Fetcher, Lanes},
@@ -24,8 +24,8 @@ use crate::{
     p2p::{Link, Peers},
     store::Store,
     sync::{
-        Backfill, CatchUp, Conflicts, Finalizations, Freshness, Joiner, Journal, Retention, Server,
-        Snapshots, Upkeep, Witness, serve,
+        Backfill, BlockSource, Committer, Conflicts, Finalizations, Freshness, Joiner, Journal,
+        Retention, Server, Snapshots, Syncer, Upkeep, Witness, serve,
     },
 };
 
@@ -59,7 +59,12 @@ pub struct Node {
     /// `None` while the node is recovering or diverged.
     pub tip: Watch<Option<Arc<Tip>>>,
     pub stages: Stages,
-    consensus: Consensus,
+    chain: ChainHandle,
+    peers: Peers,
+    lanes: Lanes,
+    freshness: Freshness,
+    finalized: Finalizations,
+    witness: Witness,
     may_begin: Watch<bool>,
     join: Watch<Join>,
     is_behind: Watch<bool>,
@@ -119,96 +124,133 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         witness.saw(&proof.finalization);
         network.decode_finalization(&proof.finalization).iter().for_each(|it| finalized.learn(it));
     }
-    let consensus = Consensus {
-        voter: Voter {
-            host: host.clone(),
-            spec: network.clone(),
-            chain: chain.clone(),
-            lanes: lanes.clone(),
-            fetcher: fetcher.clone(),
-            store: store.clone(),
-            finalized: finalized.latest.clone(),
-            metrics: metrics.clone(),
-        },
-        proposer: Proposer {
-            host: host.clone(),
-            spec: network.clone(),
-            chain: chain.clone(),
-            executor,
-            lanes: lanes.clone(),
-            metrics: metrics.clone(),
-        },
-        lanes,
-        fetcher: fetcher.clone(),
-        freshness: freshness.clone(),
-        witness: witness.clone(),
-        host: host.clone(),
-        network: network.clone(),
-        peers: peers.clone(),
-        store: store.clone(),
-        chain: chain.clone(),
-        metrics,
-        finalized: finalized.clone(),
-        conflicts: conflicts.clone(),
-    };
-
-    let committer = Committer::new(consensus.clone(), live_ids.clone());
-    let join = Watch::default();
-    let may_begin = Watch::new(setup.may_begin);
-    let catch_up = CatchUp::new(consensus.clone(), committer, snapshots.clone(), &setup);
-    let retention = Retention::new(store.clone(), &setup);
-    let upkeep = Upkeep::new(consensus.clone(), snapshots.clone(), retention.clone(), &setup);
-    let backfill = Backfill::new(consensus.clone(), retention.clone());
     let signer = network.vote_signer(&setup.secret);
     let node = Node {
-        validator: signer.is_some().then_some(me.0),
-        tip: chain.tip(),
-        stages: consensus.metrics.stages.clone(),
-        may_begin: may_begin.clone(),
-        join: join.clone(),
-        is_behind: catch_up.is_behind(),
-        consensus: consensus.clone(),
         host: host.clone(),
         network: network.clone(),
         identity,
+        validator: signer.is_some().then_some(me.0),
         store: store.clone(),
-        retention,
-        live_ids,
-    };
-    let server = Server {
-        host: host.clone(),
-        peers: peers.clone(),
-        store: store.clone(),
-        fetcher,
+        retention: Retention::new(store.clone(), &setup),
+        live_ids: live_ids.clone(),
+        tip: chain.tip(),
+        stages: metrics.stages.clone(),
         chain: chain.clone(),
-        conflicts,
-        snapshots,
+        peers: peers.clone(),
+        lanes: lanes.clone(),
+        freshness: freshness.clone(),
+        finalized: finalized.clone(),
+        witness: witness.clone(),
+        may_begin: Watch::new(setup.may_begin),
+        join: Watch::default(),
+        is_behind: Watch::default(),
     };
-    host.spawn("serve", serve(server, witness.clone(), freshness.clone()));
-    host.spawn("freshness", freshness.clone().run(chain.clone()));
-    host.spawn("catch_up", catch_up.run(join.clone()));
-    host.spawn("snapshot_and_prune", upkeep.snapshot_and_prune(chain.subscribe()));
-    host.spawn("backfill", backfill.run());
+    let source =
+        BlockSource { host: host.clone(), spec: network, peers, store, fetcher, chain, conflicts };
+    node.start_sync(&source, snapshots, &setup, &metrics);
+    let consensus = node.consensus(source.fetcher, executor, metrics.clone());
     let engine = context.child("engine");
     let start_engine = signer.map(|signer| {
         move |floor, certificates| consensus.start_engine(engine, signer, floor, certificates)
     });
     let joiner = Joiner {
-        host: host.clone(),
-        spec: network,
-        peers,
-        store,
-        chain,
+        host: source.host,
+        spec: source.spec,
+        peers: source.peers,
+        store: source.store,
+        chain: source.chain,
         finalized,
         freshness,
         witness,
         journal,
-        may_begin,
-        stage: join,
+        may_begin: node.may_begin.clone(),
+        stage: node.join.clone(),
     };
     host.spawn("join", joiner.run(context, start_engine));
-    host.spawn("show_voting", node.clone().show_voting());
+    host.spawn("show_voting", node.clone().show_voting(metrics));
     node
+}
+
+impl Node {
+    fn start_sync(
+        &self,
+        source: &BlockSource,
+        snapshots: Snapshots,
+        setup: &Setup,
+        metrics: &Metrics,
+    ) {
+        let interval = setup.snapshot_interval.max(1);
+        let syncer = Syncer {
+            source: source.clone(),
+            committer: Committer::new(source.clone(), self.live_ids.clone()),
+            snapshots: snapshots.clone(),
+            finalized: self.finalized.clone(),
+            catch_up: CatchUp::new(interval),
+            genesis_keys: setup.genesis_keys.clone(),
+            genesis_balances: setup.genesis_balances.clone(),
+            is_behind: self.is_behind.clone(),
+            metrics: metrics.clone(),
+        };
+        let upkeep = Upkeep {
+            chain: self.chain.clone(),
+            store: self.store.clone(),
+            snapshots: snapshots.clone(),
+            retention: self.retention.clone(),
+        };
+        let BlockSource { host, peers, store, fetcher, chain, conflicts, .. } = source.clone();
+        let server = Server { host, peers, store, fetcher, chain, conflicts, snapshots };
+        let host = &self.host;
+        host.spawn("serve", serve(server, self.witness.clone(), self.freshness.clone()));
+        host.spawn("freshness", self.freshness.clone().run(self.chain.clone()));
+        host.spawn("sync", syncer.run(self.join.clone()));
+        host.spawn("upkeep", upkeep.run(host.clone(), interval));
+        host.spawn("backfill", Backfill::new(source.clone(), self.retention.clone()).run());
+    }
+
+    fn consensus(&self, fetcher: Fetcher, executor: Executor, metrics: Metrics) -> Consensus {
+        let Self {
+            host,
+            network: spec,
+            chain,
+            lanes,
+            store,
+            peers,
+            freshness,
+            witness,
+            finalized,
+            ..
+        } = self.clone();
+        let proposer = Proposer {
+            host: host.clone(),
+            spec: spec.clone(),
+            chain: chain.clone(),
+            executor,
+            lanes: lanes.clone(),
+            metrics: metrics.clone(),
+        };
+        let voter = Voter {
+            host: host.clone(),
+            spec: spec.clone(),
+            chain,
+            lanes: lanes.clone(),
+            fetcher,
+            store,
+            finalized: finalized.latest.clone(),
+            metrics: metrics.clone(),
+        };
+        Consensus {
+            host,
+            spec,
+            peers,
+            lanes,
+            voter,
+            proposer,
+            freshness,
+            witness,
+            finalized,
+            metrics,
+        }
+    }
 }
 
 /// The highest committed block that a node has, in memory or on disk.
@@ -220,45 +262,45 @@ fn ordered_height(chain: &Chain, store: &Store) -> Height {
 impl Node {
     /// The commit stream, starting with the present tip. Its reader must keep up with it.
     pub fn updates(&self) -> mpsc::Receiver<Update> {
-        self.consensus.chain.subscribe()
+        self.chain.subscribe()
     }
 
     /// Spreads a batch whose signatures have been checked. It may be left out, or lost.
     pub fn send(&self, batch: Arc<Batch>) {
-        self.consensus.lanes.send(batch);
+        self.lanes.send(batch);
     }
 
     pub(crate) fn chain(&self) -> ChainHandle {
-        self.consensus.chain.clone()
+        self.chain.clone()
     }
 
     pub fn load(&self) -> Load {
-        self.consensus.lanes.load()
+        self.lanes.load()
     }
 
     /// An answer from this height or later is fresh for a read that began before the call.
     pub async fn fresh_height(&self) -> Option<Height> {
-        self.consensus.freshness.height().await.filter(|_| !self.is_halted())
+        self.freshness.height().await.filter(|_| !self.is_halted())
     }
 
     /// No block above this had a certificate before the call. It takes a round trip to a quorum.
     pub async fn certified_bound(&self) -> Option<Height> {
-        self.consensus.freshness.bound().await.filter(|_| !self.is_halted())
+        self.freshness.bound().await.filter(|_| !self.is_halted())
     }
 
     /// How far a quorum had lately committed, at once. `None` if the node is out of touch with one.
     pub fn quorum_height(&self) -> Option<Height> {
-        self.consensus.freshness.quorum_height().filter(|_| !self.is_halted())
+        self.freshness.quorum_height().filter(|_| !self.is_halted())
     }
 
     /// Whether the node has met a conflicting chain. If so it only serves the blocks that it has.
     pub fn is_halted(&self) -> bool {
-        self.consensus.conflicts.is_halted()
+        self.finalized.conflicts.is_halted()
     }
 
     /// Whether this is a validator that knows of no block, and has no consent to make the first.
     pub fn waits_to_begin(&self) -> bool {
-        self.validator.is_some() && !self.may_begin.get() && self.consensus.finalized.view() == 0
+        self.validator.is_some() && !self.may_begin.get() && self.finalized.view() == 0
     }
 
     /// Lets the validator begin from genesis, unless some node proves that the chain has begun.
@@ -268,16 +310,16 @@ impl Node {
 
     /// Stops the node voting and answering until it has rebuilt its state.
     pub fn report_damage(&self, evidence: impl ToString) {
-        self.consensus.chain.report_damage(evidence);
+        self.chain.report_damage(evidence);
     }
 
     pub fn report_damaged_key(&self, damage: DamagedKey) {
-        self.consensus.chain.report_damaged_key(damage);
+        self.chain.report_damaged_key(damage);
     }
 
     /// `pending` is left at 0: only the gateway knows it.
     pub fn status(&self) -> api::Status {
-        let Consensus { chain, peers, lanes, .. } = &self.consensus;
+        let Self { chain, peers, lanes, .. } = self;
         let chain = chain.snapshot();
         let (executed, settled) = (chain.executed().map(State::height), chain.settled_height());
         let (history, load, voting) = (self.store.history(), self.load(), self.is_voting());
@@ -335,8 +377,8 @@ impl Node {
     /// Whether a validator that has lost votes has every block that it knows of, and so is kept from
     /// being current only by the fence.
     fn lacks_witnesses(&self) -> bool {
-        let Consensus { chain, witness, .. } = &self.consensus;
-        let view = self.consensus.finalized.view();
+        let Self { chain, witness, .. } = self;
+        let view = self.finalized.view();
         let reached = chain.snapshot().ordered().map(|header| header.view);
         self.validator.is_some() && witness.has_lost_votes() && view > 0 && reached >= Some(view)
     }
@@ -348,13 +390,13 @@ impl Node {
         self.join.get() == Join::Voting
             && !self.is_halted()
             && !self.is_behind.get()
-            && keeps_up(&self.consensus.chain.snapshot())
+            && keeps_up(&self.chain.snapshot())
     }
 
-    async fn show_voting(self) {
+    async fn show_voting(self, metrics: Metrics) {
         loop {
-            self.consensus.metrics.voting.set(self.is_voting().into());
-            self.consensus.metrics.in_touch.set(self.quorum_height().is_some().into());
+            metrics.voting.set(self.is_voting().into());
+            metrics.in_touch.set(self.quorum_height().is_some().into());
             self.host.sleep(self.network.rules().block_interval()).await;
         }
     }

@@ -3,6 +3,7 @@
 //!
 //! Nothing here checks a signature. The node does that first, and passes in views and heights.
 
+mod catch_up;
 mod conflict;
 mod fence;
 mod freshness;
@@ -12,6 +13,7 @@ mod timeouts;
 mod votes;
 
 pub use self::{
+    catch_up::{CatchUp, is_snapshot_due},
     conflict::Conflict,
     fence::{BLANK_VIEWS, Fence, FenceAction, FenceEvent, PeerStatus},
     freshness::{Lease, Progress, ReadRound, VotedHeight},

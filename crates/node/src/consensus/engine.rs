@@ -1,5 +1,7 @@
 //! Starts the consensus engine, and turns its questions into ours.
 
+use std::sync::Arc;
+
 use commonware_actor::Feedback;
 use commonware_consensus::{
     Automaton, CertifiableAutomaton, Relay, Reporter, Viewable,
@@ -15,19 +17,38 @@ use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_utils::NonZeroDuration;
 use tokio::sync::oneshot;
-use tollway_core::sync::{BLANK_VIEWS, ShortTimeouts};
-use tollway_core::voter::Objection;
-use tollway_protocol::VoteScheme;
+use tollway_core::{
+    sync::{BLANK_VIEWS, ShortTimeouts},
+    voter::Objection,
+};
+use tollway_protocol::{ChainSpec, VoteScheme};
 
-use super::{Consensus, transport::channel, vote_filter::VoteFilter};
+use super::{Proposer, Voter, transport::channel, vote_filter::VoteFilter};
 use crate::{
-    Runtime, Watch,
+    Host, Runtime, Watch,
+    lanes::Lanes,
     leaders::elector,
     limits,
+    metrics::Metrics,
+    p2p::Peers,
     p2p::{Channel, Inbox},
     reclocked::Reclocked,
-    sync::{Finalized, Journal, fence::last_vote},
+    sync::{Finalizations, Finalized, Freshness, Journal, Witness, fence::last_vote},
 };
+
+#[derive(Clone)]
+pub struct Consensus {
+    pub host: Host,
+    pub spec: Arc<ChainSpec>,
+    pub peers: Peers,
+    pub lanes: Lanes,
+    pub voter: Voter,
+    pub proposer: Proposer,
+    pub freshness: Freshness,
+    pub witness: Witness,
+    pub finalized: Finalizations,
+    pub metrics: Metrics,
+}
 
 impl Consensus {
     /// Starts voting, in views after `floor`.
@@ -40,21 +61,21 @@ impl Consensus {
     ) -> Handle<()> {
         let floor = match floor {
             Some(latest) => {
-                let decoded = self.network.decode_finalization(&latest.finalization);
+                let decoded = self.spec.decode_finalization(&latest.finalization);
                 Floor::Finalized(decoded.expect("it was encoded here"))
             }
-            None => Floor::Genesis(self.network.genesis_header().hash().into()),
+            None => Floor::Genesis(self.spec.genesis_header().hash().into()),
         };
         // A leader waits for its block's time inside its view.
-        let interval = self.network.rules().block_interval();
+        let interval = self.spec.rules().block_interval();
         let leader_timeout = interval + limits::LEADER_GRACE;
         let certification_timeout = leader_timeout + limits::VOTING_GRACE;
-        let timeouts = ShortTimeouts::new(interval, limits::LEADER_GRACE, self.network.faults());
+        let timeouts = ShortTimeouts::new(interval, limits::LEADER_GRACE, self.spec.faults());
         let timeouts = Watch::new(timeouts);
         let filter = VoteFilter::new(self.peers.clone());
         let config = Config {
             scheme: signer,
-            elector: elector(&self.network),
+            elector: elector(&self.spec),
             blocker: filter.clone(),
             automaton: self.clone(),
             relay: self.clone(),
@@ -84,7 +105,7 @@ impl Consensus {
         let repairs = channel(&self.peers, Channel::Repairs, repairs);
         let certificates = channel(&self.peers, Channel::Certificates, certificates);
         let votes = self.peers.take_inbox(Channel::Votes);
-        let votes = filter.screen(&self.host, &self.network, self.lanes.view(), votes);
+        let votes = filter.screen(&self.host, &self.spec, self.lanes.view(), votes);
         let votes = channel(&self.peers, Channel::Votes, votes);
         let (storage, sent) = (context.child("last_vote"), votes.0.last_sent.clone());
         self.host.spawn("last_vote", last_vote::keep(storage, self.host.clone(), sent));
@@ -121,7 +142,7 @@ impl Automaton for Consensus {
         let (consensus, view, parent) = (self.clone(), context.view().get(), context.parent.1);
         self.answer("propose", async move {
             (view > BLANK_VIEWS).then_some(())?;
-            consensus.chain.snapshot().is_current().then_some(())?;
+            consensus.voter.chain.snapshot().is_current().then_some(())?;
             consensus.voter.adopt(parent.into()).await;
             consensus.proposer.propose(view, parent.into()).await.map(Digest::from)
         })

@@ -8,46 +8,13 @@
 //! - to **certify** a block that a quorum notarized. A yes is its *finalize* vote, which says that
 //!   the block is on its disk.
 //!
-//! A node that is not current says yes to nothing. Whatever a quorum finalizes is then committed,
-//! by validators and followers alike.
+//! A node that is not current says yes to nothing. Whatever a quorum finalizes is then committed by
+//! `sync`, on validators and followers alike.
 
-mod commit;
 mod engine;
-mod lineage;
 mod proposer;
 mod transport;
 mod vote_filter;
 mod voter;
 
-use std::sync::Arc;
-
-use tollway_protocol::ChainSpec;
-
-pub use self::{commit::Committer, lineage::Missing, proposer::Proposer, voter::Voter};
-use crate::{
-    Host,
-    chain::ChainHandle,
-    lanes::{Fetcher, Lanes},
-    metrics::Metrics,
-    p2p::Peers,
-    store::Store,
-    sync::{Conflicts, Finalizations, Freshness, Witness},
-};
-
-#[derive(Clone)]
-pub struct Consensus {
-    pub host: Host,
-    pub network: Arc<ChainSpec>,
-    pub peers: Peers,
-    pub store: Store,
-    pub lanes: Lanes,
-    pub fetcher: Fetcher,
-    pub chain: ChainHandle,
-    pub voter: Voter,
-    pub proposer: Proposer,
-    pub freshness: Freshness,
-    pub witness: Witness,
-    pub metrics: Metrics,
-    pub finalized: Finalizations,
-    pub conflicts: Conflicts,
-}
+pub use self::{engine::Consensus, proposer::Proposer, voter::Voter};

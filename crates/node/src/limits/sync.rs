@@ -15,9 +15,6 @@ pub const CATCH_UP_BLOCKS_AHEAD: usize = 4;
 /// The pause after catching up has failed.
 pub const CATCH_UP_RETRY: Duration = Duration::from_millis(250);
 
-/// Further behind than this, a node looks for a snapshot however small the blocks are.
-pub const REPLAY_BLOCKS_MAX: u64 = 2048;
-
 /// How often a node compares its chain with a peer's, and how long the peer has to answer.
 pub const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -42,9 +39,6 @@ pub const OFFERS_TRIED: usize = 3;
 /// Chunks of a snapshot being read or fetched at once, in all and from one peer.
 pub const CHUNKS_IN_FLIGHT: usize = 16;
 pub const CHUNKS_A_PEER: usize = 3;
-
-/// An idle chain doubles the interval between snapshots this many times.
-pub const SNAPSHOT_DOUBLINGS_MAX: u32 = 5;
 
 /// Blocks are kept this much longer than a transfer lives, for peers that are catching up.
 pub const RETENTION_SLACK: Duration = Duration::from_secs(20);

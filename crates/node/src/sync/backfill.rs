@@ -9,9 +9,8 @@ use futures::{StreamExt, future::join_all, stream};
 use tollway_core::chain::Chain;
 use tollway_protocol::{Height, limits::TRANSFER_BYTES_MAX};
 
-use super::Retention;
+use super::{BlockSource, Retention};
 use crate::{
-    consensus::Consensus,
     lanes::Urgency,
     limits,
     p2p::{Request, Response},
@@ -20,18 +19,18 @@ use crate::{
 type Run = RangeInclusive<Height>;
 
 pub struct Backfill {
-    consensus: Consensus,
+    source: BlockSource,
     retention: Retention,
 }
 
 impl Backfill {
-    pub fn new(consensus: Consensus, retention: Retention) -> Self {
-        Self { consensus, retention }
+    pub fn new(source: BlockSource, retention: Retention) -> Self {
+        Self { source, retention }
     }
 
     /// It never gives a gap up, since a node that has the blocks may come back at any time.
     pub async fn run(self) {
-        let Consensus { host, chain, .. } = &self.consensus;
+        let BlockSource { host, chain, .. } = &self.source;
         let mut was_whole = true;
         loop {
             chain.until(Chain::is_current).await;
@@ -58,7 +57,7 @@ impl Backfill {
     /// The runs of blocks that each peer says it keeps. Only a few are tried, so both peers and
     /// runs are in random order: a true offer is then tried sooner or later.
     async fn survey(&self, from: Height) -> Vec<Vec<Run>> {
-        let Consensus { host, peers, .. } = &self.consensus;
+        let BlockSource { host, peers, .. } = &self.source;
         let ask = |peer| peers.ask(peer, Request::Kept { from }, limits::OFFERS_TIMEOUT);
         let mut offers = Vec::new();
         for response in join_all(peers.shuffled().into_iter().map(ask)).await {
@@ -75,18 +74,18 @@ impl Backfill {
 
     /// Goes down from the top of the run, since a child proves its parent. Stops at a failure.
     async fn fetch_headers(&self, run: &Run) -> Option<()> {
-        let store = &self.consensus.store;
+        let store = &self.source.store;
         let mut top = *run.end();
         loop {
             let floor = self.retention.floor().max(*run.start());
             top = store.highest_without_header(floor..=top)?;
-            let lineage = match store.header(top.next()).await {
-                Some((child, _)) => self.consensus.ancestors(&child).await.ok()?,
-                None => self.consensus.finalized_headers(top).await?,
+            let ancestry = match store.header(top.next()).await {
+                Some((child, _)) => self.source.ancestors(&child).await.ok()?,
+                None => self.source.finalized_headers(top).await?,
             };
-            self.consensus.conflicts.fits_own_chain(&lineage).await.then_some(())?;
-            let lowest = lineage.last()?.0.height;
-            for (header, finalization) in lineage {
+            self.source.conflicts.fits_own_chain(&ancestry).await.then_some(())?;
+            let lowest = ancestry.last()?.0.height;
+            for (header, finalization) in ancestry {
                 if header.height >= floor && store.header(header.height).await.is_none() {
                     store.commit(&header, finalization).await;
                 }
@@ -97,7 +96,7 @@ impl Backfill {
 
     /// Goes up from the bottom of the run, since peers prune from there. Stops at a failure.
     async fn fetch_blocks(&self, run: Run) -> Option<()> {
-        let Consensus { host, store, fetcher, .. } = &self.consensus;
+        let BlockSource { host, store, fetcher, .. } = &self.source;
         let fetch = async |height| {
             let (header, _) = store.header(height).await?;
             let block = fetcher.block(header.hash(), Urgency::History).await?;

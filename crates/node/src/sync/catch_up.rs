@@ -5,68 +5,41 @@
 
 use bytes::Bytes;
 use commonware_macros::select;
-use tollway_core::{chain::Event, sync::Join};
-use tollway_ledger::{GenesisKeys, State};
-use tollway_protocol::{Amount, Finality, Height};
-
-use super::{FetchProgress, Finalized, Snapshots};
-use crate::{
-    Priority, Setup, Watch,
-    consensus::{Committer, Consensus, Missing},
-    limits,
+use tollway_core::{
+    chain::Event,
+    sync::{CatchUp, Join},
 };
+use tollway_ledger::{GenesisKeys, State};
+use tollway_protocol::{Amount, Finality, Header, Height};
 
-pub struct CatchUp {
-    consensus: Consensus,
-    committer: Committer,
-    snapshots: Snapshots,
-    genesis_keys: GenesisKeys,
-    genesis_balances: Bytes,
-    snapshot_interval: u64,
-    /// The view of the last finalization that the chain has reached.
-    view: u64,
-    /// After a fetched snapshot, what remains is replayed: chasing newer ones might never end.
-    has_just_fetched: bool,
-    is_behind: Watch<bool>,
-    /// How far the chain had got when it last diverged.
-    diverged_at: Option<Height>,
+use super::{
+    BlockSource, Committer, FetchProgress, Finalizations, Finalized, Snapshots, source::Missing,
+};
+use crate::{Priority, Watch, chain::ChainHandle, limits, metrics::Metrics};
+
+pub struct Syncer {
+    pub source: BlockSource,
+    pub committer: Committer,
+    pub snapshots: Snapshots,
+    pub finalized: Finalizations,
+    pub catch_up: CatchUp,
+    pub genesis_keys: GenesisKeys,
+    pub genesis_balances: Bytes,
+    /// Whether the node knows of a committed block that is more than a few above its own.
+    pub is_behind: Watch<bool>,
+    pub metrics: Metrics,
 }
 
-impl CatchUp {
-    pub fn new(
-        consensus: Consensus,
-        committer: Committer,
-        snapshots: Snapshots,
-        setup: &Setup,
-    ) -> Self {
-        Self {
-            consensus,
-            committer,
-            snapshots,
-            genesis_keys: setup.genesis_keys.clone(),
-            genesis_balances: setup.genesis_balances.clone(),
-            snapshot_interval: setup.snapshot_interval,
-            view: 0,
-            has_just_fetched: false,
-            is_behind: Watch::default(),
-            diverged_at: None,
-        }
-    }
-
-    /// Whether the node knows of a committed block that is more than a few above its own.
-    pub fn is_behind(&self) -> Watch<bool> {
-        self.is_behind.clone()
-    }
-
+impl Syncer {
     pub async fn run(mut self, join: Watch<Join>) {
-        let consensus = self.consensus.clone();
-        let Consensus { host, chain, finalized, .. } = &consensus;
+        let (BlockSource { host, chain, .. }, finalized) =
+            (self.source.clone(), self.finalized.clone());
         self.restart_locally().await;
         // Replaying to an old top is wasted if the real one turns out to be far beyond it.
         host.timeout(limits::INFORMED_WAIT, join.until(Join::is_informed)).await;
-        host.spawn("become_current", become_current(consensus.clone(), join));
+        host.spawn("become_current", become_current(chain.clone(), finalized.clone(), join));
         loop {
-            let view = self.view;
+            let view = self.committer.view;
             let target = select! {
                 evidence = chain.find(|chain| chain.divergence().cloned()) => {
                     self.repair(evidence).await;
@@ -83,45 +56,49 @@ impl CatchUp {
     }
 
     async fn advance(&mut self, target: Finalized) -> Result<(), Missing> {
-        let view = target.view;
-        let mut lineage = self.committer.top(target).await?;
-        let (from, top) = (self.committer.height(), lineage[0].0.height);
-        self.is_behind.set(top.above(from) > limits::CATCH_UP_BLOCKS_AHEAD as u64);
-        let may_fetch = !self.has_just_fetched && top.above(from) > self.snapshot_interval;
-        let worthwhile = from.plus(self.snapshot_interval / 2);
-        let is_far = top.above(from) > limits::REPLAY_BLOCKS_MAX;
-        if may_fetch && is_far && self.fetch_snapshot(worthwhile).await {
+        let (view, mut ancestry) = (target.view, self.source.top(target).await?);
+        let (from, top) = (self.committer.height(), ancestry[0].0.clone());
+        self.is_behind.set(top.height.above(from) > limits::CATCH_UP_BLOCKS_AHEAD as u64);
+        // Asked twice: the headers that tell how much there is to execute may be too many to fetch.
+        if self.skip_ahead(from, &top, 0).await {
             return Ok(());
         }
-        if top > from || self.committer.is_starting() {
-            self.committer.trace(&mut lineage).await?;
-            let unexecuted = lineage.iter().filter(|(header, _)| header.height > from);
-            let transfers: u64 = unexecuted.map(|(header, _)| u64::from(header.transfers)).sum();
-            let snapshot_cost = 2 * super::upkeep::snapshot_cost(&lineage[0].0.carried);
-            if may_fetch && transfers > snapshot_cost && self.fetch_snapshot(worthwhile).await {
+        if top.height > from || self.committer.is_starting() {
+            self.committer.trace(&mut ancestry).await?;
+            let unexecuted = ancestry.iter().filter(|(header, _)| header.height > from);
+            let transfers = unexecuted.map(|(header, _)| u64::from(header.transfers)).sum();
+            if self.skip_ahead(from, &top, transfers).await {
                 return Ok(());
             }
-            self.committer.commit(lineage).await?;
+            self.committer.commit(ancestry).await?;
         }
-        (self.view, self.has_just_fetched) = (view, false);
-        if self.consensus.finalized.view() == view {
+        self.committer.view = view;
+        self.catch_up.on_top_reached();
+        if self.finalized.view() == view {
             self.is_behind.set(false);
         }
         Ok(())
     }
 
+    async fn skip_ahead(&mut self, from: Height, top: &Header, transfers: u64) -> bool {
+        match self.catch_up.wants_snapshot(from, top, transfers) {
+            Some(above) => self.fetch_snapshot(above).await,
+            None => false,
+        }
+    }
+
     /// Goes back to the last saved state. If that leads to the same divergence, it takes a peer's.
     async fn repair(&mut self, evidence: String) {
-        let Consensus { host, chain, metrics, .. } = self.consensus.clone();
+        let BlockSource { host, chain, .. } = self.source.clone();
         let settled = chain.snapshot().settled_height().unwrap_or_default();
         tracing::error!(after = %settled, "diverged: not voting or answering until repaired");
-        metrics.event("divergence");
+        self.metrics.event("divergence");
         let name = format!("after-block-{settled}-at-{}", host.now());
         host.leave_note("evidence", name, evidence).await;
 
         chain.apply(Event::Reset).await;
         self.note("repairing a divergence".into());
-        let is_again = self.diverged_at.replace(settled) == Some(settled);
+        let is_again = self.catch_up.on_divergence(settled);
         if is_again {
             host.sleep(limits::CATCH_UP_RETRY).await;
         }
@@ -143,7 +120,7 @@ impl CatchUp {
 
     /// Whether the chain now starts from a peer's snapshot.
     async fn fetch_snapshot(&mut self, above: Height) -> bool {
-        if self.consensus.conflicts.is_halted() {
+        if self.source.conflicts.is_halted() {
             return false;
         }
         let report = |FetchProgress { height, chunks_done, chunks }| {
@@ -151,19 +128,18 @@ impl CatchUp {
                 "fetching the snapshot of block {height}: {chunks_done} of {chunks}"
             ));
         };
-        let Some((state, carrier)) =
-            self.snapshots.fetch(&self.consensus.peers, above, report).await
+        let Some((state, carrier)) = self.snapshots.fetch(&self.source.peers, above, report).await
         else {
             return false;
         };
-        if !self.consensus.conflicts.may_skip_to(&carrier).await {
+        if !self.source.conflicts.may_skip_to(&carrier).await {
             return false;
         }
-        self.consensus.metrics.event("snapshot_fetched");
+        self.metrics.event("snapshot_fetched");
         self.restart_from(state.clone(), Some(&carrier)).await;
-        self.has_just_fetched = true;
+        self.catch_up.on_snapshot_fetched();
         let snapshots = self.snapshots.clone();
-        self.consensus.host.spawn("save_snapshot", async move {
+        self.source.host.spawn("save_snapshot", async move {
             let _ = snapshots.save(state, carrier).await;
         });
         true
@@ -171,12 +147,11 @@ impl CatchUp {
 
     async fn restart_from(&mut self, state: State, carrier: Option<&Finality>) {
         tracing::info!(height = %state.height(), "starting from a settled state");
-        let network = &self.consensus.network;
-        if let Some(Ok(known)) = carrier.map(|c| network.decode_finalization(&c.finalization)) {
-            self.consensus.finalized.learn(&known);
+        let spec = &self.source.spec;
+        if let Some(Ok(known)) = carrier.map(|c| spec.decode_finalization(&c.finalization)) {
+            self.finalized.learn(&known);
         }
         self.committer.restart_from(state).await;
-        self.view = 0;
     }
 
     async fn genesis(&self) -> State {
@@ -187,9 +162,9 @@ impl CatchUp {
                 balances.map(|bytes| Amount(u64::from_le_bytes(*bytes))).collect();
             (keys.len() == 32 * balances.len()).then(|| State::genesis(&balances, keys))
         };
-        let Consensus { host, network, .. } = &self.consensus;
+        let BlockSource { host, spec, .. } = &self.source;
         let state = host.compute(Priority::Background, build).await;
-        match state.filter(|state| *state.summary() == network.genesis().state) {
+        match state.filter(|state| *state.summary() == spec.genesis().state) {
             Some(state) => state,
             None => {
                 host.fail("the first accounts' balances are not the ones that genesis describes");
@@ -199,18 +174,17 @@ impl CatchUp {
     }
 
     fn note(&self, activity: String) {
-        drop(self.consensus.chain.apply(Event::Progress(activity)));
+        drop(self.source.chain.apply(Event::Progress(activity)));
     }
 }
 
 /// A recovering node is current once it knows where the chain is, has committed up to there, and
 /// has checked every root that those blocks carry.
-async fn become_current(consensus: Consensus, join: Watch<Join>) {
-    let Consensus { chain, finalized, .. } = &consensus;
+async fn become_current(chain: ChainHandle, finalized: Finalizations, join: Watch<Join>) {
     chain.apply(Event::Progress("asking peers where the chain is".into())).await;
     join.until(Join::is_informed).await;
     loop {
-        let view = consensus.finalized.view();
+        let view = finalized.view();
         select! {
             _ = finalized.changed(view) => {},
             _ = chain.until(|chain| chain.has_reached(view)) => {

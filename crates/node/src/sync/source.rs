@@ -1,24 +1,76 @@
-//! Finding the ancestors of a committed block, and proving them by its finalization.
+//! Finds committed headers and blocks, on this node or on its peers, and proves them.
 
-use tollway_core::chain::ancestry::{Ancestry, Anchor, proven};
-use tollway_protocol::{Header, Height};
+use std::sync::Arc;
 
-use super::Consensus;
-use crate::{
-    Priority,
-    lanes::Urgency,
-    limits,
-    p2p::{Request, Response},
+use futures::future::Either;
+use tokio::sync::oneshot;
+use tollway_core::chain::{
+    ValidBlock,
+    ancestry::{Ancestry, Anchor, proven},
 };
+use tollway_protocol::{ChainSpec, Hash, Header, Height};
+
+use super::{Conflicts, Finalized};
+use crate::{
+    Host, Priority,
+    chain::ChainHandle,
+    lanes::{Fetcher, Urgency},
+    limits,
+    p2p::{Peers, Request, Response},
+    store::Store,
+};
+
+#[derive(Clone)]
+pub struct BlockSource {
+    pub host: Host,
+    pub spec: Arc<ChainSpec>,
+    pub peers: Peers,
+    pub store: Store,
+    pub fetcher: Fetcher,
+    pub chain: ChainHandle,
+    pub conflicts: Conflicts,
+}
 
 /// No peer could supply something that fits this node's chain, perhaps because all have pruned it.
 pub struct Missing;
 
-impl Consensus {
+impl BlockSource {
+    /// The header that `target` finalizes.
+    pub async fn top(&self, target: Finalized) -> Result<Ancestry, Missing> {
+        let compact = self.fetcher.compact(target.hash, Urgency::Proposal { leader: None });
+        let ancestry = vec![(compact.await.ok_or(Missing)?.header, Some(target.finalization))];
+        self.conflicts.fits_own_chain(&ancestry).await.then_some(ancestry).ok_or(Missing)
+    }
+
+    /// Gets a committed block and saves it. It starts at once, so that several can be on their way.
+    pub fn save(
+        &self,
+        hash: Hash,
+        urgency: Urgency,
+    ) -> impl Future<Output = Option<ValidBlock>> + use<> {
+        let store = self.store.clone();
+        let save = async move |valid: ValidBlock| {
+            store.put(valid.block.clone()).await;
+            Some(valid)
+        };
+        if let Some(entry) = self.chain.snapshot().get(hash) {
+            let valid = entry.valid.clone();
+            return Either::Left(async move { save(valid).await });
+        }
+        let (host, fetcher, (done, saved)) =
+            (self.host.clone(), self.fetcher.clone(), oneshot::channel());
+        self.host.spawn("save_block", async move {
+            let Some(block) = fetcher.block(hash, urgency).await else { return };
+            let valid = host.compute(Priority::Vote, || ValidBlock::notarized(block)).await;
+            let _ = done.send(save(valid).await);
+        });
+        Either::Right(async { saved.await.ok().flatten() })
+    }
+
     /// How urgently the ancestors of the committed block at `top` are needed. A node that lacks
-    /// only the last few is not catching up: its clients wait for them, and with the patience for
+    /// only the last few is not catching up: its clients wait for them, and with the timeout for
     /// history each liar that it asked could add most of a second to that wait.
-    pub(super) fn urgency_below(&self, top: Height) -> Urgency {
+    pub fn urgency_below(&self, top: Height) -> Urgency {
         let ordered = self.chain.snapshot().ordered().map(|header| header.height);
         let lacking = ordered.map(|ordered| top.above(ordered) as usize);
         match lacking {
@@ -54,18 +106,15 @@ impl Consensus {
 
     /// Some committed headers at or below `top`, for when no child is known to prove them.
     pub async fn finalized_headers(&self, top: Height) -> Option<Ancestry> {
-        self.fetch_headers(
-            top,
-            Anchor::Finalized(top.minus(limits::FETCH_HEADERS_MAX.into())..=top),
-        )
-        .await
+        let lowest = top.minus(limits::FETCH_HEADERS_MAX.into());
+        self.fetch_headers(top, Anchor::Finalized(lowest..=top)).await
     }
 
     async fn fetch_headers(&self, top: Height, anchor: Anchor) -> Option<Ancestry> {
         let accept = async |response| {
             let Response::Headers(mut headers) = response else { return None };
             headers.truncate(limits::FETCH_HEADERS_MAX.into());
-            let (spec, anchor) = (self.network.clone(), anchor.clone());
+            let (spec, anchor) = (self.spec.clone(), anchor.clone());
             self.host.compute(Priority::Intake, move || proven(&spec, anchor, headers)).await
         };
         let request = || Request::Headers { top, count: limits::FETCH_HEADERS_MAX };

@@ -2,39 +2,40 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, future::Either, stream};
-use tokio::sync::oneshot;
+use futures::{StreamExt, stream};
 use tollway_core::chain::{
     Event, ValidBlock,
     ancestry::{Ancestry, finality},
 };
 use tollway_ledger::{LiveIds, State};
-use tollway_protocol::{Block, CompactBlock, Finality, Finalization, Hash, Header, Height};
+use tollway_protocol::{Block, CompactBlock, Finality, Finalization, Header, Height};
 
-use super::{Consensus, lineage::Missing};
-use crate::{Priority, lanes::Urgency, limits, sync::Finalized};
+use super::source::{BlockSource, Missing};
+use crate::{Priority, lanes::Urgency, limits};
 
 pub struct Committer {
-    consensus: Consensus,
+    source: BlockSource,
     live_ids: Arc<LiveIds>,
     /// The highest block whose ids are in `live_ids`. They outlast any state.
     ids_height: Height,
     /// The settled state that a cleared chain starts from, until its block is reached.
     start: Option<State>,
+    /// The view of the last finalization that the chain has reached since it was cleared.
+    pub view: u64,
 }
 
 impl Committer {
-    pub fn new(consensus: Consensus, live_ids: Arc<LiveIds>) -> Self {
-        Self { consensus, live_ids, ids_height: Height::GENESIS, start: None }
+    pub fn new(source: BlockSource, live_ids: Arc<LiveIds>) -> Self {
+        Self { source, live_ids, ids_height: Height::GENESIS, start: None, view: 0 }
     }
 
     /// Throws away every state, and goes on from `state`, whose root is committed.
     pub async fn restart_from(&mut self, state: State) {
-        let Consensus { network, chain, .. } = &self.consensus;
+        let BlockSource { spec, chain, .. } = &self.source;
         chain.apply(Event::Reset).await;
-        self.start = Some(state);
+        (self.start, self.view) = (Some(state), 0);
         if let Some(state) = self.start.take_if(|state| state.height() == Height::GENESIS) {
-            let compact = CompactBlock { header: network.genesis_header(), entries: Vec::new() };
+            let compact = CompactBlock { header: spec.genesis_header(), entries: Vec::new() };
             let block = Block::new(compact, Vec::new()).expect("genesis names no batch");
             chain.apply(Event::Start(ValidBlock::notarized(block.into()), None, state)).await;
         }
@@ -42,7 +43,7 @@ impl Committer {
 
     /// The height after which blocks have to be executed.
     pub fn height(&self) -> Height {
-        let ordered = || Some(self.consensus.chain.snapshot().ordered()?.height);
+        let ordered = || Some(self.source.chain.snapshot().ordered()?.height);
         self.start.as_ref().map(State::height).or_else(ordered).unwrap_or_default()
     }
 
@@ -51,19 +52,11 @@ impl Committer {
         self.start.is_some()
     }
 
-    /// The header that `target` finalizes.
-    pub async fn top(&self, target: Finalized) -> Result<Ancestry, Missing> {
-        let compact =
-            self.consensus.fetcher.compact(target.hash, Urgency::Proposal { leader: None });
-        let ancestry = vec![(compact.await.ok_or(Missing)?.header, Some(target.finalization))];
-        self.consensus.conflicts.fits_own_chain(&ancestry).await.then_some(ancestry).ok_or(Missing)
-    }
-
     /// Extends `ancestry` down over every block that is needed: to execute it, to start from it, or
     /// because a transfer in it may not have expired.
     pub async fn trace(&self, ancestry: &mut Ancestry) -> Result<(), Missing> {
         let lowest = if self.start.is_some() { self.height() } else { self.height().next() };
-        let live_from = ancestry[0].0.time.minus(self.consensus.network.rules().lifetime_max());
+        let live_from = ancestry[0].0.time.minus(self.source.spec.rules().lifetime_max());
         let is_enough = |header: &Header| {
             header.height <= lowest
                 && (header.height <= self.ids_height.next() || header.time < live_from)
@@ -74,36 +67,36 @@ impl Committer {
                 return Ok(());
             }
             let (child, _) = ancestry.last().expect("it starts with a header");
-            let ancestors = self.consensus.ancestors(child).await?;
+            let ancestors = self.source.ancestors(child).await?;
             ancestry.extend(ancestors);
         }
     }
 
     /// Commits a traced ancestry, as fast as execution follows. Stops early on a divergence.
     pub async fn commit(&mut self, ancestry: Ancestry) -> Result<(), Missing> {
-        let consensus = self.consensus.clone();
-        consensus.conflicts.fits_own_chain(&ancestry).await.then_some(()).ok_or(Missing)?;
+        let source = self.source.clone();
+        source.conflicts.fits_own_chain(&ancestry).await.then_some(()).ok_or(Missing)?;
         let top = ancestry[0].0.height;
-        let below = consensus.urgency_below(top);
+        let below = source.urgency_below(top);
         let blocks = (0..ancestry.len()).rev().map(|index| {
             let urgency = if index == 0 { Urgency::Proposal { leader: None } } else { below };
             (index, ancestry[index].0.hash(), urgency)
         });
         let mut blocks = stream::iter(blocks.collect::<Vec<_>>())
             .map(|(index, hash, urgency)| {
-                let valid = consensus.obtain(hash, urgency);
+                let valid = source.save(hash, urgency);
                 async move { (index, valid.await) }
             })
             .buffered(limits::CATCH_UP_BLOCKS_AHEAD);
         while let Some((index, valid)) = blocks.next().await {
             let (valid, finalization) = (valid.ok_or(Missing)?, ancestry[index].1.clone());
-            let (chain, height) = (&consensus.chain, valid.block.height());
+            let (chain, height) = (&source.chain, valid.block.height());
             self.commit_one(valid, finality(&ancestry[..=index]), finalization).await;
 
             if !chain.snapshot().is_current() {
                 chain.apply(Event::Progress(format!("catching up: block {height} of {top}"))).await;
             }
-            let lag_max = consensus.network.rules().k + limits::CATCH_UP_BLOCKS_AHEAD as u64;
+            let lag_max = source.spec.rules().k + limits::CATCH_UP_BLOCKS_AHEAD as u64;
             chain.until(|chain| chain.lag() <= lag_max || chain.divergence().is_some()).await;
             if chain.snapshot().divergence().is_some() {
                 break;
@@ -119,7 +112,7 @@ impl Committer {
         finality: Finality,
         own: Option<Finalization>,
     ) {
-        let Consensus { host, store, chain, .. } = &self.consensus;
+        let BlockSource { host, store, chain, .. } = &self.source;
         let Header { height, time, .. } = *valid.block.header();
         if height > self.ids_height {
             let (live_ids, summary) = (self.live_ids.clone(), valid.summary.clone());
@@ -132,32 +125,5 @@ impl Committer {
         } else if height > self.height() {
             chain.apply(Event::Finalized(valid, finality)).await;
         }
-    }
-}
-
-impl Consensus {
-    /// Gets a committed block and saves it. It starts at once, so that several can be on their way.
-    fn obtain(
-        &self,
-        hash: Hash,
-        urgency: Urgency,
-    ) -> impl Future<Output = Option<ValidBlock>> + use<> {
-        let (store, known) =
-            (self.store.clone(), self.chain.snapshot().get(hash).map(|it| it.valid.clone()));
-        let save = async move |valid: ValidBlock| {
-            store.put(valid.block.clone()).await;
-            valid
-        };
-        if let Some(valid) = known {
-            return Either::Left(async move { Some(save(valid).await) });
-        }
-        let (consensus, (done, obtained)) = (self.clone(), oneshot::channel());
-        self.host.spawn("obtain_block", async move {
-            let Some(block) = consensus.fetcher.block(hash, urgency).await else { return };
-            let valid =
-                consensus.host.compute(Priority::Vote, || ValidBlock::notarized(block)).await;
-            let _ = done.send(save(valid).await);
-        });
-        Either::Right(async { obtained.await.ok() })
     }
 }

@@ -1,0 +1,103 @@
+//! How a node that is behind gets to the top: by replaying blocks, or from a peer's snapshot.
+
+use tollway_protocol::{Header, Height, StateSummary};
+
+/// Further behind than this, a node looks for a snapshot however small the blocks are.
+const REPLAY_BLOCKS_MAX: u64 = 2048;
+
+/// An idle chain doubles the interval between snapshots this many times.
+const SNAPSHOT_DOUBLINGS_MAX: u32 = 5;
+
+pub struct CatchUp {
+    snapshot_interval: u64,
+    /// After a fetched snapshot, what remains is replayed: chasing newer ones might never end.
+    has_just_fetched: bool,
+    /// The settled height at which the node last diverged.
+    diverged_at: Option<Height>,
+}
+
+impl CatchUp {
+    pub fn new(snapshot_interval: u64) -> Self {
+        Self { snapshot_interval, has_just_fetched: false, diverged_at: None }
+    }
+
+    /// The height that a peer's snapshot must be above, if one would be quicker than replaying from
+    /// `from` to `top`. Those blocks are known to hold at least `transfers`.
+    pub fn wants_snapshot(&self, from: Height, top: &Header, transfers: u64) -> Option<Height> {
+        let blocks = top.height.above(from);
+        let is_far = blocks > REPLAY_BLOCKS_MAX || transfers > 2 * snapshot_cost(&top.carried);
+        let may_exist = blocks > self.snapshot_interval && !self.has_just_fetched;
+        (is_far && may_exist).then(|| from.plus(self.snapshot_interval / 2))
+    }
+
+    pub fn on_snapshot_fetched(&mut self) {
+        self.has_just_fetched = true;
+    }
+
+    pub fn on_top_reached(&mut self) {
+        self.has_just_fetched = false;
+    }
+
+    /// Whether the repair needs a peer's snapshot: the node's own has led to this divergence before.
+    pub fn on_divergence(&mut self, settled: Height) -> bool {
+        self.diverged_at.replace(settled) == Some(settled)
+    }
+}
+
+/// Whether to save `state`, which ends an `interval` of blocks that held `transfers`.
+///
+/// The quieter the chain, the rounder the interval's number has to be, so a snapshot never costs much
+/// more than the blocks since the last. It depends on the chain alone, so all nodes save the same ones.
+pub fn is_snapshot_due(state: &StateSummary, interval: u64, transfers: u64) -> bool {
+    let roundness = (state.height.0 / interval).trailing_zeros();
+    roundness >= SNAPSHOT_DOUBLINGS_MAX || transfers << roundness >= snapshot_cost(state)
+}
+
+/// How many transfers take up about as many bytes as a snapshot does.
+fn snapshot_cost(state: &StateSummary) -> u64 {
+    u64::from(state.accounts) / 16
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::chain::tests::Node;
+
+    /// Its snapshot costs as much as 1,000 transfers.
+    fn header(height: u64) -> Header {
+        let (genesis, height) = (Node::new(0).spec.genesis_header(), Height(height));
+        Header {
+            height,
+            carried: StateSummary { height, accounts: 16_000, ..genesis.carried },
+            ..genesis
+        }
+    }
+
+    #[test]
+    fn a_snapshot_is_wanted_only_if_it_can_exist_and_saves_work_and_never_twice_in_a_row() {
+        let mut catch_up = CatchUp::new(100);
+        let wanted =
+            |it: &CatchUp, top, transfers| it.wants_snapshot(Height(10), &header(top), transfers);
+        for (top, transfers, is_wanted) in [
+            (110, 1 << 30, false),
+            (111, 2001, true),
+            (111, 2000, false),
+            (2058, 0, false),
+            (2059, 0, true),
+        ] {
+            assert_eq!(wanted(&catch_up, top, transfers), is_wanted.then_some(Height(60)), "{top}");
+        }
+        catch_up.on_snapshot_fetched();
+        assert_eq!(wanted(&catch_up, 9000, 0), None);
+        catch_up.on_top_reached();
+        assert_eq!(wanted(&catch_up, 9000, 0), Some(Height(60)));
+    }
+
+    #[test]
+    fn a_quieter_chain_saves_fewer_snapshots_but_never_none() {
+        let states: Vec<_> = (1..=64).map(|number| header(10 * number).carried).collect();
+        let saved =
+            |transfers| states.iter().filter(|it| is_snapshot_due(it, 10, transfers)).count();
+        assert_eq!([saved(1000), saved(500), saved(130), saved(0)], [64, 32, 8, 2]);
+    }
+}
