@@ -14,6 +14,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 
 | Ordering and storage | |
 |---|---|
+| [one-core.md](one-core.md) | The rules as pure machines, and a commit that is published once |
 | [engine.md](engine.md) | Why Commonware's `simplex`, and why not its marshal |
 | [data-path.md](data-path.md) | Lanes against coded blocks |
 | [block-log.md](block-log.md) | Writing batches ahead of the vote, and finding an old transfer |
