@@ -39,4 +39,6 @@ waits. A follower, or a validator with a stalled disk, does.
 
 - The simulation failed at once with k = 0: "admitted with block 11 ordered and 10 executed". The status counts a block as ordered once the
   store has it, and the check of lag went by the tip. The two had been set in one breath, and now a task lay between them.
+- The first stream left out the blocks below a snapshot, since they never enter the tree. A gateway that skipped ahead then kept their
+  transfers pending, and gave too low a `spendable`. The plan `power-cut-1098` caught it.
 - We expected pure machines to be shorter. At first every part grew, by 9% in all: each machine needs its events, its actions and a driver.

@@ -47,7 +47,8 @@ pub enum Event {
     Insert(ValidBlock, Option<State>),
     /// A quorum has voted for this block, and so for its ancestors.
     Notarized(Hash),
-    /// The child of the last committed block is final.
+    /// The child of the last committed block is final. An empty tree takes any block, and only
+    /// publishes it: a node that skips to a snapshot goes through those that may hold a live transfer.
     Finalized(ValidBlock, Finality),
     Executed(Job, Result<State, Breach>),
     /// This node's own state is wrong. The text is the evidence.
@@ -121,7 +122,14 @@ impl Chain {
         match event {
             Event::Insert(valid, state) => self.insert(valid, state),
             Event::Notarized(hash) => self.notarize(hash),
-            Event::Finalized(valid, finality) => commit = self.commit(valid, finality),
+            Event::Finalized(valid, finality) => {
+                let block = valid.block.clone();
+                self.commit(valid, &finality);
+                if block.height() > self.published {
+                    self.published = block.height();
+                    commit = Some(Commit { block, finality });
+                }
+            }
             Event::Executed(job, result) if job.resets == self.resets => self.record(job, result),
             Event::Diverged(evidence) => self.diverge(evidence),
             Event::Reset => {
@@ -172,9 +180,9 @@ impl Chain {
         }
     }
 
-    fn commit(&mut self, valid: ValidBlock, finality: Finality) -> Option<Commit> {
+    fn commit(&mut self, valid: ValidBlock, finality: &Finality) {
         let block = valid.block.clone();
-        let last = self.committed.back().expect("a chain starts from a state");
+        let Some(last) = self.committed.back() else { return };
         assert_eq!(last.valid.block.hash(), block.header().parent, "two chains");
         assert_eq!(finality.header, *block.header(), "the proof is of another block");
         let state = self.tentative.remove(&(block.height(), block.hash())).and_then(|it| it.state);
@@ -188,9 +196,6 @@ impl Chain {
             self.rollbacks += u64::from(!descends && entry.state.is_some());
             descends
         });
-        let is_new = block.height() > self.published;
-        self.published = self.published.max(block.height());
-        is_new.then_some(Commit { block, finality })
     }
 
     fn record(&mut self, Job { block, .. }: Job, result: Result<State, Breach>) {

@@ -154,6 +154,15 @@ fn each_block_is_published_once_though_it_is_replayed_after_a_reset() {
 }
 
 #[test]
+fn the_blocks_below_a_snapshot_are_published_too_so_that_nothing_in_them_stays_pending() {
+    let (mut ahead, mut node) = (Node::new(3), Node::new(3));
+    node.apply(Event::Reset);
+    node.stream();
+    (0..2).for_each(|_| node.finalize(&ahead.commit_next(&[])));
+    assert_eq!(node.stream(), [[Some(1), None, None], [Some(2), None, None]]);
+}
+
+#[test]
 fn a_committed_root_that_differs_leaves_no_tip_in_the_very_update_that_commits_it() {
     let mut node = Node::new(1);
     node.commit_next(&[]);

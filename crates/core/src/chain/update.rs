@@ -8,7 +8,8 @@ use tollway_protocol::{Block, Finality, Header};
 /// One step of the stream.
 ///
 /// No height is committed twice. Between two updates that both have a tip, the tip moves by exactly
-/// the second one's commit. Heights are skipped only while there is no tip.
+/// the second one's commit. A block is skipped only while there is no tip, and only if every
+/// transfer in it has expired.
 #[derive(Clone)]
 pub struct Update {
     pub commit: Option<Commit>,

@@ -120,10 +120,11 @@ impl Committer {
             self.ids_height = height;
         }
         store.commit(valid.block.header(), own).await;
+        if self.is_starting() || height > self.height() {
+            chain.apply(Event::Finalized(valid.clone(), finality.clone())).await;
+        }
         if let Some(state) = self.start.take_if(|state| state.height() == height) {
             chain.apply(Event::Start(valid, Some(finality), state)).await;
-        } else if height > self.height() {
-            chain.apply(Event::Finalized(valid, finality)).await;
         }
     }
 }
