@@ -35,6 +35,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 |---|---|
 | [backpressure-and-fairness.md](backpressure-and-fairness.md) | What a gateway takes in under overload, and from whom |
 | [junk.md](junk.md) | Forgeries, senders that race many gateways, and block space for free |
+| [waste-budget.md](waste-budget.md) | One budget for each lane in place of five defences against junk, and why it carries over between blocks |
 | [expiry.md](expiry.md) | Who may say that a transfer has expired, and transfers timed to be spread for no fee |
 | [client-retries.md](client-retries.md) | When to try another node, how a backlog drains, and what counts as a no |
 | [gaps-in-history.md](gaps-in-history.md) | A follower that was away for longer than validators keep blocks |
