@@ -86,6 +86,10 @@ On four real validators on a crowded machine, one run each, with blocks capped s
 | 270,000/s, 170,000/s | Old | Old | 12.3 | 1.9 |
 | | Old | One queue | 10.6 | **9.6** |
 | | Fair queue | Two queues | 8.1 | 5.9, with a p99 of 2.2 |
+| | | Twice more, at load averages up to 140 | 13.3 and 9.4 | 9.7 and 7.6 |
+
+In those two runs blocks were not full, and the load tool read its answers about 1 s late at p99. It was also late in the other runs
+of this client at that rate, by 0.3 and 1.4 s. Whether that is the crowded machine or the client's one task was not found out.
 
 **A wrong guess** was that the gateway alone would protect a light flow. One refusal put the service behind a million riders.
 A queue for each sender would give the oldest no more than any of thousands of others. So there are two, for riders and for hot
