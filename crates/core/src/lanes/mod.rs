@@ -87,6 +87,8 @@ pub struct Machine {
     reported: Option<Reported>,
     /// The earliest time for the next report.
     report_at: SystemTime,
+    /// When the next leader may next be sent a report to fall back on.
+    fallback_at: SystemTime,
 }
 
 impl Machine {
@@ -108,6 +110,7 @@ impl Machine {
             reports: Reports::default(),
             reported: None,
             report_at: now,
+            fallback_at: now,
             config,
         }
     }
@@ -181,6 +184,7 @@ impl Machine {
         if view > self.view {
             (self.view, self.reported) = (view, None);
             self.report_at = now + self.next_block_in(now).saturating_sub(limits::REPORT_LEAD);
+            self.fallback_at = self.report_at;
             self.proposals.forget_below(view.saturating_sub(limits::POOL_AGE_BLOCKS));
         }
     }
@@ -206,7 +210,7 @@ impl Machine {
 
     /// When [`Self::poll`] next has something to do, unless an event comes first.
     pub fn wake_at(&self) -> Option<SystemTime> {
-        self.next_check().into_iter().chain(self.next_report()).min()
+        [self.next_check(), self.next_report(), self.next_fallback()].into_iter().flatten().min()
     }
 
     pub fn poll(&mut self, now: SystemTime) -> Vec<Action> {
@@ -216,13 +220,11 @@ impl Machine {
             actions
                 .push(Action::Check(self.arrivals.take(limits::CHECK_TOGETHER_TRANSFERS as u64)));
         }
+        if self.next_fallback().is_some_and(|at| at <= now) {
+            actions.extend(self.report(self.leader(self.view + 1), &mut Reported::default()));
+            self.fallback_at = now + self.config.rules.block_interval();
+        }
         if self.next_report().is_some_and(|at| at <= now) {
-            // On a slow network a view's reports come after its proposal, and blocks would stay
-            // empty. So while batches are kept waiting, the next leader gets one to fall back on.
-            let long_ago = now - self.config.rules.block_interval();
-            if self.reported.is_none() && self.pool.waiting_since(long_ago).next().is_some() {
-                actions.extend(self.report(self.leader(self.view + 1), &mut Reported::default()));
-            }
             let mut reported = self.reported.take().unwrap_or_default();
             if !self.proposals.has(self.view) {
                 actions.extend(self.report(self.leader(self.view), &mut reported));
@@ -297,6 +299,13 @@ impl Machine {
         let is_awaited = self.leader(self.view) != self.config.me && !self.proposals.has(self.view);
         let has_news = self.reported.as_ref().is_none_or(|it| is_awaited && it.lacks(&self.pool));
         (has_news && self.is_validator(self.config.me)).then_some(self.report_at)
+    }
+
+    /// A view's reports can come after its proposal: on a slow network, or if the last leader showed
+    /// its block to few. So while batches are kept waiting, the next leader gets one to fall back on.
+    fn next_fallback(&self) -> Option<SystemTime> {
+        let overdue_at = self.pool.oldest_arrival()? + self.config.rules.block_interval();
+        self.is_validator(self.config.me).then_some(overdue_at.max(self.fallback_at))
     }
 
     fn report(&self, leader: PeerId, reported: &mut Reported) -> Option<Action> {

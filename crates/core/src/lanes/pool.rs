@@ -312,6 +312,11 @@ impl Pool {
         early.filter(|entry| !entry.is_rejected).map(PoolEntry::digest)
     }
 
+    /// When the batch that has waited longest arrived.
+    pub(super) fn oldest_arrival(&self) -> Option<SystemTime> {
+        Some(self.entries.values().find(|entry| !entry.is_rejected)?.arrived_at)
+    }
+
     pub(super) fn cost_of(&self, lane: PeerId) -> u64 {
         self.lane(lane).cost
     }

@@ -232,15 +232,18 @@ fn a_validator_reports_its_pool_shortly_before_a_block_and_then_what_arrives_unt
     lanes.on_view(1, at(0));
     lanes.on_own_batch(batches[0].clone(), at(0));
     assert_eq!((lanes.poll(at(349)), lanes.wake_at()), (vec![], Some(at(350))));
-    assert_eq!((lanes.poll(at(350)), lanes.wake_at()), (vec![report(1, 1, &batches[..1])], None));
+    assert_eq!(lanes.poll(at(350)), [report(1, 1, &batches[..1])]);
+    assert_eq!(lanes.wake_at(), Some(at(500)));
     lanes.on_own_batch(batches[1].clone(), at(490));
     assert_eq!(lanes.poll(at(490)), [report(1, 1, &batches[1..2])]);
     lanes.on_own_batch(batches[2].clone(), at(491));
     assert_eq!(lanes.wake_at(), Some(at(490) + TICK_MIN));
     lanes.on_proposal(PeerId(1), &proposal(&block([])));
-    assert_eq!(lanes.wake_at(), None);
+    assert_eq!(lanes.wake_at(), Some(at(500)));
 
-    // The first has now waited for longer than a block, so the leader after next hears of it too.
+    // The first has now waited for a block, so the next leader hears too: once a view and interval.
+    assert_eq!(lanes.poll(at(500)), [report(2, 1, &batches)]);
+    assert_eq!(lanes.wake_at(), Some(at(1000)));
     lanes.on_view(2, at(501));
     assert_eq!(lanes.poll(at(501)), [report(3, 2, &batches), report(2, 2, &batches)]);
 }
