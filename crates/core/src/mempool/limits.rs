@@ -7,8 +7,9 @@ pub const QUEUE_BLOCKS: u64 = 2;
 /// The transfers in one queue, however many flows there are.
 pub const QUEUED_TRANSFERS_MAX: u64 = 1 << 19;
 
-/// The transfers that a flow is served in one turn.
-pub const QUANTUM_TRANSFERS: i64 = 16;
+/// The transfers that a flow is served in one turn. A new flow waits for a round of turns at each
+/// level, which must be short beside a lane's part of a block, and that can be about a hundred.
+pub const QUANTUM_TRANSFERS: i64 = 4;
 
 /// Expiries are compared to this precision, which bounds the cost of counting the earlier ones.
 pub const EXPIRY_STEP_MS: u64 = 128;
