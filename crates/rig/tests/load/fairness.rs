@@ -1,4 +1,5 @@
-//! The second half of P6: a client that asks for little gets it, however much others have waiting.
+//! The second half of P6: a client that asks for little gets it, however much others have waiting,
+//! and those share the rest equally.
 
 use std::{
     ops::Range,
@@ -26,6 +27,9 @@ const CROWDS: [Range<u32>; 4] = [10_000..40_000, 40_000..70_000, 70_000..ACCOUNT
 /// What each keeps waiting. Together it is over 30 s of work.
 const BACKLOG: usize = 16_000;
 const HANDFUL: usize = 250;
+/// How many each would get while shares are measured, and the least part of that which it must.
+const SHARE: usize = 2000;
+const SHARE_MIN: f64 = 0.8;
 
 const RIDERS: Range<u32> = 100..140;
 const FARE_INTERVAL: Duration = Duration::from_millis(250);
@@ -106,4 +110,14 @@ async fn a_backlog_from_bulk_clients_does_not_crowd_out_single_fares() {
     outcomes.retain(|outcome| outcome.position().is_none());
     assert!(outcomes.is_empty(), "{} of {} fares: {outcomes:?}", outcomes.len(), RIDERS.len());
     assert!(!shares.contains(&0), "a bulk client was starved");
+
+    // Whoever began first had the lanes to itself, so equal shares are owed only from here on.
+    let before = ordered();
+    let shares = || Vec::from_iter(ordered().into_iter().zip(before).map(|(now, then)| now - then));
+    let is_measured = async || shares().iter().sum::<usize>() >= CROWDS.len() * SHARE;
+    site.network.until("the bulk clients have had their shares", is_measured).await.unwrap();
+    let shares = shares();
+    println!("then they got {shares:?}");
+    let equal_share = shares.iter().sum::<usize>() as f64 / shares.len() as f64;
+    assert!(shares.iter().all(|&share| share as f64 >= SHARE_MIN * equal_share), "{shares:?}");
 }
