@@ -1,25 +1,58 @@
 //! Whole networks in simulation. `tollway-rig simulate --seeds N --log info` shows one seed's run.
 
-use std::fs;
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use parking_lot::Mutex;
-use tollway_rig::simulate::{ATTACKS, Attack, Plan, simulate};
+use tollway_rig::simulate::{ATTACKS, Attack, Outcome, Plan, simulate};
 
+/// How many seeds each written plan is run with.
+const PLAN_SEEDS: u64 = 4;
+
+/// The path and the text of each file in a folder of this crate.
+fn files_in(folder: &str) -> Vec<(PathBuf, String)> {
+    let files = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(folder)).unwrap();
+    let paths = files.map(|file| file.unwrap().path());
+    paths.map(|path| (path.clone(), fs::read_to_string(path).unwrap())).collect()
+}
+
+/// The rare paths that a written plan says it reaches with every seed.
+fn reached_by(plan: &str) -> impl Iterator<Item = &str> {
+    plan.lines().filter_map(|line| line.strip_prefix("// reaches: "))
+}
+
+/// A path that few seeds reach would be missed by chance, so it has a written plan instead.
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_every_rare_path() {
     let tally = simulate((0..200).map(Plan::draw), None, |_| {});
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
-    assert!(tally.missed_paths().is_empty(), "missed {:?}\n{tally}", tally.missed_paths());
+    let (plans, mut missed) = (files_in("tests/plans"), tally.missed_paths());
+    missed.retain(|&path| !plans.iter().any(|(_, text)| reached_by(text).any(|it| it == path)));
+    assert!(missed.is_empty(), "missed {missed:?}\n{tally}");
 }
 
-/// Each file says what it showed. To add one, save what `--print-plans` prints for its seed.
+/// Each plan sets up a situation that once went wrong. That it still does is shown by a rare path,
+/// or by a planted bug that undoes the fix and that the plan has to catch.
 #[test]
-fn every_plan_that_once_failed_passes() {
-    let files = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/plans")).unwrap();
-    let plans = files.map(|file| Plan::read(&file.unwrap().path()).unwrap());
-    let tally = simulate(plans, None, |_| {});
-    assert!(tally.seeds > 0);
-    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+fn every_written_plan_passes_and_is_shown_to_reach_its_situation() {
+    let (plans, patches) = (files_in("tests/plans"), files_in("planted"));
+    assert!(!plans.is_empty());
+    for (path, text) in plans {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        let has_patch = patches.iter().any(|(_, it)| it.contains(&format!("tests/plans/{name}")));
+        assert!(has_patch || reached_by(&text).next().is_some(), "{name} shows nothing");
+
+        let plan = Plan::read(&path).unwrap();
+        let runs = (0..PLAN_SEEDS).map(|seed| Plan { seed, ..plan.clone() });
+        simulate(runs, None, |Outcome { seed, events, failures, .. }| {
+            assert!(failures.is_empty(), "{name}, seed {seed}: {failures:#?}");
+            for path in reached_by(&text) {
+                assert!(events.contains_key(path), "{name}, seed {seed}: missed {path}");
+            }
+        });
+    }
 }
 
 #[test]

@@ -183,7 +183,7 @@ impl Plan {
         // Longer than the largest backlog takes to drain.
         plan.rules.lifetime_max_ms = 120 * plan.rules.block_interval_ms;
         plan.workload.rides = 6;
-        let mut start = draw.up_to(plan.storm);
+        let mut start = plan.storm - draw.up_to(interval * 20);
         if draw.rng.random() {
             (plan.twins, plan.liars, plan.lies, plan.episodes) = Default::default();
             (plan.storm, start) = (WARM_UP, WARM_UP + interval * 2 + draw.up_to(interval));

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use super::Outcome;
 
 /// A range of seeds that misses one of these has not tested what it is there to test.
-pub const RARE_PATHS: [&str; 11] = [
+pub const RARE_PATHS: [&str; 12] = [
     "executed_block_rolled_back",
     "more_than_k_unfinalized",
     "leader_changed_with_hot_sender_at_limit",
@@ -15,6 +15,7 @@ pub const RARE_PATHS: [&str; 11] = [
     "opened_account_spent",
     "divergence",
     "withdrawal_seen_between_votes",
+    "loss_refused_before_a_first_vote",
     "client_got_refusal",
     "client_got_expiry",
 ];
