@@ -42,6 +42,9 @@ pub struct Report {
     pub rate: f64,
     /// Of whichever group fared worst.
     pub p99_ms: Wait,
+    /// The worst wait if as many had been certified in each second, but first in, first out.
+    #[serde(default)]
+    pub fifo_worst_ms: u64,
     pub groups: Vec<GroupWaits>,
     pub longest_gap_ms: u64,
     pub lag_max: u64,
@@ -110,6 +113,7 @@ impl Report {
             validators: record.validators,
             offered: offered as f64 / seconds.len().max(1) as f64,
             p99_ms: groups.iter().map(|group| group.p99_ms).max().unwrap_or(Wait::Ms(0)),
+            fifo_worst_ms: fifo_worst_ms(&timeline, &seconds),
             longest_gap_ms: within.iter().map(|second| second.gap_ms).max().unwrap_or(0),
             lag_max: within.iter().filter_map(|second| second.lag).max().unwrap_or(0),
             outcomes: record.outcomes.clone(),
@@ -147,6 +151,19 @@ fn rate(record: &Record, seconds: &Range<usize>) -> f64 {
     let seconds = seconds.start + usize::from(is_filling)..seconds.end;
     let certified: u64 = seconds.clone().filter_map(|second| record.certified.get(second)).sum();
     certified as f64 / seconds.len().max(1) as f64
+}
+
+/// Rows are taken to fall due, and to be certified, evenly within each second. Any that were never
+/// certified are left out.
+fn fifo_worst_ms(timeline: &[Second], seconds: &Range<usize>) -> u64 {
+    let moments_ms = |count: fn(&Second) -> u64| {
+        (0..).zip(timeline).flat_map(move |(number, second): (u64, _)| {
+            (0..count(second)).map(move |row| 1000 * number + 1000 * row / count(second))
+        })
+    };
+    let pairs = moments_ms(|second| second.offered).zip(moments_ms(|second| second.certified));
+    let within = pairs.filter(|(due_ms, _)| seconds.contains(&(*due_ms as usize / 1000)));
+    within.map(|(due_ms, certified_ms)| certified_ms.saturating_sub(due_ms)).max().unwrap_or(0)
 }
 
 fn timeline(record: &Record) -> Vec<Second> {
@@ -190,5 +207,24 @@ fn load_cost(record: &Record) -> LoadCost {
         read_late_p99_ms: read_late,
         was_bottleneck: sent_late > Wait::Ms(LATENESS_MAX_MS)
             || read_late > Wait::Ms(UNREAD_MAX_MS),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn first_in_first_out_keeps_the_last_of_a_burst_waiting_for_the_whole_backlog() {
+        let second = |(offered, certified)| Second {
+            offered,
+            certified,
+            p99_ms: Wait::Ms(0),
+            lag: None,
+            gap_ms: 0,
+        };
+        let timeline = [(1000, 1000), (3000, 1000), (3000, 1000)].into_iter().chain([(0, 1000); 4]);
+        let timeline: Vec<_> = timeline.map(second).collect();
+        assert_eq!([0..1, 0..2, 0..3].map(|it| fifo_worst_ms(&timeline, &it)), [0, 2000, 4000]);
     }
 }

@@ -24,12 +24,14 @@ impl Report {
     }
 
     pub fn last_line(&self) -> String {
-        let Self { p99_ms, rate, offered, longest_gap_ms, lag_max, .. } = self;
+        let Self { p99_ms, rate, offered, longest_gap_ms, lag_max, fifo_worst_ms, .. } = self;
+        let worst_ms = self.groups.iter().map(|group| group.worst_ms).max().unwrap_or(*p99_ms);
         let never: u64 = self.groups.iter().map(|group| group.never_committed).sum();
         let private_mb = self.nodes.iter().map(|node| node.private_mb).max().unwrap_or(0);
         format!(
             "p99_ms={p99_ms} rate={rate:.0} cpu_us={:.1} offered={offered:.0} never={never} \
-             gap_ms={longest_gap_ms} lag={lag_max} private_mb={private_mb} load_bound={}",
+             gap_ms={longest_gap_ms} lag={lag_max} private_mb={private_mb} load_bound={} \
+             worst_ms={worst_ms} fifo_worst_ms={fifo_worst_ms}",
             self.cpu_us(),
             self.load.was_bottleneck,
         )
