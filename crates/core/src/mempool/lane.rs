@@ -75,6 +75,9 @@ pub(super) struct Lane {
     /// The last committed block, and when its interval began by this node's clock.
     height: Height,
     began_at: Timestamp,
+    /// The transfers that it ordered, and those of them from this lane.
+    ordered: u64,
+    ordered_own: u64,
     /// Oldest first.
     unnamed: Vec<Sent>,
     /// When to cut a batch that is not full. `None` while there is nothing to cut.
@@ -162,8 +165,10 @@ impl Lane {
     /// leave out what it likes, so each is judged by the block's own `reserve`, if that is known.
     pub fn take_named(&mut self, block: &Block, reserve: Option<&Reserve>) -> Vec<Returned> {
         let mut omitted = Vec::new();
+        (self.ordered, self.ordered_own) = (block.header().transfers.into(), 0);
         for (entry, batch) in block.parts() {
             for sent in self.unnamed.extract_if(.., |sent| sent.own.batch.name() == entry.batch) {
+                self.ordered_own += u64::from(entry.transfers());
                 let indexes = entry.omitted.iter().map(|&index| usize::from(index));
                 omitted.extend(indexes.map(|at| (batch.transfers()[at], sent.own.sources[at])));
             }
@@ -207,14 +212,18 @@ impl Lane {
         (allowed.ceil() as u64).saturating_sub(held as u64).min(load.window_free)
     }
 
-    /// This lane's part of a block: what the others leave at their present rate, or an equal part if
-    /// that is more. So a lying gateway that fills its lane throttles nobody below that.
+    /// This lane's part of a block: what the others leave, or an equal part if that is more. So a
+    /// lying gateway that fills its lane throttles nobody below that.
     ///
-    /// The others' rate is overstated by their head start. Otherwise their batches in transit would
-    /// look like free room, and every gateway would take it at once.
+    /// The others are taken at their rate so far or in the last block, head start included. Otherwise
+    /// what they have yet to send would look like free room, and every gateway would take it at once.
     fn share(&self, load: &Load, now: Timestamp) -> u64 {
-        let others = load.others as f64 / self.elapsed(now).max(HEAD_START_INTERVALS);
-        load.budget.saturating_sub(others as u64).max(load.budget.div_ceil(self.validators))
+        let so_far = load.others as f64 / self.elapsed(now).max(HEAD_START_INTERVALS);
+        let last =
+            self.ordered.saturating_sub(self.ordered_own) as f64 * (1.0 + HEAD_START_INTERVALS);
+        // A slow node's own estimate is below what the quorum executes.
+        let budget = load.budget.max(self.ordered);
+        budget.saturating_sub(so_far.max(last) as u64).max(budget.div_ceil(self.validators))
     }
 
     /// Intervals since the last committed block. A late block makes room for no more than a queue.

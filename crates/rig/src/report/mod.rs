@@ -108,12 +108,13 @@ impl Report {
         let within = &timeline[seconds.clone()];
         let groups: Vec<_> = record.groups.iter().map(|group| waits(group, &seconds)).collect();
         let offered: u64 = within.iter().map(|second| second.offered).sum();
+        let commits_ms: Vec<_> = record.commits.values().copied().collect();
         let rate = rate(record, &seconds);
         Self {
             validators: record.validators,
             offered: offered as f64 / seconds.len().max(1) as f64,
             p99_ms: groups.iter().map(|group| group.p99_ms).max().unwrap_or(Wait::Ms(0)),
-            fifo_worst_ms: fifo_worst_ms(&timeline, &seconds),
+            fifo_worst_ms: fifo_worst_ms(&timeline, &commits_ms, &seconds),
             longest_gap_ms: within.iter().map(|second| second.gap_ms).max().unwrap_or(0),
             lag_max: within.iter().filter_map(|second| second.lag).max().unwrap_or(0),
             outcomes: record.outcomes.clone(),
@@ -153,17 +154,19 @@ fn rate(record: &Record, seconds: &Range<usize>) -> f64 {
     certified as f64 / seconds.len().max(1) as f64
 }
 
-/// Rows are taken to fall due, and to be certified, evenly within each second. Any that were never
-/// certified are left out.
-fn fifo_worst_ms(timeline: &[Second], seconds: &Range<usize>) -> u64 {
-    let moments_ms = |count: fn(&Second) -> u64| {
-        (0..).zip(timeline).flat_map(move |(number, second): (u64, _)| {
-            (0..count(second)).map(move |row| 1000 * number + 1000 * row / count(second))
-        })
-    };
-    let pairs = moments_ms(|second| second.offered).zip(moments_ms(|second| second.certified));
-    let within = pairs.filter(|(due_ms, _)| seconds.contains(&(*due_ms as usize / 1000)));
-    within.map(|(due_ms, certified_ms)| certified_ms.saturating_sub(due_ms)).max().unwrap_or(0)
+/// Within a second, rows are taken to fall due evenly, and its commits to certify equal parts.
+fn fifo_worst_ms(timeline: &[Second], commits_ms: &[u64], seconds: &Range<usize>) -> u64 {
+    let due_ms = (0..).zip(timeline).flat_map(|(number, &Second { offered, .. }): (u64, _)| {
+        (0..offered).map(move |row| 1000 * number + 1000 * row / offered)
+    });
+    let certified_ms = (0..).zip(timeline).flat_map(|(number, &Second { certified, .. })| {
+        let own: Vec<_> = commits_ms.iter().copied().filter(|ms| ms / 1000 == number).collect();
+        let commit = move |row| own.get((row * own.len() as u64 / certified) as usize).copied();
+        (0..certified).map(move |row| commit(row).unwrap_or(1000 * number))
+    });
+    let within =
+        due_ms.zip(certified_ms).filter(|(due, _)| seconds.contains(&(*due as usize / 1000)));
+    within.map(|(due, certified)| certified.saturating_sub(due)).max().unwrap_or(0)
 }
 
 fn timeline(record: &Record) -> Vec<Second> {
@@ -225,6 +228,8 @@ mod tests {
         };
         let timeline = [(1000, 1000), (3000, 1000), (3000, 1000)].into_iter().chain([(0, 1000); 4]);
         let timeline: Vec<_> = timeline.map(second).collect();
-        assert_eq!([0..1, 0..2, 0..3].map(|it| fifo_worst_ms(&timeline, &it)), [0, 2000, 4000]);
+        let commits_ms: Vec<_> = (0..14).map(|block| 500 * block + 400).collect();
+        let worst_ms = [0..1, 0..2, 0..3].map(|it| fifo_worst_ms(&timeline, &commits_ms, &it));
+        assert_eq!(worst_ms, [400, 2067, 4067]);
     }
 }
