@@ -34,6 +34,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | Clients | |
 |---|---|
 | [backpressure-and-fairness.md](backpressure-and-fairness.md) | What a gateway takes in under overload, and from whom |
+| [fair-queue.md](fair-queue.md) | One fair queue and a paced lane, so that a backlog drains in order and a light client hardly waits |
 | [junk.md](junk.md) | Forgeries, senders that race many gateways, and block space for free |
 | [waste-budget.md](waste-budget.md) | One budget for each lane in place of five defences against junk, and why it carries over between blocks |
 | [expiry.md](expiry.md) | Who may say that a transfer has expired, and transfers timed to be spread for no fee |

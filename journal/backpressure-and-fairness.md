@@ -1,5 +1,7 @@
 # What a gateway takes in, and from whom
 
+[One fair queue](fair-queue.md) has since replaced these shares. The problems and the tests still stand.
+
 **Problem.** Past capacity, every accepted transfer only lengthens everyone's wait. A gateway has to
 refuse early and cheaply, yet no sender may be starved, and a lying gateway must not be able to
 close the others.

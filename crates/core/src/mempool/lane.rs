@@ -66,6 +66,8 @@ struct Sent {
     at: Timestamp,
     /// The last committed block when it was sent.
     after: Height,
+    /// It may never be named, perhaps because too few nodes got it, so it holds back no others.
+    is_stale: bool,
 }
 
 #[derive(Default)]
@@ -80,6 +82,8 @@ pub(super) struct Lane {
     ordered_own: u64,
     /// Oldest first.
     unnamed: Vec<Sent>,
+    /// The blocks in a row that have passed over the oldest of them that is not stale.
+    stalled_blocks: u64,
     /// When to cut a batch that is not full. `None` while there is nothing to cut.
     cut_at: Option<Timestamp>,
     is_cutting: bool,
@@ -154,7 +158,12 @@ impl Lane {
     pub fn sent(&mut self, batches: Vec<OwnBatch>, now: Timestamp) {
         assert!(std::mem::take(&mut self.is_cutting), "only what was cut is sent");
         let after = self.height;
-        self.unnamed.extend(batches.into_iter().map(|own| Sent { own, at: now, after }));
+        self.unnamed.extend(batches.into_iter().map(|own| Sent {
+            own,
+            at: now,
+            after,
+            is_stale: false,
+        }));
     }
 
     pub fn holds(&self, digest: Hash) -> bool {
@@ -164,6 +173,14 @@ impl Lane {
     /// Forgets the batches that the block names, and returns what it left out of them. A leader may
     /// leave out what it likes, so each is judged by the block's own `reserve`, if that is known.
     pub fn take_named(&mut self, block: &Block, reserve: Option<&Reserve>) -> Vec<Returned> {
+        let oldest = self.unnamed.iter().find(|it| !it.is_stale).map(|it| it.own.batch.name());
+        let is_stalled = oldest.is_some_and(|it| block.parts().all(|(entry, _)| entry.batch != it));
+        self.stalled_blocks = if is_stalled { self.stalled_blocks + 1 } else { 0 };
+        if self.stalled_blocks == STALE_AFTER_BLOCKS {
+            self.unnamed.iter_mut().for_each(|sent| sent.is_stale = true);
+            self.stalled_blocks = 0;
+        }
+
         let mut omitted = Vec::new();
         (self.ordered, self.ordered_own) = (block.header().transfers.into(), 0);
         for (entry, batch) in block.parts() {
@@ -186,7 +203,7 @@ impl Lane {
     /// are old enough for every node to have dropped them.
     pub fn take_hopeless(&mut self, tip: &Tip) -> Vec<Returned> {
         let (mut returned, time) = (Vec::new(), tip.ordered.time.plus(self.interval));
-        self.unnamed.retain(|Sent { own: OwnBatch { batch, sources }, at, after }| {
+        self.unnamed.retain(|Sent { own: OwnBatch { batch, sources }, at, after, .. }| {
             let is_passed_over = *at < tip.ordered.time;
             let is_dropped = tip.ordered.height.above(*after) > POOL_AGE_BLOCKS + 1;
             let refused = is_passed_over.then(|| mostly_refused(&tip.reserve, time, batch));
@@ -205,11 +222,19 @@ impl Lane {
 
     /// How many transfers may be sent now.
     fn room(&self, load: &Load, now: Timestamp) -> u64 {
+        let held = |counts: &dyn Fn(&Sent) -> bool| -> u64 {
+            self.unnamed.iter().filter(|it| counts(it)).map(|it| it.own.sources.len() as u64).sum()
+        };
         let allowed = self.share(load, now) as f64 * (HEAD_START_INTERVALS + self.elapsed(now));
-        let fresh =
-            self.unnamed.iter().filter(|it| self.height.above(it.after) < STALE_AFTER_BLOCKS);
-        let held: usize = fresh.map(|sent| sent.own.sources.len()).sum();
-        (allowed.ceil() as u64).saturating_sub(held as u64).min(load.window_free)
+        let fresh = held(&|sent| !sent.is_stale);
+        // Until other gateways have seen a batch, they take its room for free. So a flood that
+        // reaches all of them at once gets the free room only in steps.
+        let step = (load.budget as f64 * HEAD_START_INTERVALS)
+            .max(load.budget as f64 / self.validators as f64);
+        let lately = now.minus(self.interval.mul_f64(HEAD_START_INTERVALS));
+        let unseen = held(&|sent| (lately..=now).contains(&sent.at));
+        let room = (allowed - fresh as f64).min(step - unseen as f64).ceil() as u64;
+        room.min(load.window_free)
     }
 
     /// This lane's part of a block: what the others leave, or an equal part if that is more. So a

@@ -30,7 +30,7 @@ pub const SIGNATURE_BATCH_WORTH_A_CORE: u64 = 128;
 /// error in the budget. Under overload, every transfer waits that much longer in the lane.
 pub const HEAD_START_INTERVALS: f64 = 0.25;
 
-/// A batch that this many blocks have passed over may never be named. It no longer holds back others.
+/// If this many blocks in a row pass over a lane's oldest batch, the lane is filled as if it were empty.
 pub const STALE_AFTER_BLOCKS: u64 = 3;
 
 /// A block takes batches whole, so they must be small beside its budget if it is to be filled.

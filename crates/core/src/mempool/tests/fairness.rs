@@ -64,15 +64,47 @@ fn a_full_flow_admits_older_transfers_within_a_bound_and_no_newer_one() {
 
 #[test]
 fn a_burst_at_one_gateway_of_a_calm_network_makes_the_next_block() {
-    for step in [0, STEPS_A_BLOCK - 2] {
+    for (step, length) in [(0, 1600), (STEPS_A_BLOCK - 1, 400)] {
         let mut network = Network::new(16);
         network.budget = 1600;
         (0..step).for_each(|_| network.step());
-        let burst: Vec<_> = (10..1610).map(|rider| network.payment(rider, 0, 2)).collect();
+        let burst: Vec<_> = (10..10 + length).map(|rider| network.payment(rider, 0, 2)).collect();
         assert_eq!(network.offer(0, TILL, &burst), []);
         (step..STEPS_A_BLOCK).for_each(|_| network.step());
-        assert_eq!(network.lead().header().transfers, 1600);
+        assert_eq!(network.lead().header().transfers, length);
     }
+}
+
+#[test]
+fn a_flood_at_every_gateway_leaves_little_in_the_lanes_and_adds_nothing_while_they_drain_slowly() {
+    let mut network = Network::new(4);
+    network.budget = 400;
+    for gateway in 0..4 {
+        let riders = (10..810).map(|rider| network.payment(rider, gateway, 2));
+        assert_eq!(network.offer(gateway as usize, TILL, &riders.collect::<Vec<_>>()), []);
+    }
+    network.wait_for_block();
+    assert_eq!(network.spread, 500);
+    network.budget = 100;
+    for _ in 0..4 {
+        let oldest = (0..4).flat_map(|lane| network.pool.iter().find(|it| it.0 == lane));
+        network.commit(oldest.map(|it| it.1.clone()).collect(), &[]);
+        (0..3).for_each(|_| network.step());
+    }
+    assert_eq!(network.spread, 500);
+}
+
+#[test]
+fn batches_that_no_block_names_hold_their_lane_back_for_only_a_few_blocks() {
+    let mut network = Network::new(1);
+    network.budget = 400;
+    let fares: Vec<_> = (10..810).map(|rider| network.payment(rider, 0, 2)).collect();
+    assert_eq!(network.offer(0, TILL, &fares), []);
+    let spread = [(); 4].map(|()| {
+        network.run_elsewhere(&[]);
+        network.spread
+    });
+    assert_eq!(spread, [500, 500, 500, 800]);
 }
 
 #[test]
