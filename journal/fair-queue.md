@@ -44,10 +44,10 @@ So admitting by expiry is worth a quarter of the worst wait, and a deeper queue 
 ## What failed
 
 - **Taking whatever the other lanes leave at this moment.** Their batches are large and in transit, so just after a block every gateway
-  saw free room and took it. The light client's p99 was 1.14 s, in spikes of 1.5 s. With the last block counted too it was 0.70 s
+  saw free room and took it. With four validators the light client's p99 was 1.14 s, in spikes of 1.5 s. With the last block counted too it was 0.70 s
   twice, though on a quieter machine.
-- **Dropping the old gateway's steps.** A flood that reached four idle gateways at once put four blocks in the lanes. On starved cores the budget
-  then fell from 978 to about 200, and 31 of the fairness test's 40 fares expired. On two cores 15 did, and with steps none. A gateway now sends at most a quarter
+- **Dropping the old gateway's steps.** A flood that reached four idle gateways at once put four blocks in the lanes, and on a very busy machine 31 of the
+  fairness test's 40 fares expired. Repeated on two cores, the budget then fell from 978 to about 200 and 15 expired. With steps none did. A gateway now sends at most a quarter
   of a budget, or its equal part, in a quarter of an interval. So only a burst of that size is sure of the very next block.
 - **Not counting batches over three blocks old.** It was meant for batches that too few nodes got, but in that run it let a slow lane grow from 570
   to 1,113. Now the lane must have stood still.
