@@ -49,6 +49,8 @@ So admitting by expiry is worth a quarter of the worst wait, and a deeper queue 
 - **Dropping the old gateway's steps.** A flood that reached four idle gateways at once put four blocks in the lanes, and on a very busy machine 31 of the
   fairness test's 40 fares expired. Repeated on two cores, the budget then fell from 978 to about 200 and 15 expired. With steps none did. A gateway now sends at most a quarter
   of a budget, or its equal part, in a quarter of an interval. So only a burst of that size is sure of the very next block.
+- **Letting a late block make room for two.** With steps, 2 of 40 fares still expired in one run on a machine with several times more work than cores. On two
+  cores the lanes had gone from 730 to 1,800 during one late block, mostly other gateways' and just as the budget fell. Room now stops growing at 1.5 blocks.
 - **Not counting batches over three blocks old.** It was meant for batches that too few nodes got, but in that run it let a slow lane grow from 570
   to 1,113. Now the lane must have stood still.
 - **Waste charged only to a flow's turn.** Dropped on paper: a round robin serves a lone debtor at once, and copies do their harm in calm. Hence a debt

@@ -243,7 +243,7 @@ impl Lane {
     /// The others are taken at their rate so far or in the last block, head start included. Otherwise
     /// what they have yet to send would look like free room, and every gateway would take it at once.
     fn share(&self, load: &Load, now: Timestamp) -> u64 {
-        let so_far = load.others as f64 / self.elapsed(now).max(HEAD_START_INTERVALS);
+        let so_far = load.others as f64 / self.elapsed(now).clamp(HEAD_START_INTERVALS, 1.0);
         let last =
             self.ordered.saturating_sub(self.ordered_own) as f64 * (1.0 + HEAD_START_INTERVALS);
         // A slow node's own estimate is below what the quorum executes.
@@ -251,9 +251,10 @@ impl Lane {
         budget.saturating_sub(so_far.max(last) as u64).max(budget.div_ceil(self.validators))
     }
 
-    /// Intervals since the last committed block. A late block makes room for no more than a queue.
+    /// Intervals since the last committed block. A late block takes no more for being late, and the
+    /// budget may be about to fall, so time stops once the next block should have committed.
     fn elapsed(&self, now: Timestamp) -> f64 {
-        now.since(self.began_at).div_duration_f64(self.interval).min(QUEUE_BLOCKS as f64)
+        now.since(self.began_at).div_duration_f64(self.interval).min(1.0 + HEAD_START_INTERVALS)
     }
 }
 

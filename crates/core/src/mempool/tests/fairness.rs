@@ -85,13 +85,15 @@ fn a_flood_at_every_gateway_leaves_little_in_the_lanes_and_adds_nothing_while_th
     }
     network.wait_for_block();
     assert_eq!(network.spread, 500);
+    (0..5).for_each(|_| network.wait_for_block());
+    assert_eq!(network.spread, 600, "the block is late");
     network.budget = 100;
     for _ in 0..4 {
         let oldest = (0..4).flat_map(|lane| network.pool.iter().find(|it| it.0 == lane));
         network.commit(oldest.map(|it| it.1.clone()).collect(), &[]);
         (0..3).for_each(|_| network.step());
     }
-    assert_eq!(network.spread, 500);
+    assert_eq!(network.spread, 600);
 }
 
 #[test]
