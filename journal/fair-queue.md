@@ -57,3 +57,9 @@ So admitting by expiry is worth a quarter of the worst wait, and a deeper queue 
   that outlives the turn, and half of the window for all debtors.
 - **No pauses for a sender that races twenty gateways.** With a window alone the lanes carried 3.2 times what was ordered, and with pauses 2.1. Connections
   and addresses are free to such a sender, so its throttle stays a mechanism of its own.
+
+## Still open
+
+The fairness test fails on a starved machine. At a load average of 280, four runs at once lost 37 to 40 of their 40 fares, and in one the bulk
+clients got only 38 ordered in 10 s. Those runs had no control. At about 150, side by side on two cores each, this gateway lost none and held at most
+1.5 budgets in the lanes, while the old one lost 3 and held 3.7. What is in a lane when the budget collapses still drains first.
