@@ -5,7 +5,7 @@ read. It was taken unless it did the job worse.
 
 | Ours | Library | Taken | Lines, tests included |
 |---|---|---|---|
-| The fuzzer's engine | `bolero` | Yes | 119 to 102 |
+| The fuzzer's engine | `bolero`, then `proptest` | Yes | 119 to 102, then 115 |
 | A token bucket | `governor` | Yes | 43 to 65 |
 | The cache of open files | `quick_cache` | Yes | 83 to 91 |
 | The store's cache of blocks | `quick_cache` | No | |
@@ -39,6 +39,11 @@ Gained: a failure is shrunk to the fewest edits, and each run tries new inputs. 
 each time, though a failure prints its seed; inputs that survive are not damaged further; and two samples are not
 spliced. It adds 14 packages to the lock file, for tests only. It is pinned at 0.13.4, since 0.13.7 requires
 an `indexmap` older than `toml` allows.
+
+**Then `proptest` replaced it.** A test run has to be repeatable, and `bolero` 0.13.4 cannot be: it seeds each input
+from the operating system, and its seed setting only adds one input. `proptest` was already a dependency, takes a
+seed for the whole run, and shrinks too. The edits and their odds are the same. The seed is 0 unless
+`PROPTEST_RNG_SEED` is set. The five planted bugs were not tried again; the two careless decoders are still caught.
 
 ## Rate limits
 

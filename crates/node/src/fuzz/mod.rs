@@ -1,22 +1,23 @@
-//! Fuzzing: `bolero` draws a few edits, which damage a valid input and keep most of its structure.
+//! Fuzzing: `proptest` draws a few edits, which damage a valid input and keep most of its structure.
 //!
 //! Whatever it is fed, a decoder must not panic, and must allocate no more than a fixed multiple of
-//! the input. `BOLERO_RANDOM_ITERATIONS` sets how many inputs each gets.
+//! the input. `PROPTEST_CASES` sets how many inputs each gets, and `PROPTEST_RNG_SEED` which ones.
 
 mod answers;
 mod p2p;
 mod requests;
 mod samples;
 
-use std::panic::AssertUnwindSafe;
+use std::cell::RefCell;
 
-use bolero::{TypeGenerator, check, produce_with};
+use allocation_counter::measure;
 use borsh::{BorshDeserialize, BorshSerialize};
+use proptest::{collection::vec, prelude::*, sample::select, test_runner::RngSeed};
 use tollway_protocol::{decode, encode};
 
 pub use self::samples::Samples;
 
-const INPUTS: usize = 20_000;
+const INPUTS: u32 = 20_000;
 const ALLOCATED_BYTES_A_BYTE: u64 = 128;
 /// Borsh sets up to a mebibyte aside for a run of bytes before it finds that they are not there.
 const ALLOCATED_BYTES_BESIDES: u64 = (1 << 20) + (256 << 10);
@@ -27,46 +28,59 @@ const WORDS: [&str; 10] =
     ["-1", "1e999", "18446744073709551616", "null", "\"\"", "\\ud800", "[[[[", "{}", "\n[", "é"];
 
 /// A change to a run of bytes.
-#[derive(Debug, TypeGenerator)]
+#[derive(Clone, Debug)]
 enum Edit {
-    Flip(#[generator(0..8)] u8),
-    Add(#[generator(-2..=2)] i8),
+    Flip(u8),
+    Add(i8),
     Fill(u8),
-    Edge(#[generator(0..EDGES.len())] usize),
-    Word(#[generator(0..WORDS.len())] usize),
-    Repeat(#[generator(0..5)] usize),
+    Edge(u64),
+    Word(&'static str),
+    Repeat(usize),
     Truncate,
+}
+
+/// Draws the same cases on every run, unless the environment names another seed.
+pub fn repeatable(cases: u32) -> ProptestConfig {
+    let rng_seed = RngSeed::Fixed(0);
+    ProptestConfig { cases, rng_seed, failure_persistence: None, ..ProptestConfig::default() }
 }
 
 /// Feeds `accepts` damaged copies of `samples`, each of which it must accept as it is.
 pub fn fuzz(name: &str, samples: &[Vec<u8>], mut accepts: impl FnMut(&[u8]) -> bool) {
     assert!(samples.iter().all(|sample| accepts(sample)), "{name} refuses a valid input");
+    let edit = prop_oneof![
+        (0..8_u8).prop_map(Edit::Flip),
+        (-2..=2_i8).prop_map(Edit::Add),
+        any::<u8>().prop_map(Edit::Fill),
+        select(&EDGES).prop_map(Edit::Edge),
+        select(&WORDS).prop_map(Edit::Word),
+        (0..5_usize).prop_map(Edit::Repeat),
+        Just(Edit::Truncate),
+    ];
     let mut has_refused = false;
-    let mut test = AssertUnwindSafe(|(sample, edits): &(usize, Vec<(u16, u8, Edit)>)| {
-        let mut input = samples[*sample].clone();
+    let feed = RefCell::new(|input: &[u8]| has_refused |= !accepts(input));
+    let edits = vec((any::<u16>(), 0..8_u8, edit), 1..=3);
+    proptest!(repeatable(INPUTS), |(sample in 0..samples.len(), edits in edits)| {
+        let mut input = samples[sample].clone();
         edits.iter().for_each(|edit| apply(edit, &mut input));
-        let allocated = allocation_counter::measure(|| has_refused |= !accepts(&input));
+        let allocated = measure(|| feed.borrow_mut()(&input));
         let allowed = ALLOCATED_BYTES_BESIDES + ALLOCATED_BYTES_A_BYTE * input.len() as u64;
         assert!(allocated.bytes_max <= allowed, "{name}: {allocated:?}");
     });
-    check!()
-        .with_iterations(INPUTS)
-        .with_generator((0..samples.len(), produce_with::<Vec<_>>().len(1..=3_usize)))
-        .for_each(move |input| (*test)(input));
     assert!(has_refused, "{name} accepts anything");
 }
 
 /// The run starts at `start`, and is 1, 2, 4 or up to 128 bytes long.
 fn apply((start, scale, edit): &(u16, u8, Edit), input: &mut Vec<u8>) {
     let start = usize::from(*start) % (input.len() + 1);
-    let end = input.len().min(start + (1 << (scale % 8)));
+    let end = input.len().min(start + (1 << scale));
     let run = &mut input[start..end];
     match *edit {
         Edit::Flip(bit) => run.iter_mut().take(1).for_each(|byte| *byte ^= 1 << bit),
         Edit::Add(step) => run.iter_mut().take(1).for_each(|it| *it = it.wrapping_add_signed(step)),
         Edit::Fill(byte) => run.fill(byte),
-        Edit::Edge(n) => run.iter_mut().zip(EDGES[n].to_le_bytes()).for_each(|(it, new)| *it = new),
-        Edit::Word(n) => drop(input.splice(start..end, WORDS[n].bytes())),
+        Edit::Edge(n) => run.iter_mut().zip(n.to_le_bytes()).for_each(|(it, new)| *it = new),
+        Edit::Word(word) => drop(input.splice(start..end, word.bytes())),
         Edit::Repeat(times) => drop(input.splice(start..end, input[start..end].repeat(times))),
         Edit::Truncate => input.truncate(start),
     }
@@ -89,13 +103,13 @@ fn careless(bytes: &[u8], then: fn(usize)) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "test failed")]
+#[should_panic(expected = "length < 1024")]
 fn a_decoder_that_panics_is_caught() {
     fuzz("careless", &[vec![1, 0, 7]], |bytes| careless(bytes, |length| assert!(length < 1024)));
 }
 
 #[test]
-#[should_panic(expected = "test failed")]
+#[should_panic(expected = "careless: AllocationInfo")]
 fn a_decoder_that_allocates_on_trust_is_caught() {
     let allocate = |length| drop(std::hint::black_box(Vec::<[u8; 64]>::with_capacity(length)));
     fuzz("careless", &[vec![1, 0, 7]], |bytes| careless(bytes, allocate));

@@ -22,6 +22,8 @@ fn write(name: SegmentName, records: &[(Kind, Vec<u8>)]) -> (Vec<u8>, Vec<Addres
 }
 
 proptest! {
+    #![proptest_config(crate::fuzz::repeatable(256))]
+
     #[test]
     fn a_scan_finds_exactly_the_records_that_damage_spared(
         salt: u64,

@@ -12,6 +12,7 @@ use super::{
 };
 use crate::{
     Host, Workers, disk,
+    fuzz::repeatable,
     store::{
         PARTITION, Search, Sizes, Store,
         fingerprints::{Key, build},
@@ -94,7 +95,7 @@ fn a_page_that_overflows_says_that_it_cannot_tell() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(64))]
+    #![proptest_config(repeatable(64))]
 
     #[test]
     fn absent_is_said_only_when_no_block_that_could_hold_the_transfer_is_missing(
