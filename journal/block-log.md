@@ -9,7 +9,7 @@ happen?" long after its id has left memory.
 
 ## Writing the block at the vote, or ahead of it
 
-`cargo run --release --example block_log -- FOLDER 6` spreads a block's 650 batches over 500 ms and then
+At commit 9803626, `cargo run --release --example block_log -- FOLDER 6` spreads a block's 650 batches over 500 ms and then
 times `put`. The two ways take turns, 20 blocks each. The machine was a 32-core virtual one with ext4,
 shared with compilers (load 25 to 60), so both runs are given. Each cell is the median, then the worst.
 

@@ -1,5 +1,9 @@
 //! Finds transfers in the log. A transfer's expiry limits the blocks that can hold it, and each
 //! block's table of fingerprints limits the batches.
+//!
+//! A search reads the tables of a whole lifetime of blocks, and reads little more for ten thousand
+//! transfers than for fifty. Anyone may ask for one, and after an outage everyone does. So one task
+//! makes them all, each time for whoever is waiting.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,7 +13,10 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use tokio::sync::mpsc::{Receiver, Sender};
+use tokio::sync::{
+    mpsc::{Receiver, Sender},
+    oneshot,
+};
 use tollway_protocol::{
     Batch, Block, Entry, Hash, Height, Position, SignedTransfer, Timestamp, Transfer,
 };
@@ -21,7 +28,14 @@ use super::{
     record::Kind,
     writer::Job,
 };
-use crate::{Host, Priority, disk::Cache, limits::STORE_SEARCHED_BLOCKS_MAX};
+use crate::{
+    Host, Priority,
+    disk::Cache,
+    limits::{
+        STORE_SEARCH_REST_FACTOR, STORE_SEARCH_REST_MAX, STORE_SEARCHED_BLOCKS_MAX,
+        STORE_SEARCHED_TRANSFERS,
+    },
+};
 
 /// What the kept history says of a transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,7 +48,71 @@ pub enum Search {
     Pruned,
 }
 
+/// Transfers that expire in the same period, which is as long as the longest lifetime.
+pub struct Query {
+    period: u64,
+    transfers: Vec<Transfer>,
+    answers: oneshot::Sender<Vec<Search>>,
+}
+
 impl Store {
+    /// Looks for the transfer's sender and id in the blocks whose time fits its expiry.
+    pub async fn find(&self, transfer: &Transfer) -> Search {
+        self.find_all(&[*transfer]).await[0]
+    }
+
+    /// [`Self::find`] for each transfer.
+    pub async fn find_all(&self, transfers: &[Transfer]) -> Vec<Search> {
+        let mut periods = BTreeMap::<u64, (Vec<usize>, Vec<Transfer>)>::new();
+        let lifetime_ms = self.log.network.rules().lifetime_max_ms.max(1);
+        for (number, transfer) in transfers.iter().enumerate() {
+            let (numbers, group) = periods.entry(transfer.expires_at.0 / lifetime_ms).or_default();
+            numbers.push(number);
+            group.push(*transfer);
+        }
+        let mut found = vec![Search::Pruned; transfers.len()];
+        // One period at a time, so that asking about many keeps nobody else waiting.
+        for (period, (numbers, transfers)) in periods {
+            let (answers, answered) = oneshot::channel();
+            let _ = self.queries.send(Query { period, transfers, answers }).await;
+            // The node is stopping, and no answer is better than a wrong one.
+            let Ok(answers) = answered.await else { return std::future::pending().await };
+            numbers.into_iter().zip(answers).for_each(|(number, answer)| found[number] = answer);
+        }
+        found
+    }
+
+    pub(super) async fn answer_queries(self, mut inbox: Receiver<Query>) {
+        while let Some(first) = inbox.recv().await {
+            let (mut periods, mut transfers) = (BTreeMap::<u64, Vec<Query>>::new(), 0);
+            let mut next = Some(first);
+            while let Some(query) = next.take() {
+                if !query.answers.is_closed() {
+                    transfers += query.transfers.len();
+                    periods.entry(query.period).or_default().push(query);
+                }
+                if transfers < STORE_SEARCHED_TRANSFERS {
+                    next = inbox.try_recv().ok();
+                }
+            }
+            for queries in periods.into_values() {
+                self.answer_together(queries).await;
+            }
+        }
+    }
+
+    /// Pauses afterwards, which leaves the core to consensus and lets more queries be merged.
+    async fn answer_together(&self, queries: Vec<Query>) {
+        let started = self.log.host.clock();
+        let all: Vec<_> = queries.iter().flat_map(|it| &it.transfers).copied().collect();
+        let mut found = self.find_group(&all).await.into_iter();
+        for Query { transfers, answers, .. } in queries {
+            let _ = answers.send(found.by_ref().take(transfers.len()).collect());
+        }
+        let rest = self.log.host.since(started) * STORE_SEARCH_REST_FACTOR;
+        self.log.host.sleep(rest.min(STORE_SEARCH_REST_MAX)).await;
+    }
+
     /// The times of the blocks that could hold the transfer.
     fn lifetime(&self, transfer: &Transfer) -> RangeInclusive<Timestamp> {
         transfer.expires_at.minus(self.log.network.rules().lifetime_max())..=transfer.expires_at

@@ -10,9 +10,8 @@ use rangemap::RangeSet;
 use tollway_protocol::{Hash, Height, Timestamp};
 
 use super::{
-    edit::{Change, Edit},
     fingerprints::Table,
-    record::Address,
+    record::{Address, Change, Edit},
     segment::SegmentName,
 };
 

@@ -12,18 +12,13 @@
 //!
 //! `journal/block-log.md` has the reasons and the measurements.
 
-mod edit;
 mod files;
 mod find;
 mod fingerprints;
-mod format;
 mod index;
-mod metrics;
 mod open;
 mod read;
-mod recent;
 mod record;
-mod searches;
 mod segment;
 mod staging;
 mod state;
@@ -35,6 +30,7 @@ use std::{future::pending, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tollway_protocol::{
     Batch, Block, ChainSpec, CompactBlock, Finality, Finalization, Hash, Header, Height, Timestamp,
@@ -42,11 +38,10 @@ use tollway_protocol::{
 
 pub use self::find::Search;
 use self::{
-    edit::Commit,
     files::Files,
-    metrics::Metrics,
+    find::Query,
     open::OpenError,
-    searches::Query,
+    record::Commit,
     state::State,
     writer::{Job, Writer},
 };
@@ -75,7 +70,8 @@ struct Log {
     network: Arc<ChainSpec>,
     sizes: Sizes,
     files: Files,
-    metrics: Metrics,
+    bytes: Gauge,
+    damaged: Counter,
     state: Mutex<State>,
     /// Limits concurrent reads of batches, and so the memory that they take.
     reads: Semaphore,
@@ -122,7 +118,8 @@ impl Store {
             network,
             sizes,
             files: Files::new(disk),
-            metrics: Metrics::new(&host),
+            bytes: host.metric("store_bytes", "The block log's size on disk", Gauge::default()),
+            damaged: host.metric("store_damaged", "Records found damaged", Counter::default()),
             state: Mutex::new(State::new(sizes.staged_write_bytes)),
             reads: Semaphore::new(STORE_READS_MAX),
         });

@@ -1,13 +1,13 @@
-//! Rebuilding the index from the segments on disk.
+//! Checks the label that gives the log's format and network, and rebuilds the index from the segments.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, stream};
-use tollway_protocol::Hash;
+use tollway_protocol::{Hash, decode, encode};
 use tracing::warn;
 
 use super::{
     Log,
-    edit::Edit,
-    format::{self, FORMAT_VERSION},
+    record::Edit,
     segment::{self, Segment, SegmentName},
 };
 use crate::{
@@ -26,9 +26,57 @@ pub enum OpenError {
     Disk(#[from] DiskError),
 }
 
+/// Raised with every change to what the store writes. The label itself never changes shape.
+pub const FORMAT_VERSION: u16 = 1;
+
+pub const LABEL_NAME: &[u8] = b"label";
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Label {
+    pub version: u16,
+    pub network: Hash,
+}
+
+impl Label {
+    /// With a checksum, so that a flipped bit is not taken for another version.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode(&(self, self.checksum()))
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (label, checksum): (Self, Hash) = decode(bytes).ok()?;
+        (checksum == label.checksum()).then_some(label)
+    }
+
+    fn checksum(&self) -> Hash {
+        Hash::tagged("tollway/store", self)
+    }
+}
+
+/// Refuses a log of another version or network. A missing or damaged label is written anew.
+async fn check_label(disk: &dyn Disk, network: Hash) -> Result<(), OpenError> {
+    let ours = Label { version: FORMAT_VERSION, network }.to_bytes();
+    let found = match disk.open(LABEL_NAME).await {
+        Ok((file, _)) => file.read(0, ours.len(), Cache::Keep).await.ok(),
+        Err(error) if disk::is_bad_header(&error) => None,
+        Err(error) => return Err(error.into()),
+    };
+    match found.and_then(|bytes| Label::from_bytes(&bytes)) {
+        Some(label) if label.version != FORMAT_VERSION => Err(OpenError::Version(label.version)),
+        Some(label) if label.network != network => Err(OpenError::Network(label.network)),
+        Some(_) => Ok(()),
+        None => {
+            disk.remove(LABEL_NAME).await?;
+            let (file, _) = disk.open(LABEL_NAME).await?;
+            file.write(0, vec![ours.into()], Cache::Keep).await?;
+            Ok(file.sync().await?)
+        }
+    }
+}
+
 /// The segments on a disk that is fit for this program and network, oldest first.
 pub async fn list(disk: &dyn Disk, network: Hash) -> Result<Vec<SegmentName>, OpenError> {
-    format::check(disk, network).await?;
+    check_label(disk, network).await?;
     let names = disk.names().await?;
     let mut names: Vec<_> = names.iter().filter_map(|name| SegmentName::from_bytes(name)).collect();
     names.sort();

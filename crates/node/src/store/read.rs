@@ -8,8 +8,7 @@ use tracing::warn;
 
 use super::{
     Log,
-    edit::{Commit, Contents},
-    record::{Address, Kind, Raw},
+    record::{Address, Commit, Contents, Kind, Raw},
     segment::SegmentName,
 };
 use crate::{
@@ -73,7 +72,7 @@ impl Log {
         let commit = raw.and_then(|raw| raw[0].decode::<Commit>(Kind::Commit));
         let commit = commit.filter(|commit| commit.header.hash() == committed.block);
         if commit.is_none() && self.state.lock().index.lose_commit(height, record) {
-            self.metrics.damaged.inc();
+            self.damaged.inc();
             warn!(%height, "the record of a commit is damaged on disk");
         }
         commit
@@ -124,7 +123,7 @@ impl Log {
             let mut state = self.state.lock();
             if state.index.lose_block(block, contents) {
                 state.staging.forget_written();
-                self.metrics.damaged.inc();
+                self.damaged.inc();
                 warn!(%block, "a block is damaged on disk");
             }
         }

@@ -1,4 +1,5 @@
-//! How records are framed in a segment.
+//! The records in a segment, and their frame. The index is rebuilt by applying the [`Edit`]s in the
+//! order in which they were written.
 //!
 //! | Bytes | Field |
 //! |---|---|
@@ -15,8 +16,9 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_cryptography::Crc32;
+use tollway_protocol::{CompactBlock, Finalization, Hash, Header, Height, Timestamp};
 
-use super::segment::SegmentName;
+use super::{fingerprints::Table, segment::SegmentName};
 
 pub const FRAME_BYTES: usize = 17;
 const CHECKED_BYTES: usize = FRAME_BYTES - size_of::<u32>();
@@ -26,18 +28,56 @@ const CHECKED_BYTES: usize = FRAME_BYTES - size_of::<u32>();
 pub enum Kind {
     /// A batch's bytes.
     Batch = 1,
-    /// A [`Contents`](super::edit::Contents).
+    /// A [`Contents`].
     Contents = 2,
-    /// A [`Commit`](super::edit::Commit).
+    /// A [`Commit`].
     Commit = 3,
     /// One page of a table of fingerprints.
     Page = 4,
-    /// A [`Edit`](super::edit::Edit).
+    /// An [`Edit`].
     Edit = 5,
     /// All the edits of a sealed segment.
     Catalogue = 6,
     /// The catalogue's address. It ends a sealed segment.
     Seal = 7,
+}
+
+/// A compact block, and where the batch of each entry is.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Contents {
+    pub compact: CompactBlock,
+    pub batches: Vec<Address>,
+}
+
+/// The record that a block is committed.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Commit {
+    pub header: Header,
+    pub finalization: Option<Finalization>,
+}
+
+/// One change to the index. It is in the same segment as the record that it announces.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Edit {
+    pub height: Height,
+    pub block: Hash,
+    pub change: Change,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Change {
+    Stored {
+        contents: Address,
+        /// Every segment that holds some of the block. An address has only a segment's number,
+        /// which a file from another copy of the log may have too.
+        segments: Vec<SegmentName>,
+    },
+    Committed {
+        commit: Address,
+        time: Timestamp,
+        transfers: u32,
+    },
+    Fingerprinted(Table),
 }
 
 /// Where a record is, frame included.
@@ -130,14 +170,8 @@ impl Raw {
 /// An intact record that a scan found.
 pub struct Found<'a> {
     pub address: Address,
-    kind: u8,
+    pub kind: u8,
     pub body: &'a [u8],
-}
-
-impl Found<'_> {
-    pub fn is(&self, kind: Kind) -> bool {
-        self.kind == kind as u8
-    }
 }
 
 /// Every intact record in `bytes`, which are a whole segment, in order.

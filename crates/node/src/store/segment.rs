@@ -8,10 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollway_protocol::{decode, encode};
 
-use super::{
-    edit::{Change, Contents, Edit},
-    record::{self, Address, Append, FRAME_BYTES, Kind, Raw},
-};
+use super::record::{self, Address, Append, Change, Contents, Edit, FRAME_BYTES, Kind, Raw};
 use crate::disk::{Cache, DiskError, File};
 
 const SEAL_BYTES: u32 = (FRAME_BYTES + size_of::<Address>()) as u32;
@@ -99,6 +96,6 @@ pub fn salvage(name: SegmentName, bytes: &[u8]) -> Vec<Edit> {
         // Whoever finds a page damaged builds the table again.
         Change::Fingerprinted(_) => true,
     };
-    let edits = records.values().filter(|found| found.is(Kind::Edit));
+    let edits = records.values().filter(|found| found.kind == Kind::Edit as u8);
     edits.filter_map(|found| decode(found.body).ok()).filter(is_true).collect()
 }

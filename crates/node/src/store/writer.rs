@@ -10,9 +10,8 @@ use tollway_protocol::{Block, Hash, Height, encode};
 
 use super::{
     Log,
-    edit::{Change, Commit, Edit},
     fingerprints::Table,
-    record::{Address, Append, Kind},
+    record::{Address, Append, Change, Commit, Edit, Kind},
     segment::{Segment, SegmentName},
 };
 use crate::{
@@ -108,7 +107,6 @@ impl Writer {
             let deposit_bytes = bytes.len();
             let address = append.push(Kind::Batch, bytes);
             self.log.state.lock().staging.remember(digest, address, deposit_bytes);
-            self.log.metrics.batch_bytes_ahead.inc_by(address.length.into());
         }
         self.write(append).await?;
         self.sync().await
@@ -175,7 +173,6 @@ impl Writer {
             let (segment, address) = written.unwrap_or_else(|| {
                 let address = group.append.push(Kind::Batch, batch.bytes().clone());
                 self.log.state.lock().staging.remember(batch.name(), address, 0);
-                self.log.metrics.batch_bytes_with_block.inc_by(address.length.into());
                 (self.segment.name, address)
             });
             segments.insert(segment);
@@ -200,7 +197,7 @@ impl Writer {
         self.segment.write(append, cache).await?;
         let index = &mut self.log.state.lock().index;
         index.set_segment(self.segment.name, self.segment.length, false);
-        self.log.metrics.bytes.set(index.bytes().cast_signed());
+        self.log.bytes.set(index.bytes().cast_signed());
         Ok(())
     }
 

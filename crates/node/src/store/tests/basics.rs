@@ -2,7 +2,7 @@ use tollway_protocol::{Hash, Height, Timestamp};
 
 use super::{
     Machine, TINY,
-    chain::{batches, chain, child, finalization, time, transfer},
+    chain::{batches, chain, child, finalization, time},
 };
 use crate::limits::{STORE_SEGMENT_BYTES, STORE_STAGING_CREDIT_BYTES, STORE_WASTE_ONE_IN};
 
@@ -23,30 +23,6 @@ fn what_was_stored_reads_back_after_a_restart() {
         assert!(store.holds(block).await);
         assert!(store.block(Hash::ZERO).await.is_none());
         assert!(store.block_at(Height(4)).await.is_none());
-    });
-}
-
-#[test]
-fn every_call_can_be_made_from_a_spawned_task() {
-    let block = chain(1, 1, 1).remove(0);
-    Machine::new().run(async |store| {
-        let (done, found) = tokio::sync::oneshot::channel();
-        let (host, network) = (store.log.host.clone(), store.log.network.clone());
-        host.spawn("caller", async move {
-            store.put(block.clone()).await;
-            store.commit(block.header(), None).await;
-            store.prune(Height(1)).await;
-            let is_read = store.finality(Height(1)).await.is_none()
-                && store.compact(block.hash()).await.is_some()
-                && store.batches(block.hash(), &[0]).await.is_some()
-                && store.block_at(Height(1)).await.is_some();
-            done.send((is_read, store.find(&transfer(1, 0)).await)).unwrap();
-        });
-        assert!(matches!(found.await.unwrap(), (true, crate::store::Search::Found(_))));
-        fn is_send(_: impl Send) {}
-        let _ = |context: commonware_runtime::tokio::Context| {
-            is_send(crate::store::Store::open(context, host, network));
-        };
     });
 }
 

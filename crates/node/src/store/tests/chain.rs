@@ -2,10 +2,11 @@
 
 use std::sync::{Arc, LazyLock};
 
+use tollway_ledger::State;
 use tollway_protocol::{
     AccountId, Amount, Batch, Block, ChainSpec, CompactBlock, Entry, Finalization, Genesis, Hash,
-    Header, Height, Payee, Rules, Signature, SignedTransfer, StateSummary, Timestamp, Transfer,
-    TransferId, ValidatorSecret, limits::PROTOCOL_VERSION,
+    Header, Payee, Rules, Signature, SignedTransfer, Timestamp, Transfer, TransferId,
+    ValidatorSecret, limits::PROTOCOL_VERSION,
 };
 
 /// Blocks are a second apart, so a transfer could be in four of them.
@@ -17,14 +18,6 @@ pub fn network() -> Arc<ChainSpec> {
 }
 
 pub fn network_with(lifetime_max_ms: u64) -> Arc<ChainSpec> {
-    let state = StateSummary {
-        height: Height::GENESIS,
-        accounts: 1,
-        balances_root: Hash::ZERO,
-        keys_root: Hash::ZERO,
-        openings: Hash::ZERO,
-        burn: Hash::ZERO,
-    };
     let genesis = Genesis {
         version: PROTOCOL_VERSION,
         name: "store".into(),
@@ -32,7 +25,7 @@ pub fn network_with(lifetime_max_ms: u64) -> Arc<ChainSpec> {
         validators: vec![ValidatorSecret::from_seed([1; 32]).public()],
         account_keys: Hash::ZERO,
         supply: Amount::ZERO,
-        state,
+        state: *State::genesis(&[Amount::ZERO], vec![0; 32].into()).summary(),
     };
     Arc::new(ChainSpec::new(genesis).unwrap())
 }

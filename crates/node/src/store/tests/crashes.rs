@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use commonware_macros::select;
 use commonware_runtime::{
-    Error, Supervisor,
+    Supervisor,
     deterministic::{Config, FaultConfig, PartialWriteMode, WriteConfig},
 };
 use commonware_utils::Probability;
@@ -27,7 +27,7 @@ use super::{
 };
 use crate::{
     Host,
-    disk::{self, Cache, Disk, File},
+    disk::{self, Cache, Disk, File, Io},
     store::{PARTITION, Search, Sizes, Store},
 };
 
@@ -53,36 +53,36 @@ impl<T> Fused<T> {
 }
 
 impl Disk for Fused<Box<dyn Disk>> {
-    fn open<'a>(&'a self, name: &'a [u8]) -> BoxFuture<'a, Result<(Arc<dyn File>, u64), Error>> {
+    fn open<'a>(&'a self, name: &'a [u8]) -> Io<'a, (Arc<dyn File>, u64)> {
         self.change(Box::pin(async {
             let (file, length) = self.0.open(name).await?;
             Ok((Arc::new(Fused(file, self.1.clone())) as _, length))
         }))
     }
 
-    fn remove<'a>(&'a self, name: &'a [u8]) -> BoxFuture<'a, Result<(), Error>> {
+    fn remove<'a>(&'a self, name: &'a [u8]) -> Io<'a, ()> {
         self.change(self.0.remove(name))
     }
 
-    fn names(&self) -> BoxFuture<'_, Result<Vec<Vec<u8>>, Error>> {
+    fn names(&self) -> Io<'_, Vec<Vec<u8>>> {
         self.0.names()
     }
 }
 
 impl File for Fused<Arc<dyn File>> {
-    fn read(&self, at: u64, length: usize, cache: Cache) -> BoxFuture<'_, Result<Bytes, Error>> {
+    fn read(&self, at: u64, length: usize, cache: Cache) -> Io<'_, Bytes> {
         self.0.read(at, length, cache)
     }
 
-    fn write(&self, at: u64, parts: Vec<Bytes>, cache: Cache) -> BoxFuture<'_, Result<(), Error>> {
+    fn write(&self, at: u64, parts: Vec<Bytes>, cache: Cache) -> Io<'_, ()> {
         self.change(self.0.write(at, parts, cache))
     }
 
-    fn write_durably(&self, at: u64, bytes: Bytes) -> BoxFuture<'_, Result<(), Error>> {
+    fn write_durably(&self, at: u64, bytes: Bytes) -> Io<'_, ()> {
         self.change(self.0.write_durably(at, bytes))
     }
 
-    fn sync(&self) -> BoxFuture<'_, Result<(), Error>> {
+    fn sync(&self) -> Io<'_, ()> {
         self.change(self.0.sync())
     }
 }

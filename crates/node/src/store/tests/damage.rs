@@ -23,7 +23,7 @@ use crate::{
     limits::STORE_IDLE_FILES_MAX,
     store::{
         PARTITION, Search, Sizes, Store,
-        format::{FORMAT_VERSION, LABEL_NAME, Label},
+        open::{FORMAT_VERSION, LABEL_NAME, Label},
     },
 };
 

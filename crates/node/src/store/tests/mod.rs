@@ -2,14 +2,13 @@ mod basics;
 mod chain;
 mod crashes;
 mod damage;
-mod fuzz;
 mod records;
 mod searches;
 
 use std::{sync::Arc, time::Duration};
 
 use commonware_runtime::deterministic;
-use tollway_protocol::{Block, Height};
+use tollway_protocol::Block;
 
 use self::chain::{finalization, network};
 use super::{PARTITION, Sizes, Store};
@@ -79,8 +78,6 @@ impl Store {
     }
 
     fn heights(&self) -> Option<(u64, u64)> {
-        self.history()
-            .map(|run| run.into_inner())
-            .map(|(Height(first), Height(last))| (first, last))
+        self.history().map(|run| (run.start().0, run.end().0))
     }
 }

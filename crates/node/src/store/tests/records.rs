@@ -1,14 +1,20 @@
-//! The decoders, fed whatever a disk might return.
+//! The decoders, fed whatever a disk might return, including damaged bodies whose checksums hold.
 
 use proptest::{collection::vec, prelude::*, sample::Index};
 use tollway_protocol::{Hash, Height, Timestamp, encode};
 
-use crate::store::{
-    edit::{Change, Edit},
-    record::{Address, Append, Kind, Raw, scan},
-    segment::{SegmentName, salvage},
+use crate::{
+    fuzz::{Samples, decode_exactly, fuzz, repeatable},
+    store::{
+        fingerprints::{self, Key, Table},
+        index,
+        record::{Address, Append, Change, Commit, Contents, Edit, Kind, Raw, scan},
+        segment::{SegmentName, salvage},
+    },
 };
 
+const NAME: SegmentName = SegmentName { number: 3, salt: 0x5eed };
+const SOMEWHERE: Address = Address { segment: 3, offset: 0, length: 40 };
 const KINDS: [Kind; 5] = [Kind::Batch, Kind::Contents, Kind::Commit, Kind::Page, Kind::Edit];
 
 fn records() -> impl Strategy<Value = Vec<(Kind, Vec<u8>)>> {
@@ -22,7 +28,7 @@ fn write(name: SegmentName, records: &[(Kind, Vec<u8>)]) -> (Vec<u8>, Vec<Addres
 }
 
 proptest! {
-    #![proptest_config(crate::fuzz::repeatable(256))]
+    #![proptest_config(repeatable(256))]
 
     #[test]
     fn a_scan_finds_exactly_the_records_that_damage_spared(
@@ -31,7 +37,7 @@ proptest! {
         smears in vec((any::<Index>(), vec(any::<u8>(), 1..30)), 0..4),
         kept in prop::option::of(any::<Index>()),
     ) {
-        let name = SegmentName { number: 3, salt };
+        let name = SegmentName { salt, ..NAME };
         let (written, addresses) = write(name, &records);
         let mut bytes = written.clone();
         for (place, smear) in smears {
@@ -65,7 +71,7 @@ proptest! {
 
     #[test]
     fn well_framed_nonsense_yields_no_block(salt: u64, mut records in records(), target: Index) {
-        let name = SegmentName { number: 3, salt };
+        let name = SegmentName { salt, ..NAME };
         let contents = *target.get(&write(name, &records).1);
         let change = Change::Stored { contents, segments: vec![name] };
         records.push((Kind::Edit, encode(&Edit { height: Height(1), block: Hash::ZERO, change })));
@@ -90,4 +96,68 @@ fn a_record_planted_in_a_batch_is_not_found_when_the_frame_around_it_is_lost() {
     };
     assert_eq!(plant(name.salt), 1, "only the salt stands in the way");
     assert_eq!(plant(0), 0);
+}
+
+fn edits(contents: Address, commit: Address) -> [Edit; 3] {
+    let change = [
+        Change::Stored { contents, segments: vec![NAME] },
+        Change::Committed { commit, time: Timestamp(1000), transfers: 3 },
+        Change::Fingerprinted(Table { pages: commit, seed: 1 }),
+    ];
+    change.map(|change| Edit { height: Height(1), block: Hash::ZERO, change })
+}
+
+fn contents(samples: &Samples, batch: Address) -> Vec<u8> {
+    encode(&Contents { compact: samples.block.compact().clone(), batches: vec![batch; 2] })
+}
+
+fn commit(Samples { finality, .. }: &Samples) -> Vec<u8> {
+    let finalization = Some(finality.finalization.clone());
+    encode(&Commit { header: finality.header.clone(), finalization })
+}
+
+#[test]
+fn fuzzed_segments() {
+    let (samples, mut append) = (Samples::new(), Append::new(NAME, 0));
+    let batch = append.push(Kind::Batch, samples.block.batches()[1].bytes().clone());
+    let stored = append.push(Kind::Contents, contents(&samples, batch));
+    let written = edits(stored, append.push(Kind::Commit, commit(&samples)));
+    written.iter().for_each(|edit| _ = append.push(Kind::Edit, encode(edit)));
+    fuzz("segments", &[append.into_parts().concat()], |bytes| {
+        let salvaged = salvage(NAME, bytes);
+        assert!(salvaged.iter().all(|edit| written.contains(edit)));
+        salvaged == written
+    });
+}
+
+#[test]
+fn fuzzed_catalogues() {
+    fuzz("catalogues", &[encode(&edits(SOMEWHERE, SOMEWHERE).to_vec())], |bytes| {
+        let Some(edits) = decode_exactly::<Vec<Edit>>(bytes) else { return false };
+        let mut index = index::Index::default();
+        index.set_segment(NAME, 4000, true);
+        edits.iter().for_each(|edit| index.apply(edit));
+        _ = (index.history(), index.height_at(Timestamp(1000)));
+        index.window(Timestamp(0)..=Timestamp(2000));
+        index.prune(Height(2));
+        true
+    });
+}
+
+#[test]
+fn fuzzed_records_of_blocks_and_commits() {
+    let samples = Samples::new();
+    let valid = [contents(&samples, SOMEWHERE)];
+    fuzz("records of blocks", &valid, |bytes| decode_exactly::<Contents>(bytes).is_some());
+    let valid = [commit(&samples)];
+    fuzz("records of commits", &valid, |bytes| decode_exactly::<Commit>(bytes).is_some());
+}
+
+#[test]
+fn fuzzed_pages_of_fingerprints() {
+    let samples = Samples::new();
+    let probe = Key::new(1).probe(&samples.transfers()[0].transfer, 1);
+    fuzz("pages of fingerprints", &fingerprints::build(&samples.block, 1), |page| {
+        probe.entries(page) == Some(vec![0])
+    });
 }
