@@ -52,8 +52,7 @@ impl Peers {
     pub fn start(host: Host, link: Link, me: PeerId, validators: usize) -> Self {
         let Link { directory, outbox, inboxes } = link;
         let last_heard_ms: Arc<[_]> = directory.keys().iter().map(|_| AtomicU64::new(0)).collect();
-        let received: Counter =
-            host.metric("received_bytes", "Bytes from peers", Counter::default());
+        let received = host.metric("received_bytes", "Bytes from peers", <Counter>::default());
         let inbound = Inbound::new(host.clone(), outbox.clone(), last_heard_ms.len(), validators);
         let screened = Channel::ALL.into_iter().zip(inboxes).map(|(channel, inbox)| {
             let (host, last_heard_ms) = (host.clone(), last_heard_ms.clone());
@@ -162,7 +161,8 @@ impl Peers {
         let number = self.0.host.random();
         let (answer, response) = oneshot::channel();
         self.0.asked.lock().insert((peer, number), answer);
-        let _forget = PendingRequest { peers: self, key: (peer, number) };
+        // The caller may stop waiting at any point.
+        scopeguard::defer!(drop(self.0.asked.lock().remove(&(peer, number))));
         let is_free = request.is_for_bulk();
         self.send(To::One(peer), Channel::Requests, encode(&Numbered { number, body: request }));
         let bytes = self.0.host.timeout(limit, response).await?.ok()?;
@@ -225,18 +225,6 @@ impl Peers {
                 None => drop(self.charge(peer, bytes.len())),
             }
         }
-    }
-}
-
-/// Forgets a request when its caller stops waiting.
-struct PendingRequest<'a> {
-    peers: &'a Peers,
-    key: (PeerId, u64),
-}
-
-impl Drop for PendingRequest<'_> {
-    fn drop(&mut self) {
-        self.peers.0.asked.lock().remove(&self.key);
     }
 }
 

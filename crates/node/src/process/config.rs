@@ -7,6 +7,7 @@ use std::{
     num::NonZeroUsize,
     path::{Path, PathBuf},
     str::FromStr,
+    thread::available_parallelism,
     time::Duration,
 };
 
@@ -116,6 +117,17 @@ impl Config {
         let path = Self::path(folder);
         fs::write(&path, self.to_string())
             .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// This node's share of the machine's cores.
+    pub fn default_threads(&self, me: PublicKey) -> usize {
+        let cores = available_parallelism().map_or(1, NonZeroUsize::get);
+        let mine = self.validators.iter().find(|peer| peer.identity == me);
+        let neighbours = self.validators.iter().filter(|peer| {
+            peer.address.is_loopback()
+                || mine.is_some_and(|me| me.address.host() == peer.address.host())
+        });
+        cores.div_ceil(neighbours.count().max(1)).max(2)
     }
 
     /// Finds the mistakes that only show beside genesis, or between two settings.

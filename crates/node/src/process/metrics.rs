@@ -21,13 +21,8 @@ impl Collector for ProcessMetrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let time = clock_gettime(ClockId::ProcessCPUTime);
         let cpu = ConstCounter::new(time.tv_sec as f64 + time.tv_nsec as f64 / 1e9);
-        let help = "Time spent on any core";
-        cpu.encode(encoder.encode_descriptor(
-            "process_cpu_seconds",
-            help,
-            None,
-            cpu.metric_type(),
-        )?)?;
+        let (name, help) = ("process_cpu_seconds", "Time spent on any core");
+        cpu.encode(encoder.encode_descriptor(name, help, None, cpu.metric_type())?)?;
 
         let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
         let memory = |field: &str| {
@@ -53,26 +48,18 @@ impl Collector for NetworkMetrics {
         let silences = node.status().peers.into_iter().filter_map(|peer| peer.silent_ms);
         let silence_max = limits::PEER_SILENCE + 2 * node.network.rules().block_interval();
         let heard = silences.filter(|&ms| Duration::from_millis(ms) < silence_max).count();
+        let (spec, is_validator) = (&node.network, node.validator.is_some().into());
+        let missing = node.retention.missing_blocks() as usize;
         let gauges = [
-            (
-                "tollway_is_validator",
-                "1 unless this is a follower",
-                node.validator.is_some().into(),
-            ),
-            ("tollway_validators", "Validators in genesis", node.network.validators().len()),
+            ("tollway_is_validator", "1 unless this is a follower", is_validator),
+            ("tollway_validators", "Validators in genesis", spec.validators().len()),
             ("tollway_validators_heard", "Validators heard from lately, this one included", heard),
-            ("tollway_quorum", "Validators that it takes to commit", node.network.quorum()),
-            ("tollway_k", "How far execution may trail ordering", node.network.rules().k as usize),
-            (
-                "tollway_history_missing_blocks",
-                "Blocks that the node has to keep and lacks",
-                node.retention.missing_blocks() as usize,
-            ),
+            ("tollway_quorum", "Validators that it takes to commit", spec.quorum()),
+            ("tollway_k", "How far execution may trail ordering", spec.rules().k as usize),
+            ("tollway_history_missing_blocks", "Blocks that the node must keep and lacks", missing),
         ];
-        encode_gauges(
-            &mut encoder,
-            gauges.map(|(name, help, value)| (name, help, Some(value as u64))),
-        )
+        let gauges = gauges.map(|(name, help, value)| (name, help, Some(value as u64)));
+        encode_gauges(&mut encoder, gauges)
     }
 }
 

@@ -2,16 +2,14 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_macros, reason = "never simulated")]
 
-mod acquire;
 mod address;
 mod begin;
 mod config;
 mod folder;
 mod logs;
 mod metrics;
+mod os;
 pub mod secret_file;
-mod stop;
-mod threads;
 mod transport;
 
 use std::{
@@ -24,14 +22,13 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use axum::{Extension, Router};
 use commonware_runtime::{Runner, Spawner, Supervisor, tokio as runtime};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tollway_protocol::ValidatorSecret;
 
 pub use address::Address;
 pub use begin::consent_to_begin;
 pub use config::{Api, Config, Follower, History, Peer, Retention, TlsFiles};
 pub use folder::{Cluster, ClusterNode, Folder, read_json};
-pub use stop::StopSignals;
+pub use os::StopSignals;
 
 use crate::{
     Host, Node, Pools, Setup, Workers, limits,
@@ -64,7 +61,7 @@ pub fn run(
 ) -> Result<()> {
     logs::start();
     logs::exit_on_panic();
-    allow_open_files();
+    os::allow_open_files();
     let dir = &options.dir;
     let config = Config::read(dir)?;
     let setup = load(dir, &config)?;
@@ -72,18 +69,18 @@ pub fn run(
     let tls = tls.map(|it| http::Tls::load(&dir.join(&it.certificate), &dir.join(&it.key)));
     let tls = tls.transpose().context("cannot use `api.tls`")?;
     let data = dir.join("data");
-    let _lock = acquire::folder(&data)?;
+    let _lock = os::lock_folder(&data)?;
     begin::forget(&data)?;
     // The transport binds its own port, and can only panic if that fails.
-    drop(acquire::port(config.listen, "listen")?);
-    let api = acquire::port(config.api.listen, "api.listen")?;
+    drop(os::bind(config.listen, "listen")?);
+    let api = os::bind(config.api.listen, "api.listen")?;
     api.set_nonblocking(true)?;
 
     let identity = setup.secret.identity.public();
     let threads = options.threads.or(config.threads).map(NonZeroUsize::get);
-    let threads = threads.unwrap_or_else(|| threads::default_threads(&config, identity));
+    let threads = threads.unwrap_or_else(|| config.default_threads(identity));
     if threads <= limits::SMALL_NODE_THREADS {
-        disable_huge_pages();
+        os::disable_huge_pages();
     }
     let workers = Workers::Pools(Arc::new(Pools::start(threads)?));
     let runtime = runtime::Config::new()
@@ -117,7 +114,7 @@ pub fn run(
             reason = host.failure() => Err(anyhow!(reason)),
             result = &mut serve => result,
             () = signals.received() => Ok(()),
-            () = stop::stdin_closed(), if options.until_stdin_closes => Ok(()),
+            () = os::stdin_closed(), if options.until_stdin_closes => Ok(()),
         };
         tracing::info!("stopping");
         // What was promised is on disk already, so a task that is slow to stop loses nothing.
@@ -158,20 +155,4 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
         may_begin: config.test_network,
         network,
     })
-}
-
-/// Huge pages save a busy node some time, and cost even a quiet one 40 to 70 MB.
-fn disable_huge_pages() {
-    #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
-        tracing::warn!(%error, "could not turn off huge pages");
-    }
-}
-
-/// The usual soft limit of 1,024 is fewer than the clients that a gateway serves.
-fn allow_open_files() {
-    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "could not raise the limit on open files");
-    }
 }

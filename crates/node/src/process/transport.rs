@@ -52,15 +52,16 @@ pub fn connect(
     let settings = settings(config, network, identity, peer_count);
     let (mut transport, mut oracle) = lookup::Network::new(context, settings);
     let to_dial = peers_to_dial(config, me, is_validator);
-    let (dialed, awaited): (Vec<_>, Vec<_>) = directory
-        .keys()
-        .iter()
-        .map(|key| {
-            let dialed = to_dial.iter().find(|(peer, _)| peer.0 == key.as_ref());
-            (key.clone(), dialed.map(|(_, address)| address.0.clone()))
-        })
-        .partition(|(_, ingress)| ingress.is_some());
-    oracle.track(0, AddressableTrackedPeers::new(addresses(dialed), addresses(awaited)));
+    let (mut dialed, mut awaited) = (Vec::new(), Vec::new());
+    for key in directory.keys() {
+        let entry = |ingress| (key.clone(), Address::Asymmetric { ingress, egress: NOWHERE });
+        match to_dial.iter().find(|(peer, _)| peer.0 == key.as_ref()) {
+            Some((_, address)) => dialed.push(entry(address.0.clone())),
+            None => awaited.push(entry(Ingress::Socket(NOWHERE))),
+        }
+    }
+    let [dialed, awaited] = [dialed, awaited].map(Map::from_iter_dedup);
+    oracle.track(0, AddressableTrackedPeers::new(dialed, awaited));
     let channels = Channel::ALL.map(|channel| transport.register(channel as u64, channel.quota()));
     transport.start();
     Ok(bridge(directory, channels, oracle))
@@ -88,15 +89,6 @@ fn peers_to_dial(
 fn dials(me: &PublicKey, peer: &PublicKey) -> bool {
     let is_even = (me.0[0] ^ peer.0[0]) & 1 == 0;
     me != peer && (me < peer) == is_even
-}
-
-fn addresses(
-    peers: Vec<(ed25519::PublicKey, Option<Ingress>)>,
-) -> Map<ed25519::PublicKey, Address> {
-    Map::from_iter_dedup(peers.into_iter().map(|(key, ingress)| {
-        let ingress = ingress.unwrap_or(Ingress::Socket(NOWHERE));
-        (key, Address::Asymmetric { ingress, egress: NOWHERE })
-    }))
 }
 
 fn settings(

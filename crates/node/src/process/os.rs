@@ -1,0 +1,98 @@
+//! What a node takes from the operating system: its data folder, ports, limits and signals.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, ErrorKind},
+    net::{SocketAddr, TcpListener},
+    path::Path,
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::{
+    signal::unix::{Signal, SignalKind, signal},
+    sync::oneshot,
+};
+
+use crate::limits;
+
+/// Locks the folder until the file is dropped or the process ends, however it ends.
+pub fn lock_folder(data: &Path) -> Result<File> {
+    let folder = fs::create_dir_all(data).and_then(|()| File::open(data));
+    let folder = folder.with_context(|| format!("cannot open {}", data.display()))?;
+    match retry_while_busy(|| folder.try_lock(), |error| matches!(error, TryLockError::WouldBlock))
+    {
+        Ok(()) => Ok(folder),
+        Err(TryLockError::WouldBlock) => bail!("another node is running in {}", data.display()),
+        Err(error) => Err(error).with_context(|| format!("cannot lock {}", data.display())),
+    }
+}
+
+pub fn bind(address: SocketAddr, setting: &str) -> Result<TcpListener> {
+    retry_while_busy(|| TcpListener::bind(address), |error| error.kind() == ErrorKind::AddrInUse)
+        .with_context(|| format!("cannot listen on {address}, which is `{setting}` in node.toml"))
+}
+
+/// A node that was killed a moment ago may not have released them yet.
+fn retry_while_busy<T, E>(
+    attempt: impl Fn() -> Result<T, E>,
+    is_busy: impl Fn(&E) -> bool,
+) -> Result<T, E> {
+    let deadline = Instant::now() + limits::HANDOVER_TIMEOUT;
+    loop {
+        match attempt() {
+            Err(error) if is_busy(&error) && Instant::now() < deadline => {
+                sleep(Duration::from_millis(20));
+            }
+            result => return result,
+        }
+    }
+}
+
+/// Huge pages save a busy node some time, and cost even a quiet one 40 to 70 MB.
+pub fn disable_huge_pages() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::warn!(%error, "could not turn off huge pages");
+    }
+}
+
+/// The usual soft limit of 1,024 is fewer than the clients that a gateway serves.
+pub fn allow_open_files() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "could not raise the limit on open files");
+    }
+}
+
+/// SIGTERM and SIGINT. From when this is made, they no longer end the process by themselves.
+pub struct StopSignals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl StopSignals {
+    pub fn listen() -> io::Result<Self> {
+        Ok(Self {
+            terminate: signal(SignalKind::terminate())?,
+            interrupt: signal(SignalKind::interrupt())?,
+        })
+    }
+
+    pub async fn received(&mut self) {
+        tokio::select! {
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
+        }
+    }
+}
+
+/// A pipe closes when the process at its other end dies, even of SIGKILL.
+pub async fn stdin_closed() {
+    let (closed, waiting) = oneshot::channel();
+    // A thread of its own, because a runtime waits for its blocking reads when it shuts down.
+    std::thread::spawn(move || closed.send(io::copy(&mut io::stdin(), &mut io::sink())));
+    drop(waiting.await);
+}
