@@ -11,7 +11,6 @@ use tollway_protocol::{
 };
 
 use super::{History, Rejection, tips};
-use crate::Node;
 
 /// A block, with what it takes to give its transfers their receipts.
 pub struct ExecutedBlock {
@@ -31,17 +30,13 @@ impl ExecutedBlock {
     }
 }
 
-pub async fn summary(
-    node: &Node,
-    history: &History,
-    height: Height,
-) -> Result<api::Block, Rejection> {
-    let tip = tips::reaching(node, height).await?;
+pub async fn summary(history: &History, height: Height) -> Result<api::Block, Rejection> {
+    let tip = tips::reaching(&history.node, height).await?;
     let finality = match height {
         Height::GENESIS => None,
         _ => Some(history.finality(height).await?),
     };
-    let genesis = || node.network.genesis_header();
+    let genesis = || history.node.network.genesis_header();
     let header = finality.as_ref().map_or_else(genesis, |finality| finality.header.clone());
     let after = history.state_after(height, &tip).await?;
     Ok(api::Block {
@@ -60,12 +55,8 @@ pub async fn summary(
 }
 
 /// `None` for genesis, which holds no transfers.
-pub async fn contents(
-    node: &Node,
-    history: &History,
-    height: Height,
-) -> Result<Option<Arc<Block>>, Rejection> {
-    tips::reaching(node, height).await?;
+pub async fn contents(history: &History, height: Height) -> Result<Option<Arc<Block>>, Rejection> {
+    tips::reaching(&history.node, height).await?;
     if height == Height::GENESIS {
         return Ok(None);
     }
@@ -74,21 +65,20 @@ pub async fn contents(
 
 /// `None` for genesis.
 pub async fn executed(
-    node: &Node,
     history: &History,
     height: Height,
 ) -> Result<Option<ExecutedBlock>, Rejection> {
-    let Some(block) = contents(node, history, height).await? else { return Ok(None) };
-    let after = history.state_after(height, &*tips::current(node)?).await?;
+    let Some(block) = contents(history, height).await? else { return Ok(None) };
+    let after = history.state_after(height, &*tips::current(&history.node)?).await?;
     let (state, _) = after.ok_or(Code::NotReady)?;
-    let (rules, openings) = (*node.network.rules(), history.openings(&state).await?);
+    let (rules, openings) = (*history.node.network.rules(), history.openings(&state).await?);
     Ok(Some(ExecutedBlock { block, rules, accounts: state.accounts, openings }))
 }
 
-pub async fn feed(node: &Node, history: &History, query: FeedQuery) -> Result<FeedPage, Rejection> {
+pub async fn feed(history: &History, query: FeedQuery) -> Result<FeedPage, Rejection> {
     let FeedQuery { height, index, limit } = query;
-    let executed = executed(node, history, height).await?;
-    let block = summary(node, history, height).await?;
+    let executed = executed(history, height).await?;
+    let block = summary(history, height).await?;
     if index > 0 && index >= block.transfers {
         let detail = format!("block {height} has {} transfers", block.transfers);
         return Err(Rejection::because(Code::NotFound, detail));

@@ -4,25 +4,15 @@ use std::sync::Arc;
 
 use tokio::sync::Semaphore;
 use tollway_protocol::{
-    Batch, Block, ChainSpec, Code, Entry, Finality, Height, Inclusion, Payee, SignedTransfer,
-    StateSummary, Transfer, api::Gap,
+    Batch, Block, Code, Entry, Finality, Height, Inclusion, Payee, SignedTransfer, StateSummary,
+    Transfer, api::Gap,
 };
 
 use super::Rejection;
-use crate::{
-    Commit, Host, Node, Priority, Tip,
-    chain::ChainHandle,
-    limits::HISTORY_READS_MAX,
-    store::{Search, Store},
-    sync::Retention,
-};
+use crate::{Commit, Node, Priority, Tip, limits::HISTORY_READS_MAX, store::Search};
 
 pub struct History {
-    host: Host,
-    spec: Arc<ChainSpec>,
-    store: Store,
-    retention: Retention,
-    chain: ChainHandle,
+    pub node: Arc<Node>,
     /// Limits clients' reads of the disk, which votes have to wait for too.
     reads: Semaphore,
 }
@@ -37,15 +27,8 @@ pub struct Excerpt {
 }
 
 impl History {
-    pub fn new(node: &Node) -> Self {
-        Self {
-            host: node.host.clone(),
-            spec: node.network.clone(),
-            store: node.store.clone(),
-            retention: node.retention.clone(),
-            chain: node.chain(),
-            reads: Semaphore::new(HISTORY_READS_MAX),
-        }
+    pub fn new(node: Arc<Node>) -> Self {
+        Self { node, reads: Semaphore::new(HISTORY_READS_MAX) }
     }
 
     pub async fn finality(&self, height: Height) -> Result<Finality, Rejection> {
@@ -53,15 +36,15 @@ impl History {
             return Ok(commit.finality);
         }
         let _permit = self.reads.acquire().await;
-        self.store.finality(height).await.ok_or_else(|| self.why_missing(height))
+        self.node.store.finality(height).await.ok_or_else(|| self.why_missing(height))
     }
 
     pub async fn block(&self, height: Height) -> Result<Arc<Block>, Rejection> {
-        if let Some(block) = self.store.cached_block_at(height) {
+        if let Some(block) = self.node.store.cached_block_at(height) {
             return Ok(block);
         }
         let _permit = self.reads.acquire().await;
-        self.store.block_at(height).await.ok_or_else(|| self.why_missing(height))
+        self.node.store.block_at(height).await.ok_or_else(|| self.why_missing(height))
     }
 
     /// The state after committed block `height` if it is known, and the committed block that
@@ -72,9 +55,9 @@ impl History {
         tip: &Tip,
     ) -> Result<Option<(StateSummary, Option<Finality>)>, Rejection> {
         if height == Height::GENESIS {
-            return Ok(Some((self.spec.genesis().state, None)));
+            return Ok(Some((self.node.network.genesis().state, None)));
         }
-        let carrier = height.plus(self.spec.rules().k);
+        let carrier = height.plus(self.node.network.rules().k);
         let executed = tip.recent.iter().find(|state| state.height() == height);
         let executed = executed.map(|state| (*state.summary(), None));
         if carrier > tip.ordered.height {
@@ -105,10 +88,8 @@ impl History {
     ) -> Result<Vec<Excerpt>, Rejection> {
         let Some(Commit { block, finality }) = self.in_memory(height).await else {
             let _permit = self.reads.acquire().await;
-            return self
-                .read_excerpts(height, indexes)
-                .await
-                .ok_or_else(|| self.why_missing(height));
+            let excerpts = self.read_excerpts(height, indexes).await;
+            return excerpts.ok_or_else(|| self.why_missing(height));
         };
         let excerpt = |number: u32| {
             let blank = block.prove(finality.clone(), number as usize, Vec::new());
@@ -123,15 +104,15 @@ impl History {
     /// unless a block that could hold it may still be fetched.
     pub async fn search(&self, transfers: &[Transfer]) -> Vec<Option<Search>> {
         // Read before the search, so that the search takes in every block up to this one.
-        let reach = self.store.history_reach().unwrap_or_default();
+        let reach = self.node.store.history_reach().unwrap_or_default();
         // The search may find damage, and a gap that it met may be filled before it ends.
-        let had_gaps = !self.retention.gaps().is_empty();
-        let found = self.store.find_all(transfers).await;
-        let has_gaps = had_gaps || !self.retention.gaps().is_empty();
+        let had_gaps = !self.node.retention.gaps().is_empty();
+        let found = self.node.store.find_all(transfers).await;
+        let has_gaps = had_gaps || !self.node.retention.gaps().is_empty();
         let is_final = |(transfer, found): (&Transfer, Search)| {
             let may_be_fetched = has_gaps
                 && found == Search::Pruned
-                && self.retention.covers_time(transfer.expires_at);
+                && self.node.retention.covers_time(transfer.expires_at);
             (transfer.expires_at < reach && !may_be_fetched).then_some(found)
         };
         transfers.iter().zip(found).map(is_final).collect()
@@ -140,27 +121,27 @@ impl History {
     /// The chain comes first: the store cannot prove a block that a descendant's finalization
     /// commits until it has that descendant too.
     async fn in_memory(&self, height: Height) -> Option<Commit> {
-        if let Some(commit) = self.chain.snapshot().commit_at(height) {
+        if let Some(commit) = self.node.chain().snapshot().commit_at(height) {
             return Some(commit);
         }
-        let block = self.store.cached_block_at(height)?;
-        Some(Commit { block, finality: self.store.finality(height).await? })
+        let block = self.node.store.cached_block_at(height)?;
+        Some(Commit { block, finality: self.node.store.finality(height).await? })
     }
 
     /// A committed block that the node has to keep is damaged, or not fetched yet.
     fn why_missing(&self, height: Height) -> Rejection {
-        let code = if height < self.retention.floor() { Code::Pruned } else { Code::NotReady };
-        let gap = self.retention.gaps().into_iter().find(|gap| gap.contains(&height));
+        let code = if height < self.node.retention.floor() { Code::Pruned } else { Code::NotReady };
+        let gap = self.node.retention.gaps().into_iter().find(|gap| gap.contains(&height));
         let describe = |gap| format!("the node lacks {}, and is fetching them", Gap::from(gap));
         Rejection { detail: gap.map(describe), ..code.into() }
     }
 
     async fn read_excerpts(&self, height: Height, indexes: &[u32]) -> Option<Vec<Excerpt>> {
-        let finality = self.store.finality(height).await?;
+        let finality = self.node.store.finality(height).await?;
         let hash = finality.header.hash();
-        let entries = self.store.compact(hash).await?.entries;
+        let entries = self.node.store.compact(hash).await?.entries;
         let numbers = entries_holding(&entries, indexes);
-        let batches = self.store.batches(hash, &numbers).await?;
+        let batches = self.node.store.batches(hash, &numbers).await?;
         let assemble = move || {
             let tree = Entry::tree(&entries);
             let excerpt = |(entry_number, bytes): (u32, _)| {
@@ -179,7 +160,7 @@ impl History {
             };
             numbers.into_iter().zip(batches).map(excerpt).collect()
         };
-        self.host.compute(Priority::Intake, assemble).await
+        self.node.host.compute(Priority::Intake, assemble).await
     }
 }
 

@@ -59,12 +59,8 @@ struct Findings {
 }
 
 impl Lookup {
-    pub fn new(
-        node: Arc<Node>,
-        history: Arc<History>,
-        limiter: ReadLimiter,
-        rejections: Rejections,
-    ) -> Self {
+    pub fn new(history: Arc<History>, limiter: ReadLimiter, rejections: Rejections) -> Self {
+        let node = history.node.clone();
         let help = "Transfers reported to have expired unordered";
         let expired = node.host.metric("gateway_expired", help, Counter::default());
         let watch_permits = Arc::new(Semaphore::new(WATCHED_TRANSFERS_MAX));

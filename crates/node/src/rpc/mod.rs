@@ -50,10 +50,10 @@ pub struct Gateway {
 impl Gateway {
     pub fn start(node: Node) -> Self {
         let (host, node) = (node.host.clone(), Arc::new(node));
-        let (history, limiter) = (Arc::new(History::new(&node)), ReadLimiter::new(host.clone()));
+        let history = Arc::new(History::new(node.clone()));
+        let limiter = ReadLimiter::new(host.clone());
         let rejections = Rejections::new(&host, node.network.rules());
-        let lookup =
-            Lookup::new(node.clone(), history.clone(), limiter.clone(), rejections.clone());
+        let lookup = Lookup::new(history.clone(), limiter.clone(), rejections.clone());
         let (lookup, mempool) = (Arc::new(lookup), MempoolHandle::start(node.clone()));
         let intake = Intake::new(node.clone(), mempool.clone(), lookup.clone(), rejections.clone());
         Self { node, history, lookup, limiter, rejections, mempool, intake: Arc::new(intake) }
@@ -89,8 +89,7 @@ impl Gateway {
         expires_at: Option<Timestamp>,
     ) -> Result<api::TransferReport, Rejection> {
         let pending = self.mempool.get(from, id);
-        let report = receipts::report(&self.node, &self.history, (from, id), expires_at, pending);
-        self.hinted(report.await)
+        self.hinted(receipts::report(&self.history, (from, id), expires_at, pending).await)
     }
 
     pub async fn account(
@@ -130,12 +129,12 @@ impl Gateway {
     }
 
     pub async fn block(&self, height: Height) -> Result<api::Block, Rejection> {
-        self.hinted(blocks::summary(&self.node, &self.history, height).await)
+        self.hinted(blocks::summary(&self.history, height).await)
     }
 
     /// `None` for genesis, which holds no transfers.
     pub async fn block_contents(&self, height: Height) -> Result<Option<Arc<Block>>, Rejection> {
-        self.hinted(blocks::contents(&self.node, &self.history, height).await)
+        self.hinted(blocks::contents(&self.history, height).await)
     }
 
     /// Waits a little for `height` to be executed, if it is ordered or is the next to be.
@@ -146,7 +145,7 @@ impl Gateway {
     }
 
     pub async fn feed(&self, query: api::FeedQuery) -> Result<api::FeedPage, Rejection> {
-        self.hinted(blocks::feed(&self.node, &self.history, query).await)
+        self.hinted(blocks::feed(&self.history, query).await)
     }
 
     pub fn status(&self) -> api::Status {

@@ -1,13 +1,13 @@
 //! One transfer's status, found by its sender and id, with its certificate and its receipt.
 
 use tollway_protocol::{
-    AccountId, Amount, Certificate, Code, Height, Payee, Position, Receipt, ReceiptProof,
-    SignedTransfer, Timestamp, Transfer, TransferId,
+    AccountId, Amount, Certificate, Code, Payee, Position, Receipt, ReceiptProof, SignedTransfer,
+    Timestamp, Transfer, TransferId,
     api::{Hex, Stage, TransferReport},
 };
 
 use super::{History, Rejection, tips};
-use crate::{Node, Tip, store::Search};
+use crate::{Tip, store::Search};
 
 /// An id can be used again once it has expired. `expires_at` says which use is meant. `pending`
 /// finds the transfer among those that this gateway has accepted.
@@ -15,20 +15,21 @@ use crate::{Node, Tip, store::Search};
 /// What is not found is unknown, never expired: the expiry is only the caller's claim, and with a
 /// wrong one the search is of the wrong blocks.
 pub async fn report(
-    node: &Node,
     history: &History,
     (from, id): (AccountId, TransferId),
     expires_at: Option<Timestamp>,
     pending: impl Future<Output = Option<SignedTransfer>>,
 ) -> Result<TransferReport, Rejection> {
+    let node = &history.node;
     let tip = tips::executed(node).await?;
+    let height = tip.executed.height();
     let is_meant = |expiry| expires_at.is_none_or(|meant| meant == expiry);
-    let report = |status| blank_report(status, tip.executed.height());
+    let report = |status| TransferReport { status, height, ..Default::default() };
 
     // A transfer stops being pending only after it is among the live ids, so look there second.
     let pending = pending.await;
     if let Some(ordered) = node.live_ids.find(from, id).filter(|it| is_meant(it.expires_at)) {
-        return report_ordered(node, history, ordered.position, &tip).await;
+        return report_ordered(history, ordered.position, &tip).await;
     }
     if let Some(signed) = pending.filter(|signed| is_meant(signed.transfer.expires_at)) {
         return Ok(TransferReport { transfer: Some(signed.into()), ..report(Stage::Pending) });
@@ -53,7 +54,7 @@ pub async fn report(
     };
     match found {
         Search::Found(position) => {
-            let found = report_ordered(node, history, position, &tip).await?;
+            let found = report_ordered(history, position, &tip).await?;
             let is_other_use = found.transfer.is_some_and(|found| !is_meant(found.expires_at));
             Ok(if is_other_use { report(Stage::Unknown) } else { found })
         }
@@ -63,11 +64,11 @@ pub async fn report(
 }
 
 async fn report_ordered(
-    node: &Node,
     history: &History,
     position: Position,
     tip: &Tip,
 ) -> Result<TransferReport, Rejection> {
+    let node = &history.node;
     let Position { height, index } = position;
     // The live ids and the store may be one block ahead of the tip.
     tips::wait_for(node, |tip| tip.ordered.height >= height).await?;
@@ -79,7 +80,9 @@ async fn report_ordered(
         transfer: Some(signed.into()),
         position: Some(position),
         certificate: Some(Hex(certificate.clone())),
-        ..blank_report(Stage::Ordered, tip.executed.height())
+        status: Stage::Ordered,
+        height: tip.executed.height(),
+        ..Default::default()
     };
     if height > tip.executed.height() {
         return Ok(report);
@@ -92,16 +95,4 @@ async fn report_ordered(
     report.receipt_proof =
         settlement.map(|settlement| Hex(ReceiptProof { certificate, settlement, openings }));
     Ok(report)
-}
-
-fn blank_report(status: Stage, height: Height) -> TransferReport {
-    TransferReport {
-        status,
-        height,
-        transfer: None,
-        position: None,
-        certificate: None,
-        receipt: None,
-        receipt_proof: None,
-    }
 }

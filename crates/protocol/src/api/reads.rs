@@ -22,11 +22,12 @@ pub struct TransferQuery {
 }
 
 /// How far a transfer has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
     /// This node found no transfer with this sender, id and expiry. That does not mean unpaid:
     /// only `/v1/certificates`, which is given the signed bytes, can say that.
+    #[default]
     Unknown,
     /// Accepted here, and not yet ordered.
     Pending,
@@ -36,7 +37,7 @@ pub enum Stage {
     Settled,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TransferReport {
     pub status: Stage,
     /// The executed height that the report is from.

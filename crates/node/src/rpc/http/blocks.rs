@@ -1,9 +1,9 @@
-//! Committed blocks and their transfers.
+//! The ledger in order: committed blocks, their transfers, the feed, and statements.
 
 use std::{convert::Infallible, sync::Arc};
 
 use axum::{
-    Json,
+    Extension, Json,
     body::Body,
     extract::State,
     http::{
@@ -15,15 +15,18 @@ use axum::{
 use borsh::BorshSerialize;
 use futures::stream::iter;
 use tollway_protocol::{
-    Height,
-    api::{Block, BlockTransfers, PAGE_TRANSFERS_MAX, Page},
+    AccountId, Code, Height,
+    api::{
+        Block, BlockTransfers, FeedPage, FeedQuery, PAGE_TRANSFERS_MAX, Page, Statement,
+        StatementQuery,
+    },
     encode, stream,
 };
 
 use super::{Api, Parameters, Segments, problem::Problems, quota::Permit};
 use crate::{
     limits::DOWNLOAD_PIECE_BYTES,
-    rpc::{Gateway, Rejection, Source},
+    rpc::{Rejection, Source, statements::Statements},
 };
 
 /// A committed block
@@ -35,10 +38,10 @@ use crate::{
     responses((status = 200, description = "The block", body = Block), Problems),
 )]
 pub(super) async fn block(
-    State(gateway): State<Arc<Gateway>>,
+    State(api): State<Api>,
     Segments(height): Segments<Height>,
 ) -> Result<Json<Block>, Rejection> {
-    gateway.block(height).await.map(Json)
+    api.gateway.block(height).await.map(Json)
 }
 
 /// A block's transfers, in order
@@ -88,6 +91,46 @@ fn binary(block: Option<Arc<tollway_protocol::Block>>, permit: Permit) -> Body {
         (!bytes.is_empty()).then(|| std::mem::take(&mut bytes))
     });
     Body::from_stream(iter(pieces.map(Ok::<_, Infallible>)))
+}
+
+/// Executed blocks and their receipts, from a cursor
+///
+/// Ask again with each page's `next`. The answer waits briefly for a block that is about to be
+/// executed. A block that the node no longer keeps is `pruned`: it is never passed over.
+#[utoipa::path(
+    get, path = "/v1/feed", params(FeedQuery),
+    responses((status = 200, description = "The page at the cursor", body = FeedPage), Problems),
+)]
+pub(super) async fn feed(
+    State(api): State<Api>,
+    Parameters(query): Parameters<FeedQuery>,
+    source: Source,
+) -> Result<Response, Rejection> {
+    let _waiting = api.take(&api.quotas.waiting_requests, source, 1)?;
+    api.gateway.await_execution(query.height).await?;
+    let _downloading = api.take(&api.quotas.downloads, source, 1)?;
+    let page = api.gateway.feed(query).await?;
+    // Megabytes of JSON would hold up the sockets that carry votes.
+    let write = move || Json(page).into_response();
+    Ok(api.gateway.limiter.compute(write).await)
+}
+
+/// An account's statement, a page at a time
+///
+/// Only followers keep statements. Any other node answers `not_found`. A page that would cross a
+/// gap is `not_ready` while the follower is filling the gap, and `pruned` if it will not.
+#[utoipa::path(
+    get, path = "/v1/accounts/{number}/statement", params(("number" = u32, Path), StatementQuery),
+    responses((status = 200, description = "One page", body = Statement), Problems),
+)]
+pub(super) async fn statement(
+    State(api): State<Api>,
+    statements: Option<Extension<Statements>>,
+    Segments(account): Segments<AccountId>,
+    Parameters(query): Parameters<StatementQuery>,
+) -> Result<Json<Statement>, Rejection> {
+    let elsewhere = || Rejection::because(Code::NotFound, "ask a follower that keeps statements");
+    statements.ok_or_else(elsewhere)?.read(&api.gateway, account, query).await.map(Json)
 }
 
 #[cfg(test)]

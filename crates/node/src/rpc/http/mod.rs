@@ -5,29 +5,23 @@
 mod blocks;
 mod dashboard;
 mod document;
-mod history;
 mod problem;
 mod quota;
-mod quotas;
 mod reads;
 mod server;
-mod tls;
 mod transfers;
 
 use std::sync::Arc;
 
-use axum::{
-    Json, Router, extract::FromRef, http::StatusCode, middleware::from_fn_with_state, routing::get,
-};
+use axum::{Json, Router, http::StatusCode, middleware::from_fn_with_state, routing::get};
 use tollway_protocol::Code;
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use self::quotas::{Quotas, limit_reads, limit_unsent};
+use self::quota::{Quotas, limit_reads, limit_unsent};
 pub use self::{
     problem::{Parameters, Segments},
-    server::serve,
-    tls::Tls,
+    server::{Tls, serve},
 };
 use super::{Gateway, Rejection};
 
@@ -46,9 +40,9 @@ pub fn router(gateway: Gateway) -> Router {
         .routes(routes!(reads::activity))
         .routes(routes!(blocks::block))
         .routes(routes!(blocks::transfers))
-        .routes(routes!(history::statement))
+        .routes(routes!(blocks::statement))
         .route_layer(from_fn_with_state(api.clone(), limit_reads))
-        .routes(routes!(history::feed))
+        .routes(routes!(blocks::feed))
         .routes(routes!(transfers::submit))
         .routes(routes!(transfers::certificates))
         .routes(routes!(reads::status))
@@ -67,10 +61,4 @@ pub fn router(gateway: Gateway) -> Router {
             rejection.with_status(StatusCode::METHOD_NOT_ALLOWED)
         })
         .with_state(api)
-}
-
-impl FromRef<Api> for Arc<Gateway> {
-    fn from_ref(api: &Api) -> Self {
-        api.gateway.clone()
-    }
 }

@@ -1,6 +1,6 @@
 //! Accounts, transfers and the node itself.
 
-use std::{convert::Infallible, sync::Arc};
+use std::convert::Infallible;
 
 use axum::{
     Json,
@@ -19,7 +19,7 @@ use tollway_protocol::{
 use super::{Api, Parameters, Segments, problem::Problems};
 use crate::{
     limits::DOWNLOAD_PIECE_BALANCES,
-    rpc::{Gateway, Rejection, Source},
+    rpc::{Rejection, Source},
 };
 
 /// An account's balance, and what it can spend now
@@ -30,11 +30,11 @@ use crate::{
     responses((status = 200, description = "The account", body = Account), Problems),
 )]
 pub(super) async fn account(
-    State(gateway): State<Arc<Gateway>>,
+    State(api): State<Api>,
     Segments(number): Segments<AccountId>,
     Parameters(query): Parameters<AccountQuery>,
 ) -> Result<Json<Account>, Rejection> {
-    gateway.account(number, query).await.map(Json)
+    api.gateway.account(number, query).await.map(Json)
 }
 
 /// A transfer's status, certificate and receipt
@@ -44,11 +44,11 @@ pub(super) async fn account(
     responses((status = 200, description = "How far it has come", body = TransferReport), Problems),
 )]
 pub(super) async fn transfer(
-    State(gateway): State<Arc<Gateway>>,
+    State(api): State<Api>,
     Segments((from, id)): Segments<(AccountId, TransferId)>,
     Parameters(query): Parameters<TransferQuery>,
 ) -> Result<Json<TransferReport>, Rejection> {
-    gateway.transfer(from, id, query.expires_at).await.map(Json)
+    api.gateway.transfer(from, id, query.expires_at).await.map(Json)
 }
 
 /// Every balance after one executed block
@@ -89,10 +89,8 @@ pub(super) async fn balances(
     get, path = "/v1/activity",
     responses((status = 200, description = "The activity", body = Activity), Problems),
 )]
-pub(super) async fn activity(
-    State(gateway): State<Arc<Gateway>>,
-) -> Result<Json<Activity>, Rejection> {
-    gateway.activity().await.map(Json)
+pub(super) async fn activity(State(api): State<Api>) -> Result<Json<Activity>, Rejection> {
+    api.gateway.activity().await.map(Json)
 }
 
 /// The node's own view, which may be stale
@@ -100,8 +98,8 @@ pub(super) async fn activity(
     get, path = "/v1/status",
     responses((status = 200, description = "The status", body = Status)),
 )]
-pub(super) async fn status(State(gateway): State<Arc<Gateway>>) -> Json<Status> {
-    Json(gateway.status())
+pub(super) async fn status(State(api): State<Api>) -> Json<Status> {
+    Json(api.gateway.status())
 }
 
 /// Whether the node can give fresh answers and take submissions
@@ -109,8 +107,8 @@ pub(super) async fn status(State(gateway): State<Arc<Gateway>>) -> Json<Status> 
     get, path = "/v1/ready",
     responses((status = 200, description = "It can", body = Status), Problems),
 )]
-pub(super) async fn ready(State(gateway): State<Arc<Gateway>>) -> Result<Json<Status>, Rejection> {
-    gateway.ready().await.map(Json)
+pub(super) async fn ready(State(api): State<Api>) -> Result<Json<Status>, Rejection> {
+    api.gateway.ready().await.map(Json)
 }
 
 /// The network's genesis
@@ -120,8 +118,8 @@ pub(super) async fn ready(State(gateway): State<Arc<Gateway>>) -> Result<Json<St
     get, path = "/v1/genesis",
     responses((status = 200, description = "The genesis", body = Object)),
 )]
-pub(super) async fn genesis(State(gateway): State<Arc<Gateway>>) -> Json<Genesis> {
-    Json(gateway.node.network.genesis().clone())
+pub(super) async fn genesis(State(api): State<Api>) -> Json<Genesis> {
+    Json(api.gateway.node.network.genesis().clone())
 }
 
 /// Metrics for Prometheus
@@ -129,7 +127,7 @@ pub(super) async fn genesis(State(gateway): State<Arc<Gateway>>) -> Json<Genesis
     get, path = "/metrics",
     responses((status = 200, description = "The metrics", content_type = "application/openmetrics-text")),
 )]
-pub(super) async fn metrics(State(gateway): State<Arc<Gateway>>) -> impl IntoResponse {
+pub(super) async fn metrics(State(api): State<Api>) -> impl IntoResponse {
     const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    ([(CONTENT_TYPE, OPEN_METRICS)], gateway.node.host.metrics_text())
+    ([(CONTENT_TYPE, OPEN_METRICS)], api.gateway.node.host.metrics_text())
 }

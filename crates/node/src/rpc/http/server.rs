@@ -2,12 +2,14 @@
 
 use std::{
     io,
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
 };
 
+use anyhow::{Context, Result};
 use axum::{Router, extract::Request};
 use hyper::{body::Incoming, service::service_fn};
 use hyper_util::{
@@ -20,10 +22,17 @@ use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
 };
+use tokio_rustls::{
+    TlsAcceptor,
+    rustls::{
+        self, ServerConfig,
+        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    },
+};
 use tollway_core::Limit;
 use tower_service::Service;
 
-use super::{Tls, quota::Quota};
+use super::quota::Quota;
 use crate::{
     limits::{
         ACCEPT_PAUSE, CLOSE_GRACE, CONNECTION_IDLE_MAX, CONNECTION_WINDOW_BYTES, CONNECTIONS_MAX,
@@ -31,6 +40,27 @@ use crate::{
     },
     rpc::Caller,
 };
+
+/// A certificate chain and its key.
+#[derive(Clone)]
+pub struct Tls(TlsAcceptor);
+
+impl Tls {
+    /// Both files are PEM.
+    pub fn load(certificate: &Path, key: &Path) -> Result<Self> {
+        let unreadable = |path: &Path| format!("cannot read {}", path.display());
+        let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
+        let chain = chain.with_context(|| unreadable(certificate))?;
+        let key = PrivateKeyDer::from_pem_file(key).with_context(|| unreadable(key))?;
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let mut config = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain, key)?;
+        config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+        Ok(Self(Arc::new(config).into()))
+    }
+}
 
 /// Serves `router` until dropped, which closes every connection.
 pub async fn serve(router: Router, listener: TcpListener, tls: Option<Tls>) {
@@ -65,12 +95,8 @@ async fn handshake(
     socket.set_nodelay(true)?;
     match tls {
         Some(Tls(acceptor)) => {
-            serve_requests(
-                timeout(RECEIVE_TIMEOUT, acceptor.accept(socket)).await??,
-                caller,
-                router,
-            )
-            .await;
+            let socket = timeout(RECEIVE_TIMEOUT, acceptor.accept(socket)).await??;
+            serve_requests(socket, caller, router).await;
         }
         None => serve_requests(socket, caller, router).await,
     }

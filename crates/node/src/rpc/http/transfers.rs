@@ -21,7 +21,7 @@ use tollway_protocol::{
 use super::{
     Api, Parameters,
     problem::{Problems, malformed},
-    quota::{Permit, Quota},
+    quota::{Permit, Quota, caller_of},
 };
 use crate::{
     limits::{JSON_BYTES_MAX, RECEIVE_TIMEOUT},
@@ -90,7 +90,7 @@ impl FromRequest<Api> for Posted {
     async fn from_request(request: Request, api: &Api) -> Result<Self, Rejection> {
         let (mut head, body) = request.into_parts();
         let Parameters(Wait { wait_ms }) = Parameters::from_request_parts(&mut head, api).await?;
-        let caller = super::quotas::caller_of(&head);
+        let caller = caller_of(&head);
         let content_type = head.headers.get(CONTENT_TYPE).map(|value| value.as_bytes());
         let is_binary =
             content_type.is_some_and(|t| t.starts_with(stream::CONTENT_TYPE.as_bytes()));

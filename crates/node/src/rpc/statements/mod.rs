@@ -149,7 +149,7 @@ fn reach(
 async fn read_block(gateway: &Gateway, height: Height) -> Option<ExecutedBlock> {
     let Gateway { node, history, .. } = gateway;
     history.state_after(height, &*tips::current(node).ok()?).await.ok()?;
-    blocks::executed(node, history, height).await.ok()?
+    blocks::executed(history, height).await.ok()?
 }
 
 fn lines(executed: &ExecutedBlock) -> Vec<(AccountId, StatementLine)> {
