@@ -143,3 +143,16 @@ pub async fn remove(
         removed => removed,
     }
 }
+
+/// The start of a file that the node can do without. It is empty if the file is missing, or has a
+/// bad header, in which case it is removed.
+pub async fn read_small(disk: &dyn Disk, name: &[u8], limit: usize) -> Result<Bytes, DiskError> {
+    if disk.names().await?.is_empty() {
+        return Ok(Bytes::new());
+    }
+    match disk.open(name).await {
+        Ok((file, length)) => file.read(0, limit.min(length as usize), Cache::Keep).await,
+        Err(error) if is_bad_header(&error) => disk.remove(name).await.map(|()| Bytes::new()),
+        Err(error) => Err(error),
+    }
+}

@@ -24,8 +24,8 @@ use crate::{
     p2p::{Link, Peers},
     store::Store,
     sync::{
-        Backfill, BlockSource, Committer, Conflicts, Finalizations, Freshness, Joiner, Journal,
-        Retention, Server, Snapshots, Syncer, Upkeep, Witness, serve,
+        BlockSource, Conflicts, Finalizations, Freshness, Joiner, Journal, Position, Retention,
+        Server, Snapshots, Syncer, Upkeep, Witness,
     },
 };
 
@@ -100,17 +100,9 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         metrics.clone(),
     );
     let fetcher = Fetcher::new(&lanes);
-    let latest = Watch::default();
-    let conflicts = Conflicts::start(
-        |name| disk::partition(context.child("conflicts"), name),
-        host.clone(),
-        network.clone(),
-        peers.clone(),
-        store.clone(),
-        chain.clone(),
-        latest.clone(),
-    )
-    .await;
+    let folder = |name| disk::partition(context.child("conflicts"), name);
+    let conflicts = Conflicts::start(folder, &host, &network, &peers, &store, &chain).await;
+    let latest = conflicts.finalized.clone();
     let finalized = Finalizations { latest, lanes: lanes.clone(), conflicts: conflicts.clone() };
     let committed = {
         let (chain, store, conflicts) = (chain.clone(), store.clone(), conflicts.clone());
@@ -145,112 +137,56 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         join: Watch::default(),
         is_behind: Watch::default(),
     };
+    let voter = Voter {
+        host: host.clone(),
+        spec: network.clone(),
+        chain: chain.clone(),
+        lanes,
+        fetcher: fetcher.clone(),
+        store: store.clone(),
+        finalized: finalized.clone(),
+        metrics: metrics.clone(),
+    };
     let source =
         BlockSource { host: host.clone(), spec: network, peers, store, fetcher, chain, conflicts };
-    node.start_sync(&source, snapshots, &setup, &metrics);
-    let consensus = node.consensus(source.fetcher, executor, metrics.clone());
+
+    let interval = setup.snapshot_interval.max(1);
+    let syncer = Syncer {
+        source: source.clone(),
+        snapshots: snapshots.clone(),
+        finalized: finalized.clone(),
+        live_ids,
+        catch_up: CatchUp::new(interval),
+        genesis_keys: setup.genesis_keys,
+        genesis_balances: setup.genesis_balances,
+        is_behind: node.is_behind.clone(),
+        metrics: metrics.clone(),
+        position: Position::default(),
+    };
+    let server = Server { source: source.clone(), snapshots: snapshots.clone() };
+    let upkeep = Upkeep { source: source.clone(), snapshots, retention: node.retention.clone() };
+    host.spawn("serve", server.run(witness.clone(), freshness.clone()));
+    host.spawn("freshness", freshness.clone().run(node.chain.clone()));
+    host.spawn("sync", syncer.run(node.join.clone()));
+    host.spawn("upkeep", upkeep.clone().snapshot_and_prune(interval));
+    host.spawn("backfill", upkeep.backfill());
+
+    let consensus = Consensus {
+        proposer: Proposer { voter: voter.clone(), executor },
+        voter,
+        peers: node.peers.clone(),
+        freshness: freshness.clone(),
+        witness: witness.clone(),
+    };
     let engine = context.child("engine");
     let start_engine = signer.map(|signer| {
         move |floor, certificates| consensus.start_engine(engine, signer, floor, certificates)
     });
-    let joiner = Joiner {
-        host: source.host,
-        spec: source.spec,
-        peers: source.peers,
-        store: source.store,
-        chain: source.chain,
-        finalized,
-        freshness,
-        witness,
-        journal,
-        may_begin: node.may_begin.clone(),
-        stage: node.join.clone(),
-    };
+    let (may_begin, stage) = (node.may_begin.clone(), node.join.clone());
+    let joiner = Joiner { source, finalized, freshness, witness, journal, may_begin, stage };
     host.spawn("join", joiner.run(context, start_engine));
     host.spawn("show_voting", node.clone().show_voting(metrics));
     node
-}
-
-impl Node {
-    fn start_sync(
-        &self,
-        source: &BlockSource,
-        snapshots: Snapshots,
-        setup: &Setup,
-        metrics: &Metrics,
-    ) {
-        let interval = setup.snapshot_interval.max(1);
-        let syncer = Syncer {
-            source: source.clone(),
-            committer: Committer::new(source.clone(), self.live_ids.clone()),
-            snapshots: snapshots.clone(),
-            finalized: self.finalized.clone(),
-            catch_up: CatchUp::new(interval),
-            genesis_keys: setup.genesis_keys.clone(),
-            genesis_balances: setup.genesis_balances.clone(),
-            is_behind: self.is_behind.clone(),
-            metrics: metrics.clone(),
-        };
-        let upkeep = Upkeep {
-            chain: self.chain.clone(),
-            store: self.store.clone(),
-            snapshots: snapshots.clone(),
-            retention: self.retention.clone(),
-        };
-        let BlockSource { host, peers, store, fetcher, chain, conflicts, .. } = source.clone();
-        let server = Server { host, peers, store, fetcher, chain, conflicts, snapshots };
-        let host = &self.host;
-        host.spawn("serve", serve(server, self.witness.clone(), self.freshness.clone()));
-        host.spawn("freshness", self.freshness.clone().run(self.chain.clone()));
-        host.spawn("sync", syncer.run(self.join.clone()));
-        host.spawn("upkeep", upkeep.run(host.clone(), interval));
-        host.spawn("backfill", Backfill::new(source.clone(), self.retention.clone()).run());
-    }
-
-    fn consensus(&self, fetcher: Fetcher, executor: Executor, metrics: Metrics) -> Consensus {
-        let Self {
-            host,
-            network: spec,
-            chain,
-            lanes,
-            store,
-            peers,
-            freshness,
-            witness,
-            finalized,
-            ..
-        } = self.clone();
-        let proposer = Proposer {
-            host: host.clone(),
-            spec: spec.clone(),
-            chain: chain.clone(),
-            executor,
-            lanes: lanes.clone(),
-            metrics: metrics.clone(),
-        };
-        let voter = Voter {
-            host: host.clone(),
-            spec: spec.clone(),
-            chain,
-            lanes: lanes.clone(),
-            fetcher,
-            store,
-            finalized: finalized.latest.clone(),
-            metrics: metrics.clone(),
-        };
-        Consensus {
-            host,
-            spec,
-            peers,
-            lanes,
-            voter,
-            proposer,
-            freshness,
-            witness,
-            finalized,
-            metrics,
-        }
-    }
 }
 
 /// The highest committed block that a node has, in memory or on disk.
@@ -349,6 +285,7 @@ impl Node {
                     .or(lanes.executed_by(peer)),
             }
         };
+        let gaps = self.retention.gaps().into_iter().take(limits::KEPT_RUNS_MAX);
         api::Status {
             network: self.network.id(),
             validator: self.validator,
@@ -356,13 +293,7 @@ impl Node {
             executed_height: executed.unwrap_or_default(),
             settled_height: settled.unwrap_or_default(),
             earliest_height: history.map(|kept| *kept.start()),
-            gaps: self
-                .retention
-                .gaps()
-                .into_iter()
-                .take(limits::KEPT_RUNS_MAX)
-                .map(Into::into)
-                .collect(),
+            gaps: gaps.map(Into::into).collect(),
             voting,
             activity,
             conflicting_chain: self.is_halted(),
@@ -383,7 +314,7 @@ impl Node {
         self.validator.is_some() && witness.has_lost_votes() && view > 0 && reached >= Some(view)
     }
 
-    /// Whether it could vouch for a block proposed now, give or take one still executing.
+    /// Whether it could vote for a block proposed now, give or take one still executing.
     fn is_voting(&self) -> bool {
         let k = self.network.rules().k;
         let keeps_up = |chain: &Chain| chain.is_current() && chain.lag() <= k.max(1);

@@ -21,8 +21,8 @@ use futures::{FutureExt, StreamExt, channel::mpsc, future::BoxFuture, stream};
 use tollway_core::chain::Chain;
 use tollway_ledger::State;
 use tollway_protocol::{
-    Amount, ChainSpec, EngineFinalization, Genesis, Hash, Rules, ValidatorSecret, VoteScheme,
-    decode, encode, limits::PROTOCOL_VERSION,
+    Amount, ChainSpec, EngineFinalization, Finality, Genesis, Hash, Header, Rules, ValidatorSecret,
+    VoteScheme, decode, encode, limits::PROTOCOL_VERSION,
 };
 
 use crate::{
@@ -85,28 +85,11 @@ impl Testbed {
         &self,
         script: impl Fn(PeerId, Request) -> Answer + Send + Sync + 'static,
     ) -> Peers {
-        self.peers_of(ME, script)
+        self.peers_of(ME, false, script)
     }
 
-    /// A number beyond the validators' is a follower's.
+    /// The follower, if there is one, is numbered after the validators.
     pub fn peers_of<Answer: Future<Output = Option<Response>> + Send + 'static>(
-        &self,
-        me: PeerId,
-        script: impl Fn(PeerId, Request) -> Answer + Send + Sync + 'static,
-    ) -> Peers {
-        self.connect(me, me.index() == self.signers.len(), script)
-    }
-
-    /// With a follower, numbered after the validators.
-    pub fn peers_with_follower<Answer: Future<Output = Option<Response>> + Send + 'static>(
-        &self,
-        me: PeerId,
-        script: impl Fn(PeerId, Request) -> Answer + Send + Sync + 'static,
-    ) -> Peers {
-        self.connect(me, true, script)
-    }
-
-    fn connect<Answer: Future<Output = Option<Response>> + Send + 'static>(
         &self,
         me: PeerId,
         has_follower: bool,
@@ -178,6 +161,11 @@ impl Testbed {
             quorum.map(|signer| Finalize::sign(signer, proposal(view, block)).unwrap()).collect();
         let keys = self.network.vote_verifier();
         EngineFinalization::from_finalizes(keys, non_empty![@votes.iter()], &Sequential).unwrap()
+    }
+
+    pub fn finality(&self, header: Header) -> Finality {
+        let finalization = (&self.finalization(header.view, header.hash())).into();
+        Finality { header, descendants: Vec::new(), finalization }
     }
 }
 

@@ -18,7 +18,7 @@ use std::{
 };
 
 use tollway_ledger::{Breach, LiveIds, Reserve, State, Summary};
-use tollway_protocol::{Block, Finality, Hash, Header, Height, Rules, Transfer};
+use tollway_protocol::{Block, CompactBlock, Finality, Hash, Header, Height, Rules, Transfer};
 
 pub use self::update::{Commit, Settled, Tip, Update};
 
@@ -199,11 +199,12 @@ impl Chain {
     }
 
     fn record(&mut self, Job { block, .. }: Job, result: Result<State, Breach>) {
-        // A block that is no longer here lost to a rival, or was a dead end.
-        let Some(entry) = self.get_mut(block.hash()) else { return };
-        match result {
-            Ok(state) => entry.state = Some(state),
-            Err(breach) => self.diverge(format!("{breach}, in {:#?}", block.header())),
+        match (result, self.get_mut(block.hash())) {
+            (Ok(state), Some(entry)) => entry.state = Some(state),
+            // The block lost to a rival, or was a dead end.
+            (Ok(_), None) => {}
+            // Even then, a breach shows the state before it to be damaged.
+            (Err(breach), _) => self.diverge(format!("{breach}, in {:#?}", block.header())),
         }
     }
 
@@ -390,6 +391,12 @@ impl ValidBlock {
     /// Takes a block that a quorum has voted for, without judging it again.
     pub fn notarized(block: Arc<Block>) -> Self {
         Self { summary: Summary::of(block.height(), &unsigned(&block)).into(), block }
+    }
+
+    /// The same for a block with no batches, such as genesis.
+    pub fn empty(header: Header) -> Self {
+        let block = Block::new(CompactBlock { header, entries: Vec::new() }, Vec::new());
+        Self::notarized(block.expect("it names no batch").into())
     }
 }
 

@@ -1,6 +1,6 @@
 use tollway_protocol::{
-    AccountId, Amount, Batch, ChainSpec, CompactBlock, Finalization, Genesis, Payee,
-    SignedTransfer, StateSummary, Timestamp, TransferId, ValidatorSecret, limits::PROTOCOL_VERSION,
+    AccountId, Amount, Batch, ChainSpec, Finalization, Genesis, Payee, SignedTransfer,
+    StateSummary, Timestamp, TransferId, ValidatorSecret, limits::PROTOCOL_VERSION,
     test_seed::TestSeed,
 };
 
@@ -32,8 +32,7 @@ impl Node {
             state: *state.summary(),
         };
         let spec = ChainSpec::new(genesis).unwrap();
-        let compact = CompactBlock { header: spec.genesis_header(), entries: Vec::new() };
-        let first = ValidBlock::notarized(Block::new(compact, Vec::new()).unwrap().into());
+        let first = ValidBlock::empty(spec.genesis_header());
         let chain = Chain::new(*spec.rules(), Arc::default());
         let mut node = Self { spec, chain, updates: Vec::new(), genesis: (first, state) };
         node.start();
@@ -169,7 +168,7 @@ fn a_committed_root_that_differs_leaves_no_tip_in_the_very_update_that_commits_i
     node.execute_all();
     node.stream();
     let compact = altered(&node.child(node.top(), 2, &[]).block, another_root);
-    node.finalize(&ValidBlock::notarized(Block::new(compact, Vec::new()).unwrap().into()));
+    node.finalize(&ValidBlock::empty(compact.header));
     assert_eq!(node.stream(), [[Some(2), None, None]]);
     assert!(node.chain.divergence().is_some() && node.chain.next_to_execute().is_none());
 }
@@ -216,6 +215,17 @@ fn a_state_computed_before_a_reset_is_not_used_after_it() {
     let result = job.before.execute(node.spec.rules(), &[]);
     node.apply(Event::Executed(job, result));
     assert_eq!(node.chain.lag(), 1);
+}
+
+#[test]
+fn a_breach_is_a_divergence_even_if_its_block_has_lost_to_a_rival() {
+    let mut node = Node::new(3);
+    node.notarize(&node.child(node.top(), 2, &[node.payment(1, BALANCE + 1)]));
+    let job = node.chain.next_to_execute().unwrap();
+    node.commit_next(&[]);
+    let result = job.before.execute(node.spec.rules(), &unsigned(&job.block));
+    node.apply(Event::Executed(job, result));
+    assert!(node.chain.divergence().is_some());
 }
 
 #[test]

@@ -48,10 +48,10 @@ fn are_in_conflict(one: &Header, other: &Header) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use tollway_ledger::State;
-    use tollway_protocol::{Amount, Hash, Timestamp};
+    use tollway_protocol::{Hash, Timestamp};
 
     use super::*;
+    use crate::chain::tests::Node;
 
     #[test]
     fn headers_conflict_unless_one_chain_could_hold_both() {
@@ -60,10 +60,7 @@ mod tests {
             view,
             parent,
             time: Timestamp(time),
-            transfers: 0,
-            entries: 0,
-            entries_root: Hash::ZERO,
-            carried: *State::genesis(&[Amount(1)], vec![0; 32].into()).summary(),
+            ..Node::new(0).spec.genesis_header()
         };
         let (any, ours) = (Hash::ZERO, header(10, 20, 1000, Hash::ZERO));
         for (case, theirs, expected) in [

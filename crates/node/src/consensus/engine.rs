@@ -1,7 +1,5 @@
 //! Starts the consensus engine, and turns its questions into ours.
 
-use std::sync::Arc;
-
 use commonware_actor::Feedback;
 use commonware_consensus::{
     Automaton, CertifiableAutomaton, Relay, Reporter, Viewable,
@@ -21,33 +19,25 @@ use tollway_core::{
     sync::{BLANK_VIEWS, ShortTimeouts},
     voter::Objection,
 };
-use tollway_protocol::{ChainSpec, VoteScheme};
+use tollway_protocol::{EngineFinalization, VoteScheme};
 
 use super::{Proposer, Voter, transport::channel, vote_filter::VoteFilter};
 use crate::{
-    Host, Runtime, Watch,
-    lanes::Lanes,
+    Runtime, Watch,
     leaders::elector,
     limits,
-    metrics::Metrics,
-    p2p::Peers,
-    p2p::{Channel, Inbox},
+    p2p::{Channel, Inbox, Peers},
     reclocked::Reclocked,
-    sync::{Finalizations, Finalized, Freshness, Journal, Witness, fence::last_vote},
+    sync::{Freshness, Journal, Witness},
 };
 
 #[derive(Clone)]
 pub struct Consensus {
-    pub host: Host,
-    pub spec: Arc<ChainSpec>,
-    pub peers: Peers,
-    pub lanes: Lanes,
     pub voter: Voter,
     pub proposer: Proposer,
+    pub peers: Peers,
     pub freshness: Freshness,
     pub witness: Witness,
-    pub finalized: Finalizations,
-    pub metrics: Metrics,
 }
 
 impl Consensus {
@@ -56,26 +46,21 @@ impl Consensus {
         &self,
         context: impl Runtime,
         signer: VoteScheme,
-        floor: Option<Finalized>,
+        floor: Option<EngineFinalization>,
         certificates: Inbox,
     ) -> Handle<()> {
-        let floor = match floor {
-            Some(latest) => {
-                let decoded = self.spec.decode_finalization(&latest.finalization);
-                Floor::Finalized(decoded.expect("it was encoded here"))
-            }
-            None => Floor::Genesis(self.spec.genesis_header().hash().into()),
-        };
+        let Voter { host, spec, lanes, .. } = &self.voter;
+        let genesis = Floor::Genesis(spec.genesis_header().hash().into());
         // A leader waits for its block's time inside its view.
-        let interval = self.spec.rules().block_interval();
+        let interval = spec.rules().block_interval();
         let leader_timeout = interval + limits::LEADER_GRACE;
         let certification_timeout = leader_timeout + limits::VOTING_GRACE;
-        let timeouts = ShortTimeouts::new(interval, limits::LEADER_GRACE, self.spec.faults());
+        let timeouts = ShortTimeouts::new(interval, limits::LEADER_GRACE, spec.faults());
         let timeouts = Watch::new(timeouts);
         let filter = VoteFilter::new(self.peers.clone());
         let config = Config {
             scheme: signer,
-            elector: elector(&self.spec),
+            elector: elector(spec),
             blocker: filter.clone(),
             automaton: self.clone(),
             relay: self.clone(),
@@ -85,7 +70,7 @@ impl Consensus {
             partition: Journal::PARTITION.into(),
             mailbox_size: limits::ENGINE_MAILBOX,
             epoch: Epoch::zero(),
-            floor,
+            floor: floor.map_or(genesis, Floor::Finalized),
             replay_buffer: limits::JOURNAL_BUFFER_BYTES,
             write_buffer: limits::JOURNAL_BUFFER_BYTES,
             page_cache: Journal::page_cache(),
@@ -105,11 +90,11 @@ impl Consensus {
         let repairs = channel(&self.peers, Channel::Repairs, repairs);
         let certificates = channel(&self.peers, Channel::Certificates, certificates);
         let votes = self.peers.take_inbox(Channel::Votes);
-        let votes = filter.screen(&self.host, &self.spec, self.lanes.view(), votes);
+        let votes = filter.screen(host, spec, lanes.view(), votes);
         let votes = channel(&self.peers, Channel::Votes, votes);
         let (storage, sent) = (context.child("last_vote"), votes.0.last_sent.clone());
-        self.host.spawn("last_vote", last_vote::keep(storage, self.host.clone(), sent));
-        let host = self.host.clone();
+        host.spawn("last_vote", Journal::keep_last_vote(storage, host.clone(), sent));
+        let host = host.clone();
         let clock = move || host.clock() + timeouts.read(ShortTimeouts::clock_lead);
         Engine::new(Reclocked::new(context, clock), config).start(votes, certificates, repairs)
     }
@@ -121,7 +106,7 @@ impl Consensus {
         work: impl Future<Output = Option<T>> + Send + 'static,
     ) -> oneshot::Receiver<T> {
         let (mut asker, answer) = oneshot::channel();
-        self.host.spawn(label, async move {
+        self.voter.host.spawn(label, async move {
             let result = select! {
                 _ = asker.closed() => None,
                 result = work => result,
@@ -139,25 +124,23 @@ impl Automaton for Consensus {
     type Digest = Digest;
 
     async fn propose(&mut self, context: Self::Context) -> oneshot::Receiver<Digest> {
-        let (consensus, view, parent) = (self.clone(), context.view().get(), context.parent.1);
+        let (proposer, view) = (self.proposer.clone(), context.view().get());
         self.answer("propose", async move {
             (view > BLANK_VIEWS).then_some(())?;
-            consensus.voter.chain.snapshot().is_current().then_some(())?;
-            consensus.voter.adopt(parent.into()).await;
-            consensus.proposer.propose(view, parent.into()).await.map(Digest::from)
+            proposer.propose(view, context.parent.1.into()).await.map(Digest::from)
         })
     }
 
     async fn verify(&mut self, context: Self::Context, payload: Digest) -> oneshot::Receiver<bool> {
-        let (consensus, view, parent) = (self.clone(), context.view().get(), context.parent.1);
+        let (voter, view, parent) = (self.voter.clone(), context.view().get(), context.parent.1);
         let leader = self.peers.directory().peer(&context.leader);
         self.answer("verify", async move {
             (view > BLANK_VIEWS).then_some(())?;
-            match consensus.voter.verify(view, leader, parent.into(), payload.into()).await {
+            match voter.verify(view, leader, parent.into(), payload.into()).await {
                 Ok(()) => Some(true),
                 Err(objection) => {
                     tracing::warn!(view, ?leader, %objection, "not voting for a proposal");
-                    consensus.metrics.event("proposal_refused");
+                    voter.metrics.event("proposal_refused");
                     matches!(objection, Objection::Invalid(_)).then_some(false)
                 }
             }
@@ -199,8 +182,8 @@ impl Reporter for Observer {
     type Activity = Activity<VoteScheme, Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
-        let Consensus { host, lanes, metrics, witness, .. } = &self.consensus;
-        witness.observe(&activity);
+        let Voter { host, lanes, finalized, metrics, .. } = &self.consensus.voter;
+        self.consensus.witness.observe(&activity);
         let view = activity.view().get();
         match &activity {
             Activity::Certification(_) => {
@@ -215,7 +198,7 @@ impl Reporter for Observer {
             }
             Activity::Finalization(finalization) => {
                 self.timeouts.update(|timeouts| timeouts.note_block(view, host.clock()));
-                self.consensus.finalized.learn(finalization);
+                finalized.learn(finalization);
             }
             Activity::ConflictingNotarize(_)
             | Activity::ConflictingFinalize(_)

@@ -8,30 +8,28 @@ use tollway_core::{
     proposer::{Body, Turn, fill},
 };
 use tollway_ledger::{Reserve, Summary};
-use tollway_protocol::{ChainSpec, Hash, Timestamp};
+use tollway_protocol::{Hash, Timestamp};
 
+use super::Voter;
 use crate::{
-    Host, Priority,
-    chain::ChainHandle,
+    Priority,
     executor::Executor,
-    lanes::{Candidates, Lanes, Pooled},
-    metrics::Metrics,
+    lanes::{Candidates, Pooled},
 };
 
 #[derive(Clone)]
 pub struct Proposer {
-    pub host: Host,
-    pub spec: Arc<ChainSpec>,
-    pub chain: ChainHandle,
+    /// A proposal is also its leader's vote.
+    pub voter: Voter,
     pub executor: Executor,
-    pub lanes: Lanes,
-    pub metrics: Metrics,
 }
 
 impl Proposer {
-    /// Proposes a child of `parent`, which is in the tree. `None` gives up the turn.
+    /// Proposes a child of the notarized `parent`. `None` gives up the turn.
     pub async fn propose(&self, view: u64, parent: Hash) -> Option<Hash> {
-        let Self { host, chain, lanes, metrics, .. } = self;
+        let Voter { host, spec, chain, lanes, metrics, .. } = &self.voter;
+        chain.snapshot().is_current().then_some(())?;
+        self.voter.adopt(parent).await;
         let Some(turn) = Turn::take(&chain.snapshot(), view, parent) else {
             metrics.event("turn_given_up");
             return None;
@@ -47,7 +45,7 @@ impl Proposer {
 
         // With k = 0 the base is the parent's state, and a block carries its own root.
         let (body, mut after) = (Arc::new(body), None);
-        if self.spec.rules().k == 0 {
+        if spec.rules().k == 0 {
             let executed = self.executor.execute(base.clone(), body.clone(), |body| body.terms());
             after = Some(executed.await.inspect_err(|breach| chain.report_damage(breach)).ok()?);
         }
@@ -65,17 +63,18 @@ impl Proposer {
     }
 
     fn fill(&self, reserve: &Reserve, time: Timestamp, candidates: Candidates) -> (Body, Summary) {
+        let Voter { spec, chain, lanes, .. } = &self.voter;
         let is_sound = |Pooled { batch, checked_below }: &Pooled| {
             let unchecked =
                 batch.transfers().iter().filter(|t| t.transfer.from.0 >= *checked_below);
             let are_signed = match *checked_below {
                 u32::MAX => Ok(true),
-                _ => reserve.base().are_signed(&self.spec, unchecked),
+                _ => reserve.base().are_signed(spec, unchecked),
             };
             match are_signed {
                 Ok(true) => {}
-                Ok(false) => self.lanes.reject(batch.name()),
-                Err(damage) => self.chain.report_damaged_key(damage),
+                Ok(false) => lanes.reject(batch.name()),
+                Err(damage) => chain.report_damaged_key(damage),
             }
             are_signed == Ok(true)
         };

@@ -1,6 +1,6 @@
 //! Our channels, in the shapes that the engine expects.
 
-use std::{fmt, num::NonZeroUsize, time::SystemTime};
+use std::{fmt, io, num::NonZeroUsize, time::SystemTime};
 
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
@@ -71,10 +71,6 @@ pub struct Incoming {
     inbox: Inbox,
 }
 
-#[derive(Debug, thiserror::Error)]
-#[error("the channel is closed")]
-pub struct Closed;
-
 impl fmt::Debug for Incoming {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.channel.fmt(formatter)
@@ -82,12 +78,12 @@ impl fmt::Debug for Incoming {
 }
 
 impl Receiver for Incoming {
-    type Error = Closed;
+    type Error = io::Error;
     type PublicKey = PublicKey;
 
-    async fn recv(&mut self) -> Result<Message<PublicKey>, Closed> {
+    async fn recv(&mut self) -> io::Result<Message<PublicKey>> {
         loop {
-            let (peer, bytes) = self.inbox.next().await.ok_or(Closed)?;
+            let (peer, bytes) = self.inbox.next().await.ok_or(io::ErrorKind::BrokenPipe)?;
             if self.peers.is_validator(peer) {
                 return Ok((self.peers.directory().keys()[peer.index()].clone(), bytes.into()));
             }

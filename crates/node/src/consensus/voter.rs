@@ -6,20 +6,20 @@ use commonware_macros::select;
 use futures::future::join_all;
 use tollway_core::{
     chain::{Chain, Event, ValidBlock},
-    voter::{self, Ballot, Doubt, Objection, Verdict},
+    voter::{self, Ballot, Doubt, Need, Objection, Verdict},
 };
 use tollway_ledger::Reserve;
 use tollway_protocol::{Block, ChainSpec, Hash};
 
 use crate::{
-    Host, Priority, Watch,
+    Host, Priority,
     chain::ChainHandle,
     lanes::{Fetcher, Lanes, Urgency},
     limits,
     metrics::Metrics,
     p2p::PeerId,
     store::Store,
-    sync::Finalized,
+    sync::Finalizations,
 };
 
 #[derive(Clone)]
@@ -30,7 +30,7 @@ pub struct Voter {
     pub lanes: Lanes,
     pub fetcher: Fetcher,
     pub store: Store,
-    pub finalized: Watch<Option<Finalized>>,
+    pub finalized: Finalizations,
     pub metrics: Metrics,
 }
 
@@ -58,31 +58,30 @@ impl Voter {
                 Verdict::Wait(need) => need,
             };
             match need {
-                voter::Need::CompactBlock => {
+                Need::CompactBlock => {
                     let compact = self.retry(|| fetcher.compact(hash, source));
                     let compact = host.timeout(limits::PROPOSAL_WAIT, compact).await;
                     let compact = ballot.compact.insert(compact.ok_or(Doubt::Withheld)?);
-                    metrics
-                        .stages
-                        .observe("proposal_arrives", host.now().since(compact.header.time));
+                    let age = host.now().since(compact.header.time);
+                    metrics.stages.observe("proposal_arrives", age);
                 }
-                voter::Need::Parent => self.adopt(parent).await,
-                voter::Need::Batches(compact) => {
+                Need::Parent => self.adopt(parent).await,
+                Need::Batches(compact) => {
                     // For as long as the view lasts: liars can make an honest leader's batches slow to get.
                     ballot.block =
                         Some(self.retry(|| fetcher.assemble(*compact.clone(), source)).await);
                     metrics.stages.observe("assemble", host.since(started));
                 }
-                voter::Need::Execution => {
+                Need::Execution => {
                     self.chain.changed(&chain).await;
                     metrics.stages.observe("await_base", host.since(started));
                 }
-                voter::Need::Judgement(reserve, block) => {
+                Need::Judgement(reserve, block) => {
                     ballot.judgement = Some(self.judge(reserve, block).await);
                     metrics.stages.observe("judge", host.since(started));
                 }
-                voter::Need::Time(early_by) => host.sleep(early_by).await,
-                voter::Need::Insertion(valid) => self.chain.apply(Event::Insert(valid, None)).await,
+                Need::Time(early_by) => host.sleep(early_by).await,
+                Need::Insertion(valid) => self.chain.apply(Event::Insert(valid, None)).await,
             }
         }
     }
@@ -136,8 +135,7 @@ impl Voter {
         while self.chain.snapshot().get(hash).is_none() {
             let compact = self.fetcher.compact(hash, source).await?;
             // What is finalized is for the committer to fetch, and it may be a long way.
-            let finalized = self.finalized.read(|latest| latest.as_ref().map(|it| it.view));
-            (Some(compact.header.view) > finalized).then_some(())?;
+            (compact.header.view > self.finalized.view()).then_some(())?;
             hash = compact.header.parent;
             missing.push(compact);
         }
@@ -159,12 +157,8 @@ impl Voter {
             let is_wanted = || view_lasts.strong_count() > 0;
             let judgement = voter::judge(&spec, &reserve, block, checked_below, is_wanted);
             match judgement {
-                Err(Objection::Abstain(Doubt::DamagedBalance(damage))) => {
-                    chain.report_damage(damage)
-                }
-                Err(Objection::Abstain(Doubt::DamagedKey(damage))) => {
-                    chain.report_damaged_key(damage)
-                }
+                Err(Objection::Abstain(Doubt::DamagedBalance(it))) => chain.report_damage(it),
+                Err(Objection::Abstain(Doubt::DamagedKey(it))) => chain.report_damaged_key(it),
                 _ => {}
             }
             judgement
@@ -172,10 +166,7 @@ impl Voter {
         self.host.compute(Priority::Vote, judge).await
     }
 
-    async fn retry<T, Attempt: Future<Output = Option<T>>>(
-        &self,
-        attempt: impl Fn() -> Attempt,
-    ) -> T {
+    async fn retry<T, F: Future<Output = Option<T>>>(&self, attempt: impl Fn() -> F) -> T {
         loop {
             if let Some(found) = attempt().await {
                 return found;

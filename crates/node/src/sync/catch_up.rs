@@ -3,31 +3,47 @@
 //! One loop serves a healthy node, a restarted one, an empty one and a diverged one. They differ
 //! only in the state that they start from, and in how many blocks lie between it and the top.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use commonware_consensus::Viewable;
 use commonware_macros::select;
+use futures::{StreamExt, stream};
 use tollway_core::{
-    chain::Event,
+    chain::{
+        Event, ValidBlock,
+        ancestry::{Ancestry, finality},
+    },
     sync::{CatchUp, Join},
 };
-use tollway_ledger::{GenesisKeys, State};
-use tollway_protocol::{Amount, Finality, Header, Height};
+use tollway_ledger::{GenesisKeys, LiveIds, State};
+use tollway_protocol::{Amount, EngineFinalization, Finality, Finalization, Header, Height};
 
-use super::{
-    BlockSource, Committer, FetchProgress, Finalizations, Finalized, Snapshots, source::Missing,
-};
-use crate::{Priority, Watch, chain::ChainHandle, limits, metrics::Metrics};
+use super::{BlockSource, Finalizations, Snapshots, source::Missing};
+use crate::{Priority, Watch, chain::ChainHandle, lanes::Urgency, limits, metrics::Metrics};
 
 pub struct Syncer {
     pub source: BlockSource,
-    pub committer: Committer,
     pub snapshots: Snapshots,
     pub finalized: Finalizations,
+    pub live_ids: Arc<LiveIds>,
     pub catch_up: CatchUp,
     pub genesis_keys: GenesisKeys,
     pub genesis_balances: Bytes,
     /// Whether the node knows of a committed block that is more than a few above its own.
     pub is_behind: Watch<bool>,
     pub metrics: Metrics,
+    pub position: Position,
+}
+
+#[derive(Default)]
+pub struct Position {
+    /// The highest block whose ids are in the live ids. They outlast any state.
+    ids_height: Height,
+    /// The settled state that a cleared chain starts from, until its block is reached.
+    start: Option<State>,
+    /// The view of the last finalization that the chain has reached since it was cleared.
+    view: u64,
 }
 
 impl Syncer {
@@ -39,45 +55,128 @@ impl Syncer {
         host.timeout(limits::INFORMED_WAIT, join.until(Join::is_informed)).await;
         host.spawn("become_current", become_current(chain.clone(), finalized.clone(), join));
         loop {
-            let view = self.committer.view;
             let target = select! {
                 evidence = chain.find(|chain| chain.divergence().cloned()) => {
                     self.repair(evidence).await;
                     continue;
                 },
-                target = finalized.latest.find(|latest| latest.clone().filter(|f| f.view > view)) => target,
+                target = finalized.after(self.position.view) => target,
             };
             if let Err(Missing) = self.advance(target).await {
-                tracing::warn!(after = %self.committer.height(), "no peer supplied blocks that follow");
+                tracing::warn!(after = %self.height(), "no peer supplied blocks that follow");
                 host.sleep(limits::CATCH_UP_RETRY).await;
-                self.fetch_snapshot(self.committer.height()).await;
+                self.fetch_snapshot(self.height()).await;
             }
         }
     }
 
-    async fn advance(&mut self, target: Finalized) -> Result<(), Missing> {
-        let (view, mut ancestry) = (target.view, self.source.top(target).await?);
-        let (from, top) = (self.committer.height(), ancestry[0].0.clone());
+    async fn advance(&mut self, target: EngineFinalization) -> Result<(), Missing> {
+        let (view, mut ancestry) = (target.view().get(), self.source.top(&target).await?);
+        let (from, top) = (self.height(), ancestry[0].0.clone());
         self.is_behind.set(top.height.above(from) > limits::CATCH_UP_BLOCKS_AHEAD as u64);
         // Asked twice: the headers that tell how much there is to execute may be too many to fetch.
         if self.skip_ahead(from, &top, 0).await {
             return Ok(());
         }
-        if top.height > from || self.committer.is_starting() {
-            self.committer.trace(&mut ancestry).await?;
+        if top.height > from || self.position.start.is_some() {
+            self.trace(&mut ancestry).await?;
             let unexecuted = ancestry.iter().filter(|(header, _)| header.height > from);
             let transfers = unexecuted.map(|(header, _)| u64::from(header.transfers)).sum();
             if self.skip_ahead(from, &top, transfers).await {
                 return Ok(());
             }
-            self.committer.commit(ancestry).await?;
+            self.commit(ancestry).await?;
         }
-        self.committer.view = view;
+        self.position.view = view;
         self.catch_up.on_top_reached();
         if self.finalized.view() == view {
             self.is_behind.set(false);
         }
         Ok(())
+    }
+
+    /// The height after which blocks have to be executed.
+    fn height(&self) -> Height {
+        let ordered = || Some(self.source.chain.snapshot().ordered()?.height);
+        self.position.start.as_ref().map(State::height).or_else(ordered).unwrap_or_default()
+    }
+
+    /// Extends `ancestry` down over every block that is needed: to execute it, to start from it, or
+    /// because a transfer in it may not have expired.
+    async fn trace(&self, ancestry: &mut Ancestry) -> Result<(), Missing> {
+        let Position { ids_height, start, .. } = &self.position;
+        let lowest = if start.is_some() { self.height() } else { self.height().next() };
+        let live_from = ancestry[0].0.time.minus(self.source.spec.rules().lifetime_max());
+        let is_enough = |header: &Header| {
+            header.height <= lowest
+                && (header.height <= ids_height.next() || header.time < live_from)
+        };
+        loop {
+            if let Some(last) = ancestry.iter().position(|(header, _)| is_enough(header)) {
+                ancestry.truncate(last + 1);
+                return Ok(());
+            }
+            let (child, _) = ancestry.last().expect("it starts with a header");
+            let ancestors = self.source.ancestors(child).await?;
+            ancestry.extend(ancestors);
+        }
+    }
+
+    /// Commits a traced ancestry one height at a time, as fast as execution follows. Stops early
+    /// on a divergence.
+    async fn commit(&mut self, ancestry: Ancestry) -> Result<(), Missing> {
+        let source = self.source.clone();
+        source.conflicts.fits_own_chain(&ancestry).await.then_some(()).ok_or(Missing)?;
+        let top = ancestry[0].0.height;
+        let below = source.urgency_below(top);
+        let blocks = (0..ancestry.len()).rev().map(|index| {
+            let urgency = if index == 0 { Urgency::Proposal { leader: None } } else { below };
+            (index, ancestry[index].0.hash(), urgency)
+        });
+        let mut blocks = stream::iter(blocks.collect::<Vec<_>>())
+            .map(|(index, hash, urgency)| {
+                let valid = source.save(hash, urgency);
+                async move { (index, valid.await) }
+            })
+            .buffered(limits::CATCH_UP_BLOCKS_AHEAD);
+        while let Some((index, valid)) = blocks.next().await {
+            let (valid, finalization) = (valid.ok_or(Missing)?, ancestry[index].1.clone());
+            let (chain, height) = (&source.chain, valid.block.height());
+            self.commit_one(valid, finality(&ancestry[..=index]), finalization).await;
+
+            if !chain.snapshot().is_current() {
+                chain.apply(Event::Progress(format!("catching up: block {height} of {top}"))).await;
+            }
+            let lag_max = source.spec.rules().k + limits::CATCH_UP_BLOCKS_AHEAD as u64;
+            chain.until(|chain| chain.lag() <= lag_max || chain.divergence().is_some()).await;
+            if chain.snapshot().divergence().is_some() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// The store and the live ids come first, so that whoever hears of the commit finds it in both.
+    async fn commit_one(
+        &mut self,
+        valid: ValidBlock,
+        finality: Finality,
+        own: Option<Finalization>,
+    ) {
+        let BlockSource { host, store, chain, .. } = &self.source;
+        let Header { height, time, .. } = *valid.block.header();
+        if height > self.position.ids_height {
+            let (live_ids, summary) = (self.live_ids.clone(), valid.summary.clone());
+            host.compute(Priority::Vote, move || live_ids.commit(&summary, time)).await;
+            self.position.ids_height = height;
+        }
+        store.commit(valid.block.header(), own).await;
+        if self.position.start.is_some() || height > self.height() {
+            chain.apply(Event::Finalized(valid.clone(), finality.clone())).await;
+        }
+        if let Some(state) = self.position.start.take_if(|state| state.height() == height) {
+            chain.apply(Event::Start(valid, Some(finality), state)).await;
+        }
     }
 
     async fn skip_ahead(&mut self, from: Height, top: &Header, transfers: u64) -> bool {
@@ -111,10 +210,7 @@ impl Syncer {
         self.note("loading the last snapshot".into());
         match self.snapshots.load().await {
             Some((state, carrier)) => self.restart_from(state, Some(&carrier)).await,
-            None => {
-                let state = self.genesis().await;
-                self.restart_from(state, None).await;
-            }
+            None => self.restart_from(self.genesis().await, None).await,
         }
     }
 
@@ -123,15 +219,9 @@ impl Syncer {
         if self.source.conflicts.is_halted() {
             return false;
         }
-        let report = |FetchProgress { height, chunks_done, chunks }| {
-            self.note(format!(
-                "fetching the snapshot of block {height}: {chunks_done} of {chunks}"
-            ));
-        };
-        let Some((state, carrier)) = self.snapshots.fetch(&self.source.peers, above, report).await
-        else {
-            return false;
-        };
+        let (restorer, peers) = (&self.snapshots.restorer, &self.source.peers);
+        let fetched = restorer.fetch(peers, above, |progress| self.note(progress)).await;
+        let Some((state, carrier)) = fetched else { return false };
         if !self.source.conflicts.may_skip_to(&carrier).await {
             return false;
         }
@@ -145,13 +235,19 @@ impl Syncer {
         true
     }
 
+    /// Throws away every state, and goes on from `state`, whose root is committed.
     async fn restart_from(&mut self, state: State, carrier: Option<&Finality>) {
         tracing::info!(height = %state.height(), "starting from a settled state");
-        let spec = &self.source.spec;
+        let BlockSource { spec, chain, .. } = &self.source;
         if let Some(Ok(known)) = carrier.map(|c| spec.decode_finalization(&c.finalization)) {
             self.finalized.learn(&known);
         }
-        self.committer.restart_from(state).await;
+        chain.apply(Event::Reset).await;
+        (self.position.start, self.position.view) = (Some(state), 0);
+        if let Some(state) = self.position.start.take_if(|it| it.height() == Height::GENESIS) {
+            let genesis = ValidBlock::empty(spec.genesis_header());
+            chain.apply(Event::Start(genesis, None, state)).await;
+        }
     }
 
     async fn genesis(&self) -> State {
@@ -164,13 +260,11 @@ impl Syncer {
         };
         let BlockSource { host, spec, .. } = &self.source;
         let state = host.compute(Priority::Background, build).await;
-        match state.filter(|state| *state.summary() == spec.genesis().state) {
-            Some(state) => state,
-            None => {
-                host.fail("the first accounts' balances are not the ones that genesis describes");
-                std::future::pending().await
-            }
+        if let Some(state) = state.filter(|state| *state.summary() == spec.genesis().state) {
+            return state;
         }
+        host.fail("the first accounts' balances are not the ones that genesis describes");
+        std::future::pending().await
     }
 
     fn note(&self, activity: String) {

@@ -8,13 +8,14 @@ use std::{slice, sync::Arc};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use prometheus_client::metrics::gauge::Gauge;
 use tollway_core::sync::Conflict;
-use tollway_protocol::{ChainSpec, Finality, Finalization, Header, Height, encode};
+use tollway_protocol::{
+    ChainSpec, EngineFinalization, Finality, Finalization, Header, Height, decode, encode,
+};
 
-use super::{Finalized, first_block};
 use crate::{
     Host, Priority, Watch,
     chain::ChainHandle,
-    disk::{Disk, stop},
+    disk::{Disk, read_small, stop},
     limits,
     p2p::{PeerId, Peers, Request, Response},
     store::Store,
@@ -22,6 +23,8 @@ use crate::{
 
 /// The folder that holds the evidence. A node that finds anything in it starts halted.
 const PARTITION: &str = "conflict";
+const FIRST_BLOCK_PARTITION: &str = "first-block";
+const FIRST_BLOCK_NAME: &[u8] = b"proof";
 
 #[derive(Clone)]
 pub struct Conflicts {
@@ -30,52 +33,60 @@ pub struct Conflicts {
     peers: Peers,
     store: Store,
     chain: ChainHandle,
-    finalized: Watch<Option<Finalized>>,
+    /// The latest finalization known. Halting sets it back to the node's own highest block.
+    pub finalized: Watch<Option<EngineFinalization>>,
     alarm: Gauge,
     evidence: Arc<dyn Disk>,
+    /// The proof of block 1, kept after the block is pruned. Two chains that each began from genesis
+    /// differ there. Without it, a node could take the longer for a continuation of its own, once no
+    /// peer keeps a height that it has too.
     pub first_block: Watch<Option<Finality>>,
     /// Set once the node has halted, to a height at or above which the chains differ.
     halted: Watch<Option<Height>>,
 }
 
 impl Conflicts {
-    /// Starts halted if the node had met a conflicting chain before. On halting, it sets
-    /// `finalized` back to the node's own highest block.
+    /// Starts halted if the node had met a conflicting chain before.
     pub async fn start(
         folder: impl Fn(&'static str) -> Box<dyn Disk>,
-        host: Host,
-        spec: Arc<ChainSpec>,
-        peers: Peers,
-        store: Store,
-        chain: ChainHandle,
-        finalized: Watch<Option<Finalized>>,
+        host: &Host,
+        spec: &Arc<ChainSpec>,
+        peers: &Peers,
+        store: &Store,
+        chain: &ChainHandle,
     ) -> Self {
         let help = "1 if it has met another chain, and halted";
-        let (alarm, halted) =
-            (host.metric("conflicting_chain", help, Gauge::default()), Watch::default());
-        let (disk, evidence) = (folder(first_block::PARTITION), folder(PARTITION).into());
-        let first_block = first_block::keep(&host, &spec, &peers, &store, disk).await;
         let this = Self {
-            host,
-            spec,
-            peers,
-            store,
-            chain,
-            finalized,
-            alarm,
-            evidence,
-            first_block,
-            halted,
+            host: host.clone(),
+            spec: spec.clone(),
+            peers: peers.clone(),
+            store: store.clone(),
+            chain: chain.clone(),
+            finalized: Watch::default(),
+            alarm: host.metric("conflicting_chain", help, Gauge::default()),
+            evidence: folder(PARTITION).into(),
+            first_block: Watch::default(),
+            halted: Watch::default(),
         };
+        let disk = folder(FIRST_BLOCK_PARTITION);
+        let saved = match read_small(&*disk, FIRST_BLOCK_NAME, limits::FIRST_BLOCK_BYTES_MAX).await
+        {
+            Ok(bytes) => decode(&bytes).ok().filter(|proof| is_first(spec, proof)),
+            Err(error) => stop(host, "read the proof of the first block", error).await,
+        };
+        match saved {
+            Some(proof) => this.first_block.set(Some(proof)),
+            None => host.spawn("keep_first_block", this.clone().keep_first_block(disk)),
+        }
         match this.evidence.names().await {
             Ok(evidence) if evidence.is_empty() => {}
             Ok(_) => {
                 this.halt(Height(u64::MAX));
                 this.keep_to_own_chain().await;
             }
-            Err(error) => stop(&this.host, "look for evidence of a conflict", error).await,
+            Err(error) => stop(host, "look for evidence of a conflict", error).await,
         }
-        this.host.spawn("compare_chains", this.clone().compare_chains());
+        host.spawn("compare_chains", this.clone().compare_chains());
         this
     }
 
@@ -216,7 +227,7 @@ impl Conflicts {
     async fn keep_to_own_chain(&self) {
         let own = self.own_finality(Height(u64::MAX)).await;
         let own = own.and_then(|own| self.spec.decode_finalization(&own.finalization).ok());
-        self.finalized.set(own.as_ref().map(Finalized::from));
+        self.finalized.set(own);
     }
 
     async fn save_evidence(self, Conflict { ours, theirs, proof }: Conflict) {
@@ -241,6 +252,45 @@ impl Conflicts {
             tracing::error!(%error, "could not save the evidence of a conflict");
         }
     }
+
+    /// A node that started from a snapshot may never have the block, and takes a peer's proof.
+    async fn keep_first_block(self, disk: Box<dyn Disk>) {
+        let Self { host, peers, store, .. } = &self;
+        let ask = async || {
+            let peer = *peers.shuffled().first()?;
+            match peers.ask(peer, Request::FirstBlock, limits::COMPARISON_INTERVAL).await? {
+                Response::Compared(proof) => Some(*proof),
+                _ => None,
+            }
+        };
+        let proof = loop {
+            host.sleep(limits::COMPARISON_INTERVAL).await;
+            let proof = match (store.finality(Height(1)).await, store.history()) {
+                (None, Some(_)) => ask().await,
+                (own, _) => own,
+            };
+            let spec = self.spec.clone();
+            let check = move || proof.filter(|proof| is_first(&spec, proof));
+            if let Some(proof) = host.compute(Priority::Intake, check).await {
+                break proof;
+            }
+        };
+        self.first_block.set(Some(proof.clone()));
+        let save = async {
+            disk.remove(FIRST_BLOCK_NAME).await?;
+            disk.open(FIRST_BLOCK_NAME).await?.0.write_durably(0, encode(&proof).into()).await
+        };
+        if let Err(error) = save.await {
+            stop(host, "keep the proof of the first block", error).await
+        }
+    }
+}
+
+/// A liar could pad a true proof with descendants, until it was too long to show to anyone.
+fn is_first(spec: &ChainSpec, proof: &Finality) -> bool {
+    proof.header.height == Height(1)
+        && encode(proof).len() <= limits::FIRST_BLOCK_BYTES_MAX
+        && proof.verify(spec).is_ok()
 }
 
 #[cfg(test)]
@@ -248,7 +298,7 @@ mod tests {
     use std::future::ready;
 
     use futures::FutureExt;
-    use tollway_protocol::{Block, CompactBlock};
+    use tollway_core::chain::ValidBlock;
 
     use super::*;
     use crate::{
@@ -278,30 +328,28 @@ mod tests {
     #[test]
     fn a_conflict_met_just_before_a_snapshot_is_remembered_after_a_restart() {
         Testbed::run(4, 3, async |bed| {
-            let [ours, theirs] = [3, 4].map(|view| {
-                let header = Header { height: Height(1), view, ..bed.network.genesis_header() };
-                let finalization = (&bed.finalization(view, header.hash())).into();
-                Finality { header, descendants: Vec::new(), finalization }
-            });
+            let first = |view| Header { height: Height(1), view, ..bed.network.genesis_header() };
+            let [ours, theirs] = [3, 4].map(|view| bed.finality(first(view)));
             let store = Store::open(bed.context(), bed.host.clone(), bed.network.clone()).await;
-            let compact = CompactBlock { header: ours.header.clone(), entries: Vec::new() };
-            store.put(Block::new(compact, Vec::new()).unwrap().into()).await;
+            store.put(ValidBlock::empty(ours.header.clone()).block).await;
             store.commit(&ours.header, Some(ours.finalization.clone())).await;
             let start = async |shown: Option<Finality>| {
                 let peers = bed.peers(move |_, _| {
                     ready(shown.clone().map(|it| Response::Compared(it.into())))
                 });
-                let (host, spec, store) = (bed.host.clone(), bed.network.clone(), store.clone());
                 let folder =
                     |name| Box::new(Slow(bed.host.clone(), partition(bed.context(), name))) as _;
-                Conflicts::start(folder, host, spec, peers, store, bed.chain(), Watch::default())
+                Conflicts::start(folder, &bed.host, &bed.network, &peers, &store, &bed.chain())
                     .await
             };
             assert!(!start(Some(theirs)).await.may_skip_to(&ours).await);
             bed.host.sleep(limits::COMPARISON_INTERVAL / 2).await;
             let restarted = start(None).await;
             assert!(restarted.is_halted());
-            assert_eq!(restarted.finalized.get().map(|own| own.hash), Some(ours.header.hash()));
+            assert_eq!(
+                restarted.finalized.get().unwrap().proposal.payload,
+                ours.header.hash().into()
+            );
         });
     }
 }

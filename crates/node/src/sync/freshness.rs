@@ -140,7 +140,7 @@ mod tests {
     /// it has committed.
     fn among(bed: &Testbed, me: PeerId, says: &Watch<[Says; 4]>) -> Freshness {
         let (host, script) = (bed.host.clone(), says.clone());
-        let peers = bed.peers_of(me, move |peer, _| {
+        let peers = bed.peers_of(me, me != ME, move |peer, _| {
             let (host, says) = (host.clone(), script.get()[peer.index()]);
             async move {
                 let (voted, delay_ms) =

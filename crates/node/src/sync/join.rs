@@ -1,6 +1,6 @@
 //! Takes a starting node through the stages of [`Join`], and then runs its engine.
 
-use std::{future::pending, sync::Arc};
+use std::future::pending;
 
 use commonware_codec::Decode;
 use commonware_consensus::{Viewable, simplex::types::Certificate};
@@ -9,22 +9,16 @@ use commonware_macros::select;
 use commonware_runtime::Handle;
 use futures::{StreamExt, future::join_all};
 use tollway_core::sync::Join;
-use tollway_protocol::{ChainSpec, Finalization, VoteScheme};
+use tollway_protocol::{EngineFinalization, Finalization, VoteScheme};
 
-use super::{Finalizations, Finalized, Freshness, Journal, Witness, fence};
+use super::{BlockSource, Finalizations, Freshness, Journal, Witness, fence};
 use crate::{
-    Host, Priority, Runtime, Watch,
-    chain::ChainHandle,
-    p2p::{Channel, Inbox, Peers},
-    store::Store,
+    Priority, Runtime, Watch,
+    p2p::{Channel, Inbox},
 };
 
 pub struct Joiner {
-    pub host: Host,
-    pub spec: Arc<ChainSpec>,
-    pub peers: Peers,
-    pub store: Store,
-    pub chain: ChainHandle,
+    pub source: BlockSource,
     pub finalized: Finalizations,
     pub freshness: Freshness,
     pub witness: Witness,
@@ -39,10 +33,10 @@ impl Joiner {
     pub async fn run(
         self,
         context: impl Runtime,
-        start_engine: Option<impl FnOnce(Option<Finalized>, Inbox) -> Handle<()>>,
+        start_engine: Option<impl FnOnce(Option<EngineFinalization>, Inbox) -> Handle<()>>,
     ) {
-        let mut certificates = self.peers.take_inbox(Channel::Certificates);
-        let conflicts = &self.finalized.conflicts;
+        let BlockSource { host, peers, conflicts, .. } = &self.source;
+        let mut certificates = peers.take_inbox(Channel::Certificates);
         let ready = async {
             let Some(start_engine) = start_engine else {
                 self.finalized.changed(0).await;
@@ -65,14 +59,15 @@ impl Joiner {
             self.stage.set(Join::Voting);
             select! {
                 () = conflicts.until_halted() => engine.abort(),
-                _ = &mut engine => return self.host.fail("the consensus engine stopped"),
+                _ = &mut engine => return host.fail("the consensus engine stopped"),
             }
         }
         self.stage.set(Join::Halted);
     }
 
     async fn prepare_to_vote(&self, context: impl Runtime) {
-        let Self { host, peers, finalized, witness, journal, may_begin, .. } = self;
+        let Self { finalized, witness, journal, may_begin, .. } = self;
+        let BlockSource { host, spec, peers, store, chain, .. } = &self.source;
         journal.finalization().into_iter().for_each(|known| finalized.learn(known));
         // A validator copies the blocks that it hears of, even if too few report for it ever to vote.
         let follow_reports = async {
@@ -89,41 +84,42 @@ impl Joiner {
         };
         let tip = witness.report(peers.me()).tip;
         tip.iter()
-            .flat_map(|tip| self.spec.decode_finalization(tip))
+            .flat_map(|tip| spec.decode_finalization(tip))
             .for_each(|it| finalized.learn(&it));
 
         let mut stage = Join::Fenced(floor_view);
         let ordered = loop {
             self.stage.set(stage);
-            let (view, chain) = (finalized.view(), self.chain.snapshot());
-            let current = chain.ordered().filter(|_| chain.is_current());
+            let (view, seen) = (finalized.view(), chain.snapshot());
+            let current = seen.ordered().filter(|_| seen.is_current());
             stage = stage.next(view, current.map(|header| header.view));
             if let (Join::Voting, Some(ordered)) = (stage, current) {
                 break ordered.height;
             }
-            select! { () = finalized.changed(view) => {}, () = self.chain.changed(&chain) => {} }
+            select! { () = finalized.changed(view) => {}, () = chain.changed(&seen) => {} }
         };
-        let height = async |hash| Some(self.store.compact(hash).await?.header.height);
+        let height = async |hash| Some(store.compact(hash).await?.header.height);
         let open = join_all(journal.open_votes().into_iter().map(height)).await;
         self.freshness.voted.update(|voted| voted.recover(Join::voted_height(ordered, &open)));
     }
 
     /// Follows finalizations while no engine runs.
     async fn overhear(&self, certificates: &mut Inbox) {
-        let bounds = self.spec.vote_verifier().certificate_codec_config();
+        let BlockSource { host, spec, peers, .. } = &self.source;
+        let bounds = spec.vote_verifier().certificate_codec_config();
         while let Some((peer, bytes)) = certificates.next().await {
             let certificate = Certificate::<VoteScheme, sha256::Digest>::decode_cfg(bytes, &bounds);
             let Ok(Certificate::Finalization(finalization)) = certificate else { continue };
             if finalization.view().get() <= self.finalized.view() {
                 continue;
             }
-            let (spec, encoded) = (self.spec.clone(), Finalization::from(&finalization));
-            match self.host.compute(Priority::Vote, move || spec.finalized(&encoded)).await {
+            let (spec, encoded) = (spec.clone(), Finalization::from(&finalization));
+            match host.compute(Priority::Vote, move || spec.finalized(&encoded)).await {
                 Ok(_) => {
                     self.witness.saw(&Finalization::from(&finalization));
                     self.finalized.learn(&finalization);
                 }
-                Err(_) => self.peers.block(peer, "a false finalization"),
+                Err(_) => peers.block(peer, "a false finalization"),
             }
         }
     }

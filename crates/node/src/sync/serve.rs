@@ -8,64 +8,56 @@ use futures::StreamExt;
 use tokio::sync::mpsc;
 use tollway_protocol::{Hash, Height, Timestamp, decode};
 
-use super::{Conflicts, Freshness, Snapshots, Witness};
+use super::{BlockSource, Freshness, Snapshots, Witness};
 use crate::{
-    Host,
-    chain::ChainHandle,
-    lanes::Fetcher,
     limits,
-    p2p::{Channel, Numbered, PeerId, Peers, RateLimit, Request, Response, VoteReport},
-    store::Store,
+    p2p::{Channel, Numbered, PeerId, RateLimit, Request, Response, VoteReport},
 };
-
-pub async fn serve(server: Server, witness: Witness, freshness: Freshness) {
-    let Server { host, peers, .. } = &server;
-    let open_queue = |peer| {
-        let (queue, requests) = mpsc::channel(limits::REQUESTS_A_PEER);
-        host.spawn("serve_peer", server.clone().serve_peer(PeerId(peer as u16), requests));
-        queue
-    };
-    let queues: Vec<_> = (0..peers.directory().keys().len()).map(open_queue).collect();
-
-    let mut reported_at = vec![Timestamp(0); queues.len()];
-
-    let mut inbox = peers.take_inbox(Channel::Requests);
-    while let Some((peer, bytes)) = inbox.next().await {
-        let Ok(Numbered { number, body }) = decode(&bytes) else { continue };
-        let response = match body {
-            Request::VoteReport => {
-                let (now, last) = (host.now(), &mut reported_at[peer.index()]);
-                if (*last..last.plus(limits::VOTE_REPORT_GAP)).contains(&now) {
-                    continue;
-                }
-                *last = now;
-                let is_voting = freshness.voted.get().get().is_some();
-                Response::VoteReport(VoteReport { is_voting, ..witness.report(peer) })
-            }
-            Request::Progress => freshness.answer().map_or(Response::Nothing, Response::Progress),
-            body => match queues[peer.index()].try_send(Numbered { number, body }) {
-                Ok(()) => continue,
-                Err(_) => Response::Nothing,
-            },
-        };
-        peers.respond(peer, number, response);
-    }
-}
 
 #[derive(Clone)]
 pub struct Server {
-    pub host: Host,
-    pub peers: Peers,
-    pub store: Store,
-    pub fetcher: Fetcher,
-    pub chain: ChainHandle,
-    pub conflicts: Conflicts,
+    pub source: BlockSource,
     pub snapshots: Snapshots,
 }
 
 impl Server {
+    pub async fn run(self, witness: Witness, freshness: Freshness) {
+        let BlockSource { host, peers, .. } = &self.source;
+        let open_queue = |peer| {
+            let (queue, requests) = mpsc::channel(limits::REQUESTS_A_PEER);
+            host.spawn("serve_peer", self.clone().serve_peer(PeerId(peer as u16), requests));
+            queue
+        };
+        let queues: Vec<_> = (0..peers.directory().keys().len()).map(open_queue).collect();
+        let mut reported_at = vec![Timestamp(0); queues.len()];
+
+        let mut inbox = peers.take_inbox(Channel::Requests);
+        while let Some((peer, bytes)) = inbox.next().await {
+            let Ok(Numbered { number, body }) = decode(&bytes) else { continue };
+            let response = match body {
+                Request::VoteReport => {
+                    let (now, last) = (host.now(), &mut reported_at[peer.index()]);
+                    if (*last..last.plus(limits::VOTE_REPORT_GAP)).contains(&now) {
+                        continue;
+                    }
+                    *last = now;
+                    let is_voting = freshness.voted.get().get().is_some();
+                    Response::VoteReport(VoteReport { is_voting, ..witness.report(peer) })
+                }
+                Request::Progress => {
+                    freshness.answer().map_or(Response::Nothing, Response::Progress)
+                }
+                body => match queues[peer.index()].try_send(Numbered { number, body }) {
+                    Ok(()) => continue,
+                    Err(_) => Response::Nothing,
+                },
+            };
+            peers.respond(peer, number, response);
+        }
+    }
+
     async fn serve_peer(self, peer: PeerId, mut requests: mpsc::Receiver<Numbered<Request>>) {
-        let Self { host, peers, .. } = &self;
+        let BlockSource { host, peers, .. } = &self.source;
         let (total, burst) = (limits::SERVED_BYTES_A_SECOND, limits::MESSAGE_BYTES_MAX);
         let rate = RateLimit::new(host.clone(), total, peers.validators().count(), burst);
         while let Some(Numbered { number, body }) = requests.recv().await {
@@ -84,16 +76,17 @@ impl Server {
             Request::Headers { count, .. } => {
                 usize::from(limits::FETCH_HEADERS_MAX.min(*count)) * limits::REQUEST_COST_BYTES / 2
             }
-            Request::Batches { block, .. } => self.store.contents_bytes(*block),
+            Request::Batches { block, .. } => self.source.store.contents_bytes(*block),
             _ => 0,
         };
         reading.max(limits::REQUEST_COST_BYTES)
     }
 
     async fn answer(&self, peer: PeerId, request: Request) -> Option<Response> {
+        let BlockSource { fetcher, conflicts, .. } = &self.source;
         match request {
             Request::CompactBlock(hash) => {
-                self.fetcher.own_compact(hash).await.map(Response::CompactBlock)
+                fetcher.own_compact(hash).await.map(Response::CompactBlock)
             }
             Request::Batches { block, wanted } => {
                 self.batches(peer, block, wanted).await.map(Response::Batches)
@@ -101,11 +94,11 @@ impl Server {
             Request::Headers { top, count } => Some(self.headers(top, count).await),
             Request::Snapshot(request) => Some(self.snapshots.serve(request).await),
             Request::Compare(theirs) => {
-                let ours = self.conflicts.answer_comparison(peer, *theirs).await?;
+                let ours = conflicts.answer_comparison(peer, *theirs).await?;
                 Some(Response::Compared(Box::new(ours)))
             }
             Request::FirstBlock => {
-                self.conflicts.first_block.get().map(Box::new).map(Response::Compared)
+                conflicts.first_block.get().map(Box::new).map(Response::Compared)
             }
             Request::Kept { from } => Some(self.kept(from)),
             Request::VoteReport | Request::Progress => None,
@@ -118,7 +111,7 @@ impl Server {
         block: Hash,
         wanted: Vec<(u32, Hash)>,
     ) -> Option<Vec<Bytes>> {
-        let Self { peers, fetcher, chain, store, .. } = self;
+        let BlockSource { peers, fetcher, chain, store, .. } = &self.source;
         let numbers: Vec<u32> = wanted.iter().map(|&(number, _)| number).collect();
         numbers.is_sorted_by(|earlier, later| earlier < later).then_some(())?;
         let fits = |batches: &[Bytes]| {
@@ -147,14 +140,14 @@ impl Server {
 
     /// The asker moves `from` up as it fills its gaps, and so learns of the runs left out here.
     fn kept(&self, from: Height) -> Response {
-        let runs = self.store.runs(from).into_iter().take(limits::KEPT_RUNS_MAX);
+        let runs = self.source.store.runs(from).into_iter().take(limits::KEPT_RUNS_MAX);
         Response::Kept(runs.map(RangeInclusive::into_inner).collect())
     }
 
     async fn headers(&self, top: Height, count: u16) -> Response {
         let mut headers = Vec::new();
         for height in (1..=top.0).rev().take(count.min(limits::FETCH_HEADERS_MAX).into()) {
-            let Some(header) = self.store.header(Height(height)).await else { break };
+            let Some(header) = self.source.store.header(Height(height)).await else { break };
             headers.push(header);
         }
         Response::Headers(headers)

@@ -8,9 +8,9 @@ use tollway_core::chain::{
     ValidBlock,
     ancestry::{Ancestry, Anchor, proven},
 };
-use tollway_protocol::{ChainSpec, Hash, Header, Height};
+use tollway_protocol::{ChainSpec, EngineFinalization, Hash, Header, Height};
 
-use super::{Conflicts, Finalized};
+use super::Conflicts;
 use crate::{
     Host, Priority,
     chain::ChainHandle,
@@ -36,9 +36,10 @@ pub struct Missing;
 
 impl BlockSource {
     /// The header that `target` finalizes.
-    pub async fn top(&self, target: Finalized) -> Result<Ancestry, Missing> {
-        let compact = self.fetcher.compact(target.hash, Urgency::Proposal { leader: None });
-        let ancestry = vec![(compact.await.ok_or(Missing)?.header, Some(target.finalization))];
+    pub async fn top(&self, target: &EngineFinalization) -> Result<Ancestry, Missing> {
+        let hash = target.proposal.payload.into();
+        let compact = self.fetcher.compact(hash, Urgency::Proposal { leader: None });
+        let ancestry = vec![(compact.await.ok_or(Missing)?.header, Some(target.into()))];
         self.conflicts.fits_own_chain(&ancestry).await.then_some(ancestry).ok_or(Missing)
     }
 
@@ -84,24 +85,19 @@ impl BlockSource {
     /// A block commits with its descendant, so after a crash it may be on a quorum's disks with
     /// none of them knowing it as committed. It can then be found only by its hash.
     pub async fn ancestors(&self, child: &Header) -> Result<Ancestry, Missing> {
-        let stored = self.store.header(child.height.minus(1)).await;
+        let height = child.height.minus(1);
+        let stored = self.store.header(height).await;
         if let Some(parent) = stored.filter(|(header, _)| header.hash() == child.parent) {
             return Ok(vec![parent]);
         }
         if let Some(parent) = self.fetcher.own_compact(child.parent).await {
             return Ok(vec![(parent.header, None)]);
         }
-        if let Some(committed) =
-            self.fetch_headers(child.height.minus(1), Anchor::Hash(child.parent)).await
-        {
+        if let Some(committed) = self.fetch_headers(height, Anchor::Hash(child.parent)).await {
             return Ok(committed);
         }
-        let parent = self
-            .fetcher
-            .compact(child.parent, self.urgency_below(child.height))
-            .await
-            .ok_or(Missing)?;
-        Ok(vec![(parent.header, None)])
+        let parent = self.fetcher.compact(child.parent, self.urgency_below(child.height)).await;
+        Ok(vec![(parent.ok_or(Missing)?.header, None)])
     }
 
     /// Some committed headers at or below `top`, for when no child is known to prove them.
@@ -125,8 +121,6 @@ impl BlockSource {
 
 #[cfg(test)]
 mod tests {
-    use tollway_protocol::Finalization;
-
     use super::*;
     use crate::testbed::Testbed;
 
@@ -141,8 +135,7 @@ mod tests {
             let chain: Vec<_> = std::iter::successors(Some(genesis), child).take(4).collect();
             let bare = |height: usize| (chain[height].clone(), None);
             let signed = |height: usize, over: usize| {
-                let proof = testbed.finalization(chain[over].view, chain[over].hash());
-                (chain[height].clone(), Some(Finalization::from(&proof)))
+                (chain[height].clone(), Some(testbed.finality(chain[over].clone()).finalization))
             };
             let known = Some(chain[3].hash());
             let cases = [

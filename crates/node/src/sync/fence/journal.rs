@@ -4,9 +4,11 @@
 
 use std::{
     collections::BTreeSet,
+    convert::Infallible,
     num::{NonZeroU16, NonZeroUsize},
 };
 
+use bytes::Bytes;
 use commonware_consensus::{Viewable, types::Participant};
 use commonware_cryptography::certificate::Verifier;
 use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
@@ -14,19 +16,18 @@ use commonware_storage::journal::{self, segmented::variable};
 use tollway_core::sync::VoteLog;
 use tollway_protocol::{ChainSpec, EngineFinalization, Hash};
 
-use super::{
-    evidence::{Artifact, Evidence, participant},
-    last_vote,
-};
+use super::evidence::{Artifact, Evidence, participant};
 use crate::{
-    Host, Runtime,
-    disk::{DiskError, is_damage, names, remove, stop},
-    limits::JOURNAL_BUFFER_BYTES,
+    Host, Runtime, Watch,
+    disk::{Cache, DiskError, is_damage, names, partition, read_small, remove, stop},
+    limits::{JOURNAL_BUFFER_BYTES, LAST_VOTE_BYTES_MAX},
     p2p::PeerId,
 };
 
 /// Holds a mark while the journal is being removed. Half a journal could pass for a whole one.
 pub(super) const REMOVAL_MARK: &str = "votes-condemned";
+pub(super) const LAST_VOTE_PARTITION: &str = "last-vote";
+pub(super) const LAST_VOTE_NAME: &[u8] = b"vote";
 
 const PAGE_BYTES: NonZeroU16 = NonZeroU16::new(4084).unwrap();
 const CACHED_PAGES: NonZeroUsize = NonZeroUsize::new(64).unwrap();
@@ -98,13 +99,31 @@ impl Journal {
         hashes
     }
 
+    /// Copies each vote that is put in `sent`, unless a later one comes first.
+    ///
+    /// A journal that has lost its end looks whole, and no peer can tell if none heard those votes. The
+    /// copy is written after the journal is synced, so it is never ahead of a sound one. It is not synced
+    /// itself: one that is old or torn proves nothing, and does no harm.
+    pub async fn keep_last_vote(context: impl Runtime, host: Host, sent: Watch<Option<Bytes>>) {
+        let disk = partition(context, LAST_VOTE_PARTITION);
+        let copy = async {
+            let (file, _) = disk.open(LAST_VOTE_NAME).await?;
+            loop {
+                sent.until(Option::is_some).await;
+                file.write(0, sent.update(Option::take).into_iter().collect(), Cache::Keep).await?;
+            }
+        };
+        let Err::<Infallible, DiskError>(error) = copy.await;
+        stop(&host, "copy a vote", error).await
+    }
+
     pub(super) async fn discard(context: &impl Runtime, host: &Host) {
         let removed: Result<(), DiskError> = async {
             if names(context, REMOVAL_MARK).await?.is_empty() {
                 context.open(REMOVAL_MARK, b"mark").await?;
             }
             remove(context, Self::PARTITION, None).await?;
-            remove(context, last_vote::PARTITION, None).await?;
+            remove(context, LAST_VOTE_PARTITION, None).await?;
             remove(context, REMOVAL_MARK, None).await
         }
         .await;
@@ -138,7 +157,9 @@ impl Journal {
         replay.finish()?.sync_all().await?;
         let evidence: Vec<_> = artifacts.iter().cloned().filter_map(Evidence::new).collect();
         let votes = VoteLog(evidence.iter().map(|evidence| evidence.signed).collect());
-        Ok(Self { artifacts, evidence, votes, last_vote: last_vote::read(context).await? })
+        let disk = partition(context.child("last_vote"), LAST_VOTE_PARTITION);
+        let last_vote = read_small(&*disk, LAST_VOTE_NAME, LAST_VOTE_BYTES_MAX).await?;
+        Ok(Self { artifacts, evidence, votes, last_vote: Evidence::leading_vote(last_vote) })
     }
 
     /// What shows that this node's engine did not leave the journal as it is. A bad page is cut off

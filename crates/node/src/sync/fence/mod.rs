@@ -4,7 +4,6 @@ mod evidence;
 #[cfg(test)]
 mod fuzz;
 mod journal;
-pub mod last_vote;
 #[cfg(test)]
 mod tests;
 mod witness;

@@ -8,6 +8,7 @@ use commonware_storage::journal::segmented::variable;
 
 use super::{
     evidence::{Activity, Artifact},
+    journal::{LAST_VOTE_NAME, LAST_VOTE_PARTITION},
     *,
 };
 use crate::{
@@ -54,7 +55,7 @@ impl Testbed {
     async fn start_fence(&self, said: Said, may_begin: bool) -> Running {
         let (said, may_begin, floor) = (Watch::new(said), Watch::new(may_begin), Watch::default());
         let (script, journal, context) = (said.clone(), self.journal().await, self.context());
-        let peers = self.peers_with_follower(ME, move |peer, _| {
+        let peers = self.peers_of(ME, true, move |peer, _| {
             ready(script.get()[peer.index() - 1].clone().map(Response::VoteReport))
         });
         let witness = Witness::new(self.network.clone(), &journal);
@@ -209,8 +210,7 @@ fn a_journal_that_lost_its_last_file_is_noticed_though_no_peer_heard_that_vote()
         {
             bed.context().remove(Journal::PARTITION, None).await.ok();
             bed.write_journal(&bed.history()).await;
-            let (copy, _) =
-                bed.context().open(last_vote::PARTITION, last_vote::NAME).await.unwrap();
+            let (copy, _) = bed.context().open(LAST_VOTE_PARTITION, LAST_VOTE_NAME).await.unwrap();
             let sent = Vote::Notarize(signer.notarize(0, 12)).encode();
             copy.write_at(0, sent, WriteOptions::SYNC).await.unwrap();
             drop(copy);

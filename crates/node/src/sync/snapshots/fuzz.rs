@@ -1,72 +1,36 @@
 //! Whatever a disk returns in place of a snapshot's file.
 
-use std::{future::ready, sync::Arc};
-
-use bytes::Bytes;
 use futures::FutureExt;
-use parking_lot::Mutex;
 use tollway_protocol::Height;
 
-use super::file::{Snapshot, Writer};
+use super::file::{PARTITION, Snapshot, Writer, remove};
 use crate::{
-    disk::{Cache, Disk, DiskError, File, Io},
+    disk::{Cache, partition},
     fuzz::{Samples, fuzz},
+    testbed::Testbed,
 };
-
-/// A disk with one file, in memory.
-#[derive(Clone, Default)]
-struct Lone(Arc<Mutex<Vec<u8>>>);
-
-impl Disk for Lone {
-    fn open<'a>(&'a self, _: &'a [u8]) -> Io<'a, (Arc<dyn File>, u64)> {
-        ready(Ok((Arc::new(self.clone()) as _, self.0.lock().len() as u64))).boxed()
-    }
-
-    fn remove<'a>(&'a self, _: &'a [u8]) -> Io<'a, ()> {
-        ready(Ok(())).boxed()
-    }
-
-    fn names(&self) -> Io<'_, Vec<Vec<u8>>> {
-        ready(Ok(Vec::new())).boxed()
-    }
-}
-
-impl File for Lone {
-    fn read(&self, offset: u64, length: usize, _: Cache) -> Io<'_, Bytes> {
-        let file = self.0.lock();
-        let bytes = file.get(offset as usize..).and_then(|rest| rest.get(..length));
-        ready(bytes.map(Bytes::copy_from_slice).ok_or(DiskError::ReadFailed)).boxed()
-    }
-
-    fn write(&self, _: u64, parts: Vec<Bytes>, _: Cache) -> Io<'_, ()> {
-        self.0.lock().extend(parts.concat());
-        ready(Ok(())).boxed()
-    }
-
-    fn write_durably(&self, offset: u64, bytes: Bytes) -> Io<'_, ()> {
-        self.write(offset, vec![bytes], Cache::Keep)
-    }
-
-    fn sync(&self) -> Io<'_, ()> {
-        ready(Ok(())).boxed()
-    }
-}
 
 #[test]
 fn files_of_snapshots() {
-    let (Samples { after, finality, .. }, disk) = (Samples::new(), Lone::default());
-    let write = async {
-        let mut writer = Writer::begin(&disk, Height(1)).await?;
-        writer.append(after.chunk(0).unwrap()).await?;
-        writer.finish(finality.clone()).await
-    };
-    write.now_or_never().unwrap().unwrap();
-    let valid = disk.0.lock().clone();
-    fuzz("files of snapshots", &[valid], |bytes| {
-        *disk.0.lock() = bytes.to_vec();
-        let opened = Snapshot::open(&disk, Height(1)).now_or_never().unwrap();
-        let Some(snapshot) = opened.unwrap() else { return false };
-        assert_eq!(*snapshot.finality(), finality);
-        snapshot.chunk(0).now_or_never().unwrap().is_some()
+    let Samples { after, finality, .. } = Samples::new();
+    Testbed::run(4, 1, async |bed| {
+        let (disk, name) = (&*partition(bed.context(), PARTITION), &1_u64.to_be_bytes());
+        let mut writer = Writer::begin(disk, Height(1)).await.unwrap();
+        writer.append(after.chunk(0).unwrap()).await.unwrap();
+        writer.finish(finality.clone()).await.unwrap();
+        let (file, length) = disk.open(name).await.unwrap();
+        let valid = file.read(0, length as usize, Cache::Keep).await.unwrap().to_vec();
+        drop(file);
+        let opens = async |bytes: Vec<u8>| {
+            remove(disk, Height(1)).await.unwrap();
+            disk.open(name).await.unwrap().0.write_durably(0, bytes.into()).await.unwrap();
+            let Some(snapshot) = Snapshot::open(disk, Height(1)).await.unwrap() else {
+                return false;
+            };
+            assert_eq!(*snapshot.finality(), finality);
+            snapshot.chunk(0).await.is_some()
+        };
+        // The simulated disk never makes a caller wait.
+        fuzz("files of snapshots", &[valid], |bytes| opens(bytes.to_vec()).now_or_never().unwrap());
     });
 }

@@ -16,7 +16,6 @@ use parking_lot::Mutex;
 use tollway_ledger::{Damaged, GenesisKeys, State};
 use tollway_protocol::{ChainSpec, Finality, Height};
 
-pub use self::restorer::FetchProgress;
 use self::{
     file::{Snapshot, Writer},
     restorer::Restorer,
@@ -25,19 +24,17 @@ use crate::{
     Host, Priority, Runtime,
     disk::{self, Disk, DiskError, is_damage, stop},
     limits,
-    p2p::{Peers, Response, SnapshotRequest},
+    p2p::{Response, SnapshotRequest},
 };
 
 #[derive(Clone)]
-pub struct Snapshots(Arc<Shared>);
-
-struct Shared {
+pub struct Snapshots {
     host: Host,
-    restorer: Restorer,
-    disk: Box<dyn Disk>,
-    kept: Mutex<BTreeMap<Height, Arc<Snapshot>>>,
+    pub restorer: Restorer,
+    disk: Arc<dyn Disk>,
+    kept: Arc<Mutex<BTreeMap<Height, Arc<Snapshot>>>>,
     /// Held while a snapshot is written, so that the disk sees one at a time.
-    writing: tokio::sync::Mutex<()>,
+    writing: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Snapshots {
@@ -49,10 +46,10 @@ impl Snapshots {
         genesis_keys: GenesisKeys,
     ) -> Self {
         let restorer = Restorer { host: host.clone(), spec: network.clone(), genesis_keys };
-        let disk = disk::partition(context, file::PARTITION);
+        let disk = disk::partition(context, file::PARTITION).into();
         let (kept, writing) = Default::default();
-        let snapshots = Self(Arc::new(Shared { host, restorer, disk, kept, writing }));
-        let Shared { disk, kept, .. } = &*snapshots.0;
+        let snapshots = Self { host, restorer, disk, kept, writing };
+        let Self { disk, kept, .. } = &snapshots;
         for height in snapshots.or_stop("list the snapshots", file::heights(&**disk)).await {
             let opening = async {
                 match Snapshot::open(&**disk, height).await {
@@ -72,19 +69,19 @@ impl Snapshots {
 
     /// The heights of the states that are saved, ascending.
     pub fn heights(&self) -> Vec<Height> {
-        self.0.kept.lock().keys().copied().collect()
+        self.kept.lock().keys().copied().collect()
     }
 
     /// The proof of the newest state that is saved.
     pub fn newest_finality(&self) -> Option<Finality> {
-        Some(self.0.kept.lock().last_key_value()?.1.finality().clone())
+        Some(self.kept.lock().last_key_value()?.1.finality().clone())
     }
 
     /// Saves a settled state, and then drops the oldest snapshots. `finality` is of the block that
     /// carries it. It pauses between chunks, and so takes seconds, because votes share the disk.
     pub async fn save(&self, state: State, finality: Finality) -> Result<(), Damaged> {
         assert_eq!(*state.summary(), finality.header.carried, "only a settled state is saved");
-        let Shared { host, disk, kept, writing, .. } = &*self.0;
+        let Self { host, disk, kept, writing, .. } = self;
         let _one_at_a_time = writing.lock().await;
         let (height, began) = (state.height(), host.clock());
         if kept.lock().contains_key(&height) {
@@ -117,8 +114,8 @@ impl Snapshots {
     /// The newest saved state that is sound. Newer ones that are not are removed.
     pub async fn load(&self) -> Option<(State, Finality)> {
         loop {
-            let snapshot = self.0.kept.lock().last_key_value()?.1.clone();
-            if let Some(state) = self.0.restorer.read(&snapshot).await {
+            let snapshot = self.kept.lock().last_key_value()?.1.clone();
+            if let Some(state) = self.restorer.read(&snapshot).await {
                 return Some((state, snapshot.finality().clone()));
             }
             tracing::warn!(height = %snapshot.height(), "a snapshot is damaged: doing without it");
@@ -129,11 +126,11 @@ impl Snapshots {
     pub async fn serve(&self, request: SnapshotRequest) -> Response {
         match request {
             SnapshotRequest::Offers => {
-                let kept = self.0.kept.lock();
+                let kept = self.kept.lock();
                 Response::Offers(kept.values().map(|kept| kept.finality().clone()).collect())
             }
             SnapshotRequest::Chunk { height, number } => {
-                let Some(snapshot) = self.0.kept.lock().get(&height).cloned() else {
+                let Some(snapshot) = self.kept.lock().get(&height).cloned() else {
                     return Response::Nothing;
                 };
                 snapshot.chunk(number).await.map_or(Response::Nothing, Response::Chunk)
@@ -141,19 +138,9 @@ impl Snapshots {
         }
     }
 
-    /// A state above `above`, which is not saved here. `None` if no peer hands one over for now.
-    pub async fn fetch(
-        &self,
-        peers: &Peers,
-        above: Height,
-        report: impl Fn(FetchProgress),
-    ) -> Option<(State, Finality)> {
-        self.0.restorer.fetch(peers, above, report).await
-    }
-
     async fn discard(&self, height: Height) {
-        self.0.kept.lock().remove(&height);
-        self.or_stop("remove a snapshot", file::remove(&*self.0.disk, height)).await;
+        self.kept.lock().remove(&height);
+        self.or_stop("remove a snapshot", file::remove(&*self.disk, height)).await;
     }
 
     async fn or_stop<T>(
@@ -163,7 +150,7 @@ impl Snapshots {
     ) -> T {
         match work.await {
             Ok(done) => done,
-            Err(error) => stop(&self.0.host, attempt, error).await,
+            Err(error) => stop(&self.host, attempt, error).await,
         }
     }
 }

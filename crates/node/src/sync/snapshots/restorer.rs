@@ -21,14 +21,6 @@ use crate::{
     p2p::{PeerId, Peers, Request, Response, SnapshotRequest},
 };
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FetchProgress {
-    /// The height of the state being fetched.
-    pub height: Height,
-    pub chunks_done: u32,
-    pub chunks: u32,
-}
-
 /// A state that a committed block carries, and the peers that say they have it.
 struct Offer {
     finality: Finality,
@@ -42,6 +34,7 @@ struct Download {
     chunks: BTreeMap<u32, Chunk>,
 }
 
+#[derive(Clone)]
 pub struct Restorer {
     pub host: Host,
     pub spec: Arc<ChainSpec>,
@@ -61,11 +54,12 @@ impl Restorer {
         self.assemble(restore.clone(), chunks).await
     }
 
+    /// A state above `above`, which is not saved here. `None` if no peer hands one over for now.
     pub async fn fetch(
         &self,
         peers: &Peers,
         above: Height,
-        report: impl Fn(FetchProgress),
+        report: impl Fn(String),
     ) -> Option<(State, Finality)> {
         let began = self.host.clock();
         let mut unfinished: Option<Download> = None;
@@ -150,9 +144,9 @@ impl Restorer {
         self.host.compute(Priority::Background, check).await
     }
 
-    /// Recredits once every chunk is in, or every holder has failed too often.
+    /// Returns once every chunk is in, or every holder has failed too often.
     ///
-    /// Each holder starts with a few credits, each good for one request. A valid chunk recredits the
+    /// Each holder starts with a few credits, each good for one request. A valid chunk returns its
     /// credit to the front of the queue, so most requests go to honest and fast peers. Missing chunks
     /// are asked for in rotation, even if already requested, so a stalling peer cannot delay the end.
     async fn download(
@@ -160,7 +154,7 @@ impl Restorer {
         peers: &Peers,
         holders: &[PeerId],
         download: &mut Download,
-        report: &impl Fn(FetchProgress),
+        report: &impl Fn(String),
     ) {
         let Download { height, restore, chunks } = download;
         let (height, restore, total) = (*height, &*restore, restore.chunks());
@@ -170,7 +164,9 @@ impl Restorer {
         order.retain(|peer| holders.contains(peer));
         let mut credits = VecDeque::from(order.repeat(limits::CHUNKS_A_PEER));
         let mut asked = FuturesUnordered::new();
-        report(FetchProgress { height, chunks_done: chunks.len() as u32, chunks: total });
+        let report =
+            |done| report(format!("fetching the snapshot of block {height}: {done} of {total}"));
+        report(chunks.len());
         while !missing.is_empty() {
             while asked.len() < limits::CHUNKS_IN_FLIGHT
                 && let Some(peer) = credits.pop_front()
@@ -186,7 +182,7 @@ impl Restorer {
             credits.push_front(peer);
             if chunks.insert(number, chunk).is_none() {
                 missing.retain(|&other| other != number);
-                report(FetchProgress { height, chunks_done: chunks.len() as u32, chunks: total });
+                report(chunks.len());
             }
         }
     }

@@ -8,7 +8,7 @@ use tollway_protocol::{AccountId, Amount, Header, Rules};
 
 use super::*;
 use crate::{
-    p2p::{PeerId, Request},
+    p2p::{PeerId, Peers, Request},
     testbed::Testbed,
 };
 
@@ -29,11 +29,11 @@ impl Testbed {
         let state = (0..height).fold(State::genesis(&balances, keys()), next);
         let header = Header {
             height: Height(height + 3),
+            view: height + 3,
             carried: *state.summary(),
             ..self.network.genesis_header()
         };
-        let finalization = (&self.finalization(height + 3, header.hash())).into();
-        (state, Finality { header, descendants: Vec::new(), finalization })
+        (state, self.finality(header))
     }
 
     async fn snapshots(&self) -> Snapshots {
