@@ -5,8 +5,8 @@ use tollway_protocol::{Amount, Code, Payee, Rules, Timestamp, Transfer, limits::
 /// What the chain before a transfer in block n says about it. "Before" takes in the block's own
 /// ancestors, committed or not, and the transfers admitted earlier in the block.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Standing {
-    /// Its own [`Transfer::worst_case_debit`]. That is dear for an opening, so it is found along
+pub(crate) struct Facts {
+    /// Its own [`Transfer::worst_case_debit`]. That is slow for an opening, so it is found along
     /// with the lookups, on all cores even if one sender fills the block.
     pub debit: Result<Amount, Code>,
     /// How many accounts exist after block n - k.
@@ -25,27 +25,27 @@ pub(crate) fn decide(
     rules: &Rules,
     time: Timestamp,
     transfer: &Transfer,
-    standing: &Standing,
+    facts: &Facts,
 ) -> Result<Amount, Code> {
-    let debit = standing.debit?;
+    let debit = facts.debit?;
     if transfer.expires_at < time {
         return Err(Code::Expired);
     }
     if transfer.expires_at.0 - time.0 > rules.lifetime_max_ms {
         return Err(Code::ExpiryTooFar);
     }
-    if transfer.from.0 >= standing.accounts {
+    if transfer.from.0 >= facts.accounts {
         return Err(Code::UnknownAccount);
     }
     match transfer.to {
-        Payee::Account(to) if to.0 >= standing.accounts => return Err(Code::UnknownAccount),
-        Payee::New(_) if standing.accounts >= ACCOUNTS_MAX => return Err(Code::AccountsFull),
+        Payee::Account(to) if to.0 >= facts.accounts => return Err(Code::UnknownAccount),
+        Payee::New(_) if facts.accounts >= ACCOUNTS_MAX => return Err(Code::AccountsFull),
         _ => {}
     }
-    if standing.id_taken_until.is_some_and(|expiry| expiry >= time) {
+    if facts.id_taken_until.is_some_and(|expiry| expiry >= time) {
         return Err(Code::Duplicate);
     }
-    match standing.balance.checked_sub(standing.reserved) {
+    match facts.balance.checked_sub(facts.reserved) {
         Some(available) if debit <= available => Ok(debit),
         _ => Err(Code::InsufficientReserve),
     }

@@ -24,7 +24,7 @@ pub(crate) fn chain(earlier: Hash, rounds: u64, transfers: &[&Transfer]) -> Hash
     // With the earlier result in every seed, no burn can be done before its block's parent is.
     let start = absorb(0, &earlier.0);
     let task = (TASK_BURN_ROUNDS_MIN / rounds).clamp(1, TASK_ITEMS_MIN as u64) as usize;
-    // Short tasks, or one thread that is put aside for a vote would hold up the whole block.
+    // Short tasks, or one thread that is preempted for a vote would hold up the whole block.
     let burns = transfers.par_iter().enumerate().with_min_len(task).with_max_len(4 * task);
     let sum = burns
         .map(|(index, transfer)| run(seed(mix(start, index as u64), transfer), rounds))

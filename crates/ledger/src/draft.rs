@@ -3,7 +3,7 @@
 
 use tollway_protocol::{Code, Timestamp, Transfer};
 
-use crate::{Reserve, Summary, admission::Standing, summary::Shard};
+use crate::{Reserve, Summary, admission::Facts, summary::Shard};
 
 pub struct Draft<'a> {
     reserve: &'a Reserve,
@@ -15,7 +15,7 @@ pub struct Draft<'a> {
 /// judging them and needs no order, so it can be done for many batches at once.
 pub struct Lookup<'a> {
     transfers: Vec<&'a Transfer>,
-    standings: Vec<Standing>,
+    all_facts: Vec<Facts>,
 }
 
 impl<'a> Draft<'a> {
@@ -30,25 +30,25 @@ impl<'a> Draft<'a> {
     }
 
     /// Checking a new account's key takes as long as a signature, so it is skipped for a transfer
-    /// that is refused anyway. Junk costs its sender nothing.
+    /// that is refused anyway. Otherwise junk, which is free to send, would be slow to judge.
     pub fn look_up<'b>(&self, transfers: Vec<&'b Transfer>) -> Lookup<'b> {
-        let mut standings = self.reserve.standings(&transfers, Transfer::debit_if_key_is_sound);
-        for (standing, transfer) in standings.iter_mut().zip(&transfers) {
-            if self.reserve.decide(self.time, transfer, standing).is_ok() {
-                standing.debit = transfer.worst_case_debit(self.reserve.rules());
+        let mut all_facts = self.reserve.all_facts(&transfers, Transfer::debit_if_key_is_sound);
+        for (facts, transfer) in all_facts.iter_mut().zip(&transfers) {
+            if self.reserve.decide(self.time, transfer, facts).is_ok() {
+                facts.debit = transfer.worst_case_debit(self.reserve.rules());
             }
         }
-        Lookup { transfers, standings }
+        Lookup { transfers, all_facts }
     }
 
     /// Judges the transfers after those in the draft, and shows `keep` the refused, by ascending
     /// index. If it agrees, adds the rest. If not, nothing changes.
     pub fn add(
         &mut self,
-        Lookup { transfers, standings }: Lookup,
+        Lookup { transfers, all_facts }: Lookup,
         keep: impl FnOnce(&[(usize, Code)]) -> bool,
     ) {
-        let refused = self.refusals(&transfers, standings);
+        let refused = self.refusals(&transfers, all_facts);
         if !keep(&refused) {
             return;
         }
@@ -60,19 +60,18 @@ impl<'a> Draft<'a> {
     /// What [`Self::add`] would refuse if the key of every new account is sound. It checks no key,
     /// so no choice of transfers makes it slow.
     pub fn preview(&self, transfers: &[&Transfer]) -> Vec<(usize, Code)> {
-        self.refusals(transfers, self.reserve.standings(transfers, Transfer::debit_if_key_is_sound))
+        self.refusals(transfers, self.reserve.all_facts(transfers, Transfer::debit_if_key_is_sound))
     }
 
     pub fn finish(self) -> Summary {
         self.summary
     }
 
-    fn refusals(&self, transfers: &[&Transfer], standings: Vec<Standing>) -> Vec<(usize, Code)> {
+    fn refusals(&self, transfers: &[&Transfer], all_facts: Vec<Facts>) -> Vec<(usize, Code)> {
         let (mut earlier, mut refused) = (Shard::with_capacity(transfers.len()), Vec::new());
-        for (index, (transfer, mut standing)) in transfers.iter().zip(standings).enumerate() {
-            standing.include(self.summary.shard(transfer.from), transfer, true);
-            if let Err(code) = self.reserve.admit_next(self.time, transfer, standing, &mut earlier)
-            {
+        for (index, (transfer, mut facts)) in transfers.iter().zip(all_facts).enumerate() {
+            facts.include(self.summary.shard(transfer.from), transfer, true);
+            if let Err(code) = self.reserve.admit_next(self.time, transfer, facts, &mut earlier) {
                 refused.push((index, code));
             }
         }

@@ -31,12 +31,12 @@ pub const CHECKSUMMED_KEYS: usize = 16;
 /// No budget is smaller unless the burn is heavy, so a throttled node goes on learning its speed.
 pub const BUDGET_TRANSFERS_MIN: u32 = BATCH_TRANSFERS_MAX as u32;
 
-/// The blocks whose median speed a node goes by.
+/// How many recent blocks a node takes the median speed of.
 pub const PACE_SAMPLES: usize = 5;
 
 /// A block that is quicker than this shows its fixed costs, and not the node's speed.
 pub const PACE_DURATION_MIN: Duration = Duration::from_millis(20);
 
-/// The checks of signatures whose median speed a node goes by, and the fewest in one that counts.
+/// How many recent signature checks it takes the median of, and the fewest signatures that count.
 pub const CHECK_SAMPLES: usize = 31;
 pub const CHECK_SIGNATURES_MIN: usize = 512;

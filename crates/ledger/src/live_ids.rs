@@ -25,7 +25,7 @@ use tollway_protocol::{
 use crate::{
     Summary,
     limits::{LIVE_GRACE, LIVE_SHARDS, LIVE_SHARDS_SWEPT, TASK_ITEMS_MIN},
-    summary::Claim,
+    summary::LiveId,
 };
 
 /// Where a transfer is in the ledger, and until when it holds its id.
@@ -48,15 +48,15 @@ pub struct LiveIds {
 
 #[derive(Default)]
 struct Blocks {
-    /// The number of the first in `held`. Blocks are numbered as they come, empty ones aside.
+    /// The number of the first in `kept`. Blocks are numbered as they come, empty ones aside.
     first: u64,
-    held: VecDeque<Held>,
+    kept: VecDeque<BlockIds>,
 }
 
-struct Held {
+struct BlockIds {
     height: Height,
     last_expiry: Timestamp,
-    claims: Arc<Vec<Claim>>,
+    ids: Arc<Vec<LiveId>>,
 }
 
 /// From the top: 24 bits of the id's hash, 20 of its block's number, and its index in the block.
@@ -67,17 +67,17 @@ impl LiveIds {
     /// Adds a committed block's ids, and drops some that expired well before its time.
     pub fn commit(&self, summary: &Summary, block_time: Timestamp) {
         self.expire(block_time.minus(LIVE_GRACE));
-        let claims = summary.claims();
-        let Some(last_expiry) = claims.iter().map(|claim| claim.expires_at).max() else { return };
-        let block = Held { height: summary.height(), last_expiry, claims: claims.clone() };
+        let ids = summary.ids();
+        let Some(last_expiry) = ids.iter().map(|live_id| live_id.expires_at).max() else { return };
+        let block = BlockIds { height: summary.height(), last_expiry, ids: ids.clone() };
         let number = self.blocks.write().push(block);
 
         let mut slots = vec![Vec::new(); LIVE_SHARDS];
-        for (index, claim) in (0..).zip(claims.iter()) {
-            let (shard, tag) = self.locate(claim.from, claim.id);
+        for (index, live_id) in (0..).zip(ids.iter()) {
+            let (shard, tag) = self.locate(live_id.from, live_id.id);
             slots[shard].push(Slot::new(tag, number, index));
         }
-        let shards_min = LIVE_SHARDS * TASK_ITEMS_MIN / claims.len();
+        let shards_min = LIVE_SHARDS * TASK_ITEMS_MIN / ids.len();
         self.index.par_iter().zip(slots).with_min_len(shards_min).for_each(|(shard, slots)| {
             let mut shard = shard.write();
             for slot in slots {
@@ -146,19 +146,19 @@ impl LiveIds {
 
     fn expire(&self, before: Timestamp) {
         let mut blocks = self.blocks.write();
-        let count = blocks.held.iter().take_while(|block| block.last_expiry < before).count();
-        let expired: Vec<Held> = blocks.held.drain(..count).collect();
+        let count = blocks.kept.iter().take_while(|block| block.last_expiry < before).count();
+        let expired: Vec<BlockIds> = blocks.kept.drain(..count).collect();
         for block in &expired {
             self.complete_from.fetch_max(block.last_expiry.0 + 1, Ordering::SeqCst);
         }
         blocks.first += count as u64;
-        let (first, held) = (blocks.first, blocks.held.len());
+        let (first, kept) = (blocks.first, blocks.kept.len());
         drop(blocks);
 
         let start = self.next_swept.fetch_add(LIVE_SHARDS_SWEPT, Ordering::Relaxed) % LIVE_SHARDS;
         for shard in &self.index[start..start + LIVE_SHARDS_SWEPT] {
             let mut shard = shard.write();
-            shard.retain(|slot| slot.blocks_after(first) < held);
+            shard.retain(|slot| slot.blocks_after(first) < kept);
             if shard.len() < shard.capacity() / 4 {
                 shard.shrink_to_fit(Slot::hash);
             }
@@ -192,25 +192,25 @@ impl Default for LiveIds {
 
 impl fmt::Debug for LiveIds {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "LiveIds(of {} blocks)", self.blocks.read().held.len())
+        write!(formatter, "LiveIds(of {} blocks)", self.blocks.read().kept.len())
     }
 }
 
 impl Blocks {
     /// Returns the block's number.
-    fn push(&mut self, block: Held) -> u64 {
+    fn push(&mut self, block: BlockIds) -> u64 {
         // The longest lifetime that genesis allows is 60,000 blocks of the shortest interval.
-        assert!((self.held.len() as u64) < Slot::FIELD, "too many blocks are unexpired");
-        self.held.push_back(block);
-        self.first + self.held.len() as u64 - 1
+        assert!((self.kept.len() as u64) < Slot::FIELD, "too many blocks are unexpired");
+        self.kept.push_back(block);
+        self.first + self.kept.len() as u64 - 1
     }
 
     fn confirm(&self, slot: Slot, from: AccountId, id: TransferId) -> Option<Ordered> {
-        let block = self.held.get(slot.blocks_after(self.first))?;
-        let claim = *block.claims.get(slot.index() as usize)?;
+        let block = self.kept.get(slot.blocks_after(self.first))?;
+        let live_id = *block.ids.get(slot.index() as usize)?;
         let position = Position { height: block.height, index: slot.index() };
-        (claim.from == from && claim.id == id)
-            .then_some(Ordered { position, expires_at: claim.expires_at })
+        (live_id.from == from && live_id.id == id)
+            .then_some(Ordered { position, expires_at: live_id.expires_at })
     }
 }
 

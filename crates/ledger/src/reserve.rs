@@ -7,7 +7,7 @@ use tollway_protocol::{AccountId, Amount, Code, Height, Rules, Timestamp, Transf
 
 use crate::{
     LiveIds, Ordered, State, Summary,
-    admission::{Standing, decide},
+    admission::{Facts, decide},
     limits::TASK_ITEMS_MIN,
     summary::{Shard, by_sender},
 };
@@ -29,7 +29,7 @@ pub struct Reserve {
 pub struct Admission {
     /// The block that remains when the refused are left out.
     pub summary: Summary,
-    /// Places in the list, ascending.
+    /// Indexes in the list, ascending.
     pub refused: Vec<(usize, Code)>,
 }
 
@@ -39,7 +39,7 @@ impl Reserve {
     ///
     /// # Panics
     /// If `base` is not the state of exactly k blocks earlier, or an ancestor above it is missing.
-    /// Either would have this node judge by a rule of its own.
+    /// Either would make this node disagree with the others about which blocks are valid.
     pub fn new(
         rules: Rules,
         height: Height,
@@ -110,9 +110,9 @@ impl Reserve {
         time: Timestamp,
         spent_earlier: Amount,
     ) -> Result<Amount, Code> {
-        let mut standing = self.standing(transfer);
-        standing.reserved = standing.reserved.saturating_add(spent_earlier);
-        self.decide(time, transfer, &standing)
+        let mut facts = self.facts(transfer);
+        facts.reserved = facts.reserved.saturating_add(spent_earlier);
+        self.decide(time, transfer, &facts)
     }
 
     /// Judges each transfer as if those admitted before it were in the block. A proposer leaves out
@@ -121,14 +121,14 @@ impl Reserve {
         // The lookups are the slow part, and need no order. Apart from the rest, they are spread
         // evenly even when one sender fills the block.
         let tasks = transfers.par_chunks(TASK_ITEMS_MIN).with_min_len(2);
-        let standings: Vec<Vec<Standing>> =
-            tasks.map(|task| self.standings(task, Transfer::worst_case_debit)).collect();
+        let all_facts: Vec<Vec<Facts>> =
+            tasks.map(|task| self.all_facts(task, Transfer::worst_case_debit)).collect();
 
         let (shards, refused) = by_sender(transfers, |earlier, indexes| {
             let mut refused = Vec::new();
             for index in indexes.iter().map(|&index| index as usize) {
-                let standing = standings[index / TASK_ITEMS_MIN][index % TASK_ITEMS_MIN];
-                if let Err(code) = self.admit_next(time, transfers[index], standing, earlier) {
+                let facts = all_facts[index / TASK_ITEMS_MIN][index % TASK_ITEMS_MIN];
+                if let Err(code) = self.admit_next(time, transfers[index], facts, earlier) {
                     refused.push((index, code));
                 }
             }
@@ -137,8 +137,8 @@ impl Reserve {
         let mut refused = refused.concat();
         refused.sort_unstable();
 
-        let mut places = refused.iter().map(|&(index, _)| index).peekable();
-        let kept = (0..transfers.len()).filter(|index| places.next_if_eq(index).is_none());
+        let mut refused_indexes = refused.iter().map(|&(index, _)| index).peekable();
+        let kept = (0..transfers.len()).filter(|index| refused_indexes.next_if_eq(index).is_none());
         let kept: Vec<&Transfer> = kept.map(|index| transfers[index]).collect();
         Admission { summary: Summary::new(self.height, shards, &kept), refused }
     }
@@ -148,45 +148,45 @@ impl Reserve {
         &self,
         time: Timestamp,
         transfer: &Transfer,
-        mut standing: Standing,
+        mut facts: Facts,
         earlier: &mut Shard,
     ) -> Result<(), Code> {
-        standing.include(earlier, transfer, true);
-        self.decide(time, transfer, &standing).map(|_| earlier.add(transfer))
+        facts.include(earlier, transfer, true);
+        self.decide(time, transfer, &facts).map(|_| earlier.add(transfer))
     }
 
     /// What the chain up to the parent says about `transfer`.
-    fn standing(&self, transfer: &Transfer) -> Standing {
+    fn facts(&self, transfer: &Transfer) -> Facts {
         let debit = transfer.worst_case_debit(&self.rules);
         let balance = self.base.balance(transfer.from).unwrap_or_default();
         let committed = self.live.find_below(transfer.from, transfer.id, self.lowest_ancestor());
-        let mut standing = self.at_base(debit, balance, committed);
+        let mut facts = self.at_base(debit, balance, committed);
         for ancestor in self.ancestors.iter() {
-            standing.include(ancestor.shard(transfer.from), transfer, self.is_above_base(ancestor));
+            facts.include(ancestor.shard(transfer.from), transfer, self.is_above_base(ancestor));
         }
-        standing
+        facts
     }
 
-    /// [`Self::standing`] of each transfer, in half the time: one kind of lookup after another.
-    pub(crate) fn standings(
+    /// [`Self::facts`] of each transfer, in half the time: one kind of lookup after another.
+    pub(crate) fn all_facts(
         &self,
         transfers: &[&Transfer],
         debit: impl Fn(&Transfer, &Rules) -> Result<Amount, Code>,
-    ) -> Vec<Standing> {
+    ) -> Vec<Facts> {
         let senders: Vec<AccountId> = transfers.iter().map(|transfer| transfer.from).collect();
         let balances = self.base.each_balance(&senders).into_iter();
         let found = balances.zip(self.live.find_each(transfers, self.lowest_ancestor()));
         let at_base = |((balance, committed), transfer): (_, &&Transfer)| {
             self.at_base(debit(transfer, &self.rules), balance, committed)
         };
-        let mut standings: Vec<Standing> = found.zip(transfers).map(at_base).collect();
+        let mut all_facts: Vec<Facts> = found.zip(transfers).map(at_base).collect();
         for ancestor in self.ancestors.iter() {
             let is_above_base = self.is_above_base(ancestor);
-            for (standing, transfer) in standings.iter_mut().zip(transfers) {
-                standing.include(ancestor.shard(transfer.from), transfer, is_above_base);
+            for (facts, transfer) in all_facts.iter_mut().zip(transfers) {
+                facts.include(ancestor.shard(transfer.from), transfer, is_above_base);
             }
         }
-        standings
+        all_facts
     }
 
     fn at_base(
@@ -194,8 +194,8 @@ impl Reserve {
         debit: Result<Amount, Code>,
         balance: Amount,
         committed: Option<Ordered>,
-    ) -> Standing {
-        Standing {
+    ) -> Facts {
+        Facts {
             debit,
             accounts: self.base.accounts(),
             balance,
@@ -208,16 +208,16 @@ impl Reserve {
         &self,
         time: Timestamp,
         transfer: &Transfer,
-        standing: &Standing,
+        facts: &Facts,
     ) -> Result<Amount, Code> {
         // Asked after the lookup, so that a commit in between cannot hide an id unnoticed.
         if !self.live.remembers(time) {
             return Err(Code::NotReady);
         }
-        decide(&self.rules, time, transfer, standing)
+        decide(&self.rules, time, transfer, facts)
     }
 
-    /// From here up, the ancestors speak for this chain, whichever chain is committed.
+    /// From this height up, ids come from the ancestors, since `live` may hold a rival chain's.
     fn lowest_ancestor(&self) -> Height {
         self.ancestors.last().map_or(self.height, |ancestor| ancestor.height())
     }
@@ -228,7 +228,7 @@ impl Reserve {
     }
 }
 
-impl Standing {
+impl Facts {
     /// Takes in what one more block says about `transfer`.
     pub(crate) fn include(&mut self, block: &Shard, transfer: &Transfer, is_above_base: bool) {
         let Some(debits) = block.debits(transfer.from) else { return };

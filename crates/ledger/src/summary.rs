@@ -13,13 +13,13 @@ pub struct Summary {
     height: Height,
     shards: Vec<Shard>,
     /// By index in the block.
-    claims: Arc<Vec<Claim>>,
+    ids: Arc<Vec<LiveId>>,
 }
 
-/// A transfer's hold on its id. Millions are alive at once, hence the packing.
+/// An id that a transfer uses up until it expires. It is packed, since millions are kept at once.
 #[derive(Clone, Copy)]
 #[repr(C, packed(4))]
-pub(crate) struct Claim {
+pub(crate) struct LiveId {
     pub from: AccountId,
     pub id: TransferId,
     pub expires_at: Timestamp,
@@ -41,9 +41,9 @@ impl Summary {
     }
 
     pub(crate) fn new(height: Height, shards: Vec<Shard>, transfers: &[&Transfer]) -> Self {
-        let claim = |&&Transfer { from, id, expires_at, .. }| Claim { from, id, expires_at };
-        let claims = transfers.par_iter().with_min_len(4 * TASK_ITEMS_MIN).map(claim).collect();
-        Self { height, shards, claims: Arc::new(claims) }
+        let live_id = |&&Transfer { from, id, expires_at, .. }| LiveId { from, id, expires_at };
+        let ids = transfers.par_iter().with_min_len(4 * TASK_ITEMS_MIN).map(live_id).collect();
+        Self { height, shards, ids: Arc::new(ids) }
     }
 
     pub fn height(&self) -> Height {
@@ -52,20 +52,20 @@ impl Summary {
 
     /// How many transfers the block holds.
     pub fn transfers(&self) -> u32 {
-        self.claims.len() as u32
+        self.ids.len() as u32
     }
 
     /// For a [`Draft`](crate::Draft), whose summary no one else has seen yet.
     pub(crate) fn extend<'a>(&mut self, transfers: impl Iterator<Item = &'a Transfer>) {
-        let (claims, count) = (Arc::make_mut(&mut self.claims), self.shards.len());
+        let (ids, count) = (Arc::make_mut(&mut self.ids), self.shards.len());
         for transfer @ &Transfer { from, id, expires_at, .. } in transfers {
             self.shards[shard_of(from, count)].add(transfer);
-            claims.push(Claim { from, id, expires_at });
+            ids.push(LiveId { from, id, expires_at });
         }
     }
 
-    pub(crate) fn claims(&self) -> &Arc<Vec<Claim>> {
-        &self.claims
+    pub(crate) fn ids(&self) -> &Arc<Vec<LiveId>> {
+        &self.ids
     }
 
     pub(crate) fn shard(&self, sender: AccountId) -> &Shard {

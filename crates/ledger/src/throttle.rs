@@ -40,9 +40,9 @@ const SUPPOSED_OVERHEAD_US: f64 = 2.0;
 #[derive(Clone, Debug)]
 pub struct Pace {
     threads: usize,
-    /// Of the latest telling blocks, in transfers a second.
+    /// Of the latest blocks that were worth timing, in transfers a second.
     speeds: VecDeque<f64>,
-    /// Of the latest telling checks, in signatures a second on one thread.
+    /// Of the latest checks that were worth timing, in signatures a second on one thread.
     check_speeds: VecDeque<f64>,
 }
 
@@ -108,7 +108,7 @@ impl Pace {
         median(&self.check_speeds).map_or(f64::MAX, |speed| CHECKING_LOAD * thread_seconds * speed)
     }
 
-    /// Enough to go on learning from, and little enough to be executed however heavy the burn.
+    /// Large enough to measure the speed by, and small enough to execute however heavy the burn.
     fn least_budget(&self, rules: &Rules) -> u32 {
         let telling = 2.0 * self.supposed_speed(rules) * PACE_DURATION_MIN.as_secs_f64();
         (telling as u32).clamp(1, BUDGET_TRANSFERS_MIN)
@@ -120,7 +120,7 @@ impl Pace {
     }
 }
 
-/// A job or two that were paused half way cannot move it far.
+/// One or two jobs that were preempted cannot move a median far.
 fn median(speeds: &VecDeque<f64>) -> Option<f64> {
     let mut speeds = Vec::from(speeds.clone());
     speeds.sort_by(f64::total_cmp);

@@ -22,7 +22,7 @@ export function showBlocks(status, { k }) {
   write("settled", grouped(settled));
 
   const count = Math.min(top, BLOCKS_SHOWN);
-  const heights = Array.from({ length: count }, (_, place) => top - count + 1 + place);
+  const heights = Array.from({ length: count }, (_, index) => top - count + 1 + index);
   for (const block of keyed(byId("blocks"), heights, makeBlock)) {
     const height = block.key;
     const stage = height <= settled ? "settled" : height <= executed ? "executed" : "ordered";

@@ -74,7 +74,7 @@ export function showMetrics(metrics) {
 }
 
 function showWait(before, now) {
-  const buckets = now.waits.map(([bound, count], place) => [1000 * bound, count - (before.waits[place]?.[1] ?? 0)]);
+  const buckets = now.waits.map(([bound, count], index) => [1000 * bound, count - (before.waits[index]?.[1] ?? 0)]);
   const median = quantile(buckets, 0.5);
   write("wait", rounded(median));
   write("wait-tail", rounded(quantile(buckets, 0.99)));
@@ -85,8 +85,8 @@ function showWait(before, now) {
 function quantile(buckets, share) {
   const rank = share * (buckets.at(-1)?.[1] ?? 0);
   if (rank <= 0) return undefined;
-  const place = buckets.findIndex(([, count]) => count >= rank);
-  const [[low, below], [high, within]] = [buckets[place - 1] ?? [0, 0], buckets[place]];
+  const index = buckets.findIndex(([, count]) => count >= rank);
+  const [[low, below], [high, within]] = [buckets[index - 1] ?? [0, 0], buckets[index]];
   return high === Infinity ? low : low + ((high - low) * (rank - below)) / (within - below);
 }
 
@@ -100,9 +100,9 @@ function showRefusals(before, now) {
     const row = element("p", "row", element("span", "", reason), element("b", ""));
     return element("li", "", row, element("div", "bar", element("i", "")));
   };
-  keyed(byId("refusals"), counts.map(([code]) => code), make).forEach((item, place) => {
-    item.querySelector("b").textContent = grouped(counts[place][1]);
-    fill(item, counts[place][1], counts[0][1]);
+  keyed(byId("refusals"), counts.map(([code]) => code), make).forEach((item, index) => {
+    item.querySelector("b").textContent = grouped(counts[index][1]);
+    fill(item, counts[index][1], counts[0][1]);
   });
   const span = `in the last ${Math.round((now.at - before.at) / 1000)} s`;
   write("refusals-note", before === now ? "Counting…" : `${counts.length ? "Transfers" : "None"} ${span}.`);

@@ -75,10 +75,10 @@ function showValidators(status, rules) {
   };
   const items = keyed(byId("validators"), status.peers.map((peer) => peer.validator), make);
   let heard = 0;
-  status.peers.forEach((peer, place) => {
+  status.peers.forEach((peer, index) => {
     const [tone, words] = judge(peer, status, rules);
-    items[place].className = tone;
-    items[place].lastChild.textContent = words;
+    items[index].className = tone;
+    items[index].lastChild.textContent = words;
     if (tone !== "ill") heard += 1;
   });
   const all = status.peers.length;

@@ -88,14 +88,14 @@ async function block(height) {
 
 async function transfer(from, id, expiry) {
   const query = expiry ? `?expires_at=${expiry}` : "";
-  const { status, transfer: terms, position, receipt } = await read(`transfers/${from}/${id.toLowerCase()}${query}`);
-  const payee = terms?.to.new ? receipt?.opened : terms?.to;
+  const { status, transfer, position, receipt } = await read(`transfers/${from}/${id.toLowerCase()}${query}`);
+  const payee = transfer?.to.new ? receipt?.opened : transfer?.to;
   return {
     Status: stage(status),
-    Amount: terms && element("b", "", grouped(terms.amount)),
+    Amount: transfer && element("b", "", grouped(transfer.amount)),
     From: accountLink(from),
-    To: terms && (Number.isInteger(payee) ? accountLink(payee) : "a new account"),
-    Fee: terms && (receipt ? grouped(receipt.fee) : `at most ${grouped(terms.fee_limit)}`),
+    To: transfer && (Number.isInteger(payee) ? accountLink(payee) : "a new account"),
+    Fee: transfer && (receipt ? grouped(receipt.fee) : `at most ${grouped(transfer.fee_limit)}`),
     Position: position && [blockLink(position.height), `, index ${position.index}`],
     Id: code(id),
   };

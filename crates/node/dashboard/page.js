@@ -26,8 +26,8 @@ export function keyed(parent, keys, make) {
   const old = new Map([...parent.children].map((child) => [child.key, child]));
   const children = keys.map((key) => old.get(key) ?? Object.assign(make(key), { key }));
   for (const child of old.values()) if (!children.includes(child)) child.remove();
-  children.forEach((child, place) => {
-    if (parent.children[place] !== child) parent.insertBefore(child, parent.children[place] ?? null);
+  children.forEach((child, index) => {
+    if (parent.children[index] !== child) parent.insertBefore(child, parent.children[index] ?? null);
   });
   return children;
 }

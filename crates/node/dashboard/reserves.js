@@ -8,8 +8,8 @@ export function showReserves({ senders, reserve_height, base_height }) {
   // By number, so that two senders who are about as busy do not keep changing places.
   senders.sort((left, right) => left.account - right.account);
   const items = keyed(byId("reserves"), senders.map((sender) => sender.account), makeReserve);
-  senders.forEach((sender, place) => {
-    const find = (selector) => items[place].querySelector(selector);
+  senders.forEach((sender, index) => {
+    const find = (selector) => items[index].querySelector(selector);
     find(".share").textContent = ` sends ${Math.round(sender.share_per_mille / 10)}% of transfers`;
     find(".balance").textContent = grouped(sender.balance);
     for (const part in PARTS) {

@@ -1,10 +1,10 @@
-//! The opposite of a certificate: word that transfers will never be in the ledger.
+//! The opposite of a certificate: a statement that transfers will never be in the ledger.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{ChainSpec, ProofError, SecretKey, Signature, SignedTransfer, encode};
 
-/// One validator's word that some transfers expired without being ordered.
+/// One validator's signed statement that some transfers expired without being ordered.
 ///
 /// It may be a lie. Signing a payment again is safe once f + 1 validators have given theirs.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -96,7 +96,7 @@ pub struct CompactBlock {
 }
 
 impl CompactBlock {
-    /// Whether the entries are the ones that the header vouches for.
+    /// Whether the entries are the ones that the header commits to.
     pub fn is_whole(&self) -> bool {
         self.entries.len() == self.header.entries as usize
             && Entry::tree(&self.entries).root() == self.header.entries_root
@@ -129,7 +129,7 @@ impl CompactBlock {
     }
 }
 
-/// An outline with the batches that it names.
+/// A compact block with the batches that it names.
 #[derive(Debug)]
 pub struct Block {
     hash: Hash,
@@ -139,7 +139,7 @@ pub struct Block {
 }
 
 impl Block {
-    /// Joins an outline to its batches, checking that the header vouches for every byte.
+    /// Joins a compact block to its batches, checking that the header commits to every byte.
     pub fn new(compact: CompactBlock, batches: Vec<Arc<Batch>>) -> Result<Self, Malformed> {
         let CompactBlock { header, entries } = &compact;
         let tree = Entry::tree(entries);

@@ -144,7 +144,7 @@ impl ChainSpec {
 
     /// A finalization of the block with this hash that [`Self::finalized`] accepted lately.
     ///
-    /// Put in place of an unchecked one, it makes a proof free to check and still sound to keep.
+    /// A proof whose own finalization is replaced by this one needs no pairing, and stays valid.
     pub fn known_finalization(&self, hash: Hash) -> Option<Finalization> {
         let proved = self.proved();
         proved.iter().rfind(|(known, _)| *known == hash).map(|(_, proof)| proof.clone())

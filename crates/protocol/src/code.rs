@@ -51,7 +51,7 @@ codes! {
 
 impl utoipa::ToSchema for Code {}
 
-/// The derive cannot see names that a macro gives.
+/// Written by hand, since a derive cannot see the names that a macro gives.
 impl utoipa::PartialSchema for Code {
     fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
         utoipa::openapi::ObjectBuilder::new()

@@ -16,7 +16,7 @@ pub struct Submission {
     pub transfers: Vec<SignedTransfer>,
 }
 
-/// A row is a transfer's place in its submission.
+/// A row is a transfer's index in its submission.
 pub type Row = u32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -30,11 +30,11 @@ pub struct Refusal {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Event {
     /// The first event is always of this kind, even if empty: the rows it leaves out were accepted.
-    /// It comes again only if history is pruned, or holds a row's terms under another signature.
+    /// It comes again only if history is pruned, or holds a row's transfer with another signature.
     Refused(Vec<Refusal>),
     /// These rows are committed. They are in the order of the proof's places.
     Certified { rows: Vec<Row>, inclusion: Box<Inclusion> },
-    /// These rows expired unordered. A follower has no word to give.
+    /// These rows expired unordered. A follower signs no absence.
     Expired { rows: Vec<Row>, absence: Option<Absence> },
 }
 

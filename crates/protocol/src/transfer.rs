@@ -89,7 +89,7 @@ impl SignedTransfer {
         network: &ChainSpec,
         claims: impl IntoIterator<Item = (&'a SignedTransfer, PublicKey)>,
     ) -> bool {
-        // Most keys are in no cache. Read one right after another, they are fetched together.
+        // Most keys are not in the CPU's cache. Copying them all first lets the misses overlap.
         let claims: Vec<_> = claims.into_iter().collect();
         let claims = claims
             .into_iter()

@@ -46,7 +46,7 @@ unit! {
 }
 
 unit! {
-    /// A block's place in the chain. Genesis is 0.
+    /// A block's number in the chain. Genesis is 0.
     Height(u64)
 }
 
@@ -138,7 +138,7 @@ impl From<SystemTime> for Timestamp {
     }
 }
 
-/// A transfer's place in the ledger.
+/// Where a transfer is in the ledger.
 #[derive(
     Clone,
     Copy,

@@ -45,8 +45,8 @@ async def charge_batch(
         for tap, rider, amount, saved in database.execute(query, [BATCH_FARES]).fetchall():
             if saved is None:
                 # A real rider's card or phone would sign this.
-                transfer = Transfer.new(folder.network, rider, collector, amount)
-                saved = transfer.sign(folder.network, folder.test_key(rider)).encode()
+                transfer = Transfer.new(folder.spec, rider, collector, amount)
+                saved = transfer.sign(folder.spec, folder.test_key(rider)).encode()
                 database.execute("UPDATE fares SET signed = ? WHERE tap = ?", [saved, tap])
             batch[saved] = SignedTransfer.decode(saved), tap
 

@@ -7,8 +7,8 @@ from tollway import Certified, Folder, Transfer
 
 
 async def main(folder: Folder) -> None:
-    transfer = Transfer.new(folder.network, sender=1, payee=2, amount=100)
-    signed = transfer.sign(folder.network, folder.test_key(1))
+    transfer = Transfer.new(folder.spec, sender=1, payee=2, amount=100)
+    signed = transfer.sign(folder.spec, folder.test_key(1))
     async with folder.client() as client:
         [outcome] = await client.deliver([signed])
         if not isinstance(outcome, Certified):

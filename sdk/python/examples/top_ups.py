@@ -35,7 +35,7 @@ class Service:
     def __init__(self, folder: Folder, client: Client, account: int, treasury: int) -> None:
         self.folder, self.client = folder, client
         self.account, self.treasury = account, treasury
-        self.interval = folder.network.rules.block_interval_ms / 1000
+        self.interval = folder.spec.rules.block_interval_ms / 1000
         self.balance = self.height = 0
         self.debits: list[Debit] = []
         self.tally: Counter[str] = Counter()
@@ -47,7 +47,7 @@ class Service:
     async def watch_balance(self) -> None:
         # A proved balance is k blocks old, so the first may lack what an earlier run sent.
         account = await self.client.balance(self.account)
-        min_height = account.height + self.folder.network.rules.k + 1
+        min_height = account.height + self.folder.spec.rules.k + 1
         while True:
             account = await self.client.balance(self.account, min_height)
             self.balance, self.height = account.balance, account.height
@@ -55,16 +55,16 @@ class Service:
 
     async def refill_below(self, target: int) -> None:
         """Returns once the treasury is empty."""
-        network, key = self.folder.network, self.folder.test_key(self.treasury)
+        spec, key = self.folder.spec, self.folder.test_key(self.treasury)
         while True:
             if self.height > 0 and self.float_in_hand() < target:
                 treasury = await self.client.balance(self.treasury)
-                amount = min(target, treasury.spendable - network.rules.fee)
+                amount = min(target, treasury.spendable - spec.rules.fee)
                 if amount <= 0:
                     return
                 print(f"the float is {self.float_in_hand()}: asking for {amount} more")
-                refill = Transfer.new(network, self.treasury, self.account, amount)
-                [outcome] = await self.client.deliver([refill.sign(network, key)])
+                refill = Transfer.new(spec, self.treasury, self.account, amount)
+                [outcome] = await self.client.deliver([refill.sign(spec, key)])
                 if not isinstance(outcome, Certified):
                     raise RuntimeError(f"the treasury did not pay: {outcome}")
                 self.tally["refills"] += 1
@@ -73,9 +73,9 @@ class Service:
             await asyncio.sleep(self.interval / 10)
 
     async def top_up(self, riders: range, debit: Debit) -> None:
-        network, key = self.folder.network, self.folder.test_key(self.account)
-        transfers = [Transfer.new(network, self.account, rider, AMOUNT) for rider in riders]
-        signed = await asyncio.to_thread(lambda: [t.sign(network, key) for t in transfers])
+        spec, key = self.folder.spec, self.folder.test_key(self.account)
+        transfers = [Transfer.new(spec, self.account, rider, AMOUNT) for rider in riders]
+        signed = await asyncio.to_thread(lambda: [t.sign(spec, key) for t in transfers])
         outcomes = await self.client.deliver(signed)
         self.tally.update(type(outcome).__name__.lower() for outcome in outcomes)
         if not any(isinstance(outcome, Unknown) for outcome in outcomes):
@@ -83,7 +83,7 @@ class Service:
             debit.height = max(heights, default=0)
 
     async def run(self, blocks: int, riders: range) -> None:
-        rules = self.folder.network.rules
+        rules = self.folder.spec.rules
         outflow = len(riders) * (AMOUNT + rules.fee)
         async with asyncio.TaskGroup() as tasks:
             watcher = tasks.create_task(self.watch_balance())

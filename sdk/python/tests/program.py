@@ -17,8 +17,8 @@ PROGRAM = os.environ.get("TOLLWAY_PROGRAM", str(ROOT / "target/debug/tollway"))
 @contextmanager
 def running_nodes(folder: Path, *options: str) -> Iterator[list[Any]]:
     """Up to four, each with its `api` and its `pid`."""
-    place = ["--dir", str(folder), "--base-port", str(_free_ports(8))]
-    command = [PROGRAM, "devnet", "--json", *place, *options]
+    where = ["--dir", str(folder), "--base-port", str(_free_ports(8))]
+    command = [PROGRAM, "devnet", "--json", *where, *options]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         try:
             assert process.stdout

@@ -28,7 +28,7 @@ def run(example: str, *arguments: object) -> str:
 async def final_balance(folder: Folder, account: int) -> int:
     """After every block that is committed now."""
     async with folder.client() as client:
-        marker = Transfer.new(folder.network, 20, 21, 1).sign(folder.network, folder.test_key(20))
+        marker = Transfer.new(folder.spec, 20, 21, 1).sign(folder.spec, folder.test_key(20))
         [outcome] = await client.deliver([marker])
         assert isinstance(outcome, Certified)
         return (await client.balance(account, outcome.position.height)).balance
@@ -69,8 +69,8 @@ async def test_each_fare_is_charged_once_across_crashes(folder: Folder, tmp_path
                     back_end.kill()
 
     # As if it had stayed down for longer than a saved transfer lives.
-    stale = Transfer.new(folder.network, 4299, collector, 25, lifetime=-1)
-    saved = stale.sign(folder.network, folder.test_key(4299)).encode()
+    stale = Transfer.new(folder.spec, 4299, collector, 25, lifetime=-1)
+    saved = stale.sign(folder.spec, folder.test_key(4299)).encode()
     assert query(
         "UPDATE fares SET signed = ? WHERE tap = 'tap-1199' AND signed IS NULL RETURNING tap", saved
     )
@@ -78,7 +78,7 @@ async def test_each_fare_is_charged_once_across_crashes(folder: Folder, tmp_path
     assert run("fares.py", *arguments) == "paid: 1200\n"
     assert await final_balance(folder, collector) == BALANCE + 1200 * 25
     for (certificate,) in query("SELECT DISTINCT certificate FROM fares"):
-        assert Certificate.decode(certificate).verify(folder.network)
+        assert Certificate.decode(certificate).verify(folder.spec)
 
 
 async def test_top_ups_outspend_the_opening_balance_until_the_treasury_is_empty(

@@ -39,10 +39,10 @@ def folder(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Folder]:
 @pytest.fixture
 async def ledger(folder: Folder) -> Ledger:
     """Account 1 pays account 2 four times and opens account 9, and is paid once."""
-    terms: list[tuple[int, int | NewAccount, int]] = [(1, 2, amount) for amount in range(1, 5)]
-    terms += [(1, NewAccount(SecretKey.generate().public), 5), (3, 1, 6)]
-    network = folder.network
-    signed = [Transfer.new(network, *it).sign(network, folder.test_key(it[0])) for it in terms]
+    payments: list[tuple[int, int | NewAccount, int]] = [(1, 2, amount) for amount in range(1, 5)]
+    payments += [(1, NewAccount(SecretKey.generate().public), 5), (3, 1, 6)]
+    spec = folder.spec
+    signed = [Transfer.new(spec, *it).sign(spec, folder.test_key(it[0])) for it in payments]
     async with folder.client() as client:
         return dict(sorted(zip(positions(await client.deliver(signed)), signed, strict=True)))
 
@@ -64,7 +64,7 @@ async def test_a_page_that_skips_repeats_or_stands_still_is_rejected(
     folder: Folder, ledger: Ledger
 ) -> None:
     cursor = Position(min(ledger).height, 0)
-    async with Client(folder.network, folder.urls[:1]) as client:
+    async with Client(folder.spec, folder.urls[:1]) as client:
         await client.receipt(ledger[cursor])
     url = f"{folder.urls[0]}/v1/feed"
     true, earlier = (
@@ -75,10 +75,10 @@ async def test_a_page_that_skips_repeats_or_stands_still_is_rejected(
     beyond = first | {"receipt": first["receipt"] | {"position": true["next"]}}
     lies: list[Any] = [{"entries": it} for it in ([], rest, [first, first], [*entries, beyond])]
 
-    assert FeedPage.checked(folder.network, cursor, true).next == (cursor.height + 1, 0)
+    assert FeedPage.checked(folder.spec, cursor, true).next == (cursor.height + 1, 0)
     for lie in [*lies, {"block": earlier["block"], "entries": []}]:
         with pytest.raises(ProofError):
-            FeedPage.checked(folder.network, cursor, true | lie)
+            FeedPage.checked(folder.spec, cursor, true | lie)
 
 
 async def test_a_statement_comes_from_the_follower_in_pages(folder: Folder, ledger: Ledger) -> None:
@@ -104,6 +104,6 @@ async def test_a_statement_comes_from_the_follower_in_pages(folder: Folder, ledg
 
 
 async def test_with_no_follower_a_statement_is_refused(folder: Folder) -> None:
-    async with Client(folder.network, folder.urls[:1]) as client:
+    async with Client(folder.spec, folder.urls[:1]) as client:
         with pytest.raises(RefusedError, match="not_found"):
             await client.statement(1)

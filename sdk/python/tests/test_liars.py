@@ -10,7 +10,7 @@ from dataclasses import replace
 from functools import partial
 
 import pytest
-from test_vectors import NETWORK, VECTORS, signed
+from test_vectors import SPEC, VECTORS, signed
 
 from tollway import Certificate, Certified, Client, Code, Expired, Refused, SecretKey, Unknown
 from tollway.errors import RefusedError
@@ -34,7 +34,7 @@ def refused(code: Code, hint_ms: int = 0) -> bytes:
 def expired(validator: int) -> bytes:
     seed = sha256(b"tollway/test-node", bytes.fromhex(VECTORS["test_seed"]), u16(validator))
     identity = SecretKey(sha256(b"tollway/identity", seed))
-    signature = identity.sign(NETWORK.namespace("absence"), u32(1) + TRANSFERS[0].encode())
+    signature = identity.sign(SPEC.namespace("absence"), u32(1) + TRANSFERS[0].encode())
     return ACCEPTED + sized(b"\2" + ONLY_ROW + b"\1" + u16(validator) + signature)
 
 
@@ -64,7 +64,7 @@ async def client_of(
             server = await asyncio.start_server(partial(serve, body), "127.0.0.1")
             stack.callback(server.close)
             urls.append(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}")
-        async with Client(NETWORK, urls) as client:
+        async with Client(SPEC, urls) as client:
             yield client
 
 
@@ -126,7 +126,7 @@ async def test_what_a_full_network_refused_is_sent_again_oldest_first(
     monkeypatch.setattr(Node, "post", refuse)
     expiries, [model] = [5, 2, 8, 1, 7, 3, 6, 4], TRANSFERS
     transfers = [replace(model, transfer=replace(model.transfer, expires_at=at)) for at in expiries]
-    async with Client(NETWORK, ["http://127.0.0.1:1"]) as client:
+    async with Client(SPEC, ["http://127.0.0.1:1"]) as client:
         deliveries = [asyncio.create_task(client.deliver([each])) for each in transfers]
         while len(sent) < 2 * len(expiries):
             await asyncio.sleep(0.01)

@@ -11,10 +11,10 @@ from conftest import BALANCE, PAUPER, Devnet
 from tollway import (
     Certificate,
     Certified,
+    ChainSpec,
     Code,
     Expired,
     Folder,
-    Network,
     NewAccount,
     Outcome,
     Position,
@@ -29,8 +29,8 @@ pytestmark = pytest.mark.anyio
 
 
 def payment(folder: Folder, sender: int, lifetime: float | None = None) -> SignedTransfer:
-    transfer = Transfer.new(folder.network, sender, 4999, 10, lifetime)
-    return transfer.sign(folder.network, folder.test_key(sender))
+    transfer = Transfer.new(folder.spec, sender, 4999, 10, lifetime)
+    return transfer.sign(folder.spec, folder.test_key(sender))
 
 
 def positions(outcomes: list[Outcome]) -> list[Position]:
@@ -56,31 +56,31 @@ async def test_a_saved_certificate_verifies_with_genesis_alone(folder: Folder) -
     assert isinstance(outcome, Certified)
     saved = Certificate.decode(outcome.certificate.encode())
     assert saved.transfers == (signed,)
-    assert saved.verify(Network.load(folder.path / "genesis.json")) == [outcome.position]
+    assert saved.verify(ChainSpec.load(folder.path / "genesis.json")) == [outcome.position]
 
 
 async def test_a_new_account_spends_with_its_own_key(folder: Folder, tmp_path: Path) -> None:
-    network, path = folder.network, tmp_path / "key"
+    spec, path = folder.spec, tmp_path / "key"
     SecretKey.generate().save(path)
     assert path.stat().st_mode & 0o777 == 0o600
     key = SecretKey.load(path)
-    opening = Transfer.new(network, 12, NewAccount(key.public), 500)
-    signed = opening.sign(network, folder.test_key(12))
+    opening = Transfer.new(spec, 12, NewAccount(key.public), 500)
+    signed = opening.sign(spec, folder.test_key(12))
     async with folder.client() as client:
         positions(await client.deliver([signed]))
         receipt = await client.receipt(signed)
-        assert receipt.opened is not None and receipt.fee == network.rules.opening_fee
-        spending = Transfer.new(network, receipt.opened, 12, 99).sign(network, key)
+        assert receipt.opened is not None and receipt.fee == spec.rules.opening_fee
+        spending = Transfer.new(spec, receipt.opened, 12, 99).sign(spec, key)
         [position] = positions(await client.deliver([spending]))
         assert (await client.balance(receipt.opened, position.height)).balance == 400
 
 
 async def test_what_cannot_be_paid_ends_in_a_certain_no(folder: Folder) -> None:
-    network, key = folder.network, folder.test_key(13)
+    spec, key = folder.spec, folder.test_key(13)
     transfers = [
-        Transfer.new(network, 13, 13, 10).sign(network, key),
-        Transfer.new(network, 13, NewAccount(bytes(32)), 10).sign(network, key),
-        Transfer.new(network, 14, 13, 10).sign(network, key),
+        Transfer.new(spec, 13, 13, 10).sign(spec, key),
+        Transfer.new(spec, 13, NewAccount(bytes(32)), 10).sign(spec, key),
+        Transfer.new(spec, 14, 13, 10).sign(spec, key),
         payment(folder, PAUPER, lifetime=5),
     ]
     async with folder.client() as client:

@@ -14,9 +14,9 @@ from tollway import (
     BalanceProof,
     Certificate,
     Certified,
+    ChainSpec,
     Code,
     MalformedError,
-    Network,
     Position,
     ProofError,
     ReceiptProof,
@@ -27,7 +27,7 @@ from tollway import (
 from tollway.stream import Absent, AnswerReader, Refusal, submission
 
 VECTORS = json.loads((ROOT / "docs/vectors.json").read_bytes())
-NETWORK = Network(VECTORS["genesis"])
+SPEC = ChainSpec(VECTORS["genesis"])
 
 
 def cases(kind: str) -> pytest.MarkDecorator:
@@ -51,14 +51,14 @@ def as_json(position: Position) -> dict[str, int]:
 
 
 def test_genesis_hashes_to_the_networks_id() -> None:
-    assert NETWORK.id.hex() == VECTORS["network"]
+    assert SPEC.id.hex() == VECTORS["network"]
 
 
 def test_a_vote_key_with_anothers_proof_of_possession_is_rejected() -> None:
     first, second, *rest = VECTORS["genesis"]["validators"]
     validators = [first | {"possession": second["possession"]}, second, *rest]
     with pytest.raises(ProofError):
-        Network(VECTORS["genesis"] | {"validators": validators})
+        ChainSpec(VECTORS["genesis"] | {"validators": validators})
 
 
 def test_codes_have_the_same_names_and_numbers() -> None:
@@ -69,35 +69,35 @@ def test_signing_gives_the_same_bytes() -> None:
     transfers = []
     for case in VECTORS["transfers"]:
         key = SecretKey(bytes.fromhex(case["secret_key"]))
-        transfers.append(signed(case["encoding"]).transfer.sign(NETWORK, key))
+        transfers.append(signed(case["encoding"]).transfer.sign(SPEC, key))
         assert key.public.hex() == case["public_key"]
         assert transfers[-1].encode().hex() == case["encoding"]
         assert transfers[-1].transfer.amount == int(case["json"]["amount"])
-    assert submission(NETWORK, transfers).hex() == VECTORS["submission"]
+    assert submission(SPEC, transfers).hex() == VECTORS["submission"]
 
 
 def test_invalid_terms_get_the_same_code() -> None:
     for case in VECTORS["terms"]:
         expected = None if case["refusal"] == Code.WEAK_KEY else case["refusal"]
-        assert signed(case["encoding"]).transfer.flaw(NETWORK.rules) == expected
+        assert signed(case["encoding"]).transfer.flaw(SPEC.rules) == expected
 
 
 @cases("certificates")
 def test_certificates_get_the_same_verdict(case: Any) -> None:
     assert Certificate.decode(bytes.fromhex(case["encoding"])).encode().hex() == case["encoding"]
-    expect(case, lambda data: list(map(as_json, Certificate.decode(data).verify(NETWORK))))
+    expect(case, lambda data: list(map(as_json, Certificate.decode(data).verify(SPEC))))
 
 
 @cases("absences")
 def test_absences_get_the_same_verdict(case: Any) -> None:
     transfers = list(map(signed, case["transfers"]))
-    expect(case, lambda data: Absence.decode(data).verify(NETWORK, transfers))
+    expect(case, lambda data: Absence.decode(data).verify(SPEC, transfers))
 
 
 @cases("balances")
 def test_balance_proofs_get_the_same_verdict(case: Any) -> None:
     def verify(data: bytes) -> object:
-        balance, height = BalanceProof.decode(data).verify(NETWORK, case["account"])
+        balance, height = BalanceProof.decode(data).verify(SPEC, case["account"])
         return {"balance": str(balance), "height": height}
 
     expect(case, verify)
@@ -112,14 +112,14 @@ def test_receipt_proofs_get_the_same_verdict(case: Any) -> None:
                 "fee": str(receipt.fee),
                 "opened": receipt.opened,
             }
-            for receipt in ReceiptProof.decode(data).verify(NETWORK)
+            for receipt in ReceiptProof.decode(data).verify(SPEC)
         ]
 
     expect(case, verify)
 
 
 def test_a_stream_reads_the_same_however_it_is_cut() -> None:
-    reader = AnswerReader(NETWORK, list(map(signed, VECTORS["stream"]["transfers"])))
+    reader = AnswerReader(SPEC, list(map(signed, VECTORS["stream"]["transfers"])))
     body = bytes.fromhex(VECTORS["stream"]["body"])
     answers = [answer for byte in body for answer in reader.feed(bytes([byte]))]
     assert [(row, it.position if isinstance(it, Certified) else it) for row, it in answers] == [
@@ -134,10 +134,10 @@ def test_a_stream_reads_the_same_however_it_is_cut() -> None:
 def test_a_damaged_stream_never_certifies_another_position() -> None:
     transfers = list(map(signed, VECTORS["stream"]["transfers"]))
     body, chance = bytes.fromhex(VECTORS["stream"]["body"]), random.Random(0)
-    for place in range(len(body)):
+    for index in range(len(body)):
         damaged = bytearray(body)
-        damaged[place] ^= chance.randrange(1, 256)
+        damaged[index] ^= chance.randrange(1, 256)
         with suppress(TollwayError):
-            for row, answer in AnswerReader(NETWORK, transfers).feed(bytes(damaged)):
+            for row, answer in AnswerReader(SPEC, transfers).feed(bytes(damaged)):
                 if isinstance(answer, Certified):
                     assert (row, answer.position) in [(2, (1, 1)), (1, (1, 3))]

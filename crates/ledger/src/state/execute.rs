@@ -50,7 +50,7 @@ struct Effects {
 impl State {
     /// The state after the next block, which holds `transfers`.
     pub fn execute(&self, rules: &Rules, transfers: &[&Transfer]) -> Result<Self, Breach> {
-        // Side by side, the burns keep every core busy through the steps that only one can take.
+        // The burns run alongside, so that other cores are busy during the single-threaded steps.
         let (parts, burn) = rayon::join(
             || self.pay(rules, transfers),
             || burn::chain(self.summary().burn, rules.burn_rounds, transfers),
@@ -69,8 +69,8 @@ impl State {
         } else {
             changes.par_sort_unstable_by_key(order);
         }
-        let place = |change: &Change| change.account.index() / LEAF_BALANCES;
-        let balances = self.0.balances.edit(&changes, place, Change::apply)?;
+        let leaf_of = |change: &Change| change.account.index() / LEAF_BALANCES;
+        let balances = self.0.balances.edit(&changes, leaf_of, Change::apply)?;
         let opened_keys = self.with_keys(&keys)?;
         let summary = StateSummary {
             height: self.height().next(),

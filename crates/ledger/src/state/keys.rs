@@ -37,13 +37,13 @@ pub enum DamagedKey {
 
 impl GenesisKeys {
     fn confirms(&self, account: AccountId, key: PublicKey) -> bool {
-        let (number, place) =
+        let (number, slot) =
             (account.index() / CHECKSUMMED_KEYS, account.index() % CHECKSUMMED_KEYS);
         let page = self.bytes.chunks(PAGE_BYTES).nth(number).expect("the account is in genesis");
         // The key that was used is what counts, whatever the file holds by now.
         let mut copy = [0; PAGE_BYTES];
         copy[..page.len()].copy_from_slice(page);
-        copy.as_chunks_mut().0[place] = key.0;
+        copy.as_chunks_mut().0[slot] = key.0;
         Crc32::checksum(&copy[..page.len()]) == self.checksums[number]
     }
 }
@@ -80,17 +80,17 @@ impl State {
     /// `Ok(false)` proves a forgery. An error says nothing about the transfers.
     pub fn are_signed<'a>(
         &self,
-        network: &ChainSpec,
+        spec: &ChainSpec,
         transfers: impl IntoIterator<Item = &'a SignedTransfer>,
     ) -> Result<bool, DamagedKey> {
-        let claim = |signed: &'a SignedTransfer| {
+        let with_key = |signed: &'a SignedTransfer| {
             self.unconfirmed_key(signed.transfer.from).map(|key| (signed, key))
         };
-        let claims: Vec<_> = transfers.into_iter().filter_map(claim).collect();
-        if SignedTransfer::are_signed_by(network, claims.iter().copied()) {
+        let keyed: Vec<_> = transfers.into_iter().filter_map(with_key).collect();
+        if SignedTransfer::are_signed_by(spec, keyed.iter().copied()) {
             return Ok(true);
         }
-        claims.into_iter().try_for_each(|(signed, key)| self.confirm(signed.transfer.from, key))?;
+        keyed.into_iter().try_for_each(|(signed, key)| self.confirm(signed.transfer.from, key))?;
         Ok(false)
     }
 
@@ -137,7 +137,7 @@ mod tests {
         SecretKey::from_seed([account.0 as u8; 32])
     }
 
-    fn terms(from: AccountId, to: Payee) -> Transfer {
+    fn unsigned(from: AccountId, to: Payee) -> Transfer {
         let (amount, fee_limit, id) = (Amount(1), Amount(1000), TransferId([0; 16]));
         Transfer { from, to, amount, fee_limit, id, expires_at: Timestamp(0) }
     }
@@ -155,7 +155,7 @@ mod tests {
             supply: Amount::ZERO,
             state: *state.summary(),
         };
-        let opening = terms(AccountId(1), Payee::New(secret(OPENED).public()));
+        let opening = unsigned(AccountId(1), Payee::New(secret(OPENED).public()));
         let state = state.execute(&genesis.rules, &[&opening]).unwrap();
         (ChainSpec::new(genesis).unwrap(), state)
     }
@@ -181,19 +181,19 @@ mod tests {
             (OPENED, DamagedKey::Opened(OPENED)),
         ];
         for (victim, damage) in cases {
-            let (network, mut state) = healthy();
+            let (spec, mut state) = healthy();
             let sign = |from, signer| {
-                terms(from, Payee::Account(AccountId(2))).sign(&network, &secret(signer))
+                unsigned(from, Payee::Account(AccountId(2))).sign(&spec, &secret(signer))
             };
             let genuine = [sign(bystander, bystander), sign(victim, victim)];
-            assert_eq!(state.are_signed(&network, &genuine), Ok(true));
-            assert_eq!(state.are_signed(&network, [&sign(victim, bystander)]), Ok(false));
+            assert_eq!(state.are_signed(&spec, &genuine), Ok(true));
+            assert_eq!(state.are_signed(&spec, [&sign(victim, bystander)]), Ok(false));
             assert_eq!(state.key(victim), Ok(Some(secret(victim).public())));
 
             flip_a_bit(&mut state, victim);
-            assert_eq!(state.are_signed(&network, &genuine), Err(damage));
+            assert_eq!(state.are_signed(&spec, &genuine), Err(damage));
             assert_eq!(state.key(victim), Err(damage));
-            assert_eq!(state.are_signed(&network, [&sign(bystander, victim)]), Ok(false));
+            assert_eq!(state.are_signed(&spec, [&sign(bystander, victim)]), Ok(false));
         }
     }
 

@@ -50,8 +50,8 @@ impl State {
     /// Unless `keys` holds one key for each balance.
     pub fn genesis(balances: &[Amount], keys: GenesisKeys) -> Self {
         assert_eq!(keys.len(), balances.len() * KEY_BYTES, "every account has one key");
-        let tree = Tree::build(balances.len().div_ceil(LEAF_BALANCES), |place, leaf| {
-            let balances = &balances[place * LEAF_BALANCES..];
+        let tree = Tree::build(balances.len().div_ceil(LEAF_BALANCES), |index, leaf| {
+            let balances = &balances[index * LEAF_BALANCES..];
             for (bytes, balance) in leaf.as_chunks_mut().0.iter_mut().zip(balances) {
                 *bytes = balance.0.to_le_bytes();
             }
@@ -92,11 +92,11 @@ impl State {
 
     /// [`Self::balance`] of each account, or zero, much sooner than by asking one at a time.
     pub(crate) fn each_balance(&self, accounts: &[AccountId]) -> Vec<Amount> {
-        let places: Vec<usize> = accounts.iter().map(|at| at.index() / LEAF_BALANCES).collect();
+        let indexes: Vec<usize> = accounts.iter().map(|at| at.index() / LEAF_BALANCES).collect();
         let balance = |(leaf, account): (Option<&Leaf>, &AccountId)| {
             leaf.map_or(Amount::ZERO, |leaf| balance_in(leaf, account.index() % LEAF_BALANCES))
         };
-        self.0.balances.each_leaf(&places).zip(accounts).map(balance).collect()
+        self.0.balances.each_leaf(&indexes).zip(accounts).map(balance).collect()
     }
 
     /// The path is hashed afresh, so a balance that was corrupted in memory is never an answer.

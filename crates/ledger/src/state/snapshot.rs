@@ -1,5 +1,5 @@
 //! A state as chunks: the subtrees of the balances, then those of the keys opened since genesis.
-//! Each proves itself against the state's summary, so a lie is pinned on the peer that told it.
+//! Each is checked alone against the state's summary, so a false one shows which peer sent it.
 
 use std::{fmt, sync::Arc};
 
@@ -111,7 +111,7 @@ impl Restore {
 /// Checks the root once more, since a chunk may have been checked against another state.
 fn join(chunks: &[Chunk], count: usize, root: Hash) -> Result<Tree, BadChunk> {
     let leaves: Vec<&Leaf> = chunks.iter().flat_map(|chunk| &chunk.leaves).collect();
-    let tree = Tree::build(leaves.len(), |place, leaf| *leaf = *leaves[place]);
+    let tree = Tree::build(leaves.len(), |index, leaf| *leaf = *leaves[index]);
     (leaves.len() == count && tree.root() == root).then_some(tree).ok_or(BadChunk::Mismatch)
 }
 

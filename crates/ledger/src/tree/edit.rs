@@ -11,32 +11,32 @@ use crate::{Damaged, limits::TASK_ITEMS_MIN};
 const CACHE_LINE_BYTES: usize = 64;
 
 impl Tree {
-    /// A tree of this many leaves, each written by `fill` from its place.
+    /// A tree of this many leaves, each written by `fill` from its index.
     pub fn build(leaves: usize, fill: impl Fn(usize, &mut Leaf) + Sync) -> Self {
-        let places: Vec<usize> = (0..leaves).collect();
-        let write = |&place: &usize, leaf: &mut Leaf| {
-            fill(place, leaf);
+        let indexes: Vec<usize> = (0..leaves).collect();
+        let write = |&index: &usize, leaf: &mut Leaf| {
+            fill(index, leaf);
             Ok::<_, Damaged>(())
         };
         Self::EMPTY
-            .edit(&places, |&place| place, write)
+            .edit(&indexes, |&index| index, write)
             .expect("an empty tree has no leaf to damage")
     }
 
-    /// The tree after `apply` has made each change, in order, to the leaf that `place` names.
+    /// The tree after `apply` has made each change, in order, to the leaf that `leaf_of` gives.
     ///
-    /// Places must not descend. The tree grows to hold them, and no new leaf may be skipped. The
+    /// Indexes must not descend. The tree grows to hold them, and no new leaf may be skipped. The
     /// error is that of the first change to fail. A leaf is checked against its hash before it is
-    /// changed, or its new hash would vouch for the damage.
+    /// changed, or the new hash would make the damage look valid.
     pub fn edit<C: Sync, E: Send + From<Damaged>>(
         &self,
         changes: &[C],
-        place: impl Fn(&C) -> usize + Sync,
+        leaf_of: impl Fn(&C) -> usize + Sync,
         apply: impl Fn(&C, &mut Leaf) -> Result<(), E> + Sync,
     ) -> Result<Self, E> {
         let mut tree = self.clone();
         let Some(last) = changes.last() else { return Ok(tree) };
-        tree.leaves = self.leaves.max(place(last) + 1);
+        tree.leaves = self.leaves.max(leaf_of(last) + 1);
         for _ in self.top_level()..depth(tree.leaves) {
             let mut above = Branch::default();
             (above.hashes[0], above.children[0]) = (tree.top_hash.0, tree.top);
@@ -45,29 +45,29 @@ impl Tree {
         }
         let level = tree.top_level();
         let top = vec![(&mut tree.top, changes)];
-        tree.top_hash = Editor { place, apply }.rewrite(level, top)?[0];
+        tree.top_hash = Editor { leaf_of, apply }.rewrite(level, top)?[0];
         Ok(tree)
     }
 
-    /// A leaf to change behind the back of the hashes above it.
+    /// A leaf to change without updating the hashes above it.
     #[cfg(test)]
-    pub fn leaf_unhashed(&mut self, place: usize) -> &mut Leaf {
+    pub fn leaf_unhashed(&mut self, index: usize) -> &mut Leaf {
         let page = (2..=self.top_level())
             .rev()
-            .fold(&mut self.top, |node, level| &mut node.own_branch().children[turn(place, level)]);
-        &mut page.own_page().leaves[turn(place, 1)]
+            .fold(&mut self.top, |node, level| &mut node.own_branch().children[turn(index, level)]);
+        &mut page.own_page().leaves[turn(index, 1)]
     }
 }
 
-struct Editor<Place, Apply> {
-    place: Place,
+struct Editor<LeafOf, Apply> {
+    leaf_of: LeafOf,
     apply: Apply,
 }
 
 /// Nodes of one level, each with the changes that fall under it.
 type Front<'a, C> = Vec<(&'a mut Node, &'a [C])>;
 
-impl<Place: Sync, Apply: Sync> Editor<Place, Apply> {
+impl<LeafOf: Sync, Apply: Sync> Editor<LeafOf, Apply> {
     /// Replaces each node by a changed copy, and returns their hashes.
     fn rewrite<C: Sync, E: Send + From<Damaged>>(
         &self,
@@ -75,7 +75,7 @@ impl<Place: Sync, Apply: Sync> Editor<Place, Apply> {
         mut front: Front<C>,
     ) -> Result<Vec<Hash>, E>
     where
-        Place: Fn(&C) -> usize,
+        LeafOf: Fn(&C) -> usize,
         Apply: Fn(&C, &mut Leaf) -> Result<(), E>,
     {
         let changes: usize = front.iter().map(|(_, changes)| changes.len()).sum();
@@ -87,7 +87,7 @@ impl<Place: Sync, Apply: Sync> Editor<Place, Apply> {
 
         front.iter().for_each(|(node, _)| node.warm());
         let mut rows: Vec<&mut Row> = Vec::with_capacity(front.len());
-        // For each child that changes, its parent's row and its place in that row.
+        // For each child that changes, its parent's row and its slot in that row.
         let mut stale: Vec<(usize, usize)> = Vec::with_capacity(2 * front.len());
         let hashes = if level == 1 {
             let mut changed: Vec<&mut Leaf> = Vec::with_capacity(2 * front.len());
@@ -136,10 +136,10 @@ impl<Place: Sync, Apply: Sync> Editor<Place, Apply> {
         mut changes: &'a [C],
     ) -> impl Iterator<Item = (usize, &'a mut Child, &'a [C])>
     where
-        Place: Fn(&C) -> usize,
+        LeafOf: Fn(&C) -> usize,
     {
         children.iter_mut().enumerate().filter_map(move |(number, child)| {
-            let count = changes.partition_point(|c| turn((self.place)(c), level) <= number);
+            let count = changes.partition_point(|c| turn((self.leaf_of)(c), level) <= number);
             let share = changes.split_off(..count)?;
             (count > 0).then_some((number, child, share))
         })
@@ -147,8 +147,8 @@ impl<Place: Sync, Apply: Sync> Editor<Place, Apply> {
 }
 
 impl Node {
-    /// Reads all that copying this node will touch. Plain reads wait for memory together, whereas
-    /// each change to a reference count would wait alone.
+    /// Prefetches all that copying this node will touch. The cache misses of plain reads overlap,
+    /// whereas those of atomic changes to reference counts come one after another.
     fn warm(&self) {
         match self {
             Self::Empty => {}

@@ -10,7 +10,7 @@ type Siblings = [Hash; BRANCH_CHILDREN - 1];
 /// Names one subtree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Span {
-    /// The place of its first leaf.
+    /// The index of its first leaf.
     first: usize,
     leaves: usize,
     level: usize,
@@ -41,8 +41,8 @@ impl Span {
 impl Tree {
     /// `None` if what memory holds no longer hashes to `root`.
     pub fn excerpt(&self, span: Span, root: Hash) -> Option<Excerpt> {
-        let places = span.first..span.first + span.leaves;
-        let leaves = places.map(|place| self.leaf(place).copied()).collect::<Option<_>>()?;
+        let indexes = span.first..span.first + span.leaves;
+        let leaves = indexes.map(|index| self.leaf(index).copied()).collect::<Option<_>>()?;
         let mut siblings = Vec::new();
         for (level, node) in self.path(span.first) {
             let row = match node {

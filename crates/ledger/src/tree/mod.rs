@@ -78,26 +78,26 @@ impl Tree {
         }
     }
 
-    pub fn leaf(&self, place: usize) -> Option<&Leaf> {
-        self.path(place).last().and_then(|(_, node)| self.leaf_in(node, place))
+    pub fn leaf(&self, index: usize) -> Option<&Leaf> {
+        self.path(index).last().and_then(|(_, node)| self.leaf_in(node, index))
     }
 
-    /// The leaf at each place. Going down a level at a time lets their cache misses overlap.
-    pub fn each_leaf(&self, places: &[usize]) -> impl Iterator<Item = Option<&Leaf>> {
-        let mut nodes = vec![&self.top; places.len()];
+    /// The leaf at each index. Going down a level at a time lets their cache misses overlap.
+    pub fn each_leaf(&self, indexes: &[usize]) -> impl Iterator<Item = Option<&Leaf>> {
+        let mut nodes = vec![&self.top; indexes.len()];
         for level in (2..=self.top_level()).rev() {
-            for (node, &place) in nodes.iter_mut().zip(places) {
+            for (node, &index) in nodes.iter_mut().zip(indexes) {
                 if let Node::Branch(branch) = node {
-                    *node = &branch.children[turn(place, level)];
+                    *node = &branch.children[turn(index, level)];
                 }
             }
         }
-        nodes.into_iter().zip(places).map(|(node, &place)| self.leaf_in(node, place))
+        nodes.into_iter().zip(indexes).map(|(node, &index)| self.leaf_in(node, index))
     }
 
-    fn leaf_in<'a>(&self, node: &'a Node, place: usize) -> Option<&'a Leaf> {
+    fn leaf_in<'a>(&self, node: &'a Node, index: usize) -> Option<&'a Leaf> {
         match node {
-            Node::Page(page) if place < self.leaves => Some(&page.leaves[turn(place, 1)]),
+            Node::Page(page) if index < self.leaves => Some(&page.leaves[turn(index, 1)]),
             _ => None,
         }
     }
@@ -107,11 +107,11 @@ impl Tree {
         depth(self.leaves).max(1)
     }
 
-    /// The nodes above the leaf at `place`, from the top down, with their levels.
-    fn path(&self, place: usize) -> impl Iterator<Item = (usize, &Node)> {
+    /// The nodes above the leaf at `index`, from the top down, with their levels.
+    fn path(&self, index: usize) -> impl Iterator<Item = (usize, &Node)> {
         let top = Some((self.top_level(), &self.top));
         std::iter::successors(top, move |&(level, node)| match node {
-            Node::Branch(branch) => Some((level - 1, &branch.children[turn(place, level)])),
+            Node::Branch(branch) => Some((level - 1, &branch.children[turn(index, level)])),
             _ => None,
         })
     }
@@ -127,7 +127,7 @@ fn width(level: usize) -> usize {
     1 << (level * BRANCH_CHILDREN.ilog2() as usize)
 }
 
-/// Which child of a node of this level leads to the leaf at `place`.
-fn turn(place: usize, level: usize) -> usize {
-    (place >> width(level - 1).ilog2()) % BRANCH_CHILDREN
+/// Which child of a node of this level leads to the leaf at `index`.
+fn turn(index: usize, level: usize) -> usize {
+    (index >> width(level - 1).ilog2()) % BRANCH_CHILDREN
 }

@@ -173,7 +173,7 @@ fn a_receipt_is_proved_only_by_the_state_after_its_own_block() {
 }
 
 #[test]
-fn an_outline_whose_header_and_entries_disagree_is_refused() {
+fn a_compact_block_whose_header_and_entries_disagree_is_refused() {
     let network = Committee::new(0, 4).network;
     let block = block(&network);
     let check = |tamper: fn(&mut CompactBlock)| {

@@ -1,13 +1,13 @@
 """A Tollway client that trusts only genesis. `docs/wire.md` specifies what it sends and checks."""
 
 from .certificate import Absence, Certificate, Position
+from .chain_spec import ChainSpec, Rules
 from .client import Account, Client
 from .codes import Code
 from .errors import MalformedError, NodeError, ProofError, RefusedError, TollwayError
 from .folder import Folder
 from .history import FeedPage, Statement, StatementLine
 from .keys import SecretKey
-from .network import Network, Rules
 from .outcome import Certified, Expired, Outcome, Refused, Unknown
 from .state import BalanceProof, Receipt, ReceiptProof
 from .transfer import NewAccount, SignedTransfer, Transfer
@@ -24,7 +24,7 @@ __all__ = [
     "FeedPage",
     "Folder",
     "MalformedError",
-    "Network",
+    "ChainSpec",
     "NewAccount",
     "NodeError",
     "Outcome",

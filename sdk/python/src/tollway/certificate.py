@@ -6,11 +6,11 @@ from dataclasses import dataclass, replace
 from itertools import pairwise
 from typing import NamedTuple, Self
 
+from .chain_spec import ChainSpec
 from .errors import ProofError
 from .header import Header
 from .keys import is_signed
 from .merkle import root_from
-from .network import Network
 from .transfer import SignedTransfer
 from .wire import Decodable, Reader, sha256, sized, u16, u32, vector
 
@@ -29,16 +29,16 @@ class Finality(Decodable):
     descendants: tuple[Header, ...]
     finalization: bytes
 
-    def verify(self, network: Network) -> Header:
+    def verify(self, spec: ChainSpec) -> Header:
         chain = (self.header, *self.descendants)
         if any(child.parent != parent.hash() for parent, child in pairwise(chain)):
             raise ProofError("the headers do not form a chain")
-        network.check_finalized(chain[-1].hash(), self.finalization)
+        spec.check_finalized(chain[-1].hash(), self.finalization)
         return self.header
 
-    def cheapened(self, network: Network) -> Self:
+    def cheapened(self, spec: ChainSpec) -> Self:
         """With a finalization of the same block that is checked already, if there is one."""
-        known = network.known_finalization((self.header, *self.descendants)[-1].hash())
+        known = spec.known_finalization((self.header, *self.descendants)[-1].hash())
         return replace(self, finalization=known or self.finalization)
 
     @classmethod
@@ -59,11 +59,11 @@ class Entry(Decodable):
     first_index: int
     omitted: tuple[int, ...]
 
-    def index_of(self, place: int) -> int:
-        omitted_before = bisect_left(self.omitted, place)
-        if self.omitted[omitted_before : omitted_before + 1] == (place,):
+    def index_of(self, slot: int) -> int:
+        omitted_before = bisect_left(self.omitted, slot)
+        if self.omitted[omitted_before : omitted_before + 1] == (slot,):
             raise ProofError("the transfer was left out of the block")
-        return self.first_index + place - omitted_before
+        return self.first_index + slot - omitted_before
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
@@ -75,13 +75,13 @@ class Entry(Decodable):
 
 @dataclass(frozen=True, slots=True)
 class Inclusion(Decodable):
-    """Proof that some places of one batch are in a committed block."""
+    """Proof that some slots of one batch are in a committed block."""
 
     finality: Finality
     entry: Entry
     entry_number: int
     entry_siblings: tuple[bytes, ...]
-    places: tuple[int, ...]
+    slots: tuple[int, ...]
     siblings: tuple[bytes, ...]
 
     @classmethod
@@ -91,14 +91,14 @@ class Inclusion(Decodable):
             entry=Entry.read(reader),
             entry_number=reader.u32(),
             entry_siblings=reader.vector(Reader.hash),
-            places=reader.vector(Reader.u16),
+            slots=reader.vector(Reader.u16),
             siblings=reader.vector(Reader.hash),
         )
 
     def encode(self) -> bytes:
         entry = self.entry.encode() + u32(self.entry_number) + vector(self.entry_siblings, bytes)
-        places = vector(self.places, u16) + vector(self.siblings, bytes)
-        return self.finality.encode() + entry + places
+        slots = vector(self.slots, u16) + vector(self.siblings, bytes)
+        return self.finality.encode() + entry + slots
 
 
 @dataclass(frozen=True, slots=True)
@@ -108,21 +108,21 @@ class Certificate(Decodable):
     transfers: tuple[SignedTransfer, ...]
     inclusion: Inclusion
 
-    def verify(self, network: Network) -> list[Position]:
+    def verify(self, spec: ChainSpec) -> list[Position]:
         """The position of each transfer."""
         proof, entry = self.inclusion, self.inclusion.entry
-        header = proof.finality.verify(network)
-        if len(self.transfers) != len(proof.places):
-            raise ProofError("the transfers and their places differ in number")
+        header = proof.finality.verify(spec)
+        if len(self.transfers) != len(proof.slots):
+            raise ProofError("the transfers and their slots differ in number")
         hashes = (sha256(signed.encode()) for signed in self.transfers)
-        leaves = list(zip(proof.places, hashes, strict=True))
+        leaves = list(zip(proof.slots, hashes, strict=True))
         entries = [(proof.entry_number, sha256(entry.encode()))]
         if (
             root_from(header.entries, entries, proof.entry_siblings) != header.entries_root
             or root_from(entry.length, leaves, proof.siblings) != entry.batch
         ):
             raise ProofError("the Merkle path does not lead to the root")
-        return [Position(header.height, entry.index_of(place)) for place in proof.places]
+        return [Position(header.height, entry.index_of(slot)) for slot in proof.slots]
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
@@ -139,12 +139,12 @@ class Absence(Decodable):
     validator: int
     signature: bytes
 
-    def verify(self, network: Network, transfers: Sequence[SignedTransfer]) -> int:
+    def verify(self, spec: ChainSpec, transfers: Sequence[SignedTransfer]) -> int:
         """The number of the validator that said so."""
         message = vector(transfers, SignedTransfer.encode)
-        if self.validator >= len(network.identities) or not is_signed(
-            network.identities[self.validator],
-            network.namespace("absence"),
+        if self.validator >= len(spec.identities) or not is_signed(
+            spec.identities[self.validator],
+            spec.namespace("absence"),
             message,
             self.signature,
         ):

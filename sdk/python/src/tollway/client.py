@@ -12,12 +12,12 @@ import httpx
 from . import limits
 from .backlog import Backlog
 from .certificate import Position
+from .chain_spec import ChainSpec
 from .codes import Code
 from .delivery import Delivery, Pending
 from .endpoints import Endpoints
 from .errors import MalformedError, ProofError, RefusedError, TollwayError
 from .history import FeedPage, Statement
-from .network import Network
 from .node import SHAPE_ERRORS, Node
 from .outcome import Outcome
 from .state import BalanceProof, Receipt, ReceiptProof
@@ -42,21 +42,19 @@ class Client:
     Refusals are not signed, so those take it that at most f of the listed nodes lie.
     """
 
-    def __init__(self, network: Network, urls: Iterable[str]) -> None:
+    def __init__(self, spec: ChainSpec, urls: Iterable[str]) -> None:
         # A node that is listed twice must not count as two witnesses.
         distinct = dict.fromkeys(str(httpx.URL(url)).rstrip("/") for url in urls)
         if not distinct:
             raise ValueError("a client needs the address of at least one node")
-        self.network = network
+        self.spec = spec
         self._http = httpx.AsyncClient(
             timeout=httpx.Timeout(None, connect=limits.CONNECT_TIMEOUT),
             # With a cap, requests stuck at a bad node would keep others from a good one.
             limits=httpx.Limits(max_connections=None, max_keepalive_connections=len(distinct) * 8),
             headers={"accept-encoding": "identity"},
         )
-        self._endpoints = Endpoints(
-            [Node(network, self._http, url) for url in distinct], network.rules
-        )
+        self._endpoints = Endpoints([Node(spec, self._http, url) for url in distinct], spec.rules)
         self._backlog = Backlog()
         self._room = asyncio.Semaphore(limits.BATCHES_UNDER_WAY_MAX)
 
@@ -94,7 +92,7 @@ class Client:
 
         def check(answer: Any) -> Account:
             proof = BalanceProof.decode(bytes.fromhex(answer["proof"]))
-            balance, height = proof.verify(self.network, account)
+            balance, height = proof.verify(self.spec, account)
             if height < min_height:
                 raise ProofError("the balance is older than was asked for")
             return Account(balance, height, int(answer["spendable"]))
@@ -109,11 +107,11 @@ class Client:
             if answer["status"] != "settled":
                 raise RefusedError(Code.NOT_READY)
             proof = ReceiptProof.decode(bytes.fromhex(answer["receipt_proof"]))
-            return proof.verify(self.network)[proof.certificate.transfers.index(signed)]
+            return proof.verify(self.spec)[proof.certificate.transfers.index(signed)]
 
-        terms = signed.transfer
-        path = f"transfers/{terms.sender}/{terms.id.hex()}"
-        return await self._read(path, {"expires_at": terms.expires_at}, check, timeout)
+        transfer = signed.transfer
+        path = f"transfers/{transfer.sender}/{transfer.id.hex()}"
+        return await self._read(path, {"expires_at": transfer.expires_at}, check, timeout)
 
     async def feed(
         self, cursor: Position, limit: int | None = None, timeout: float = 30
@@ -123,7 +121,7 @@ class Client:
         Its block is verified, and no position is left out. What is at each is one node's word.
         Waits for a block that is yet to come, and raises `RefusedError` if no node keeps it.
         """
-        check = partial(FeedPage.checked, self.network, cursor)
+        check = partial(FeedPage.checked, self.spec, cursor)
         return await self._read("feed", _paging(cursor, limit), check, timeout, Code.PRUNED)
 
     async def statement(
@@ -149,12 +147,12 @@ class Client:
     async def _run(
         self, transfers: Sequence[SignedTransfer], timeout: float, submits: bool
     ) -> list[Outcome]:
-        pending = [Pending(self.network, signed) for signed in transfers]
+        pending = [Pending(self.spec, signed) for signed in transfers]
         oldest_first = sorted(pending, key=lambda each: each.signed.transfer.expires_at)
 
         async def run(batch: list[Pending]) -> None:
             async with self._room:
-                await Delivery(self.network, self._endpoints, self._backlog, batch, submits).run()
+                await Delivery(self.spec, self._endpoints, self._backlog, batch, submits).run()
 
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout), asyncio.TaskGroup() as batches:
@@ -178,7 +176,7 @@ class Client:
         # Any honest node knows every account, but one alone may keep a block or statements.
         witnesses = len(endpoints.nodes)
         if denial == Code.UNKNOWN_ACCOUNT:
-            witnesses = min(witnesses, self.network.faults + 1)
+            witnesses = min(witnesses, self.spec.faults + 1)
         deniers: set[Node] = set()
         readings: dict[asyncio.Task[T], Node] = {}
 
@@ -207,7 +205,7 @@ class Client:
                             if len(deniers) >= witnesses:
                                 raise
                         except TollwayError:
-                            endpoints.shun(node)
+                            endpoints.avoid(node)
                     if done:
                         await asyncio.sleep(endpoints.pause(0))
         finally:

@@ -9,10 +9,10 @@ from typing import Any
 
 from . import limits
 from .backlog import Backlog
+from .chain_spec import ChainSpec
 from .codes import Code
 from .endpoints import Endpoints
 from .errors import RefusedError, TollwayError
-from .network import Network
 from .node import Node
 from .outcome import Certified, Expired, Outcome, Refused, Unknown
 from .stream import Absent, Answer, Refusal
@@ -24,9 +24,9 @@ class Pending:
 
     __slots__ = ("_absent_by", "_last_refusal", "_refused_by", "outcome", "signed")
 
-    def __init__(self, network: Network, signed: SignedTransfer) -> None:
+    def __init__(self, spec: ChainSpec, signed: SignedTransfer) -> None:
         self.signed = signed
-        flaw = signed.transfer.flaw(network.rules)
+        flaw = signed.transfer.flaw(spec.rules)
         self.outcome: Outcome | None = Refused(flaw) if flaw else None
         self._last_refusal: Code | None = None
         #: Validators, not nodes, since one node can pass on another's word.
@@ -75,24 +75,24 @@ class _Visit:
 class Delivery:
     def __init__(
         self,
-        network: Network,
+        spec: ChainSpec,
         endpoints: Endpoints,
         backlog: Backlog,
         transfers: Sequence[Pending],
         submits: bool,
     ) -> None:
-        self._network = network
+        self._spec = spec
         self._endpoints = endpoints
         self._backlog = backlog
         self._transfers = transfers
         self._submits = submits
-        self._patience = endpoints.interval * limits.PATIENCE_INTERVALS
+        self._hedge_delay = endpoints.interval * limits.HEDGE_DELAY_INTERVALS
         #: A visit that is given up on goes on listening, in case it brings a proof yet.
         self._visits: set[asyncio.Task[_Visit]] = set()
 
     async def run(self) -> None:
         """Returns once every transfer has its outcome."""
-        patience, failures = self._patience, 0
+        delay, failures = self._hedge_delay, 0
         try:
             for turn, node in enumerate(self._endpoints.rounds()):
                 if not self._waiting():
@@ -100,12 +100,14 @@ class Delivery:
                 task = asyncio.create_task(self._visit(node))
                 self._visits.add(task)
                 # A look-up may rightly take all the time that the node was given.
-                await self._listen(patience if self._submits else 2 * self._patience, task)
+                await self._listen(delay if self._submits else 2 * self._hedge_delay, task)
                 if not self._waiting():
                     return
                 if not task.done():
-                    self._endpoints.shun(node)
-                    patience = min(patience * limits.PATIENCE_GROWTH, limits.SUBMISSION_WAIT)
+                    self._endpoints.avoid(node)
+                    hedge_delay = min(
+                        hedge_delay * limits.HEDGE_DELAY_GROWTH, limits.SUBMISSION_WAIT
+                    )
                     continue
                 visit = task.result()
                 has_untried = turn + 1 < len(self._endpoints.nodes)
@@ -143,9 +145,9 @@ class Delivery:
                     node, "transfers", transfers, limits.SUBMISSION_WAIT, visit
                 )
             if transfers:
-                await self._ask(node, "certificates", transfers, self._patience, visit)
+                await self._ask(node, "certificates", transfers, self._hedge_delay, visit)
         except TollwayError:
-            self._endpoints.shun(node)
+            self._endpoints.avoid(node)
             visit.is_broken = True
         return visit
 
@@ -156,7 +158,7 @@ class Delivery:
         referred = []
 
         def hear(row: int, answer: Answer) -> None:
-            visit.has_helped |= transfers[row].hear(node, answer, self._network.faults)
+            visit.has_helped |= transfers[row].hear(node, answer, self._spec.faults)
             if isinstance(answer, Refusal):
                 visit.hint = max(visit.hint, answer.retry_after)
                 visit.is_full |= answer.code in (Code.OVERLOADED, Code.NOT_READY)

@@ -6,7 +6,7 @@ import time
 from collections.abc import Iterator, Sequence
 
 from . import limits
-from .network import Rules
+from .chain_spec import Rules
 from .node import Node
 
 
@@ -15,23 +15,23 @@ class Endpoints:
         self.nodes = nodes
         self.interval = max(rules.block_interval_ms / 1000, limits.INTERVAL_MIN)
         self._turns = itertools.count(random.randrange(len(nodes)))
-        self._shunned_until: dict[Node, float] = {}
+        self._avoided_until: dict[Node, float] = {}
 
     def rounds(self) -> Iterator[Node]:
-        """Every node in turn, over and over, the shunned last. Each call starts one node on."""
+        """Every node in turn, over and over, the avoided last. Each call starts one node on."""
         first = next(self._turns)
         while True:
             line = []
             for group in (False, True):
-                nodes = [node for node in self.nodes if self.is_shunned(node) == group]
+                nodes = [node for node in self.nodes if self.is_avoided(node) == group]
                 line += [nodes[(first + turn) % len(nodes)] for turn in range(len(nodes))]
             yield from line
 
-    def shun(self, node: Node) -> None:
-        self._shunned_until[node] = time.monotonic() + limits.SHUN
+    def avoid(self, node: Node) -> None:
+        self._avoided_until[node] = time.monotonic() + limits.AVOIDED_FOR
 
-    def is_shunned(self, node: Node) -> bool:
-        return time.monotonic() < self._shunned_until.get(node, 0)
+    def is_avoided(self, node: Node) -> bool:
+        return time.monotonic() < self._avoided_until.get(node, 0)
 
     def pause(self, failures: int, hint: float = 0) -> float:
         """Jittered, so that clients refused together do not come back together."""

@@ -4,21 +4,21 @@ import json
 from functools import cached_property
 from pathlib import Path
 
+from .chain_spec import ChainSpec
 from .client import Client
 from .keys import SecretKey
-from .network import Network
 from .wire import sha256, u32
 
 
 class Folder:
     def __init__(self, path: str | Path) -> None:
         self.path = Path(path)
-        self.network = Network.load(self.path / "genesis.json")
+        self.spec = ChainSpec.load(self.path / "genesis.json")
         nodes = json.loads((self.path / "cluster.json").read_bytes())["nodes"]
         self.urls: list[str] = [node["api"] for node in nodes]
 
     def client(self) -> Client:
-        return Client(self.network, self.urls)
+        return Client(self.spec, self.urls)
 
     def test_key(self, account: int) -> SecretKey:
         """The key of one of a test network's first accounts."""

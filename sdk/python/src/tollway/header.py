@@ -49,9 +49,9 @@ class Header(Decodable):
         )
 
     def encode(self) -> bytes:
-        place = u64(self.height) + u64(self.view) + self.parent + u64(self.time_ms)
+        origin = u64(self.height) + u64(self.view) + self.parent + u64(self.time_ms)
         contents = u32(self.transfers) + u32(self.entries) + self.entries_root
-        return place + contents + self.carried.encode()
+        return origin + contents + self.carried.encode()
 
     def hash(self) -> bytes:
         return sha256(b"tollway/header", self.encode())

@@ -4,8 +4,8 @@ from dataclasses import dataclass
 from typing import Any, Self
 
 from .certificate import Finality, Position
+from .chain_spec import ChainSpec
 from .errors import ProofError
-from .network import Network
 from .state import Receipt
 from .transfer import NewAccount, SignedTransfer, Transfer
 
@@ -19,11 +19,11 @@ class FeedPage:
     next: Position
 
     @classmethod
-    def checked(cls, network: Network, cursor: Position, page: Any) -> Self:
+    def checked(cls, spec: ChainSpec, cursor: Position, page: Any) -> Self:
         """From a node's JSON, which must prove its block and leave no position out."""
         transfers = 0
         if cursor.height > 0:
-            header = Finality.decode(bytes.fromhex(page["block"]["finality"])).verify(network)
+            header = Finality.decode(bytes.fromhex(page["block"]["finality"])).verify(spec)
             if header.height != cursor.height:
                 raise ProofError("the proof is of another block")
             transfers = header.transfers

@@ -25,8 +25,8 @@ INTERVAL_MIN = 0.2
 
 #: How long a request may take before another node is tried too. It grows each time, so that a
 #: slow chain does not draw more and more traffic.
-PATIENCE_INTERVALS = 2.5
-PATIENCE_GROWTH = 1.5
+HEDGE_DELAY_INTERVALS = 2.5
+HEDGE_DELAY_GROWTH = 1.5
 
 #: The first pause after a refusal. It doubles each time, up to the second.
 BACKOFF_MIN_INTERVALS = 0.25
@@ -37,4 +37,4 @@ HINT_FOLLOWED = 1.0
 HINT_FOLLOWED_INTERVALS = 2
 
 #: How long a node that failed is passed over.
-SHUN = 10.0
+AVOIDED_FOR = 10.0

@@ -9,9 +9,9 @@ from typing import Any
 import httpx
 
 from . import limits, stream
+from .chain_spec import ChainSpec
 from .codes import Code
 from .errors import MalformedError, NodeError, RefusedError
-from .network import Network
 from .transfer import SignedTransfer
 
 #: What picking apart JSON of the wrong shape raises.
@@ -19,8 +19,8 @@ SHAPE_ERRORS = (ValueError, TypeError, KeyError, AttributeError, OverflowError, 
 
 
 class Node:
-    def __init__(self, network: Network, http: httpx.AsyncClient, url: str) -> None:
-        self._network = network
+    def __init__(self, spec: ChainSpec, http: httpx.AsyncClient, url: str) -> None:
+        self._spec = spec
         self._http = http
         self.url = url
 
@@ -37,9 +37,9 @@ class Node:
             f"{self.url}/v1/{path}",
             params={"wait_ms": round(wait * 1000)},
             headers={"content-type": "application/octet-stream"},
-            content=stream.submission(self._network, transfers),
+            content=stream.submission(self._spec, transfers),
         )
-        answers = stream.AnswerReader(self._network, transfers)
+        answers = stream.AnswerReader(self._spec, transfers)
         async with self._exchange(request, wait) as response:
             async for chunk in response.aiter_raw():
                 for row, answer in answers.feed(chunk):

@@ -5,8 +5,8 @@ from dataclasses import dataclass
 from typing import Self
 
 from .certificate import Certificate, Finality, Position
+from .chain_spec import ChainSpec
 from .errors import ProofError
-from .network import Network
 from .wire import Decodable, Reader, sha256, u32, u64, vector
 
 _LEAF_BALANCES = 16
@@ -20,22 +20,22 @@ class BalanceProof(Decodable):
     #: At each level from the leaf up, the other children in order.
     siblings: tuple[tuple[bytes, ...], ...]
 
-    def verify(self, network: Network, account: int) -> tuple[int, int]:
+    def verify(self, spec: ChainSpec, account: int) -> tuple[int, int]:
         """The account's balance, and the height after which it held."""
-        state = self.finality.verify(network).carried
+        state = self.finality.verify(spec).carried
         depth = 0
         while _LEAF_BALANCES * _BRANCH_CHILDREN**depth < state.accounts:
             depth += 1
         if not 0 <= account < state.accounts or len(self.siblings) != depth:
             raise ProofError("the proof is of another state")
-        place, place_in_leaf = divmod(account, _LEAF_BALANCES)
+        index, index_in_leaf = divmod(account, _LEAF_BALANCES)
         node = sha256(*map(u64, self.leaf))
         for others in self.siblings:
-            place, child = divmod(place, _BRANCH_CHILDREN)
+            index, child = divmod(index, _BRANCH_CHILDREN)
             node = sha256(*others[:child], node, *others[child:])
         if node != state.balances_root:
             raise ProofError("the Merkle path does not lead to the root")
-        return self.leaf[place_in_leaf], state.height
+        return self.leaf[index_in_leaf], state.height
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
@@ -62,10 +62,10 @@ class ReceiptProof(Decodable):
     settlement: Finality
     openings: tuple[int, ...]
 
-    def verify(self, network: Network) -> list[Receipt]:
+    def verify(self, spec: ChainSpec) -> list[Receipt]:
         """A receipt for each of the certificate's transfers."""
-        positions = self.certificate.verify(network)
-        state = self.settlement.verify(network).carried
+        positions = self.certificate.verify(spec)
+        state = self.settlement.verify(spec).carried
         openings_hash = sha256(b"tollway/openings", vector(self.openings, u32))
         if (state.height, state.openings) != (positions[0].height, openings_hash):
             raise ProofError("the proof is of another state")
@@ -75,7 +75,7 @@ class ReceiptProof(Decodable):
             return state.accounts - len(self.openings) + rank if index in self.openings else None
 
         return [
-            Receipt(position, signed.transfer.fee(network.rules), opened(position.index_in_block))
+            Receipt(position, signed.transfer.fee(spec.rules), opened(position.index_in_block))
             for position, signed in zip(positions, self.certificate.transfers, strict=True)
         ]
 

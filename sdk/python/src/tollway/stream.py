@@ -5,9 +5,9 @@ from dataclasses import dataclass, replace
 
 from . import limits
 from .certificate import Absence, Certificate, Inclusion
+from .chain_spec import ChainSpec
 from .codes import Code
 from .errors import MalformedError
-from .network import Network
 from .outcome import Certified
 from .transfer import SignedTransfer
 from .wire import Reader, vector
@@ -33,15 +33,15 @@ class Absent:
 Answer = Certified | Refusal | Absent
 
 
-def submission(network: Network, transfers: Sequence[SignedTransfer]) -> bytes:
-    return network.id + vector(transfers, SignedTransfer.encode)
+def submission(spec: ChainSpec, transfers: Sequence[SignedTransfer]) -> bytes:
+    return spec.id + vector(transfers, SignedTransfer.encode)
 
 
 class AnswerReader:
     """Turns the bytes of a response, however they are cut, into at most one answer a row."""
 
-    def __init__(self, network: Network, transfers: Sequence[SignedTransfer]) -> None:
-        self._network = network
+    def __init__(self, spec: ChainSpec, transfers: Sequence[SignedTransfer]) -> None:
+        self._spec = spec
         self._unanswered = dict(enumerate(transfers))
         self._received = bytearray()
         self._events = 0
@@ -74,15 +74,15 @@ class AnswerReader:
 
     def _certified(self, reader: Reader) -> list[tuple[int, Answer]]:
         rows, inclusion = reader.vector(Reader.u32), Inclusion.read(reader)
-        inclusion = replace(inclusion, finality=inclusion.finality.cheapened(self._network))
+        inclusion = replace(inclusion, finality=inclusion.finality.cheapened(self._spec))
         certificate = Certificate(self._take(rows), inclusion)
-        positions = zip(rows, certificate.verify(self._network), strict=True)
+        positions = zip(rows, certificate.verify(self._spec), strict=True)
         return [(row, Certified(position, certificate)) for row, position in positions]
 
     def _expired(self, reader: Reader) -> list[tuple[int, Answer]]:
         rows = reader.vector(Reader.u32)
         transfers = self._take(rows)
-        validator = Absence.read(reader).verify(self._network, transfers) if reader.tag(2) else None
+        validator = Absence.read(reader).verify(self._spec, transfers) if reader.tag(2) else None
         return [(row, Absent(validator)) for row in rows]
 
     def _take(self, rows: Sequence[int]) -> tuple[SignedTransfer, ...]:

@@ -5,9 +5,9 @@ import time
 from dataclasses import dataclass
 from typing import Self
 
+from .chain_spec import ChainSpec, Rules
 from .codes import Code
 from .keys import SecretKey
-from .network import Network, Rules
 from .wire import Decodable, Reader, u32, u64
 
 _ID_BYTES = 16
@@ -41,7 +41,7 @@ class Transfer(Decodable):
     @classmethod
     def new(
         cls,
-        network: Network,
+        spec: ChainSpec,
         sender: int,
         payee: int | NewAccount,
         amount: int,
@@ -53,13 +53,13 @@ class Transfer(Decodable):
         to differ by.
         """
         if lifetime is None:
-            lifetime = network.rules.lifetime_max_ms / 2000
+            lifetime = spec.rules.lifetime_max_ms / 2000
         expires_at = round((time.time() + lifetime) * 1000)
-        fee = _fee(network.rules, payee)
+        fee = _fee(spec.rules, payee)
         return cls(sender, payee, amount, fee, os.urandom(_ID_BYTES), expires_at)
 
-    def sign(self, network: Network, key: SecretKey) -> "SignedTransfer":
-        return SignedTransfer(self, key.sign(network.namespace("transfer"), self.encode()))
+    def sign(self, spec: ChainSpec, key: SecretKey) -> "SignedTransfer":
+        return SignedTransfer(self, key.sign(spec.namespace("transfer"), self.encode()))
 
     def fee(self, rules: Rules) -> int:
         return _fee(rules, self.payee)

@@ -30,7 +30,7 @@ class Rules:
         return b"".join(map(u64, wide)) + u32(transfers_max) + u32(batches_max)
 
 
-class Network:
+class ChainSpec:
     def __init__(self, genesis: Mapping[str, Any]) -> None:
         """`genesis` is the parsed genesis.json. Get it from someone you trust, not from a node."""
         if genesis.get("version") != limits.PROTOCOL_VERSION:
