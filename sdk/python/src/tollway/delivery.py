@@ -105,9 +105,7 @@ class Delivery:
                     return
                 if not task.done():
                     self._endpoints.avoid(node)
-                    hedge_delay = min(
-                        hedge_delay * limits.HEDGE_DELAY_GROWTH, limits.SUBMISSION_WAIT
-                    )
+                    delay = min(delay * limits.HEDGE_DELAY_GROWTH, limits.SUBMISSION_WAIT)
                     continue
                 visit = task.result()
                 has_untried = turn + 1 < len(self._endpoints.nodes)
