@@ -63,7 +63,7 @@ pub struct Simulate {
     /// if a commit gap or a funded transfer's wait passes 5 s.
     #[arg(long, conflicts_with = "plan")]
     waiting: bool,
-    /// Draw overload for every seed, and print how clients were served.
+    /// Draw overload for every seed, and not for one in twenty, and print how clients were served.
     #[arg(long, conflicts_with_all = ["plan", "waiting"])]
     overload: bool,
     #[command(flatten)]

@@ -170,7 +170,10 @@ struct Draw {
 
 impl Plan {
     pub fn draw(seed: u64) -> Self {
-        Self::draw_at(seed, None)
+        match seed % OVERLOADED_ONE_IN == OVERLOADED_ONE_IN - 1 {
+            true => Self::draw_overloaded(seed),
+            false => Self::draw_at(seed, None),
+        }
     }
 
     /// Half of these have faults, which the backlog often outlasts.
@@ -331,6 +334,9 @@ impl Plan {
 
 /// About what a new network takes to commit its first block.
 const WARM_UP: Duration = Duration::from_secs(2);
+
+/// A run under overload costs several ordinary ones.
+const OVERLOADED_ONE_IN: u64 = 20;
 
 impl Draw {
     fn new(seed: u64) -> Self {

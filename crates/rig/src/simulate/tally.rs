@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use super::Outcome;
 
 /// A range of seeds that misses one of these has not tested what it is there to test.
-pub const RARE_PATHS: [&str; 12] = [
+pub const RARE_PATHS: [&str; 14] = [
     "executed_block_rolled_back",
     "more_than_k_unfinalized",
     "leader_changed_with_hot_sender_at_limit",
@@ -18,6 +18,8 @@ pub const RARE_PATHS: [&str; 12] = [
     "loss_refused_before_a_first_vote",
     "client_got_refusal",
     "client_got_expiry",
+    "overload_judged_without_faults",
+    "overload_judged_after_faults",
 ];
 
 #[derive(Default)]
