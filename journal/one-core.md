@@ -42,3 +42,30 @@ waits. A follower, or a validator with a stalled disk, does.
 - The first stream left out the blocks below a snapshot, since they never enter the tree. A gateway that skipped ahead then kept their
   transfers pending, and gave too low a `spendable`. The plan `power-cut-1098` caught it.
 - We expected pure machines to be shorter. At first every part grew, by 9% in all: each machine needs its events, its actions and a driver.
+
+## What it cost
+
+The limits were a p99 at 90,000/s within 2%, and the highest rate with no burn within 5%. Both held. The two commits ran in turn, three
+times each, on an idle 32-core EPYC, with 4 validators and 12 million accounts. Each used its own rig: the load and the report are the
+same code in both, but the client is not. Every run is here, and every audit was clean.
+
+| `tollway-rig bench` with | Figure | Before, `c3df57c` | After, `d1e01d2` | Change in the median |
+|---|---|---|---|---|
+| `--rate 90000 --seconds 20` | p99, ms | 589, 573, 577 | 582, 578, 578 | +0.2% |
+| | CPU a transfer, µs | 54.9, 53.0, 52.7 | 54.4, 53.3, 53.1 | +0.6% |
+| `--burn-us 0 --rate 400000 --seconds 10` | committed, thousands a second | 232, 265, 241 | 261, 253, 258 | +7% |
+| | p99, s | 10.6, 9.0, 9.8 | 5.5, 6.0, 6.0 | -39% |
+| `--burn-us 0 --rate 220000 --seconds 8` | p99, ms | 628, 619, 617 | 606, 630, 620 | +0.2% |
+| the same at 243,000 | p99, ms | 679, 631, 643 | 640, 662, 624 | -0.5% |
+| the same at 255,000 | p99, ms | 948, 692, 680 | 788, 814, 774 | **+14%** |
+| | committed, thousands a second | 246, 254, 256 | 250, 249, 251 | -1.3% |
+| `--cores 8 --block-interval-ms 50 --burn-us 0 --rate 30000 --seconds 10` | p99, ms | 89, 88, 89 | 85, 85, 86 | -4% |
+
+- Both held 255,000/s with a p99 under 1 s in every run. Nothing between that and 400,000/s was tried, so the highest rate held is not
+  known exactly. At 255,000/s both are at the machine's limit, and the new code waited longer in two pairs of three.
+- The gain under overload lies within the old code's range, and the new client has a part in it.
+- We feared that making certificates wait for the disk would show. It did not: at 90,000/s a block committed a mean of 57, 51 and 55 ms
+  after its time, against 62, 51 and 53 ms, and the stage `certificate` took 5.0 to 5.4 ms against 5.8 to 7.2 ms.
+- On a busy Xeon with IFMA, with 3 million accounts and no burn, both held 400,000/s for 6 s. **There the new code was slower,** in two
+  runs each: p99s of 635 and 615 ms against 597 and 597 ms, and 10.1 and 8.9 µs a transfer against 8.7 and 8.4 µs.
+  The machine grew quieter as they went, and the new code ran first in each pair.
