@@ -3,9 +3,8 @@
 //! Whatever it is fed, a decoder must not panic, and must allocate no more than a fixed multiple of
 //! the input. `PROPTEST_CASES` sets how many inputs each gets, and `PROPTEST_RNG_SEED` which ones.
 
-mod answers;
+mod clients;
 mod p2p;
-mod requests;
 mod samples;
 
 use std::cell::RefCell;

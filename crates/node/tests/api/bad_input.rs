@@ -49,6 +49,7 @@ fn every_bad_body_gets_a_problem() {
         let network = served.network.id();
         let whole = encode(&stream::Submission { network, transfers: vec![signed] });
         let foreign = stream::Submission { network: Hash::ZERO, transfers: vec![signed] };
+        let too_many = vec![signed; SUBMISSION_TRANSFERS_MAX + 1];
         let with = |field: &str, value| {
             let mut transfer = json!(api::Transfer::from(signed));
             transfer[field] = value;
@@ -72,10 +73,7 @@ fn every_bad_body_gets_a_problem() {
                 (binary([&whole[..], &[0]].concat()), Code::Malformed),
                 (binary([&network.0[..], &[0xff; 4]].concat()), Code::Malformed),
                 (binary(encode(&foreign)), Code::WrongNetwork),
-                (
-                    served.post_binary(path, &vec![signed; SUBMISSION_TRANSFERS_MAX + 1]),
-                    Code::Oversized,
-                ),
+                (served.post_binary(path, &too_many), Code::Oversized),
             ];
             for (number, (request, code)) in cases.into_iter().enumerate() {
                 assert_eq!(problem(request).await.code, code, "{path}, case {number}");
@@ -116,11 +114,8 @@ fn a_node_that_hears_no_quorum_takes_nothing_and_answers_nothing_but_its_status(
         let reads =
             ["/v1/ready", "/v1/accounts/1", "/v1/balances", &transfer].map(|path| served.get(path));
         for request in reads.into_iter().chain([served.post_json("/v1/transfers", &[signed])]) {
-            let problem = problem(request).await;
-            assert_eq!(
-                (problem.status, problem.code, problem.certain),
-                (503, Code::NotReady, false)
-            );
+            let api::Problem { status, code, certain, .. } = problem(request).await;
+            assert_eq!((status, code, certain), (503, Code::NotReady, false));
         }
         assert_eq!(served.read::<api::Status>("/v1/status").await.ordered_height.0, 0);
     });

@@ -9,10 +9,7 @@ use tollway_node::{
 };
 use tollway_protocol::{Code, limits::SUBMISSION_TRANSFERS_MAX};
 
-use crate::{
-    payments::proved,
-    served::{Served, problem, serve, terms},
-};
+use crate::served::{Served, problem, serve, terms};
 
 /// All that the node says to `request` before it closes the connection.
 async fn exchange(served: &Served, request: &str) -> String {
@@ -82,8 +79,7 @@ fn a_client_that_waits_for_too_much_is_refused_more_and_can_still_pay() {
         assert!(refusal.detail.unwrap().starts_with("looked_up_transfers: "));
         let counted = r#"tollway_gateway_overloaded_total{limit="looked_up_transfers"} 1"#;
         assert!(served.gateway.node.host.metrics_text().contains(counted));
-        let signed = served.sign(terms(3, 4, 5));
-        proved(&served, &served.submit(&[signed]).await, 0, &signed);
+        served.pay(served.sign(terms(3, 4, 5))).await;
 
         waiting.pop();
         assert!(served.patiently(request()).await.status().is_success());

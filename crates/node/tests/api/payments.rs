@@ -1,24 +1,9 @@
 use futures::future::join_all;
-use tollway_protocol::{
-    Absence, Code, Position, Rules, SignedTransfer, Transfer,
-    api::{Answer, Outcome},
-    stream::Event,
-};
+use tollway_protocol::{Absence, Code, Rules, Transfer, api::Outcome, stream::Event};
 
 use crate::served::{
-    ACCOUNTS, BALANCE, Served, events, forge, from_now, refusal, rules, serve, serve_with, terms,
+    ACCOUNTS, BALANCE, events, forge, from_now, refusal, rules, serve, serve_with, terms,
 };
-
-/// The position of the transfer in `row`, as its certificate proves it.
-pub fn proved(served: &Served, answer: &Answer, row: usize, signed: &SignedTransfer) -> Position {
-    let Outcome::Ordered { position, certificate } = answer.results[row] else {
-        panic!("row {row} is {:?}", answer.results[row]);
-    };
-    let certificate = &answer.certificates[certificate].0;
-    let place = certificate.transfers.iter().position(|other| other == signed).unwrap();
-    assert_eq!(certificate.verify(&served.network).unwrap()[place], position);
-    position
-}
 
 #[test]
 fn each_transfer_of_a_batch_gets_its_own_result() {
@@ -26,7 +11,7 @@ fn each_transfer_of_a_batch_gets_its_own_result() {
         let batch = [terms(1, 2, 5), terms(3, 3, 5), terms(4, 5, 6)].map(|t| served.sign(t));
         let answer = served.submit(&batch).await;
         assert_eq!(refusal(&answer.results[1]), Some(Code::SelfTransfer));
-        assert_ne!(proved(&served, &answer, 0, &batch[0]), proved(&served, &answer, 2, &batch[2]));
+        assert_ne!(served.proved(&answer, 0, &batch[0]), served.proved(&answer, 2, &batch[2]));
     });
 }
 
@@ -37,13 +22,13 @@ fn the_same_bytes_are_ordered_once_however_they_are_sent() {
         let twice = [signed, signed];
         let answers = join_all((0..4).map(|_| served.submit(&twice))).await;
         let later = served.ask("/v1/certificates?wait_ms=0", &twice).await;
-        let position = proved(&served, &later, 0, &signed);
-        assert_eq!(proved(&served, &later, 1, &signed), position);
+        let position = served.proved(&later, 0, &signed);
+        assert_eq!(served.proved(&later, 1, &signed), position);
         for answer in &answers {
             for row in 0..2 {
                 match refusal(&answer.results[row]) {
                     Some(code) => assert_eq!(code, Code::Duplicate),
-                    None => assert_eq!(proved(&served, answer, row, &signed), position),
+                    None => assert_eq!(served.proved(answer, row, &signed), position),
                 }
             }
         }
@@ -59,7 +44,7 @@ fn a_forgery_takes_neither_the_id_nor_the_reserve_of_the_real_transfer() {
         let real = served.sign(terms(1, 2, BALANCE - 1));
         let answer = served.submit(&[forge(real), real]).await;
         assert_eq!(refusal(&answer.results[0]), Some(Code::BadSignature));
-        proved(&served, &answer, 1, &real);
+        served.proved(&answer, 1, &real);
     });
 }
 
@@ -75,7 +60,7 @@ fn forgeries_among_concurrent_requests_cost_no_honest_transfer_its_place() {
                 if Some(row) == forged {
                     assert_eq!(refusal(&answer.results[row]), Some(Code::BadSignature));
                 } else {
-                    proved(&served, &answer, row, signed);
+                    served.proved(&answer, row, signed);
                 }
             }
         };
@@ -88,7 +73,7 @@ fn a_sender_funded_to_the_unit_gets_all_but_the_one_too_many() {
     serve(async |served| {
         let batch: Vec<_> = (0..101).map(|_| served.sign(terms(1, 2, BALANCE / 100 - 1))).collect();
         let answer = served.submit(&batch).await;
-        (0..100).for_each(|row| _ = proved(&served, &answer, row, &batch[row]));
+        (0..100).for_each(|row| _ = served.proved(&answer, row, &batch[row]));
         assert_eq!(refusal(&answer.results[100]), Some(Code::InsufficientReserve));
     });
 }
@@ -97,11 +82,9 @@ fn a_sender_funded_to_the_unit_gets_all_but_the_one_too_many() {
 fn a_transfer_stays_accepted_when_its_request_does_not_wait() {
     serve(async |served| {
         let signed = served.sign(terms(1, 2, 5));
-        assert_eq!(
-            refusal(&served.ask("/v1/transfers?wait_ms=0", &[signed]).await.results[0]),
-            None
-        );
-        proved(&served, &served.ask("/v1/certificates?wait_ms=60000", &[signed]).await, 0, &signed);
+        let answer = served.ask("/v1/transfers?wait_ms=0", &[signed]).await;
+        assert_eq!(refusal(&answer.results[0]), None);
+        served.proved(&served.look_up(&[signed]).await, 0, &signed);
     });
 }
 
@@ -133,20 +116,20 @@ fn only_a_transfer_that_expired_unordered_is_declared_absent() {
     serve(async |served| {
         let expires_at = from_now(5000);
         let paid = served.sign(Transfer { expires_at, ..terms(1, 2, 5) });
-        let position = proved(&served, &served.submit(&[paid]).await, 0, &paid);
+        let position = served.pay(paid).await;
         let unsent = served.sign(Transfer { expires_at, ..terms(1, 2, 5) });
         let namesake = served.sign(Transfer { id: paid.transfer.id, ..unsent.transfer });
         let namesake = served.sign(Transfer { to: terms(1, 3, 5).to, ..namesake.transfer });
 
-        let answer = served.ask("/v1/certificates?wait_ms=60000", &[unsent, namesake]).await;
+        let answer = served.look_up(&[unsent, namesake]).await;
         assert!(from_now(served.network.rules().clock_tolerance_ms) >= expires_at);
         assert_eq!(answer.results, vec![Outcome::Expired { absence: Some(0) }; 2]);
         let word = &answer.absences[0];
         let absence = Absence { validator: word.validator, signature: word.signature };
         absence.verify(&served.network, &[unsent, namesake]).unwrap();
 
-        let answer = served.ask("/v1/certificates?wait_ms=60000", &[paid, forge(paid)]).await;
-        assert_eq!(proved(&served, &answer, 0, &paid), position);
+        let answer = served.look_up(&[paid, forge(paid)]).await;
+        assert_eq!(served.proved(&answer, 0, &paid), position);
         assert_eq!(refusal(&answer.results[1]), Some(Code::Duplicate));
     });
 }

@@ -10,23 +10,18 @@ use tollway_protocol::{
     decode, encode, stream,
 };
 
-use crate::{
-    payments::proved,
-    served::{ACCOUNTS, BALANCE, eventually, from_now, refusal, rules, serve, serve_with, terms},
+use crate::served::{
+    ACCOUNTS, BALANCE, eventually, from_now, refusal, rules, serve, serve_with, terms,
 };
 
 #[test]
 fn a_balance_comes_from_the_height_asked_for_and_with_a_proof_if_settled() {
     for k in [0, 3] {
         serve_with(Rules { k, ..rules() }, 1, async |served| {
-            let signed = served.sign(terms(1, 2, 5));
-            let height = proved(&served, &served.submit(&[signed]).await, 0, &signed).height;
+            let height = served.pay(served.sign(terms(1, 2, 5))).await.height;
 
             let payer: Account = served.read(&format!("/v1/accounts/1?min_height={height}")).await;
-            assert_eq!(
-                (payer.balance, payer.spendable),
-                (Amount(BALANCE - 6), Amount(BALANCE - 6))
-            );
+            assert_eq!([payer.balance, payer.spendable], [Amount(BALANCE - 6); 2]);
             assert!(payer.height >= height && payer.proof.is_none());
 
             let payee: Account =
@@ -43,7 +38,7 @@ fn a_hot_senders_debits_are_committed_until_the_base_takes_them_in() {
     let rules = Rules::default();
     serve_with(rules, 1, async |served| {
         let signed = [1, 1, 1, 3].map(|from| served.sign(terms(from, 2, 5)));
-        let height = proved(&served, &served.submit(&signed).await, 0, &signed[0]).height;
+        let height = served.proved(&served.submit(&signed).await, 0, &signed[0]).height;
         let activity = eventually(async || {
             let activity: Activity = served.read("/v1/activity").await;
             let is_listed = activity.blocks.last()?.height >= height;
@@ -70,7 +65,7 @@ fn a_receipt_names_the_opened_account_and_is_proved_long_after() {
         let to = Payee::New(SecretKey::generate().public());
         let opening = served.sign(Transfer { to, fee_limit: Amount(150), ..terms(1, 2, 5) });
         let answer = served.submit(&[served.sign(terms(3, 4, 5)), opening]).await;
-        let position = proved(&served, &answer, 1, &opening);
+        let position = served.proved(&answer, 1, &opening);
         let forgotten = position.height.plus(STORE_RECENT_BLOCKS_MAX as u64 + 1);
         eventually(async || (served.gateway.status().ordered_height > forgotten).then_some(()))
             .await;
@@ -108,7 +103,7 @@ fn a_paid_transfer_asked_about_with_wrong_terms_is_never_called_expired() {
     serve(async |served| {
         let paid = served.sign(Transfer { expires_at: from_now(4000), ..terms(1, 2, 5) });
         let Transfer { id, expires_at, .. } = paid.transfer;
-        proved(&served, &served.submit(&[paid]).await, 0, &paid);
+        served.pay(paid).await;
         let is_long_over = |tip: &Option<Arc<Tip>>| {
             tip.as_ref().is_some_and(|tip| tip.ordered.time.0 > expires_at.0 + 1000)
         };
@@ -124,19 +119,15 @@ fn a_paid_transfer_asked_about_with_wrong_terms_is_never_called_expired() {
             assert_eq!(status(wrong).await, Stage::Unknown, "{wrong} for {exact}");
         }
 
-        let miscopied = [
-            Transfer { expires_at: Timestamp(exact + 1), ..paid.transfer },
-            Transfer { amount: Amount(6), ..paid.transfer },
-        ];
-        for transfer in miscopied {
-            let copy = [SignedTransfer { transfer, ..paid }];
-            let answer = served.ask("/v1/certificates?wait_ms=60000", &copy).await;
-            assert_eq!(refusal(&answer.results[0]), Some(Code::Duplicate), "{answer:?}");
+        let expiring = |ms| Transfer { expires_at: Timestamp(ms), ..paid.transfer };
+        for (transfer, code) in [
+            (expiring(exact + 1), Code::Duplicate),
+            (Transfer { amount: Amount(6), ..paid.transfer }, Code::Duplicate),
+            (expiring(exact - 3_600_000), Code::BadSignature),
+        ] {
+            let answer = served.look_up(&[SignedTransfer { transfer, ..paid }]).await;
+            assert_eq!(refusal(&answer.results[0]), Some(code), "{answer:?}");
         }
-        let transfer = Transfer { expires_at: Timestamp(exact - 3_600_000), ..paid.transfer };
-        let copy = [SignedTransfer { transfer, ..paid }];
-        let answer = served.ask("/v1/certificates?wait_ms=60000", &copy).await;
-        assert_eq!(refusal(&answer.results[0]), Some(Code::BadSignature), "{answer:?}");
     });
 }
 
@@ -144,16 +135,14 @@ fn a_paid_transfer_asked_about_with_wrong_terms_is_never_called_expired() {
 fn blocks_list_their_transfers_and_carry_the_roots_reported_for_earlier_ones() {
     serve(async |served| {
         let batch: Vec<_> = (1..6).map(|from| served.sign(terms(from, 0, 5))).collect();
-        let height = proved(&served, &served.submit(&batch).await, 0, &batch[0]).height;
+        let height = served.proved(&served.submit(&batch).await, 0, &batch[0]).height;
         let path = format!("/v1/blocks/{height}");
         let block =
             eventually(async || Some(served.read::<Block>(&path).await).filter(|b| b.settled))
                 .await;
         let carrier: Block = served.read(&format!("/v1/blocks/{}", height.plus(3))).await;
-        assert_eq!(
-            (block.state_root, carrier.carried_height),
-            (Some(carrier.carried_root), height)
-        );
+        assert_eq!(block.state_root, Some(carrier.carried_root));
+        assert_eq!(carrier.carried_height, height);
         assert_eq!(block.finality.unwrap().0.verify(&served.network).unwrap().hash(), block.hash);
 
         let request = served.get(&format!("{path}/transfers")).header(ACCEPT, stream::CONTENT_TYPE);
@@ -169,10 +158,8 @@ fn blocks_list_their_transfers_and_carry_the_roots_reported_for_earlier_ones() {
         assert_eq!(paged, batch);
 
         let genesis: Genesis = served.read("/v1/genesis").await;
-        assert_eq!(
-            served.read::<Block>("/v1/blocks/0").await.state_root,
-            Some(genesis.state.root())
-        );
+        let first: Block = served.read("/v1/blocks/0").await;
+        assert_eq!(first.state_root, Some(genesis.state.root()));
         assert!(served.read::<BlockTransfers>("/v1/blocks/0/transfers").await.transfers.is_empty());
     });
 }
@@ -180,8 +167,7 @@ fn blocks_list_their_transfers_and_carry_the_roots_reported_for_earlier_ones() {
 #[test]
 fn all_balances_come_from_one_state() {
     serve(async |served| {
-        let signed = served.sign(terms(1, 2, 5));
-        let height = proved(&served, &served.submit(&[signed]).await, 0, &signed).height;
+        let height = served.pay(served.sign(terms(1, 2, 5))).await.height;
         served.read::<Account>(&format!("/v1/accounts/1?min_height={height}")).await;
 
         let bytes = served.patiently(served.get("/v1/balances")).await.bytes().await.unwrap();

@@ -19,8 +19,8 @@ use tollway_node::{
     rpc::{Gateway, http},
 };
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Code, Genesis, Hash, Payee, Rules, SignedTransfer, Timestamp,
-    Transfer, TransferId, ValidatorSecret,
+    AccountId, Amount, ChainSpec, Code, Genesis, Hash, Payee, Position, Rules, SignedTransfer,
+    Timestamp, Transfer, TransferId, ValidatorSecret,
     api::{Answer, Outcome, PROBLEM_CONTENT_TYPE, Problem, Submission},
     encode,
     limits::PROTOCOL_VERSION,
@@ -223,5 +223,26 @@ impl Served {
 
     pub async fn submit(&self, transfers: &[SignedTransfer]) -> Answer {
         self.ask("/v1/transfers?wait_ms=60000", transfers).await
+    }
+
+    /// The position of the transfer in `row`, as its certificate proves it.
+    pub fn proved(&self, answer: &Answer, row: usize, signed: &SignedTransfer) -> Position {
+        let Outcome::Ordered { position, certificate } = answer.results[row] else {
+            panic!("row {row} is {:?}", answer.results[row]);
+        };
+        let certificate = &answer.certificates[certificate].0;
+        let place = certificate.transfers.iter().position(|other| other == signed).unwrap();
+        assert_eq!(certificate.verify(&self.network).unwrap()[place], position);
+        position
+    }
+
+    /// Submits the transfer alone, and returns its proved position.
+    pub async fn pay(&self, signed: SignedTransfer) -> Position {
+        self.proved(&self.submit(&[signed]).await, 0, &signed)
+    }
+
+    /// Waits for what becomes of the transfers, without submitting them.
+    pub async fn look_up(&self, transfers: &[SignedTransfer]) -> Answer {
+        self.ask("/v1/certificates?wait_ms=60000", transfers).await
     }
 }
