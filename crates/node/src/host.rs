@@ -10,7 +10,7 @@ use std::{
 };
 
 use commonware_macros::select;
-use commonware_runtime::{Blob, Clock, Metrics, Spawner, Storage, WriteOptions};
+use commonware_runtime::{Clock, Metrics, Spawner, Storage};
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use prometheus_client::{
@@ -22,7 +22,10 @@ use rand::{CryptoRng, Rng, SeedableRng, rngs::ChaCha8Rng};
 use tokio::sync::oneshot;
 use tollway_protocol::Timestamp;
 
-use crate::{Pools, Watch};
+use crate::{
+    Pools, Watch,
+    disk::{self, Disk},
+};
 
 /// A Commonware runtime's context.
 pub trait Runtime: Clock + Spawner + Storage + Metrics + CryptoRng {}
@@ -55,6 +58,7 @@ struct Shared {
     context: Box<dyn Context>,
     wall_clock: Box<dyn Fn() -> SystemTime + Send + Sync>,
     workers: Workers,
+    evidence: Box<dyn Disk>,
     rng: Mutex<ChaCha8Rng>,
     registry: Mutex<Registry>,
     collected: Mutex<Registry>,
@@ -76,6 +80,7 @@ impl Host {
     ) -> Self {
         Self(Arc::new(Shared {
             rng: Mutex::new(ChaCha8Rng::from_rng(&mut context)),
+            evidence: disk::partition(context.child("evidence"), "evidence"),
             context: Box::new(context),
             wall_clock: Box::new(wall_clock),
             workers,
@@ -151,9 +156,10 @@ impl Host {
     }
 
     /// Writes and syncs a file for the operator, which the node itself never reads.
-    pub async fn leave_note(&self, folder: &'static str, name: String, text: String) {
-        if let Err(error) = self.0.context.write(folder, name, text).await {
-            tracing::error!(%error, folder, "could not save a note");
+    pub async fn save_evidence(&self, name: String, text: String) {
+        let file = self.0.evidence.open(name.as_bytes());
+        if let Err(error) = async { file.await?.0.write_durably(0, text.into()).await }.await {
+            tracing::error!(%error, "could not save evidence");
         }
     }
 
@@ -191,14 +197,11 @@ impl Host {
     }
 }
 
-type Written<'a> = BoxFuture<'a, Result<(), commonware_runtime::Error>>;
-
 /// The part of a [`Runtime`] that a node needs, with its type erased.
 trait Context: Send + Sync {
     fn clock(&self) -> SystemTime;
     fn pause(&self, duration: Duration) -> BoxFuture<'static, ()>;
     fn start(&self, label: &'static str, task: BoxFuture<'static, ()>);
-    fn write(&self, folder: &'static str, name: String, text: String) -> Written<'_>;
 }
 
 impl<R: Runtime> Context for R {
@@ -212,12 +215,5 @@ impl<R: Runtime> Context for R {
 
     fn start(&self, label: &'static str, task: BoxFuture<'static, ()>) {
         self.child(label).spawn(|_| task);
-    }
-
-    fn write(&self, folder: &'static str, name: String, text: String) -> Written<'_> {
-        Box::pin(async move {
-            let (blob, _) = self.open(folder, name.as_bytes()).await?;
-            blob.write_at(0, text.into_bytes(), WriteOptions::SYNC).await
-        })
     }
 }

@@ -47,7 +47,7 @@ use self::{
 };
 use crate::{
     Host, Runtime,
-    disk::{self, Disk, DiskError},
+    disk::{self, Disk},
     limits::{
         STORE_DESCENDANTS_MAX, STORE_JOBS_MAX, STORE_QUERIES_MAX, STORE_READS_MAX,
         STORE_SEGMENT_BYTES, STORE_STAGED_WRITE_BYTES, STORE_UNFINGERPRINTED_MAX,
@@ -331,31 +331,8 @@ impl Store {
         let spent = self.log.state.lock().index.prune(below);
         for name in spent {
             if let Err(error) = self.log.files.remove(name).await {
-                self.log.fail(&error);
-                return pending().await;
+                return disk::stop(&self.log.host, "prune the block log", error).await;
             }
         }
-    }
-}
-
-impl Log {
-    /// Runs a task whose failure stops the node.
-    fn spawn(
-        self: &Arc<Self>,
-        label: &'static str,
-        task: impl Future<Output = Result<(), DiskError>> + Send + 'static,
-    ) {
-        let log = self.clone();
-        self.host.spawn(label, async move {
-            if let Err(error) = task.await {
-                log.fail(&error);
-            }
-        });
-    }
-
-    fn fail(&self, error: &DiskError) {
-        self.host.fail(format_args!(
-            "cannot write the block log ({error}); check that the disk is neither full nor failing"
-        ));
     }
 }

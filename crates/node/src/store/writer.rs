@@ -15,7 +15,8 @@ use super::{
     segment::{Segment, SegmentName},
 };
 use crate::{
-    disk::{Cache, DiskError},
+    Host,
+    disk::{self, Cache, DiskError},
     limits::{STORE_SEGMENT_EDITS, STORE_SYNC_DELAY, STORE_UNCACHED_BYTES, STORE_WRITE_BYTES},
 };
 
@@ -69,9 +70,9 @@ impl Writer {
         let segment = create(&log, number).await?;
         let (to_writer, fresh) = mpsc::channel(1);
         let (full, from_writer) = mpsc::channel(1);
-        log.spawn("store_segments", rotate(log.clone(), number, to_writer, from_writer));
+        spawn(&log.host, "store_segments", rotate(log.clone(), number, to_writer, from_writer));
         let writer = Self { log: log.clone(), jobs, segment, synced_length: 0, fresh, full };
-        log.spawn("store_writer", writer.run());
+        spawn(&log.host, "store_writer", writer.run());
         Ok(())
     }
 
@@ -224,6 +225,20 @@ impl Writer {
         }
         Ok(())
     }
+}
+
+/// Runs a task whose failure stops the node.
+fn spawn(
+    host: &Host,
+    label: &'static str,
+    task: impl Future<Output = Result<(), DiskError>> + Send + 'static,
+) {
+    let failed = host.clone();
+    host.spawn(label, async move {
+        if let Err(error) = task.await {
+            disk::stop(&failed, "write the block log", error).await
+        }
+    });
 }
 
 /// Keeps a fresh segment ready for the writer, and seals each one that it fills.

@@ -193,7 +193,7 @@ impl Syncer {
         tracing::error!(after = %settled, "diverged: not voting or answering until repaired");
         self.metrics.event("divergence");
         let name = format!("after-block-{settled}-at-{}", host.now());
-        host.leave_note("evidence", name, evidence).await;
+        host.save_evidence(name, evidence).await;
 
         chain.apply(Event::Reset).await;
         self.note("repairing a divergence".into());

@@ -215,7 +215,7 @@ fn a_failed_write_or_sync_stops_the_node_and_confirms_nothing() {
             *context.storage_fault_config().write() = faults;
             let host = &store.log.host;
             assert_eq!(host.timeout(Duration::from_secs(60), store.put(block.clone())).await, None);
-            assert!(host.failure().await.starts_with("cannot write the block log"));
+            assert!(host.failure().await.starts_with("could not write the block log"));
             assert!(!store.holds(&block).await);
         });
     }
