@@ -160,6 +160,8 @@ mod tests {
             }
             assert_eq!(lease.quorum_height(at(2000)), expected.map(Height), "{case}");
         }
+        let term = |k| Lease::new(&Rules { k, ..Rules::default() }, 3, 1).term();
+        assert_eq!([0, 3].map(term), [1000, 1500].map(Duration::from_millis));
     }
 
     #[test]

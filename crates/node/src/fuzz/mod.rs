@@ -58,7 +58,7 @@ pub fn fuzz(name: &str, samples: &[Vec<u8>], mut accepts: impl FnMut(&[u8]) -> b
     ];
     let mut has_refused = false;
     let feed = RefCell::new(|input: &[u8]| has_refused |= !accepts(input));
-    let edits = vec((any::<u16>(), 0..8_u8, edit), 1..=3);
+    let edits = vec((any::<u16>(), 0..8_u8, edit), 1..=4);
     proptest!(repeatable(INPUTS), |(sample in 0..samples.len(), edits in edits)| {
         let mut input = samples[sample].clone();
         edits.iter().for_each(|edit| apply(edit, &mut input));

@@ -58,6 +58,8 @@ mod tests {
                     [200, 150].map(|n| rate.take(n)),
                     [Ok(()), Err(Duration::from_millis(1500))]
                 );
+                host.sleep(Duration::from_secs(1)).await;
+                assert_eq!([110, 100].map(|n| rate.take(n).is_ok()), [false, true]);
                 host.sleep(Duration::from_secs(10)).await;
             }
         });

@@ -54,6 +54,30 @@ fn an_address_gains_no_turns_by_connecting_again_and_takes_no_room_from_another(
 }
 
 #[test]
+fn behind_a_queue_of_riders_a_sender_gets_room_once_it_is_hot_and_one_that_pays_each_block_none() {
+    let mut network = Network::new(1);
+    network.budget = 100;
+    let fares: Vec<_> = (10..210).map(|rider| network.payment(rider, 0, 2)).collect();
+    assert_eq!(network.offer(0, TILL, &fares), []);
+    for id in 0..2 * HOT_TRANSFERS_MIN {
+        assert_eq!(network.pay(id, 2), Some(Code::Overloaded));
+        network.commit(Vec::new(), &[]);
+    }
+    let top_ups: Vec<_> = (0..200).map(|id| network.payment(BANK, id, 2)).collect();
+    assert_eq!(network.offer(0, TILL, &top_ups).len(), 100);
+}
+
+#[test]
+fn transfers_that_await_their_signature_check_take_up_room() {
+    let mut network = Network::new(1);
+    network.budget = 100;
+    let fares: Vec<_> = (10..210).map(|rider| network.payment(rider, 0, 2)).collect();
+    let (load, mempool) = (network.load(0), &mut network.gateways[0]);
+    let mut submit = || mempool.submit(Submission::new(TILL, (), 0, &fares), &load, network.now);
+    assert_eq!([submit(), submit()].map(|it| Some(it?.verdict.refused.len())), [None, Some(200)]);
+}
+
+#[test]
 fn a_full_flow_admits_older_transfers_within_a_bound_and_no_newer_one() {
     let mut queue = FairQueue::new();
     let room = [50_000, 60_000, 40_000, 45_000].map(|at| fill(&mut queue, (1, 1, 0), at));

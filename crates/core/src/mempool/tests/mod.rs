@@ -157,6 +157,10 @@ fn a_copy_puts_its_address_in_debt_however_long_ago_the_original_was_ordered() {
         network.commit(Vec::new(), &[]);
     }
     assert_eq!((network.blame(), network.pay(2, 2)), ((true, false), None));
+
+    network.offer(0, Caller::default(), &[network.payment(BANK, 2, 2)]);
+    network.wait_for_block();
+    assert_eq!(network.pool.len(), 2, "a debtor's transfers are batched apart");
 }
 
 #[test]
@@ -235,10 +239,13 @@ fn a_transfer_that_grew_too_old_in_the_queue_is_not_spread() {
 fn a_sender_whose_backlog_expired_over_many_blocks_soon_has_its_whole_rate_again() {
     const RATE: u32 = 16;
     let mut network = Network::new(1);
-    for id in 0..6 * RATE {
-        let expires_at = Timestamp(BLOCK_MS * u64::from(3 + id / RATE));
-        let signed = network.sign(Transfer { expires_at, ..network.payment(BANK, id, 2).transfer });
-        assert_eq!(network.offer(0, TILL, &[signed]), []);
+    // In a batch each, or the whole backlog would be given up as soon as half of it had expired.
+    for block in 0..6 {
+        let expires_at = Timestamp(BLOCK_MS * u64::from(3 + block));
+        let unsigned = (0..RATE).map(|id| network.payment(BANK, RATE * block + id, 2).transfer);
+        let rows: Vec<_> = unsigned.map(|it| network.sign(Transfer { expires_at, ..it })).collect();
+        assert_eq!(network.offer(0, TILL, &rows), []);
+        network.step();
     }
     while network.gateways[0].counts().pending > 0 {
         network.run_elsewhere(&[]);
@@ -249,10 +256,7 @@ fn a_sender_whose_backlog_expired_over_many_blocks_soon_has_its_whole_rate_again
         network.offer(0, TILL, &fresh);
         network.run().header().transfers
     });
-    assert!(
-        ordered.iter().zip([0, 0, 0, RATE / 2, RATE]).all(|(got, least)| *got >= least),
-        "{ordered:?}"
-    );
+    assert_eq!(ordered, [0, 0, RATE / 2, RATE, RATE]);
 }
 
 #[test]
