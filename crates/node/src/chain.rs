@@ -15,7 +15,8 @@ pub struct ChainHandle {
     /// readers of a tip, of which the first report leaves none.
     inbox: mpsc::UnboundedSender<Message>,
     snapshot: Watch<Arc<Chain>>,
-    tip: Watch<Option<Arc<Tip>>>,
+    /// The tip of the stream's latest update.
+    pub tip: Watch<Option<Arc<Tip>>>,
 }
 
 enum Message {
@@ -54,11 +55,6 @@ impl ChainHandle {
 
     pub fn snapshot(&self) -> Arc<Chain> {
         self.snapshot.get()
-    }
-
-    /// The tip of the stream's latest update.
-    pub fn tip(&self) -> Watch<Option<Arc<Tip>>> {
-        self.tip.clone()
     }
 
     /// Waits for a snapshot in which `find` finds something.

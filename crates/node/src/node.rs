@@ -125,7 +125,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         store: store.clone(),
         retention: Retention::new(store.clone(), &setup),
         live_ids: live_ids.clone(),
-        tip: chain.tip(),
+        tip: chain.tip.clone(),
         stages: metrics.stages.clone(),
         chain: chain.clone(),
         peers: peers.clone(),
@@ -308,9 +308,8 @@ impl Node {
     /// Whether a validator that has lost votes has every block that it knows of, and so is kept from
     /// being current only by the fence.
     fn lacks_witnesses(&self) -> bool {
-        let Self { chain, witness, .. } = self;
-        let view = self.finalized.view();
-        let reached = chain.snapshot().ordered().map(|header| header.view);
+        let (view, witness) = (self.finalized.view(), &self.witness);
+        let reached = self.chain.snapshot().ordered().map(|header| header.view);
         self.validator.is_some() && witness.has_lost_votes() && view > 0 && reached >= Some(view)
     }
 

@@ -148,19 +148,20 @@ impl Testbed {
         Nullification::from_nullifies(keys, non_empty![@votes.iter()], &Sequential).unwrap()
     }
 
-    pub fn finalization_by(&self, voters: &[usize], view: u64) -> EngineFinalization {
-        let votes: Vec<_> = voters.iter().map(|&voter| self.finalize(voter, view)).collect();
+    pub fn finalization_by(&self, voters: &[usize], view: u64, block: Hash) -> EngineFinalization {
+        let sign = |&voter: &usize| Finalize::sign(&self.signers[voter], proposal(view, block));
+        let votes: Vec<_> = voters.iter().map(sign).map(Option::unwrap).collect();
         let keys = self.network.vote_verifier();
         EngineFinalization::from_finalizes(keys, non_empty![@votes.iter()], &Sequential).unwrap()
     }
 
     /// Signed by the last validators, and so not by [`ME`].
     pub fn finalization(&self, view: u64, block: Hash) -> EngineFinalization {
-        let quorum = self.signers.iter().rev().take(self.network.quorum());
-        let votes: Vec<_> =
-            quorum.map(|signer| Finalize::sign(signer, proposal(view, block)).unwrap()).collect();
-        let keys = self.network.vote_verifier();
-        EngineFinalization::from_finalizes(keys, non_empty![@votes.iter()], &Sequential).unwrap()
+        self.finalization_by(
+            &Vec::from_iter(self.network.faults()..self.signers.len()),
+            view,
+            block,
+        )
     }
 
     pub fn finality(&self, header: Header) -> Finality {

@@ -10,8 +10,9 @@ const SNAPSHOT_DOUBLINGS_MAX: u32 = 5;
 
 pub struct CatchUp {
     snapshot_interval: u64,
-    /// After a fetched snapshot, what remains is replayed: chasing newer ones might never end.
-    has_just_fetched: bool,
+    /// From a fetched snapshot until the top is reached. What remains is replayed, since chasing
+    /// newer snapshots might never end.
+    pub has_just_fetched: bool,
     /// The settled height at which the node last diverged.
     diverged_at: Option<Height>,
 }
@@ -28,14 +29,6 @@ impl CatchUp {
         let is_far = blocks > REPLAY_BLOCKS_MAX || transfers > 2 * snapshot_cost(&top.carried);
         let may_exist = blocks > self.snapshot_interval && !self.has_just_fetched;
         (is_far && may_exist).then(|| from.plus(self.snapshot_interval / 2))
-    }
-
-    pub fn on_snapshot_fetched(&mut self) {
-        self.has_just_fetched = true;
-    }
-
-    pub fn on_top_reached(&mut self) {
-        self.has_just_fetched = false;
     }
 
     /// Whether the repair needs a peer's snapshot: the node's own has led to this divergence before.
@@ -87,9 +80,9 @@ mod tests {
         ] {
             assert_eq!(wanted(&catch_up, top, transfers), is_wanted.then_some(Height(60)), "{top}");
         }
-        catch_up.on_snapshot_fetched();
+        catch_up.has_just_fetched = true;
         assert_eq!(wanted(&catch_up, 9000, 0), None);
-        catch_up.on_top_reached();
+        catch_up.has_just_fetched = false;
         assert_eq!(wanted(&catch_up, 9000, 0), Some(Height(60)));
     }
 

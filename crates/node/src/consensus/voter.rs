@@ -141,8 +141,11 @@ impl Voter {
         }
         while let Some(compact) = missing.pop() {
             let block = self.fetcher.assemble(compact, source).await?;
+            let hash = block.hash();
             let valid = self.host.compute(Priority::Vote, || ValidBlock::notarized(block)).await;
             self.chain.apply(Event::Insert(valid, None)).await;
+            // If the tree did not take it, it will not take its descendants.
+            self.chain.snapshot().get(hash)?;
         }
         Some(())
     }

@@ -61,8 +61,7 @@ impl Samples {
             entries_root: Entry::tree(&entries).root(),
             carried: *after.summary(),
         };
-        let finalization = (&testbed.finalization(3, header.hash())).into();
-        let finality = Finality { header: header.clone(), descendants: Vec::new(), finalization };
+        let finality = testbed.finality(header.clone());
         let block =
             Block::new(CompactBlock { header, entries }, batches.map(Arc::new).into()).unwrap();
         Self { network, key, before, after, block, finality }

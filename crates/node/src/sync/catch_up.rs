@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use commonware_consensus::Viewable;
 use commonware_macros::select;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use tollway_core::{
     chain::{
         Event, ValidBlock,
@@ -88,7 +88,7 @@ impl Syncer {
             self.commit(ancestry).await?;
         }
         self.position.view = view;
-        self.catch_up.on_top_reached();
+        self.catch_up.has_just_fetched = false;
         if self.finalized.view() == view {
             self.is_behind.set(false);
         }
@@ -129,15 +129,12 @@ impl Syncer {
         source.conflicts.fits_own_chain(&ancestry).await.then_some(()).ok_or(Missing)?;
         let top = ancestry[0].0.height;
         let below = source.urgency_below(top);
-        let blocks = (0..ancestry.len()).rev().map(|index| {
+        let save = |index: usize| {
             let urgency = if index == 0 { Urgency::Proposal { leader: None } } else { below };
-            (index, ancestry[index].0.hash(), urgency)
-        });
-        let mut blocks = stream::iter(blocks.collect::<Vec<_>>())
-            .map(|(index, hash, urgency)| {
-                let valid = source.save(hash, urgency);
-                async move { (index, valid.await) }
-            })
+            source.save(ancestry[index].0.hash(), urgency).map(move |valid| (index, valid))
+        };
+        let mut blocks = stream::iter((0..ancestry.len()).rev())
+            .map(save)
             .buffered(limits::CATCH_UP_BLOCKS_AHEAD);
         while let Some((index, valid)) = blocks.next().await {
             let (valid, finalization) = (valid.ok_or(Missing)?, ancestry[index].1.clone());
@@ -227,7 +224,7 @@ impl Syncer {
         }
         self.metrics.event("snapshot_fetched");
         self.restart_from(state.clone(), Some(&carrier)).await;
-        self.catch_up.on_snapshot_fetched();
+        self.catch_up.has_just_fetched = true;
         let snapshots = self.snapshots.clone();
         self.source.host.spawn("save_snapshot", async move {
             let _ = snapshots.save(state, carrier).await;

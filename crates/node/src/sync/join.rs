@@ -7,7 +7,7 @@ use commonware_consensus::{Viewable, simplex::types::Certificate};
 use commonware_cryptography::{certificate::Verifier, sha256};
 use commonware_macros::select;
 use commonware_runtime::Handle;
-use futures::{StreamExt, future::join_all};
+use futures::{FutureExt, StreamExt, future::join_all};
 use tollway_core::sync::Join;
 use tollway_protocol::{EngineFinalization, Finalization, VoteScheme};
 
@@ -67,9 +67,9 @@ impl Joiner {
 
     async fn prepare_to_vote(&self, context: impl Runtime) {
         let Self { finalized, witness, journal, may_begin, .. } = self;
-        let BlockSource { host, spec, peers, store, chain, .. } = &self.source;
-        journal.finalization().into_iter().for_each(|known| finalized.learn(known));
-        // A validator copies the blocks that it hears of, even if too few report for it ever to vote.
+        let BlockSource { host, peers, store, chain, .. } = &self.source;
+        // A validator copies the blocks that its journal or a report proves, even if too few report
+        // for it ever to vote.
         let follow_reports = async {
             let mut view = 0;
             loop {
@@ -82,10 +82,7 @@ impl Joiner {
             floor_view = fence::clear(context, journal, witness, host, peers, may_begin) => floor_view,
             never = follow_reports => never,
         };
-        let tip = witness.report(peers.me()).tip;
-        tip.iter()
-            .flat_map(|tip| spec.decode_finalization(tip))
-            .for_each(|it| finalized.learn(&it));
+        witness.finalization_after(0).now_or_never().inspect(|tip| finalized.learn(tip));
 
         let mut stage = Join::Fenced(floor_view);
         let ordered = loop {

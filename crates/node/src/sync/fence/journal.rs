@@ -14,7 +14,7 @@ use commonware_cryptography::certificate::Verifier;
 use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
 use commonware_storage::journal::{self, segmented::variable};
 use tollway_core::sync::VoteLog;
-use tollway_protocol::{ChainSpec, EngineFinalization, Hash};
+use tollway_protocol::{ChainSpec, Hash};
 
 use super::evidence::{Artifact, Evidence, participant};
 use crate::{
@@ -72,13 +72,8 @@ impl Journal {
         Self::default()
     }
 
-    /// The highest one.
-    pub fn finalization(&self) -> Option<&EngineFinalization> {
-        self.evidence.iter().rev().find_map(Evidence::finalization)
-    }
-
-    /// The blocks above [`Self::finalization`] that this node voted to finalize, or that the engine
-    /// may vote to finalize without asking again.
+    /// The blocks above the highest finalization that this node voted to finalize, or that the
+    /// engine may vote to finalize without asking again.
     pub fn open_votes(&self) -> Vec<Hash> {
         let certified = |artifact: &Artifact| match artifact {
             Artifact::Certification(round, true) => Some(round.view()),

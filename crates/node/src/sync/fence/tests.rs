@@ -101,7 +101,7 @@ fn wiped() -> Option<VoteReport> {
 
 /// The report of a follower that knows a finalization which this node signed.
 fn remembers(bed: &Testbed, view: u64) -> Option<VoteReport> {
-    let tip = Some((&bed.finalization_by(WITH_ME, view)).into());
+    let tip = Some((&bed.finalization_by(WITH_ME, view, block_in(view))).into());
     Some(VoteReport { has_lost_votes: true, tip, ..VoteReport::default() })
 }
 
@@ -204,26 +204,22 @@ fn a_journal_that_this_engine_did_not_write_counts_as_empty() {
 #[test]
 fn a_journal_that_lost_its_last_file_is_noticed_though_no_peer_heard_that_vote() {
     Testbed::run(4, 3, async |bed| {
+        let disk = bed.context();
         let reached = shows(&[Artifact::Notarization(bed.notarization(WITH_ME, 11))]);
         for (signer, loses_file, floor) in
             [(&bed, false, 0), (&bed.other_network(), true, 0), (&bed, true, 13)]
         {
-            bed.context().remove(Journal::PARTITION, None).await.ok();
+            disk.remove(Journal::PARTITION, None).await.ok();
             bed.write_journal(&bed.history()).await;
-            let (copy, _) = bed.context().open(LAST_VOTE_PARTITION, LAST_VOTE_NAME).await.unwrap();
+            let (copy, _) = disk.open(LAST_VOTE_PARTITION, LAST_VOTE_NAME).await.unwrap();
             let sent = Vote::Notarize(signer.notarize(0, 12)).encode();
             copy.write_at(0, sent, WriteOptions::SYNC).await.unwrap();
             drop(copy);
             if loses_file {
-                bed.context()
-                    .remove(Journal::PARTITION, Some(&12_u64.to_be_bytes()))
-                    .await
-                    .unwrap();
+                disk.remove(Journal::PARTITION, Some(&12_u64.to_be_bytes())).await.unwrap();
             }
-            assert_eq!(
-                bed.floor([reached.clone(), reached.clone(), None, None]).await,
-                Some(floor)
-            );
+            let said = [reached.clone(), reached.clone(), None, None];
+            assert_eq!(bed.floor(said).await, Some(floor));
         }
     });
 }
