@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 use reqwest::Response;
+use tokio::sync::{Notify, Semaphore};
 use tollway_protocol::{
-    Absence, Certificate, ChainSpec, Malformed, Position, SignedTransfer,
+    Absence, Certificate, ChainSpec, Finality, Malformed, Position, ProofError, SignedTransfer,
     stream::{Event, Refusal, Row},
 };
 
-use crate::{Error, verifier::Verifier};
+use crate::Error;
 
 /// What a node said about some rows of a request. No row is answered twice.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,7 +38,7 @@ impl Attempt {
         transfers: Vec<SignedTransfer>,
         response: Response,
     ) -> Self {
-        let checker = AnswerChecker::new(verifier.network.clone(), transfers);
+        let checker = AnswerChecker::new(verifier.spec.clone(), transfers);
         Self { verifier, checker, response, received: BytesMut::new(), has_ended: false }
     }
 
@@ -87,11 +88,10 @@ impl AnswerChecker {
     pub fn check(&mut self, event: Event) -> Result<Answer, Error> {
         let is_first = !std::mem::replace(&mut self.has_begun, true);
         match event {
-            Event::Refused(refusals) if is_first && refusals.is_empty() => {
-                Ok(Answer::Refused(refusals))
-            }
             Event::Refused(refusals) => {
-                self.take(refusals.iter().map(|refusal| refusal.row))?;
+                if !(is_first && refusals.is_empty()) {
+                    self.take(refusals.iter().map(|refusal| refusal.row))?;
+                }
                 Ok(Answer::Refused(refusals))
             }
             Event::Certified { rows, inclusion } => {
@@ -119,5 +119,44 @@ impl AnswerChecker {
         let transfers: Option<Vec<_>> = rows.map(take).collect();
         let transfers = transfers.filter(|transfers| !transfers.is_empty());
         transfers.ok_or(Error::Contradiction("it names rows that are not waiting"))
+    }
+}
+
+/// Checks finalizations: one pairing a block, however many answers name it at once.
+pub(crate) struct Verifier {
+    pub spec: Arc<ChainSpec>,
+    turn: Arc<Semaphore>,
+    checked: Notify,
+}
+
+impl Verifier {
+    pub fn new(spec: Arc<ChainSpec>) -> Arc<Self> {
+        Arc::new(Self { spec, turn: Arc::new(Semaphore::new(1)), checked: Notify::new() })
+    }
+
+    /// Leaves `finality` with a finalization that the spec remembers as checked, so that
+    /// verifying whatever holds it costs only hashes.
+    pub async fn prepare(self: &Arc<Self>, finality: &mut Finality) -> Result<(), ProofError> {
+        let finalized = finality.descendants.last().unwrap_or(&finality.header).hash();
+        let turn = loop {
+            // A queue for the turn would wake hundreds of waiters one after another.
+            let checked = self.checked.notified();
+            if let Some(known) = self.spec.known_finalization(finalized) {
+                finality.finalization = known;
+                return Ok(());
+            }
+            match self.turn.clone().try_acquire_owned() {
+                Ok(turn) => break turn,
+                Err(_) => checked.await,
+            }
+        };
+        let (verifier, finalization) = (self.clone(), finality.finalization.clone());
+        let check = tokio::task::spawn_blocking(move || {
+            let verdict = verifier.spec.finalized(&finalization);
+            drop(turn);
+            verifier.checked.notify_waiters();
+            verdict
+        });
+        check.await.unwrap_or(Err(ProofError::Finalization)).map(drop)
     }
 }

@@ -30,17 +30,13 @@
 
 mod attempt;
 mod client;
-mod driver;
 mod error;
-mod http;
 mod limits;
 mod node;
 mod outcome;
 mod pipeline;
-mod reads;
 pub mod submitter;
 mod timing;
-mod verifier;
 
 pub use attempt::{Answer, AnswerChecker, Attempt};
 pub use client::Client;

@@ -2,7 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use reqwest::{RequestBuilder, header};
+use reqwest::{RequestBuilder, Response, Url, header};
+use serde::de::DeserializeOwned;
 use tollway_protocol::{
     AccountId, Amount, ChainSpec, Height, Malformed, Position, SignedTransfer, StateSummary,
     Timestamp, TransferId,
@@ -12,12 +13,7 @@ use tollway_protocol::{
     stream::{self, Submission},
 };
 
-use crate::{
-    Attempt, Error,
-    http::{base_url, body, http_client, json, send},
-    limits,
-    verifier::Verifier,
-};
+use crate::{Attempt, Error, attempt::Verifier, limits};
 
 /// A connection to one node, with no retries and no failing over. Cheap to clone.
 #[derive(Clone)]
@@ -30,7 +26,7 @@ pub struct Node {
 impl Node {
     /// One for each distinct address.
     pub(crate) fn list(
-        verifier: Verifier,
+        spec: Arc<ChainSpec>,
         addresses: impl IntoIterator<Item = impl AsRef<str>>,
     ) -> Result<Vec<Self>, Error> {
         let mut urls: Vec<Arc<str>> = Vec::new();
@@ -45,7 +41,7 @@ impl Node {
             return Err(Error::NoNodes);
         }
         let http = http_client(urls.iter().any(|url| url.starts_with("https")))?;
-        let verifier = Arc::new(verifier);
+        let verifier = Verifier::new(spec);
         let node = |url| Self { url, http: http.clone(), verifier: verifier.clone() };
         Ok(urls.into_iter().map(node).collect())
     }
@@ -56,11 +52,11 @@ impl Node {
         let http = http_client(url.starts_with("https"))?;
         let genesis = json(http.get(format!("{url}/v1/genesis")).timeout(limits::READ_TIMEOUT));
         let network = ChainSpec::new(genesis.await?).map_err(|_| Malformed("genesis"))?;
-        Ok(Self { url, http, verifier: Arc::new(Verifier::new(Arc::new(network))) })
+        Ok(Self { url, http, verifier: Verifier::new(network.into()) })
     }
 
     pub fn network(&self) -> &ChainSpec {
-        &self.verifier.network
+        &self.verifier.spec
     }
 
     pub fn url(&self) -> &str {
@@ -108,11 +104,9 @@ impl Node {
         require(account.proof.is_some() || !query.proof, "it has no proof")?;
         if let Some(Hex(proof)) = &mut account.proof {
             self.verifier.prepare(&mut proof.finality).await?;
-            let proven = proof.verify(&self.verifier.network, number)?;
-            require(
-                proven == (account.balance, account.height),
-                "its proof is of another balance",
-            )?;
+            let proven = proof.verify(self.network(), number)?;
+            let claimed = (account.balance, account.height);
+            require(proven == claimed, "its proof is of another balance")?;
         }
         Ok(account)
     }
@@ -134,20 +128,19 @@ impl Node {
         };
         require(signed.is_none_or(is_it), "it is about another transfer")?;
 
-        let network = &self.verifier.network;
         let place =
             |transfers: &[SignedTransfer]| transfers.iter().position(|t| Some(*t) == signed);
         let mut position = None;
         if let Some(Hex(certificate)) = &mut report.certificate {
             self.verifier.prepare(&mut certificate.inclusion.finality).await?;
-            let positions = certificate.verify(network)?;
+            let positions = certificate.verify(self.network())?;
             position = place(&certificate.transfers).map(|place| positions[place]);
         }
         let mut receipt = None;
         if let Some(Hex(proof)) = &mut report.receipt_proof {
             self.verifier.prepare(&mut proof.certificate.inclusion.finality).await?;
             self.verifier.prepare(&mut proof.settlement).await?;
-            let receipts = proof.verify(network)?;
+            let receipts = proof.verify(self.network())?;
             receipt = place(&proof.certificate.transfers).map(|place| receipts[place]);
         }
 
@@ -168,7 +161,7 @@ impl Node {
 
     /// A block's transfers by index, on the node's word.
     pub async fn block_transfers(&self, height: Height) -> Result<Vec<SignedTransfer>, Error> {
-        let transfers_max = self.verifier.network.rules().block_transfers_max as usize;
+        let transfers_max = self.network().rules().block_transfers_max as usize;
         let bytes_max = size_of::<u32>() + transfers_max * TRANSFER_BYTES_MAX;
         Ok(decode(&self.download(&format!("blocks/{height}/transfers"), bytes_max).await?)?)
     }
@@ -196,7 +189,7 @@ impl Node {
     /// Every balance after one executed block, on the node's word.
     pub async fn balances(&self) -> Result<(StateSummary, Vec<Amount>), Error> {
         let bytes = self.download("balances", limits::BALANCES_BYTES_MAX).await?;
-        let summary_bytes = encode(&self.verifier.network.genesis().state).len();
+        let summary_bytes = encode(&self.network().genesis().state).len();
         let (summary, rest) = bytes.split_at_checked(summary_bytes).ok_or(Malformed("state"))?;
         let summary: StateSummary = decode(summary)?;
         let (balances, rest) = rest.as_chunks();
@@ -210,9 +203,9 @@ impl Node {
         let header = match &mut block.finality {
             Some(Hex(finality)) => {
                 self.verifier.prepare(finality).await?;
-                finality.verify(&self.verifier.network)?.clone()
+                finality.verify(self.network())?.clone()
             }
-            None => self.verifier.network.genesis_header(),
+            None => self.network().genesis_header(),
         };
         let is_proven = (block.height, header.height) == (height, height)
             && (block.hash, block.parent) == (header.hash(), header.parent)
@@ -229,7 +222,7 @@ impl Node {
         transfers: Vec<SignedTransfer>,
         wait: Duration,
     ) -> Result<Attempt, Error> {
-        let submission = Submission { network: self.verifier.network.id(), transfers };
+        let submission = Submission { network: self.network().id(), transfers };
         let request = self
             .http
             .post(format!("{}/v1/{path}?wait_ms={}", self.url, wait.as_millis()))
@@ -241,7 +234,7 @@ impl Node {
 
     async fn status_at(&self, path: &str) -> Result<api::Status, Error> {
         let status: api::Status = json(self.get(path)).await?;
-        let is_ours = status.network == self.verifier.network.id();
+        let is_ours = status.network == self.network().id();
         require(is_ours, "it is of another network").map(|()| status)
     }
 
@@ -257,4 +250,52 @@ impl Node {
 
 fn require(holds: bool, otherwise: &'static str) -> Result<(), Error> {
     holds.then_some(()).ok_or(Error::Contradiction(otherwise))
+}
+
+fn base_url(address: &str) -> Result<Arc<str>, Error> {
+    let url = Url::parse(address).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    Ok(url.ok_or_else(|| Error::Address(address.into()))?.as_str().trim_end_matches('/').into())
+}
+
+fn http_client(needs_tls: bool) -> reqwest::Result<reqwest::Client> {
+    let builder = reqwest::Client::builder()
+        .http2_prior_knowledge()
+        .http2_initial_stream_window_size(limits::STREAM_WINDOW_BYTES)
+        .http2_initial_connection_window_size(limits::CONNECTION_WINDOW_BYTES)
+        .http2_keep_alive_interval(limits::KEEP_ALIVE)
+        .http2_keep_alive_timeout(limits::KEEP_ALIVE)
+        .connect_timeout(limits::CONNECT_TIMEOUT)
+        .tcp_nodelay(true)
+        .no_proxy()
+        // A liar could otherwise have another node's word counted as its own.
+        .redirect(reqwest::redirect::Policy::none());
+    // The system's roots are slow to load, and a bare machine has none.
+    if needs_tls { builder } else { builder.tls_certs_only([]) }.build()
+}
+
+async fn send(request: RequestBuilder) -> Result<Response, Error> {
+    let response = request.send().await?;
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    let problem = serde_json::from_slice(&body(response, limits::JSON_BYTES_MAX).await?);
+    Err(problem.map_or(Error::Status(status.as_u16()), Error::Refused))
+}
+
+async fn json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Error> {
+    let bytes = body(send(request).await?, limits::JSON_BYTES_MAX).await?;
+    Ok(serde_json::from_slice(&bytes).map_err(|_| Malformed("JSON"))?)
+}
+
+/// The node may be hostile, so no answer is read without a bound.
+async fn body(mut response: Response, bytes_max: usize) -> Result<Vec<u8>, Error> {
+    let mut bytes = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        if bytes.len() + chunk.len() > bytes_max {
+            return Err(Malformed("length").into());
+        }
+        bytes.extend_from_slice(&chunk);
+    }
+    Ok(bytes)
 }

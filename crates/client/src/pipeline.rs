@@ -1,18 +1,25 @@
-//! The two ends of a delivery: transfers in, outcomes out.
+//! A delivery: transfers in, outcomes out, and between them the task that owns a [`Submitter`].
+//!
+//! That task carries out the submitter's actions over HTTP. Each request has a task of its own,
+//! which verifies the answers. A transfer has none.
 
 use std::{
+    collections::HashMap,
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
-use tokio::sync::mpsc;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    task::AbortHandle,
+    time::sleep_until,
+};
 use tollway_protocol::{SignedTransfer, Transfer};
 
 use crate::{
-    Outcome,
-    driver::{Handle, Report, Reports},
-    limits::REQUEST_ROWS_MAX,
-    submitter::{Kind, Order},
+    Answer, Client, Error, Node, Outcome,
+    limits::{CHANNEL_MESSAGES_MAX, REQUEST_ROWS_MAX},
+    submitter::{Action, End, Kind, Now, Order, RequestId, Submitter, Ticket},
 };
 
 /// The caller's own number for a transfer, handed back with its outcome.
@@ -64,11 +71,6 @@ pub struct Intake {
 pub struct Outcomes(mpsc::UnboundedReceiver<Report>);
 
 impl Intake {
-    pub(crate) fn open(driver: Handle, kind: Kind, timeout: Duration) -> (Self, Outcomes) {
-        let (reports, outcomes) = mpsc::unbounded_channel();
-        (Self { driver, kind, reports: Arc::new(reports), timeout }, Outcomes(outcomes))
-    }
-
     /// Hands transfers over. Waits only while the pipeline is at its capacity.
     pub async fn send(&self, transfers: impl IntoIterator<Item = (Tag, SignedTransfer)>) {
         self.send_avoiding(None, transfers).await;
@@ -84,8 +86,11 @@ impl Intake {
         let order = Order { kind: self.kind, deadline, avoided };
         let mut transfers = transfers.into_iter().peekable();
         while transfers.peek().is_some() {
-            let transfers = transfers.by_ref().take(REQUEST_ROWS_MAX).collect();
-            self.driver.submit(order, self.reports.clone(), transfers).await;
+            let rows = Vec::from_iter(transfers.by_ref().take(REQUEST_ROWS_MAX));
+            let permits = self.driver.capacity.clone().acquire_many_owned(rows.len() as u32).await;
+            let permits = permits.expect("the semaphore is never closed");
+            let command = Command::Submit(order, self.reports.clone(), rows, permits);
+            _ = self.driver.commands.send(command).await;
         }
     }
 
@@ -93,7 +98,7 @@ impl Intake {
     ///
     /// As at a timeout, a retry that has just left gets a moment to be answered.
     pub async fn abandon(&self) {
-        self.driver.abandon().await;
+        _ = self.driver.commands.send(Command::Abandon).await;
     }
 }
 
@@ -104,4 +109,165 @@ impl Outcomes {
     pub async fn next(&mut self) -> Option<Vec<Delivered>> {
         self.0.recv().await.map(|(delivered, _permits)| delivered)
     }
+}
+
+/// Outcomes, which hold their share of the capacity until they are read. That bounds their channel.
+type Report = (Vec<Delivered>, Option<OwnedSemaphorePermit>);
+type Reports = Arc<mpsc::UnboundedSender<Report>>;
+
+impl Ticket for (Tag, Reports) {
+    fn is_cancelled(&self) -> bool {
+        self.1.is_closed()
+    }
+}
+
+enum Command {
+    Submit(Order, Reports, Vec<(Tag, SignedTransfer)>, OwnedSemaphorePermit),
+    Abandon,
+}
+
+/// What came of a request, and when it was verified.
+type Response = (RequestId, Result<Answer, End>, Instant);
+
+/// The task stops once every handle is dropped and every transfer has its outcome.
+#[derive(Clone)]
+pub(crate) struct Handle {
+    commands: mpsc::Sender<Command>,
+    capacity: Arc<Semaphore>,
+    started_at: Instant,
+}
+
+impl Handle {
+    pub fn start(client: &Client, policy: Policy) -> Self {
+        let (commands, inbox) = mpsc::channel(CHANNEL_MESSAGES_MAX);
+        let (responses, answers) = mpsc::channel(CHANNEL_MESSAGES_MAX);
+        let (nodes, started_at) = (client.nodes().to_vec(), Instant::now());
+        let submitter =
+            Submitter::new(client.network().clone(), nodes.len(), &policy, rand::random());
+        let driver = Driver { submitter, nodes, tasks: HashMap::new(), permits: None, responses };
+        tokio::spawn(driver.run(started_at, inbox, answers));
+        let capacity = policy.capacity.clamp(REQUEST_ROWS_MAX, u32::MAX as usize);
+        Self { commands, capacity: Arc::new(Semaphore::new(capacity)), started_at }
+    }
+
+    pub fn open(self, kind: Kind, timeout: Duration) -> (Intake, Outcomes) {
+        let (reports, outcomes) = mpsc::unbounded_channel();
+        (Intake { driver: self, kind, reports: Arc::new(reports), timeout }, Outcomes(outcomes))
+    }
+}
+
+struct Driver {
+    submitter: Submitter<(Tag, Reports)>,
+    nodes: Vec<Node>,
+    tasks: HashMap<RequestId, AbortHandle>,
+    /// The pending transfers' share of the capacity.
+    permits: Option<OwnedSemaphorePermit>,
+    responses: mpsc::Sender<Response>,
+}
+
+impl Driver {
+    async fn run(
+        mut self,
+        started_at: Instant,
+        mut inbox: mpsc::Receiver<Command>,
+        mut answers: mpsc::Receiver<Response>,
+    ) {
+        let now = || Now { elapsed: started_at.elapsed(), clock: SystemTime::now().into() };
+        let (mut commands, mut responses, mut is_open) = (Vec::new(), Vec::new(), true);
+        while is_open || !self.submitter.is_idle() {
+            let wake_at = self.submitter.wake_at();
+            tokio::select! {
+                count = inbox.recv_many(&mut commands, CHANNEL_MESSAGES_MAX), if is_open => {
+                    is_open = count > 0;
+                    commands.drain(..).for_each(|command| self.obey(now(), command));
+                }
+                _ = answers.recv_many(&mut responses, CHANNEL_MESSAGES_MAX) => {
+                    responses.drain(..).for_each(|response| self.hear(now(), response));
+                }
+                () = sleep_until((started_at + wake_at.unwrap_or_default()).into()), if wake_at.is_some() => {}
+            }
+            self.submitter.poll(now());
+            self.act(Instant::now());
+        }
+        self.tasks.values().for_each(AbortHandle::abort);
+    }
+
+    fn obey(&mut self, now: Now, command: Command) {
+        let Command::Submit(order, to, transfers, permits) = command else {
+            return self.submitter.abandon(now);
+        };
+        match &mut self.permits {
+            Some(held) => held.merge(permits),
+            None => self.permits = Some(permits),
+        }
+        let ticketed = transfers.into_iter().map(|(tag, signed)| ((tag, to.clone()), signed));
+        self.submitter.submit(order, ticketed);
+    }
+
+    fn hear(&mut self, now: Now, (id, response, at): Response) {
+        match response {
+            Ok(answer) => self.submitter.on_answer(now, id, answer),
+            Err(end) => {
+                self.tasks.remove(&id);
+                self.submitter.on_end(now, id, end);
+            }
+        }
+        self.act(at);
+    }
+
+    /// `at` is when the outcomes among the actions became known.
+    fn act(&mut self, at: Instant) {
+        let mut runs: Vec<(Reports, Vec<Delivered>)> = Vec::new();
+        for action in self.submitter.actions() {
+            match action {
+                Action::Send { id, node, kind, transfers, wait } => {
+                    let (node, responses) = (self.nodes[node].clone(), self.responses.clone());
+                    let task = tokio::spawn(request(id, node, kind, transfers, wait, responses));
+                    self.tasks.insert(id, task.abort_handle());
+                }
+                Action::Cancel(id) => self.tasks.remove(&id).iter().for_each(AbortHandle::abort),
+                Action::Done { ticket: (tag, to), transfer, outcome } => {
+                    let delivered = Delivered { tag, transfer, outcome, at };
+                    match runs.last_mut() {
+                        Some((last, run)) if Arc::ptr_eq(last, &to) => run.push(delivered),
+                        _ => runs.push((to, vec![delivered])),
+                    }
+                }
+            }
+        }
+        for (to, run) in runs {
+            let permits = self.permits.as_mut().and_then(|permits| permits.split(run.len()));
+            _ = to.send((run, permits));
+        }
+    }
+}
+
+async fn request(
+    id: RequestId,
+    node: Node,
+    kind: Kind,
+    transfers: Vec<SignedTransfer>,
+    wait: Duration,
+    responses: mpsc::Sender<Response>,
+) {
+    let report = async |response| _ = responses.send((id, response, Instant::now())).await;
+    let listen = async {
+        let mut attempt = match kind {
+            Kind::Submit => node.submit(transfers, wait).await?,
+            Kind::LookUp => node.look_up(transfers, wait).await?,
+        };
+        while let Some(answer) = attempt.next().await? {
+            report(Ok(answer)).await;
+        }
+        Ok(())
+    };
+    let end = match listen.await {
+        Ok(()) => End::Finished,
+        Err(Error::Unreachable(_)) => End::Unreachable,
+        Err(Error::Refused(problem)) => {
+            End::Refused { code: problem.code, retry_after_ms: problem.retry_after_ms.unwrap_or(0) }
+        }
+        Err(_) => End::Broken,
+    };
+    report(Err(end)).await;
 }
