@@ -54,7 +54,7 @@ at 10,000/s, the victim's p99 was 2,093 ms before and 2,145 ms after, and its wo
 refused transfer had its own timer, so places went by lot, and the oldest had backed off furthest.
 
 Now, once more than a third of the nodes are overloaded or down, the refused wait in order of expiry with no timers. Until then a
-refusal may be a liar's, and the transfer follows the hint and tries another node.
+refusal may be a liar's, and the transfer backs off and tries another node.
 
 | Option | Verdict |
 |---|---|
@@ -89,12 +89,36 @@ On four real validators on a crowded machine, one run each, with blocks capped s
 | | | Twice more, at load averages up to 140 | 13.3 and 9.4 | 9.7 and 7.6 |
 
 In those two runs blocks were not full, and the load tool read its answers about 1 s late at p99. It was also late in the other runs
-of this client at that rate, by 0.3 and 1.4 s. Whether that is the crowded machine or the client's one task was not found out.
+of this client at that rate, by 0.3 and 1.4 s. The client's one task does not explain it. In the model, at that
+rate, in a build with little optimization, it used 0.26 s of CPU a second with 0.4 million transfers waiting, and 0.35 s with 1.2 million. A tick
+took at most 5 ms. The one cost that follows the backlog is the doubling of its tables: the longest step was 54 ms, at half a million.
+That leaves the crowded machine as the likely cause, which was not checked on a quiet one.
 
 **A wrong guess** was that the gateway alone would protect a light flow. One refusal put the service behind a million riders.
 A queue for each sender would give the oldest no more than any of thousands of others. So there are two, for riders and for hot
 senders, and each may use half the budget. A hot sender's first seven waiting transfers still count as riders', and two
 hot senders share a queue. The shorter queue goes first in a request: with riders always first, 775 of a light flow's 1,600 were late in the model.
+
+### A hint speaks for one node
+
+A liar among four that took one row of each request, and refused the rest with a long hint, was never avoided: 246 transfers in 1,000
+took over 1 s. Now a refused transfer waits only for its own backoff, if the network is not full and another node has lately brought
+certificates. Avoiding a node for any refusal was rejected on paper, since one unfunded rider would do it to an honest node.
+
+### What each mechanism is worth
+
+The machine is no smaller than the code that it replaced, so each part was switched off in turn, in the model. All were kept.
+
+| Without | What happened |
+|---|---|
+| Paying certificates into the budget over a block interval | Worst wait 11.2 s with 85 gateways, where first in, first out gives 7.56 s |
+| The second queue | 994 of a light flow's 1,600 were late |
+| More patience while nodes' queues are long | Worst wait 9.2 s with 5 gateways, first come, first served |
+| That patience falling slowly | Transfers were ordered twice with 85 gateways |
+| Counting a wait from when the backlog held nothing older | No test failed, and it was taken out. Then two censors among seven, under overload, gave a worst wait of 23.1 s against 10.3 s. It is back, with a test. |
+| Avoiding a node that refused a whole request | With two such liars among seven, some transfer waited over 2.6 s, even with their hints ignored. Opening the breaker instead passes, but would let unfunded payments count against honest nodes. |
+| Leaving a node that is not ready at once | That case of the tests failed |
+| Slow start; `Silent` as a fault of its own; the grace after being overtaken; failing over with no backoff | No model test failed. They are kept on paper, for cases that the model lacks: an outage at a high rate, over a third of the listed nodes silent, certificates that arrive unevenly after a stall, and the p99 as a node dies. |
 
 ### Earlier: who gets a place after an outage
 

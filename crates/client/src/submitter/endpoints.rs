@@ -5,7 +5,7 @@
 
 use std::{cmp::Reverse, time::Duration};
 
-use crate::{limits, timing::Timing};
+use crate::limits;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Fault {
@@ -45,15 +45,14 @@ impl Breaker {
 }
 
 pub(super) struct Endpoints {
-    timing: Timing,
     breakers: Vec<Breaker>,
     turn: usize,
     rows_since_trial: usize,
 }
 
 impl Endpoints {
-    pub fn new(nodes: usize, turn: usize, timing: Timing) -> Self {
-        Self { timing, breakers: vec![Breaker::default(); nodes], turn, rows_since_trial: 0 }
+    pub fn new(nodes: usize, turn: usize) -> Self {
+        Self { breakers: vec![Breaker::default(); nodes], turn, rows_since_trial: 0 }
     }
 
     /// Every node: first the one whose turn it is, and last those to avoid.
@@ -136,14 +135,14 @@ impl Endpoints {
         }
     }
 
-    pub fn on_overloaded(&mut self, node: usize, now: Duration) {
-        self.breakers[node].overloaded_until = now + self.timing.patience;
+    pub fn on_overloaded(&mut self, node: usize, until: Duration) {
+        self.breakers[node].overloaded_until = until;
     }
 
     /// Avoids a node that refused a whole request, unless the others are no better.
-    pub fn rest(&mut self, node: usize, hint: Duration, now: Duration) {
+    pub fn rest(&mut self, node: usize, until: Duration, now: Duration) {
         if !self.is_network_full(now) {
-            self.breakers[node].rests_until = now + hint.max(self.timing.interval);
+            self.breakers[node].rests_until = until;
         }
     }
 }
@@ -158,17 +157,13 @@ mod tests {
     const SOON: Duration = Duration::from_millis(1);
     const LATER: Duration = limits::TRIAL_DOWN_MAX;
 
-    fn endpoints(nodes: usize) -> Endpoints {
-        Endpoints::new(nodes, 0, Timing::new(&Default::default()))
-    }
-
     fn in_use(endpoints: &mut Endpoints, now: Duration) -> Vec<usize> {
         Vec::from_iter(BTreeSet::from_iter((0..100).map(|_| endpoints.by_preference(now)[0])))
     }
 
     #[test]
     fn a_faulty_node_gets_only_trials_until_it_proves_something_new() {
-        let mut endpoints = endpoints(4);
+        let mut endpoints = Endpoints::new(4, 0);
         endpoints.on_fault(2, Fault::Down, START, SOON);
         assert_eq!(endpoints.trial(limits::ROWS_PER_TRIAL, SOON), None);
 
@@ -183,7 +178,7 @@ mod tests {
 
     #[test]
     fn no_more_than_a_third_are_avoided_for_being_slow_and_they_are_the_worst() {
-        let mut endpoints = endpoints(7);
+        let mut endpoints = Endpoints::new(7, 0);
         (0..7).for_each(|node| endpoints.on_fault(node, Fault::Slow, START, START));
         [1, 4].into_iter().for_each(|node| endpoints.on_fault(node, Fault::Slow, SOON, SOON));
         assert_eq!(in_use(&mut endpoints, SOON), [0, 2, 3, 5, 6]);
@@ -191,7 +186,7 @@ mod tests {
 
     #[test]
     fn nodes_are_still_tried_when_all_are_down() {
-        let mut endpoints = endpoints(4);
+        let mut endpoints = Endpoints::new(4, 0);
         (0..4).for_each(|node| endpoints.on_fault(node, Fault::Down, START, START));
         assert!(!endpoints.is_any_up());
         assert_eq!(in_use(&mut endpoints, START), [0, 1, 2, 3]);
@@ -199,7 +194,7 @@ mod tests {
 
     #[test]
     fn a_lone_trusted_node_cannot_keep_all_the_traffic() {
-        let mut endpoints = endpoints(4);
+        let mut endpoints = Endpoints::new(4, 0);
         (1..4).for_each(|node| endpoints.on_fault(node, Fault::Down, START, START));
         assert_eq!(in_use(&mut endpoints, START), [0]);
         assert_eq!(in_use(&mut endpoints, LATER), [0, 1, 2, 3]);

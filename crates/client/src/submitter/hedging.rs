@@ -28,9 +28,9 @@ pub(super) struct Request {
     /// Whether the backlog's budget paid for it.
     pub is_backlog: bool,
     pub sent_at: Duration,
-    /// The earliest of its transfers'.
-    pub deadline: Option<Duration>,
-    /// The latest of its transfers'.
+    /// The earliest of its transfers' deadlines.
+    pub deadline: Duration,
+    /// The latest of its transfers' expiries.
     pub expires_at: Timestamp,
     /// When its turn came. A node serves the earliest expiry first, so while the backlog holds
     /// older transfers, a request that was accepted rightly waits for them.
@@ -65,7 +65,7 @@ impl Request {
             is_fresh: transfers().all(Pending::is_fresh),
             is_backlog: false,
             sent_at: now,
-            deadline: transfers().map(|it| it.order.deadline).min(),
+            deadline: transfers().map(|it| it.order.deadline).min().expect("it has a transfer"),
             expires_at: transfers()
                 .fold(Timestamp(0), |last, it| last.max(it.signed.transfer.expires_at)),
             due_at: now,
@@ -113,14 +113,13 @@ pub(super) struct Hedging {
 
 impl Hedging {
     pub fn new(nodes: usize, timing: Timing) -> Self {
-        let (delivers_until, zero) = (vec![Duration::ZERO; nodes], Duration::ZERO);
         Self {
             timing,
             heard: None,
             certified: None,
-            delivers_until,
-            queue_wait: zero,
-            guess_at: zero,
+            delivers_until: vec![Duration::ZERO; nodes],
+            queue_wait: Duration::ZERO,
+            guess_at: Duration::ZERO,
         }
     }
 
@@ -135,6 +134,11 @@ impl Hedging {
     pub fn on_certified(&mut self, request: &Request, now: Duration) {
         self.certified = self.certified.max(Some(request.sent_at));
         self.delivers_until[request.node] = now + self.timing.patience;
+    }
+
+    /// Whether a node other than `node` has lately brought certificates.
+    pub fn delivers_besides(&self, node: usize, now: Duration) -> bool {
+        self.delivers_until.iter().enumerate().any(|(other, &until)| other != node && now < until)
     }
 
     /// Once a tick.

@@ -69,7 +69,7 @@ impl<T: Ticket> Submitter<T> {
     pub fn new(spec: Arc<ChainSpec>, nodes: usize, policy: &Policy, seed: u64) -> Self {
         let (timing, mut rng) = (Timing::new(spec.rules()), ChaCha8Rng::seed_from_u64(seed));
         Self {
-            endpoints: Endpoints::new(nodes, rng.random_range(0..nodes), timing),
+            endpoints: Endpoints::new(nodes, rng.random_range(0..nodes)),
             hedging: Hedging::new(nodes, timing),
             backlog: Backlog::default(),
             policy: *policy,
@@ -183,7 +183,7 @@ impl<T: Ticket> Submitter<T> {
 
     /// Brings every deadline forward to now.
     pub fn abandon(&mut self, now: Now) {
-        self.requests.values_mut().for_each(|request| request.deadline = Some(now.elapsed));
+        self.requests.values_mut().for_each(|request| request.deadline = now.elapsed);
         self.pending.values_mut().for_each(|transfer| transfer.order.deadline = now.elapsed);
         let unsent = self.pending.iter().filter(|(_, transfer)| transfer.request.is_none());
         Vec::from_iter(unsent.map(|(key, _)| key)).into_iter().for_each(|key| self.give_up(key));
@@ -222,9 +222,9 @@ impl<T: Ticket> Submitter<T> {
     fn tick(&mut self, now: Now) {
         self.requests.values_mut().for_each(|it| it.trim(|key| self.pending.contains_key(key)));
         self.hedging.measure_queues(self.requests.values_mut(), self.backlog.oldest(), now.elapsed);
-        Vec::from_iter(self.requests.keys().copied())
-            .into_iter()
-            .for_each(|id| self.check(now, id));
+        for id in Vec::from_iter(self.requests.keys().copied()) {
+            self.check(now, id);
+        }
 
         let retries_max =
             (self.policy.retries_per_second as f64 * TICK.as_secs_f64()).ceil() as usize;
@@ -256,11 +256,11 @@ impl<T: Ticket> Submitter<T> {
         // Giving up on a retry before its answer would turn a known refusal into a doubt.
         let is_answer_near = is_young && !request.is_fresh && request.state == State::Unheard;
         let is_own = |&key: &Key| self.pending.get(key).is_some_and(|it| it.request == Some(id));
-        if !is_answer_near && request.deadline.is_some_and(|deadline| deadline <= now.elapsed) {
+        if !is_answer_near && request.deadline <= now.elapsed {
             let deadline = |key: Key| self.pending[key].order.deadline;
             let (late, rest): (Vec<_>, Vec<_>) =
                 request.keys().filter(is_own).partition(|&key| deadline(key) <= now.elapsed);
-            request.deadline = rest.into_iter().map(deadline).min();
+            request.deadline = rest.into_iter().map(deadline).min().unwrap_or(Duration::MAX);
             late.into_iter().for_each(|key| self.give_up(key));
         } else if let Some(fault) = self.hedging.judge(request, now.elapsed) {
             self.endpoints.on_fault(request.node, fault, request.sent_at, now.elapsed);
@@ -271,18 +271,21 @@ impl<T: Ticket> Submitter<T> {
 
     fn on_refusals(&mut self, now: Now, id: RequestId, refusals: &[Refusal]) {
         let Request { node, kind, size, is_fresh, sent_at, .. } = self.requests[&id];
-        let is_whole = refusals.len() == size;
         if refusals.iter().any(|refusal| refusal.code == Code::Overloaded) {
-            self.endpoints.on_overloaded(node, now.elapsed);
+            self.endpoints.on_overloaded(node, now.elapsed + self.timing.patience);
         }
+        let is_whole = refusals.len() == size;
         if is_whole && refusals[0].code == Code::NotReady {
             self.endpoints.on_fault(node, Fault::Down, sent_at, now.elapsed);
         } else if is_whole && (is_fresh || refusals[0].code == Code::Overloaded) {
-            self.endpoints.rest(node, self.timing.hint(refusals[0].retry_after_ms), now.elapsed);
+            let rest = self.timing.hint(refusals[0].retry_after_ms).max(self.timing.interval);
+            self.endpoints.rest(node, now.elapsed + rest, now.elapsed);
         }
-        // A node that is not ready speaks for itself alone, so its hint need not hold the rest up.
-        let has_others = is_whole && self.endpoints.is_any_up();
+        let fails_over = is_whole && self.endpoints.is_any_up();
         let is_network_full = kind == Kind::Submit && self.endpoints.is_network_full(now.elapsed);
+        // A hint speaks for its node alone. While others have room and bring certificates, waiting
+        // it out would only let a liar delay every transfer that it refuses.
+        let follows_hint = is_network_full || !self.hedging.delivers_besides(node, now.elapsed);
         let request = self.requests.get_mut(&id).expect("it was just read");
         let keys = Vec::from_iter(refusals.iter().map(|refusal| request.take(refusal.row)));
         for (key, &Refusal { code, retry_after_ms, .. }) in keys.into_iter().zip(refusals) {
@@ -296,10 +299,10 @@ impl<T: Ticket> Submitter<T> {
             } else if transfer.leave(id) {
                 transfer.is_referred =
                     kind == Kind::Submit && matches!(code, Code::Duplicate | Code::Expired);
-                if transfer.is_referred || (code == Code::NotReady && has_others) {
+                if transfer.is_referred || (fails_over && code == Code::NotReady) {
                     self.ready.push(key);
                 } else {
-                    let hint = self.timing.hint(retry_after_ms);
+                    let hint = self.timing.hint(if follows_hint { retry_after_ms } else { 0 });
                     self.retry_later(now, key, hint, is_network_full && means_no_room(code));
                 }
             }

@@ -2,15 +2,14 @@
 
 use std::time::Duration;
 
-use tollway_client::{Answer, Error};
-use tollway_protocol::{ChainSpec, Code, Finalization, Inclusion, ProofError, stream::Event};
+use tollway_client::{Answer, Attempt, Error};
+use tollway_protocol::{ChainSpec, Code, Inclusion, ProofError, stream::Event};
 
 use crate::server::{PLENTY, Script, Stage};
 
-async fn answers(stage: &Stage, lifetime: Duration) -> Result<Vec<Answer>, Error> {
-    let transfers = vec![stage.payment(1, lifetime), stage.payment(2, lifetime)];
-    let mut attempt = stage.client().nodes()[0].submit(transfers, PLENTY).await?;
-    let mut answers = vec![];
+/// Reads an attempt to its end.
+async fn answers(attempt: Result<Attempt, Error>) -> Result<Vec<Answer>, Error> {
+    let (mut attempt, mut answers) = (attempt?, vec![]);
     while let Some(answer) = attempt.next().await? {
         answers.push(answer);
     }
@@ -23,10 +22,12 @@ fn edit(event: &mut Event, change: impl Fn(&mut Vec<u32>, &mut Inclusion)) {
     }
 }
 
-fn flip_last_bit(finalization: &mut Finalization) {
-    let mut bytes = finalization.0.to_vec();
-    *bytes.last_mut().unwrap() ^= 1;
-    finalization.0 = bytes.into();
+fn spoil_finalization(event: &mut Event) {
+    edit(event, |_, proof| {
+        let mut bytes = proof.finality.finalization.0.to_vec();
+        *bytes.last_mut().unwrap() ^= 1;
+        proof.finality.finalization.0 = bytes.into();
+    });
 }
 
 #[tokio::test]
@@ -34,21 +35,21 @@ async fn an_attempt_sends_a_forgery_as_it_is_and_answers_each_row() {
     let stage = Stage::new(&[Script::Honest]).await;
     let mut transfers = stage.payments(2);
     transfers[0].signature.0[0] ^= 1;
-    let mut attempt = stage.client().nodes()[0].submit(transfers.clone(), PLENTY).await.unwrap();
+    let attempt = stage.client().nodes()[0].submit(transfers.clone(), PLENTY).await;
+    let answers = answers(attempt).await.unwrap();
 
-    let Ok(Some(Answer::Refused(refusals))) = attempt.next().await else { panic!() };
-    assert_eq!((refusals.len(), refusals[0].row, refusals[0].code), (1, 0, Code::BadSignature));
-    let Ok(Some(Answer::Certified { rows, positions, .. })) = attempt.next().await else {
+    let [Answer::Refused(refusals), Answer::Certified { rows, positions, .. }] = &answers[..]
+    else {
         panic!()
     };
-    assert_eq!((rows, Some(positions[0])), (vec![1], stage.world().chain.position(&transfers[1])));
-    assert_eq!(attempt.next().await.unwrap(), None);
+    assert_eq!((refusals.len(), refusals[0].row, refusals[0].code), (1, 0, Code::BadSignature));
+    assert_eq!((rows, Some(positions[0])), (&vec![1], stage.world().chain.position(&transfers[1])));
 }
 
 #[tokio::test]
 async fn every_kind_of_false_certificate_is_caught() {
     let lies: [fn(&mut Event); 7] = [
-        |event| edit(event, |_, proof| flip_last_bit(&mut proof.finality.finalization)),
+        spoil_finalization,
         |event| edit(event, |_, proof| proof.finality.header.height.0 += 1),
         |event| edit(event, |_, proof| proof.entry.first_index += 1),
         |event| edit(event, |rows, _| rows[0] ^= 1),
@@ -58,7 +59,9 @@ async fn every_kind_of_false_certificate_is_caught() {
     ];
     for (number, lie) in lies.into_iter().enumerate() {
         let stage = Stage::new(&[Script::Tamper(lie)]).await;
-        assert!(answers(&stage, PLENTY).await.is_err_and(|error| error.is_lie()), "lie {number}");
+        let transfers = vec![stage.payment(1, PLENTY), stage.payment(2, PLENTY)];
+        let attempt = stage.client().nodes()[0].submit(transfers, PLENTY).await;
+        assert!(answers(attempt).await.is_err_and(|error| error.is_lie()), "lie {number}");
     }
 }
 
@@ -78,18 +81,12 @@ async fn an_absence_signed_for_another_validator_is_caught() {
 
 #[tokio::test]
 async fn a_certificate_is_sound_to_keep_even_when_its_own_finalization_went_unchecked() {
-    let spoil =
-        |event: &mut Event| edit(event, |_, proof| flip_last_bit(&mut proof.finality.finalization));
-    let stage = Stage::new(&[Script::Honest, Script::Tamper(spoil)]).await;
+    let stage = Stage::new(&[Script::Honest, Script::Tamper(spoil_finalization)]).await;
     let (client, transfers) = (stage.client(), stage.payments(1));
-    let mut honest = client.nodes()[0].submit(transfers.clone(), PLENTY).await.unwrap();
-    while honest.next().await.unwrap().is_some() {}
+    answers(client.nodes()[0].submit(transfers.clone(), PLENTY).await).await.unwrap();
 
-    let mut spoiled = client.nodes()[1].look_up(transfers, PLENTY).await.unwrap();
-    spoiled.next().await.unwrap();
-    let Ok(Some(Answer::Certified { positions, certificate, .. })) = spoiled.next().await else {
-        panic!()
-    };
+    let mut spoiled = answers(client.nodes()[1].look_up(transfers, PLENTY).await).await.unwrap();
+    let Answer::Certified { positions, certificate, .. } = spoiled.remove(1) else { panic!() };
     let stranger = ChainSpec::new(client.network().genesis().clone()).unwrap();
     assert_eq!(certificate.verify(&stranger), Ok(positions));
 }

@@ -14,9 +14,9 @@ use commonware_utils::non_empty;
 use tollway_ledger::State;
 use tollway_protocol::{
     Absence, AccountId, Amount, BalanceProof, Batch, Block, Certificate, ChainSpec, CompactBlock,
-    EngineFinalization, Entry, Finality, Finalization, Genesis, Hash, Header, Height, Position,
-    ReceiptProof, Rules, SignedTransfer, Timestamp, ValidatorSecret, VoteScheme, limits,
-    test_seed::TestSeed,
+    EngineFinalization, Entry, Finality, Finalization, Genesis, Hash, Header, Height, Payee,
+    Position, ReceiptProof, Rules, SignedTransfer, Timestamp, Transfer, TransferId,
+    ValidatorSecret, VoteScheme, limits, test_seed::TestSeed,
 };
 
 pub const SEED: TestSeed = TestSeed([7; 32]);
@@ -52,6 +52,13 @@ impl Chain {
         };
         let network = Arc::new(ChainSpec::new(genesis).unwrap());
         Self { network, secrets, blocks: vec![], states: vec![state], positions: HashMap::new() }
+    }
+
+    /// A signed payment of 10 to account 99, with a random id.
+    pub fn payment(&self, from: AccountId, expires_at: Timestamp) -> SignedTransfer {
+        let (to, id) = (Payee::Account(AccountId(99)), TransferId::random());
+        let terms = Transfer { from, to, amount: Amount(10), fee_limit: Amount(1), id, expires_at };
+        terms.sign(&self.network, &SEED.account_key(from))
     }
 
     pub fn tip(&self) -> Header {
@@ -159,9 +166,8 @@ impl Chain {
     pub fn receipt_proof(&self, certificate: Certificate) -> Option<ReceiptProof> {
         let height = certificate.inclusion.finality.header.height;
         let settlement = self.blocks.get(height.0 as usize)?.1.clone();
-        let opens = |(_, signed): &(u32, &SignedTransfer)| {
-            matches!(signed.transfer.to, tollway_protocol::Payee::New(_))
-        };
+        let opens =
+            |(_, signed): &(u32, &SignedTransfer)| matches!(signed.transfer.to, Payee::New(_));
         let openings = (0..).zip(self.block(height).0.transfers()).filter(opens);
         let openings = openings.map(|(index, _)| index).collect();
         Some(ReceiptProof { certificate, settlement, openings })

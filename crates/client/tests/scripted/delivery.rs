@@ -36,14 +36,6 @@ fn rows_through(stage: &Stage, node: usize) -> usize {
 }
 
 #[tokio::test]
-async fn a_large_load_is_spread_over_the_nodes() {
-    let stage = Stage::new(&[Honest; 4]).await;
-    let transfers = stage.payments(4096);
-    assert_certified(&stage, &transfers, &stage.client().deliver(&transfers, PLENTY).await);
-    assert!((0..4).all(|node| rows_through(&stage, node) > 0));
-}
-
-#[tokio::test]
 async fn no_single_bad_node_stops_a_payment_or_falsifies_its_outcome() {
     let misplace = |event: &mut Event| {
         if let Event::Certified { inclusion, .. } = event {
@@ -94,12 +86,15 @@ async fn a_transfer_short_of_reserve_waits_for_funds_and_holds_no_other_up() {
 }
 
 #[tokio::test]
-async fn delivering_again_after_a_crash_finds_the_first_position() {
+async fn a_large_load_is_spread_over_the_nodes_and_found_again_after_a_crash() {
     let stage = Stage::new(&[Honest; 4]).await;
-    let transfers = stage.payments(3);
+    let transfers = stage.payments(4096);
     assert_certified(&stage, &transfers, &stage.client().deliver(&transfers, PLENTY).await);
-    assert_certified(&stage, &transfers, &stage.client().deliver(&transfers, PLENTY).await);
-    assert_certified(&stage, &transfers, &stage.client().resolve(&transfers, PLENTY).await);
+    assert!((0..4).all(|node| rows_through(&stage, node) > 0));
+
+    let transfers = &transfers[..3];
+    assert_certified(&stage, transfers, &stage.client().deliver(transfers, PLENTY).await);
+    assert_certified(&stage, transfers, &stage.client().resolve(transfers, PLENTY).await);
 }
 
 #[tokio::test]

@@ -4,12 +4,11 @@ use std::{collections::VecDeque, mem::take, sync::Arc, time::Duration};
 
 use tollway_client::{Answer, Outcome, Policy, submitter::*};
 use tollway_protocol::{
-    AccountId, Amount, Certificate, ChainSpec, Code, Payee, Position, SignedTransfer, Timestamp,
-    Transfer, TransferId,
+    AccountId, Amount, Certificate, ChainSpec, Code, Position, SignedTransfer, Timestamp,
     stream::{Refusal, Row},
 };
 
-use crate::chain::{Chain, SEED};
+use crate::chain::{ACCOUNTS, Chain};
 
 const STEP_MS: usize = 10;
 
@@ -25,6 +24,8 @@ pub enum Gateway {
     Censor(usize),
     /// Refuses everything, with this hint.
     Refuse(Code, u32),
+    /// Takes the first row of each request, and refuses the rest with this hint.
+    TakeOne(Code, u32),
 }
 
 /// A transfer in a queue: its client, request and row.
@@ -56,11 +57,8 @@ pub struct Model {
 impl Model {
     pub fn new(gateways: &[Gateway], clients: u64, capacity: usize) -> Self {
         let mut chain = Chain::new(gateways.len() as u16);
-        let (from, to, id) = (AccountId(1), Payee::Account(AccountId(2)), TransferId::random());
-        let (amount, fee_limit, expires_at) = (Amount(1), Amount(1), Timestamp(0));
-        let terms = Transfer { from, to, amount, fee_limit, id, expires_at };
-        let signed = terms.sign(&chain.network, &SEED.account_key(from));
-        chain.commit(expires_at, vec![(vec![signed], vec![])]);
+        let signed = chain.payment(AccountId(1), Timestamp(0));
+        chain.commit(Timestamp(0), vec![(vec![signed], vec![])]);
         let (position, mut genesis) =
             (chain.position(&signed).unwrap(), chain.network.genesis().clone());
         genesis.rules.block_interval_ms = 500;
@@ -90,7 +88,7 @@ impl Model {
             for _ in (step * rate).div_ceil(1000)..((step + STEP_MS) * rate).div_ceil(1000) {
                 let (number, mut signed) = (self.times.len(), self.proof.1.transfers[0]);
                 if !(self.is_service)(number) {
-                    signed.transfer.from = AccountId(number as u32 + 3);
+                    signed.transfer.from = AccountId(ACCOUNTS + number as u32);
                 }
                 signed.transfer.amount = Amount(number as u64 + 1);
                 signed.transfer.expires_at = now.clock.plus(Duration::from_secs(30));
@@ -179,6 +177,7 @@ impl Model {
                 Gateway::Dead | Gateway::Paused => {}
                 Gateway::Censor(victims) if number.is_multiple_of(victims) => {}
                 Gateway::Refuse(code, hint) => refuse(code, hint),
+                Gateway::TakeOne(code, hint) if row > 0 => refuse(code, hint),
                 _ if ahead >= self.capacity / self.gateways.len() => refuse(Code::Overloaded, 500),
                 _ => queue.insert(ahead, (rank, (client, id, row))),
             }

@@ -23,6 +23,15 @@ fn a_backlog_drains_oldest_first_at_full_capacity_with_no_storm_of_retries() {
 }
 
 #[test]
+fn a_censor_cannot_hide_behind_a_backlog() {
+    let mut model = Model::new(&[Censor(7), Censor(7), Fair, Fair, Fair, Fair, Fair], 1, 17_000);
+    model.run(12_000, 27_000);
+    // With no censor the worst wait is under 8 s.
+    let worst = model.drain().into_iter().max().unwrap();
+    assert!(worst <= 12_000, "waited {worst} ms");
+}
+
+#[test]
 fn a_light_flow_that_is_refused_does_not_wait_behind_the_backlog() {
     for is_service in [|number| number % 30 == 0, |number| number % 30 != 0] {
         let mut model = Model::new(&[Fifo; 4], 1, 4000);
@@ -101,4 +110,15 @@ fn a_retry_waits_as_long_as_it_was_asked_to() {
     model.run(10_000, 0);
     assert!(model.submitted.len() >= 10);
     assert!(model.submitted.windows(2).all(|pair| pair[1].0 - pair[0].0 >= 900));
+}
+
+#[test]
+fn a_liar_that_takes_one_row_of_each_request_does_not_hold_up_the_rest() {
+    let late = [Overloaded, InsufficientReserve, NotReady].map(|code| {
+        let mut model = Model::new(&[TakeOne(code, u32::MAX), Fifo, Fifo, Fifo], 1, 8000);
+        model.run(20_000, 2000);
+        let waits = model.drain();
+        waits[8000..].iter().filter(|&&wait| wait > 1000).count() * 1000 / waits[8000..].len()
+    });
+    assert!(late.iter().all(|&late| late <= 25), "{late:?} in 1,000 took over 1 s");
 }

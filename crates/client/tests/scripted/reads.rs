@@ -23,7 +23,7 @@ async fn a_balance_is_found_past_nodes_that_lie_stall_or_deny_the_account() {
 }
 
 #[tokio::test]
-async fn a_false_balance_or_receipt_is_an_error() {
+async fn a_false_balance_or_receipt_or_another_use_of_the_id_is_an_error() {
     let stage = Stage::new(&[Inflate, Honest]).await;
     let (client, signed) = (stage.client(), stage.payment(1, PLENTY));
     let position = client.deliver(&[signed], PLENTY).await[0].position();
@@ -33,17 +33,9 @@ async fn a_false_balance_or_receipt_is_an_error() {
     let (liar, terms) = (&client.nodes()[0], signed.transfer);
     assert!(liar.transfer(terms.from, terms.id, None).await.unwrap_err().is_lie());
     assert!(liar.account(terms.from, Default::default()).await.unwrap_err().is_lie());
-}
 
-#[tokio::test]
-async fn another_use_of_an_id_is_not_taken_for_the_one_asked_about() {
-    let stage = Stage::new(&[Honest]).await;
-    let (client, signed) = (stage.client(), stage.payment(1, PLENTY));
-    client.deliver(&[signed], PLENTY).await;
-    client.receipt(&signed, PLENTY).await.unwrap();
-
-    // The scripted node goes by the id alone.
-    let (node, terms) = (&client.nodes()[0], signed.transfer);
+    // The honest script goes by the id alone.
+    let node = &client.nodes()[1];
     node.transfer(terms.from, terms.id, Some(terms.expires_at)).await.unwrap();
     let later = Some(terms.expires_at.plus(PLENTY));
     assert!(node.transfer(terms.from, terms.id, later).await.unwrap_err().is_lie());

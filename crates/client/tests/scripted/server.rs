@@ -18,8 +18,7 @@ use axum::{
 use tokio::{net::TcpListener, sync::mpsc};
 use tollway_client::Client;
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Code, Height, Payee, SignedTransfer, Timestamp, Transfer,
-    TransferId,
+    AccountId, Amount, ChainSpec, Code, Height, SignedTransfer, Timestamp, Transfer, TransferId,
     api::{self, Hex},
     decode,
     stream::{Event, Refusal, Row, Submission},
@@ -115,15 +114,7 @@ impl Stage {
     }
 
     pub fn payment(&self, from: u32, lifetime: Duration) -> SignedTransfer {
-        let transfer = Transfer {
-            from: AccountId(from),
-            to: Payee::Account(AccountId(99)),
-            amount: Amount(10),
-            fee_limit: Amount(1),
-            id: TransferId::random(),
-            expires_at: now().plus(lifetime),
-        };
-        transfer.sign(&self.world().chain.network, &SEED.account_key(transfer.from))
+        self.world().chain.payment(AccountId(from), now().plus(lifetime))
     }
 
     pub fn payments(&self, count: usize) -> Vec<SignedTransfer> {
@@ -191,7 +182,6 @@ impl World {
     }
 
     fn event(&self, node: usize, row: Row, signed: SignedTransfer) -> Option<Event> {
-        let rows = vec![row];
         let expired = |validator| {
             let absence = Some(self.chain.absence(validator, &[signed]));
             Event::Expired { rows: vec![row], absence }
@@ -201,7 +191,7 @@ impl World {
             (Script::ClaimExpired(validator), _) => Some(expired(validator)),
             (_, Some(position)) => {
                 let inclusion = self.chain.certificate(position).inclusion.into();
-                Some(Event::Certified { rows, inclusion })
+                Some(Event::Certified { rows: vec![row], inclusion })
             }
             _ => (signed.transfer.expires_at < self.chain.tip().time).then(|| expired(node as u16)),
         }
@@ -218,8 +208,7 @@ async fn answer(
         (decode::<Submission>(&body).unwrap().transfers, errand == "transfers");
     let script = stage.world().scripts[node];
     if submits {
-        let record = transfers.iter().map(|&signed| (node, signed));
-        stage.world().submitted.extend(record);
+        stage.world().submitted.extend(transfers.iter().map(|&signed| (node, signed)));
     }
     if matches!(script, Script::Paused) {
         return std::future::pending().await;
