@@ -21,6 +21,8 @@ pub enum Limit {
     Downloads,
     #[error("too many bytes of answers have not been read by their clients")]
     UnsentBytes,
+    #[error("too many submissions are waiting to be taken in")]
+    Intake,
     #[error("this connection's share of the queue for blocks is full")]
     QueueShare,
     #[error("this connection's share of the queue for signature checks is full")]
@@ -41,6 +43,7 @@ impl Limit {
             Self::Reads => "reads",
             Self::Downloads => "downloads",
             Self::UnsentBytes => "unsent_bytes",
+            Self::Intake => "intake",
             Self::QueueShare => "queue_share",
             Self::SignatureChecks => "signature_checks",
             Self::ExecutionLag => "execution_lag",

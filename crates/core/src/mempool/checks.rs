@@ -21,7 +21,7 @@ use crate::{Caller, Limit, chain::Tip};
 pub struct Submission<R> {
     pub submitter: R,
     pub verdict: Verdict,
-    pub(super) caller: Caller,
+    pub caller: Caller,
     pub(super) undecided: Vec<Candidate>,
 }
 
@@ -63,8 +63,13 @@ impl<R> Submission<R> {
         Self { submitter, verdict: Verdict::default(), caller, undecided }
     }
 
+    pub fn refuse_all(&mut self, limit: Limit) {
+        self.verdict.limit = Some(limit);
+        self.sift(|_| Err(Code::Overloaded));
+    }
+
     /// Refuses the undecided rows that fail `test`.
-    pub(super) fn sift(&mut self, mut test: impl FnMut(&mut Candidate) -> Result<(), Code>) {
+    fn sift(&mut self, mut test: impl FnMut(&mut Candidate) -> Result<(), Code>) {
         self.undecided.retain_mut(|candidate| {
             test(candidate).map_err(|code| self.verdict.refuse(candidate.row, code)).is_ok()
         });
@@ -104,18 +109,19 @@ impl<R> Checks<R> {
         self.unverified.get(&caller).copied().unwrap_or(0)
     }
 
-    /// Gives the submission back if none of its rows is left to check.
+    /// Gives the submission back if none of its rows is left to check. No expiry has been validated
+    /// yet, so a connection's submissions are checked in the order of arrival.
     pub fn push(&mut self, mut submission: Submission<R>) -> Option<Submission<R>> {
-        let expiries = submission.transfers().map(|signed| signed.transfer.expires_at);
-        let Some(expires_at) = expiries.min() else { return Some(submission) };
         let (flow, size) = (Flow::new(submission.caller, None), submission.undecided.len() as u64);
-        if !self.queue.has_room(flow, expires_at, 0, UNVERIFIED_TRANSFERS_MAX) {
-            submission.verdict.limit = Some(Limit::SignatureChecks);
-            submission.sift(|_| Err(Code::Overloaded));
+        if size > 0 && !self.queue.has_room(flow, Timestamp(0), size - 1, UNVERIFIED_TRANSFERS_MAX)
+        {
+            submission.refuse_all(Limit::SignatureChecks);
+        }
+        if submission.undecided.is_empty() {
             return Some(submission);
         }
         *self.unverified.entry(submission.caller).or_default() += size;
-        self.queue.push(flow, expires_at, size, submission);
+        self.queue.push(flow, Timestamp(0), size, submission);
         None
     }
 

@@ -3,6 +3,9 @@
 //! A lane is first in, first out, and knows nothing of flows. So the lanes together hold little more
 //! than one block, and the backlog waits in the gateways' fair queues. They are filled evenly over the
 //! interval: a burst after each block would put every later arrival behind a full block.
+//!
+//! Waste takes up the lane's window for many blocks, and is found only after it is spread. So an
+//! address may hold only as much of the window as it leaves free, plus what the last block named of it.
 
 use std::{sync::Arc, time::Duration};
 
@@ -13,7 +16,9 @@ use tollway_protocol::{
     limits::BATCH_TRANSFERS_MAX,
 };
 
-use super::limits::{BATCHES_A_BUDGET_MIN, HEAD_START_INTERVALS, QUEUE_BLOCKS, STALE_AFTER_BLOCKS};
+use super::limits::{
+    BATCHES_A_BUDGET_MIN, HEAD_START_INTERVALS, QUEUE_BLOCKS, RAMP_FACTOR, STALE_AFTER_BLOCKS,
+};
 use crate::{
     Source,
     chain::Tip,
@@ -84,6 +89,9 @@ pub(super) struct Lane {
     unnamed: Vec<Sent>,
     /// The blocks in a row that have passed over the oldest of them that is not stale.
     stalled_blocks: u64,
+    /// What each address holds of the window, and what later blocks are to add to that.
+    held: HashMap<Source, i64>,
+    held_changes: Vec<(Height, Source, i64)>,
     /// When to cut a batch that is not full. `None` while there is nothing to cut.
     cut_at: Option<Timestamp>,
     is_cutting: bool,
@@ -92,6 +100,14 @@ pub(super) struct Lane {
 impl Load {
     fn batch_length_max(&self) -> usize {
         ((self.budget / BATCHES_A_BUDGET_MIN) as usize).clamp(1, BATCH_TRANSFERS_MAX)
+    }
+}
+
+impl OwnBatch {
+    /// Adds `change` for each transfer to what its address holds, as of block `height`.
+    fn changes(&self, height: Height, change: i64) -> impl Iterator<Item = (Height, Source, i64)> {
+        let runs = self.sources.chunk_by(|left, right| left == right);
+        runs.map(move |run| (height, run[0], change * run.len() as i64))
     }
 }
 
@@ -142,6 +158,15 @@ impl Lane {
         Some(self.cut_at?.min(now.plus(self.interval / BATCHES_A_BUDGET_MIN as u32)))
     }
 
+    /// Whether the address may take one more place in a window that has so many `free`.
+    pub fn may_hold(&self, source: Source, free: u64) -> bool {
+        self.held.get(&source).is_none_or(|&held| held < free as i64)
+    }
+
+    pub fn hold(&mut self, source: Source) {
+        *self.held.entry(source).or_default() += 1;
+    }
+
     pub fn cut(&mut self, mut outgoing: Vec<Outgoing>, load: &Load) -> Option<Cut> {
         // A request's rows stay together, so that one proof covers them.
         outgoing.sort_by_cached_key(|it| (it.class, it.serial));
@@ -188,8 +213,15 @@ impl Lane {
                 self.ordered_own += u64::from(entry.transfers());
                 let indexes = entry.omitted.iter().map(|&index| usize::from(index));
                 omitted.extend(indexes.map(|at| (batch.transfers()[at], sent.own.sources[at])));
+                // Its places are free again, and for one block they count as paid for too.
+                self.held_changes.extend(sent.own.changes(block.height(), -2));
+                self.held_changes.extend(sent.own.changes(block.height().next(), 1));
             }
         }
+        for (_, source, change) in self.held_changes.extract_if(.., |it| it.0 <= block.height()) {
+            *self.held.entry(source).or_default() += change;
+        }
+        self.held.retain(|_, held| *held != 0);
         let spent = spent_in(block, omitted.iter().map(|(signed, _)| signed.transfer.from));
         let judge = |(signed, source): (SignedTransfer, _)| {
             let (time, spent) = (block.header().time, spent[&signed.transfer.from]);
@@ -203,13 +235,17 @@ impl Lane {
     /// are old enough for every node to have dropped them.
     pub fn take_hopeless(&mut self, tip: &Tip) -> Vec<Returned> {
         let (mut returned, time) = (Vec::new(), tip.ordered.time.plus(self.interval));
-        self.unnamed.retain(|Sent { own: OwnBatch { batch, sources }, at, after, .. }| {
+        self.unnamed.retain(|Sent { own, at, after, .. }| {
+            let OwnBatch { batch, sources } = own;
             let is_passed_over = *at < tip.ordered.time;
             let is_dropped = tip.ordered.height.above(*after) > POOL_AGE_BLOCKS + 1;
             let refused = is_passed_over.then(|| mostly_refused(&tip.reserve, time, batch));
             let Some(refused) = refused.flatten().or(is_dropped.then(Vec::new)) else {
                 return true;
             };
+            // Every node keeps a mostly refused batch until it is old.
+            let kept_blocks = if is_dropped { 0 } else { POOL_AGE_BLOCKS };
+            self.held_changes.extend(own.changes(tip.ordered.height.plus(kept_blocks), -1));
             let mut refused = refused.into_iter().peekable();
             for (index, (&signed, &source)) in batch.transfers().iter().zip(sources).enumerate() {
                 let refusal = refused.next_if(|&(at, _)| at == index).map(|(_, code)| code);
@@ -227,13 +263,13 @@ impl Lane {
         };
         let allowed = self.share(load, now) as f64 * (HEAD_START_INTERVALS + self.elapsed(now));
         let fresh = held(&|sent| !sent.is_stale);
-        // Until other gateways have seen a batch, they take its room for free. So a flood that
-        // reaches all of them at once gets the free room only in steps.
-        let step = (load.budget as f64 * HEAD_START_INTERVALS)
-            .max(load.budget as f64 / self.validators as f64);
+        // Until other gateways have seen a batch, they take its room for free. A flood may have reached
+        // all of them at once, so each starts from its equal part and ramps up.
         let lately = now.minus(self.interval.mul_f64(HEAD_START_INTERVALS));
         let unseen = held(&|sent| (lately..=now).contains(&sent.at));
-        let room = (allowed - fresh as f64).min(step - unseen as f64).ceil() as u64;
+        let ramp = (RAMP_FACTOR * fresh.saturating_sub(unseen)).max(self.ordered_own);
+        let step = ramp.max(load.budget.div_ceil(self.validators));
+        let room = (allowed.ceil() as u64).saturating_sub(fresh).min(step.saturating_sub(unseen));
         room.min(load.window_free)
     }
 

@@ -30,6 +30,9 @@ pub const SIGNATURE_BATCH_WORTH_A_CORE: u64 = 128;
 /// error in the budget. Under overload, every transfer waits that much longer in the lane.
 pub const HEAD_START_INTERVALS: f64 = 0.25;
 
+/// A gateway may send this many times what the others have seen in its lane, before they see more.
+pub const RAMP_FACTOR: u64 = 3;
+
 /// If this many blocks in a row pass over a lane's oldest batch, the lane is filled as if it were empty.
 pub const STALE_AFTER_BLOCKS: u64 = 3;
 
@@ -38,6 +41,10 @@ pub const BATCHES_A_BUDGET_MIN: u64 = 16;
 
 /// Transfers that wait for their sender to be paid. Each is judged again after every block.
 pub const PARKED_TRANSFERS_MAX: usize = 1 << 14;
+
+/// The depth of the queue of transfers that a second caller has submitted too. Each is visited after
+/// every block.
+pub const REPEATS_MAX: u64 = 1 << 14;
 
 /// Addresses whose debts are remembered.
 pub const DEBTORS_MAX: usize = 1 << 16;

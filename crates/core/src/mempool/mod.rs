@@ -23,7 +23,6 @@ mod waste;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use tollway_ledger::Reserve;
 use tollway_protocol::{
     AccountId, Amount, Block, Code, Height, Rules, SignedTransfer, Timestamp, Transfer, TransferId,
     stream::Row,
@@ -32,7 +31,7 @@ use tollway_protocol::{
 use self::{
     checks::{Candidate, Checks},
     lane::{Lane, Outgoing, Returned},
-    limits::{HOT_TRANSFERS_MIN, PARKED_TRANSFERS_MAX, QUEUED_TRANSFERS_MAX},
+    limits::{HOT_TRANSFERS_MIN, PARKED_TRANSFERS_MAX, QUEUED_TRANSFERS_MAX, REPEATS_MAX},
     pending::{Entry, Key, Pending, Stage, key_of},
     queue::{FairQueue, Flow},
     waste::Waste,
@@ -43,7 +42,7 @@ pub use self::{
     lane::{Cut, Load, OwnBatch},
     lifetime::BlockTimes,
 };
-use crate::{Caller, chain::Tip};
+use crate::{Caller, Source, chain::Tip};
 
 pub enum Notice<R> {
     /// Entry number `entry` of the block orders these transfers.
@@ -60,11 +59,23 @@ pub struct Ordered<R> {
     pub row: Row,
 }
 
+/// A caller's submission of a transfer that was already pending for another.
+#[derive(Clone, Copy)]
+struct Repeat {
+    key: Key,
+    caller: Caller,
+    /// The retry for which it was last put in this caller's flow.
+    queued_for: Option<u8>,
+}
+
 pub struct Mempool<R> {
     tip: Option<Arc<Tip>>,
     checks: Checks<R>,
     pending: Pending<R>,
-    queue: FairQueue<Key>,
+    /// With the address of the flow that each is in.
+    queue: FairQueue<(Key, Source)>,
+    /// A queue only so that room in it is shared fairly.
+    repeats: FairQueue<Repeat>,
     lane: Lane,
     /// Oldest first.
     parked: Vec<Key>,
@@ -73,6 +84,7 @@ pub struct Mempool<R> {
     /// too, or a busy sender could never get out from behind a backlog of riders.
     offers: HashMap<AccountId, u32>,
     accepted: u64,
+    accepted_before_block: u64,
     resubmitted: u64,
 }
 
@@ -84,45 +96,48 @@ impl<R: Clone> Mempool<R> {
             checks: Checks::new(cores),
             pending: Pending::new(),
             queue: FairQueue::new(),
+            repeats: FairQueue::new(),
             lane: Lane::new(rules.block_interval(), validators),
             parked: Vec::new(),
             waste: Waste::default(),
             offers: HashMap::default(),
             accepted: 0,
+            accepted_before_block: 0,
             resubmitted: 0,
         }
     }
 
-    /// Refuses the rows for which the queue is unlikely to have room, before any work is done on
-    /// them. Gives the submission back if that decides all of it.
+    /// Refuses the rows that could not be accepted even if they are signed, or their signatures could
+    /// be made to cost work again and again. Gives the submission back if that decides all of it.
     pub fn submit(
         &mut self,
         mut submission: Submission<R>,
         load: &Load,
         now: Timestamp,
     ) -> Option<Submission<R>> {
-        let (caller, depth) = (submission.caller, self.lane.queue_depth(load, now));
-        let unverified = self.checks.unverified(caller);
-        let mut ahead = HashMap::<Flow, u64>::default();
-        let Submission { undecided, verdict, .. } = &mut submission;
+        let (tip, depth) = (self.tip.clone(), self.lane.queue_depth(load, now));
+        let Submission { caller, undecided, verdict, .. } = &mut submission;
+        let (unverified, mut ahead) = (self.checks.unverified(*caller), HashMap::default());
         undecided.retain(|&Candidate { row, signed, .. }| {
-            if self.pending.holds(&signed) {
-                verdict.repeated.push((row, signed));
+            if self.repeat(*caller, row, signed, verdict) {
                 return false;
             }
             let Transfer { from, expires_at, .. } = signed.transfer;
             if (self.offers.len() as u64) < QUEUED_TRANSFERS_MAX {
                 *self.offers.entry(from).or_default() += 1;
             }
-            let flow = self.flow(caller, from);
+            let flow = self.flow(*caller, from);
             let ahead = ahead.entry(flow).or_insert(unverified);
-            let has_room = self.queue.has_room(flow, expires_at, *ahead, depth);
-            match has_room {
-                true => *ahead += 1,
-                false => verdict.refuse(row, Code::Overloaded),
-            }
-            has_room
+            let judged = match &tip {
+                _ if !self.queue.has_room(flow, expires_at, *ahead, depth) => Err(Code::Overloaded),
+                Some(tip) => self.judge_new(tip, &signed, now, true),
+                None => Err(Code::NotReady),
+            };
+            *ahead += u64::from(judged.is_ok());
+            judged.map_err(|code| verdict.refuse(row, code)).is_ok()
         });
+        let refused_by = tip.filter(|_| !verdict.refused.is_empty());
+        verdict.bases.extend(refused_by.map(|tip| tip.reserve.base().clone()));
         self.checks.push(submission)
     }
 
@@ -153,25 +168,20 @@ impl<R: Clone> Mempool<R> {
             verdict.bases.extend((!is_same_tip).then(|| tip.reserve.base().clone()));
             let times = BlockTimes::at(tip, now);
             for Candidate { row, signed, debit } in undecided.drain(..) {
-                let (transfer, flow) = (&signed.transfer, self.flow(*caller, signed.transfer.from));
-                let held = self.pending.get(key_of(&signed));
-                if held.is_some_and(|entry| entry.signed == signed) {
-                    verdict.repeated.push((row, signed));
+                if self.repeat(*caller, row, signed, verdict) {
                     continue;
                 }
-                let time = times.judging_time(transfer.expires_at);
-                let judged = self.judge(&tip.reserve, transfer, time, is_same_tip);
-                let refusal = judged.and(times.check_margin(transfer.expires_at)).err();
-                // Other terms hold the id here. They may never be ordered, so this is no duplicate.
-                let refusal = refusal.or(held.map(|_| Code::IdPending)).or_else(|| {
-                    let has_room = self.queue.has_room(flow, transfer.expires_at, 0, depth);
-                    (!has_room).then_some(Code::Overloaded)
-                });
-                if let Some(code) = refusal {
+                let Transfer { from, expires_at, .. } = signed.transfer;
+                let flow = self.flow(*caller, from);
+                let has_room = self.queue.has_room(flow, expires_at, 0, depth);
+                let judged = (self.judge_new(tip, &signed, now, is_same_tip))
+                    .and(times.check_margin(expires_at))
+                    .and(has_room.then_some(()).ok_or(Code::Overloaded));
+                if let Err(code) = judged {
                     verdict.refuse(row, code);
                     continue;
                 }
-                self.queue.push(flow, transfer.expires_at, 1, key_of(&signed));
+                self.queue.push(flow, expires_at, 1, (key_of(&signed), caller.source));
                 self.pending.insert(Entry {
                     signed,
                     debit,
@@ -179,7 +189,7 @@ impl<R: Clone> Mempool<R> {
                     submitter: submitter.clone(),
                     row,
                     serial: self.accepted,
-                    attempts: 0,
+                    retries: 0,
                     stage: Stage::Queued,
                 });
                 self.accepted += 1;
@@ -192,27 +202,34 @@ impl<R: Clone> Mempool<R> {
     /// the batches back to [`Self::sent`].
     pub fn cut(&mut self, load: &Load, now: Timestamp) -> Option<Cut> {
         let count = self.lane.due(self.tip.as_ref().map_or(0, |_| self.queue.size()), load, now);
-        let expiry_min = BlockTimes::at(self.tip.as_ref()?, now).spreading_min;
-        let debtors_count = load.window_free.saturating_sub(load.window / 2) as usize;
+        let tip = self.tip.clone()?;
+        let times = BlockTimes::at(&tip, now);
         let mut outgoing = Vec::with_capacity(count);
         while outgoing.len() < count
-            && let Some(key) = self.queue.pop(|source| {
-                let may_go = outgoing.len() < debtors_count || !self.waste.is_in_debt(source);
-                self.waste.quantum(source) * i64::from(may_go)
+            && let Some((key, source)) = self.queue.pop(|source| {
+                let free = load.window_free - outgoing.len() as u64;
+                self.waste.quantum(source) * i64::from(self.lane.may_hold(source, free))
             })
         {
-            let Some(entry) = self.pending.advance(key, Stage::Queued, Stage::InLane) else {
+            let Some(&mut Entry { signed, debit, serial, retries, .. }) =
+                self.pending.advance(key, Stage::Queued, Stage::InLane)
+            else {
                 continue;
             };
-            if entry.signed.transfer.expires_at < expiry_min {
+            // A block since its acceptance may have spent its sender's money.
+            let is_unpayable = serial < self.accepted_before_block && tip.reserve.is_exact() && {
+                let others = Amount(self.pending.under_way(key.0).debits.0 - debit.0);
+                let verdict = tip.reserve.judge(&signed.transfer, times.next_min, others);
+                matches!(verdict, Err(Code::InsufficientReserve | Code::Duplicate))
+            };
+            if is_unpayable || signed.transfer.expires_at < times.spreading_min {
                 self.park(key);
                 continue;
             }
+            self.lane.hold(source);
             // A mostly refused batch holds the rest of it back. That rest is under half of it, and
-            // goes again only with other second attempts, so nobody's copies can delay it for long.
-            let Entry { attempts, serial, signed, caller: Caller { source, .. }, .. } = *entry;
-            let class = (attempts, self.waste.is_in_debt(source));
-            entry.attempts = attempts.saturating_add(1);
+            // goes again only with other retries, so nobody's copies can delay it for long.
+            let class = (retries, self.waste.is_in_debt(source));
             outgoing.push(Outgoing { class, serial, signed, source });
         }
         self.lane.cut(outgoing, load)
@@ -241,6 +258,7 @@ impl<R: Clone> Mempool<R> {
             let reserve = reserve.filter(|it| it.height() == block.height() && it.is_exact());
             self.end_ordered(block, &mut notify);
             self.lane.take_named(block, reserve).into_iter().for_each(|it| self.take_back(it));
+            self.accepted_before_block = self.accepted;
             self.end_expired(block.header().time, &mut notify);
             self.offers.retain(|_, offers| {
                 *offers /= 2;
@@ -249,15 +267,13 @@ impl<R: Clone> Mempool<R> {
         }
         let Some(tip) = tip else { return };
         assert_eq!(tip.reserve.height(), tip.ordered.height.next(), "a debit would count twice");
-        if previous.is_none() {
-            self.end_skipped(&tip, &mut notify);
-        }
         self.lane.enter(&tip, now);
         // A cautious reserve refuses transfers that a block would take, so it blames nobody.
         if tip.reserve.is_exact() && tip.ordered.height != self.waste.settled {
             self.lane.take_hopeless(&tip).into_iter().for_each(|it| self.take_back(it));
             self.waste.settle(tip.ordered.height);
             self.resubmit(&tip, BlockTimes::at(&tip, now), &mut notify);
+            self.queue_repeats();
         }
     }
 
@@ -286,21 +302,77 @@ impl<R: Clone> Mempool<R> {
         Flow::new(caller, is_hot.then_some(sender))
     }
 
+    /// Whether these very bytes are already pending. Whoever brought them first may mean to hold them
+    /// back, so another caller is remembered, and [`Self::queue_repeats`] serves them in its flow too.
+    fn repeat(
+        &mut self,
+        caller: Caller,
+        row: Row,
+        signed: SignedTransfer,
+        verdict: &mut Verdict,
+    ) -> bool {
+        let (key, flow) = (key_of(&signed), Flow::new(caller, None));
+        let Some(entry) = self.pending.get(key).filter(|entry| entry.signed == signed) else {
+            return false;
+        };
+        if entry.caller != caller {
+            if !self.repeats.has_room(flow, Timestamp(0), 0, REPEATS_MAX) {
+                verdict.refuse(row, Code::Overloaded);
+                return true;
+            }
+            self.repeats.push(flow, Timestamp(0), 1, Repeat { key, caller, queued_for: None });
+        }
+        verdict.repeated.push((row, signed));
+        true
+    }
+
+    /// Puts each repeated transfer in its repeater's flow, once for each time that it is queued.
+    fn queue_repeats(&mut self) {
+        let mut repeats = std::mem::replace(&mut self.repeats, FairQueue::new());
+        while let Some(mut repeat) = repeats.pop(|_| i64::from(u32::MAX)) {
+            let Repeat { key, caller, queued_for } = repeat;
+            let Some(&Entry { signed, stage, retries, .. }) = self.pending.get(key) else {
+                continue;
+            };
+            let (flow, expires_at) = (self.flow(caller, key.0), signed.transfer.expires_at);
+            let is_due = stage == Stage::Queued && queued_for != Some(retries);
+            if is_due && self.queue.has_room(flow, expires_at, 0, REPEATS_MAX) {
+                self.queue.push(flow, expires_at, 1, (key, caller.source));
+                repeat.queued_for = Some(retries);
+            }
+            self.repeats.push(Flow::new(caller, None), Timestamp(0), 1, repeat);
+        }
+    }
+
     /// Whether the sender can add `transfer` to those that it has under way. For most there are none,
-    /// and the reserve need not be asked if it is known that the transfer `fits_alone`.
+    /// and then a transfer that `fits_alone` needs no look at the reserve.
     fn judge(
         &self,
-        reserve: &Reserve,
+        tip: &Tip,
         transfer: &Transfer,
         time: Timestamp,
         fits_alone: bool,
     ) -> Result<(), Code> {
         let under_way = self.pending.under_way(transfer.from);
-        if !fits_alone || under_way.transfers > 0 {
-            reserve.judge(transfer, time, under_way.debits)?;
-        }
         let is_allowed = self.waste.allows(transfer.from, under_way.transfers);
+        if !fits_alone || !is_allowed || under_way.transfers > 0 {
+            tip.reserve.judge(transfer, time, under_way.debits)?;
+        }
         is_allowed.then_some(()).ok_or(Code::SenderThrottled)
+    }
+
+    /// As [`Self::judge`], for bytes that are not pending.
+    fn judge_new(
+        &self,
+        tip: &Tip,
+        signed: &SignedTransfer,
+        now: Timestamp,
+        fits_alone: bool,
+    ) -> Result<(), Code> {
+        let time = BlockTimes::at(tip, now).judging_time(signed.transfer.expires_at);
+        self.judge(tip, &signed.transfer, time, fits_alone)?;
+        // Other terms hold the id here. They may never be ordered, so this is no duplicate.
+        self.pending.get(key_of(signed)).map_or(Ok(()), |_| Err(Code::IdPending))
     }
 
     /// Any lane may have carried a transfer. This one's batches come first, since they hold the most.
@@ -324,24 +396,11 @@ impl<R: Clone> Mempool<R> {
 
     /// Only what expired in the lane was spread for no fee.
     fn end_expired(&mut self, time: Timestamp, notify: &mut impl FnMut(Notice<R>)) {
-        for Entry { signed, caller, submitter, row, stage, .. } in
-            self.pending.remove_all(|it| it.expires_at < time)
+        for Entry { signed, caller, submitter, row, stage, .. } in self.pending.remove_expired(time)
         {
             if stage == Stage::InLane {
                 self.waste.charge(caller.source, Some(signed.transfer.from));
             }
-            notify(Notice::Released { submitter, row, signed });
-        }
-    }
-
-    /// A node that has recovered may have skipped blocks. What they ordered is in the tip's reserve,
-    /// and would count against its sender twice.
-    fn end_skipped(&mut self, tip: &Tip, notify: &mut impl FnMut(Notice<R>)) {
-        let is_over = |transfer: &Transfer| {
-            let verdict = tip.reserve.judge(transfer, tip.ordered.time, Amount::ZERO);
-            matches!(verdict, Err(Code::Duplicate | Code::Expired))
-        };
-        for Entry { signed, submitter, row, .. } in self.pending.remove_all(is_over) {
             notify(Notice::Released { submitter, row, signed });
         }
     }
@@ -374,14 +433,14 @@ impl<R: Clone> Mempool<R> {
             let Some(entry) = self.pending.get(key).filter(|it| it.stage == Stage::Parked) else {
                 continue;
             };
-            let (signed, flow) = (entry.signed, self.flow(entry.caller, key.0));
+            let Entry { signed, caller, .. } = *entry;
             let expires_at = signed.transfer.expires_at;
             // By a fast clock a live transfer would be left to expire.
             let time = times.judging_time(expires_at).min(times.next_min);
-            match self.judge(&tip.reserve, &signed.transfer, time, false) {
+            match self.judge(tip, &signed.transfer, time, false) {
                 Ok(()) if expires_at >= times.spreading_min => {
                     self.pending.advance(key, Stage::Parked, Stage::Queued);
-                    self.queue.push(flow, expires_at, 1, key);
+                    self.queue.push(self.flow(caller, key.0), expires_at, 1, (key, caller.source));
                     self.resubmitted += 1;
                 }
                 verdict if number < surplus || verdict == Err(Code::Duplicate) => {

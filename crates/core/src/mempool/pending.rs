@@ -3,7 +3,7 @@
 use std::collections::hash_map;
 
 use foldhash::HashMap;
-use tollway_protocol::{AccountId, Amount, SignedTransfer, Transfer, TransferId, stream::Row};
+use tollway_protocol::{AccountId, Amount, SignedTransfer, Timestamp, TransferId, stream::Row};
 
 use crate::Caller;
 
@@ -21,8 +21,8 @@ pub struct Entry<R> {
     pub row: Row,
     /// Ascends in the order of acceptance.
     pub serial: u64,
-    /// How many batches it has been in.
-    pub attempts: u8,
+    /// How many times it has been queued again.
+    pub retries: u8,
     pub stage: Stage,
 }
 
@@ -83,17 +83,17 @@ impl<R> Pending<R> {
         self.entries.remove(&key_of(signed)).inspect(|entry| self.senders.subtract(entry))
     }
 
-    /// Removes the transfers that `is_over` picks, in the order of acceptance.
-    pub fn remove_all(&mut self, is_over: impl Fn(&Transfer) -> bool) -> Vec<Entry<R>> {
-        let over = self.entries.extract_if(|_, entry| is_over(&entry.signed.transfer));
+    /// Removes the transfers that expire before `time`, in the order of acceptance.
+    pub fn remove_expired(&mut self, time: Timestamp) -> Vec<Entry<R>> {
+        let over = self.entries.extract_if(|_, entry| entry.signed.transfer.expires_at < time);
         let mut over: Vec<_> = over.map(|(_, entry)| entry).collect();
         over.iter().for_each(|entry| self.senders.subtract(entry));
         over.sort_by_cached_key(|entry| entry.serial);
         over
     }
 
-    /// Moves an entry on, if it is at stage `from`. Queues keep the keys of transfers that were
-    /// ordered through other lanes, and learn of that here.
+    /// Moves an entry on, if it is at stage `from`. The queue keeps the keys of transfers that have
+    /// left through another flow or another lane, and learns of that here.
     pub fn advance(&mut self, key: Key, from: Stage, to: Stage) -> Option<&mut Entry<R>> {
         let entry = self.entries.get_mut(&key).filter(|entry| entry.stage == from)?;
         if to == Stage::Parked {
@@ -101,6 +101,7 @@ impl<R> Pending<R> {
         }
         entry.stage = to;
         if from == Stage::Parked {
+            entry.retries = entry.retries.saturating_add(1);
             self.senders.add(entry);
         }
         Some(entry)

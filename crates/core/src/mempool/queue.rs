@@ -29,7 +29,8 @@ pub struct FairQueue<T>(Node<T>);
 struct Node<T> {
     /// The transfers queued at or below this node.
     size: u64,
-    /// What is left of its turn, in transfers. A large item overdraws it.
+    /// What is left of its turn, in transfers. A large item overdraws it, and an empty node is
+    /// forgotten with its overdraft. So a new node starts by owing for its first item.
     deficit: i64,
     /// None is empty. `turns` has their keys, starting with the one being served.
     children: HashMap<u64, Node<T>>,
@@ -85,7 +86,7 @@ impl<T> FairQueue<T> {
             node.size += size;
             node = node.children.entry(key).or_insert_with(|| {
                 node.turns.push_back(key);
-                Node::new()
+                Node { deficit: 1 - size as i64, ..Node::new() }
             });
         }
         node.size += size;

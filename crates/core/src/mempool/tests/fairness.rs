@@ -88,11 +88,11 @@ fn a_full_flow_admits_older_transfers_within_a_bound_and_no_newer_one() {
 
 #[test]
 fn a_burst_at_one_gateway_of_a_calm_network_makes_the_next_block() {
-    for (step, length) in [(0, 1600), (STEPS_A_BLOCK - 1, 400)] {
+    for (step, length) in [(0, 1600), (STEPS_A_BLOCK - 1, 100)] {
         let mut network = Network::new(16);
         network.budget = 1600;
         (0..step).for_each(|_| network.step());
-        let burst: Vec<_> = (10..10 + length).map(|rider| network.payment(rider, 0, 2)).collect();
+        let burst = network.fares(10..10 + length);
         assert_eq!(network.offer(0, TILL, &burst), []);
         (step..STEPS_A_BLOCK).for_each(|_| network.step());
         assert_eq!(network.lead().header().transfers, length);
@@ -124,7 +124,7 @@ fn a_flood_at_every_gateway_leaves_little_in_the_lanes_and_adds_nothing_while_th
 fn batches_that_no_block_names_hold_their_lane_back_for_only_a_few_blocks() {
     let mut network = Network::new(1);
     network.budget = 400;
-    let fares: Vec<_> = (10..810).map(|rider| network.payment(rider, 0, 2)).collect();
+    let fares = network.fares(10..810);
     assert_eq!(network.offer(0, TILL, &fares), []);
     let spread = [(); 4].map(|()| {
         network.run_elsewhere(&[]);
@@ -138,7 +138,7 @@ fn a_lying_lane_that_holds_many_blocks_leaves_a_gateway_its_equal_part() {
     let mut network = Network::new(4);
     network.budget = 400;
     network.pool.extend(vec![(1, Arc::new(Batch::new(&[network.payment(BANK, 0, 2); 1000]))); 50]);
-    let fares: Vec<_> = (10..1010).map(|rider| network.payment(rider, 0, 2)).collect();
+    let fares = network.fares(10..1010);
     assert_eq!(network.offer(0, TILL, &fares).len(), 800);
     network.wait_for_block();
     assert_eq!(network.spread, 125);

@@ -1,5 +1,6 @@
 //! A transfer's life, from acceptance to its end.
 
+mod attacks;
 mod fairness;
 mod network;
 
@@ -7,7 +8,7 @@ use tollway_protocol::{Batch, Signature};
 
 use self::network::{BANK, BLOCK_MS, Network, PAYER};
 use super::*;
-use crate::{Source, lanes::limits::POOL_AGE_BLOCKS};
+use crate::lanes::limits::POOL_AGE_BLOCKS;
 
 const TILL: Caller = Caller { source: Source(1), port: 1 };
 
@@ -20,6 +21,10 @@ impl Network {
             network.sign(Transfer { expires_at, ..network.payment(PAYER, 1, debit).transfer });
         assert_eq!(network.offer(0, TILL, &[signed]), []);
         (network, signed)
+    }
+
+    fn forgery(&self) -> SignedTransfer {
+        SignedTransfer { signature: Signature([7; 64]), ..self.payment(BANK, 999, 2) }
     }
 
     fn pay(&mut self, id: u32, debit: u64) -> Option<Code> {
@@ -78,7 +83,7 @@ fn a_forgery_takes_no_id_or_reserve_and_its_address_is_then_checked_apart_on_hal
     assert_eq!(network.offer(0, TILL, &[forged, real]), [(0, Code::BadSignature)]);
     assert_eq!(network.blame(), (true, false));
 
-    let (load, mempool) = (network.load(0), &mut network.gateways[0]);
+    let (forged, load, mempool) = (network.forgery(), network.load(0), &mut network.gateways[0]);
     let mut submit = |caller, rows: &[_]| {
         mempool.submit(Submission::new(caller, (), 0, rows), &load, network.now);
         mempool.next_check()
@@ -192,16 +197,6 @@ fn a_batch_that_no_block_names_goes_again_only_once_it_is_dropped_even_by_a_fast
     network.pool.clear();
     network.run();
     assert_eq!((&network.ordered, network.blame()), (&vec![0], (false, false)));
-}
-
-#[test]
-fn a_debit_ordered_while_the_node_recovered_does_not_count_beside_its_first_tip() {
-    let (mut network, signed) = Network::with_payment(10, 100);
-    network.gateways[0].update(None, None, network.now, |_| {});
-    network.commit_unseen(vec![Batch::new(&[signed]).into()], &[]);
-    network.publish(None);
-    assert_eq!(network.gateways[0].debits(AccountId(PAYER), Height(1)), Some(Amount::ZERO));
-    assert_eq!(network.released, [0]);
 }
 
 #[test]

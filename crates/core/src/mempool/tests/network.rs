@@ -1,6 +1,6 @@
 //! Some gateways and a leader, with a real ledger and real signatures.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use tollway_ledger::{LiveIds, Reserve, State, Summary};
 use tollway_protocol::{
@@ -94,6 +94,10 @@ impl Network {
             id: TransferId(u128::from(id).to_le_bytes()),
             expires_at: Timestamp(self.now.0 + 100 * BLOCK_MS),
         })
+    }
+
+    pub fn fares(&self, riders: Range<u32>) -> Vec<SignedTransfer> {
+        riders.map(|rider| self.payment(rider, 0, 2)).collect()
     }
 
     pub fn sign(&self, transfer: Transfer) -> SignedTransfer {

@@ -1,0 +1,140 @@
+//! Hostile clients, and what an honest one is still owed.
+
+use std::ops::Range;
+
+use super::{network::STEPS_A_BLOCK, *};
+
+const ATTACKER: Caller = Caller { source: Source(666), port: 1 };
+
+impl Network {
+    /// Spreads copies of the fares of `riders`, which another lane gets ordered.
+    fn spread_copies(&mut self, caller: Caller, riders: Range<u32>) {
+        let mut copies = self.fares(riders);
+        self.offer(0, caller, &copies);
+        copies.reverse();
+        self.run_elsewhere(&copies);
+    }
+}
+
+/// Throughout, the attacker keeps its own flow full of transfers that expire sooner than the fare.
+#[test]
+fn a_till_waits_only_a_few_blocks_whatever_came_before_its_fare() {
+    type Attack = fn(&mut Network, SignedTransfer);
+    let cases: [(&str, usize, u32, Attack); 4] = [
+        ("the attacker brings the fare first", 1, 2, |network, fare| {
+            network.budget = 50;
+            assert_eq!(network.offer(0, ATTACKER, &[fare]), []);
+        }),
+        ("and spreads it among copies, so that it is queued again", 1, 2, |network, fare| {
+            let copies = network.fares(10..30);
+            network.offer(0, ATTACKER, &[&copies[..], &[fare]].concat());
+            network.step();
+            network.offer(0, TILL, &[fare]);
+            network.run_elsewhere(&copies);
+            network.budget = 50;
+        }),
+        ("copies fill the window, and the till's address forges", 1, 2, |network, _| {
+            network.window = 200;
+            network.spread_copies(ATTACKER, 10..210);
+            network.offer(0, Caller { port: 2, ..TILL }, &[network.forgery(); 8]);
+        }),
+        ("a block's worth reaches every gateway at once", 16, 2, |network, _| {
+            network.budget = 400;
+            (0..STEPS_A_BLOCK - 2).for_each(|_| network.step());
+            for (gateway, first) in (0..16).zip((10..).step_by(400)) {
+                network.offer(gateway, ATTACKER, &network.fares(first..first + 400));
+            }
+            (0..2).for_each(|_| network.step());
+            network.lead();
+        }),
+    ];
+    for (case, gateways, blocks, attack) in cases {
+        let mut network = Network::new(gateways);
+        let fare = network.payment(PAYER, 1, 2);
+        attack(&mut network, fare);
+        if network.gateways[0].repeats.size() == 0 {
+            assert_eq!(network.offer(0, TILL, &[fare]), [], "{case}");
+        }
+        let is_ordered = (0..blocks).any(|block| {
+            let expires_at = Timestamp(network.now.0 + 4 * BLOCK_MS);
+            let first = 10_000 + 100 * block;
+            let sooner = network.fares(first..first + 100).into_iter();
+            let sooner = sooner.map(|it| network.sign(Transfer { expires_at, ..it.transfer }));
+            network.offer(0, ATTACKER, &Vec::from_iter(sooner));
+            network.run().transfers().any(|it| *it == fare)
+        });
+        assert!(is_ordered, "{case}");
+    }
+}
+
+#[test]
+fn eight_addresses_that_send_a_wave_of_copies_each_leave_a_ninth_its_part_of_the_window() {
+    let mut network = Network::new(1);
+    network.window = 1024;
+    for address in 0..8 {
+        let (source, first) = (Source(100 + u64::from(address)), 10 + 1024 * address);
+        network.spread_copies(Caller { source, port: 1 }, first..first + (1024 >> address));
+    }
+    assert!(network.load(0).window_free >= 1024 / 9);
+}
+
+#[test]
+fn an_address_that_pays_comes_to_use_the_whole_window() {
+    let mut network = Network::new(1);
+    network.window = 128;
+    let sizes = [10, 200, 400, 600].map(|first| {
+        network.offer(0, TILL, &network.fares(first..first + 128));
+        network.run().header().transfers
+    });
+    assert_eq!(sizes, [64, 96, 112, 120]);
+}
+
+#[test]
+fn of_queued_transfers_only_those_that_a_committed_block_has_left_money_for_are_spread() {
+    let mut network = Network::new(1);
+    let junk: Vec<_> = (0..2000).map(|id| network.payment(BANK, id, 2)).collect();
+    assert_eq!(network.offer(0, ATTACKER, &junk), []);
+    network.commit(vec![Batch::new(&[network.payment(BANK, 5000, 1_000_000 - 6)]).into()], &[]);
+    network.wait_for_block();
+    assert_eq!(network.spread, 3);
+}
+
+#[test]
+fn no_signature_is_checked_for_a_transfer_that_a_pending_one_rules_out() {
+    let (mut network, _) = Network::with_payment(90, 100);
+    let rows = [network.payment(PAYER, 2, 11), network.payment(PAYER, 1, 2)];
+    let load = network.load(0);
+    let decided =
+        network.gateways[0].submit(Submission::new(ATTACKER, (), 0, &rows), &load, network.now);
+    let refused = decided.unwrap().verdict.refused;
+    assert_eq!(refused, [(0, Code::InsufficientReserve), (1, Code::IdPending)]);
+}
+
+#[test]
+fn a_till_is_checked_before_whole_requests_from_many_connections_of_its_address() {
+    let mut network = Network::new(1);
+    let (load, now, forged) = (network.load(0), network.now, [network.forgery(); 512]);
+    let (fare, mempool) = (network.payment(PAYER, 1, 2), &mut network.gateways[0]);
+    let mut is_queued = |port, rows: &[_]| {
+        mempool.submit(Submission::new(Caller { port, ..TILL }, (), 0, rows), &load, now).is_none()
+    };
+    let queued = (2..1000).filter(|&port| is_queued(port, &forged)).count() * forged.len();
+    assert!(queued as u64 <= limits::UNVERIFIED_TRANSFERS_MAX && is_queued(TILL.port, &[fare]));
+    let checked = mempool.next_check().unwrap().run(&network.spec, now);
+    assert_eq!(mempool.accept(checked, &load, now)[0].caller, TILL);
+}
+
+/// Room in a flow is counted by walking its expiries, of which a forger could make up any number.
+#[test]
+fn a_connections_requests_are_checked_in_order_whatever_their_expiries() {
+    let mut network = Network::new(1);
+    let (load, now, mut forged) = (network.load(0), network.now, network.forgery());
+    let mempool = &mut network.gateways[0];
+    for row in 0..3 {
+        forged.transfer.expires_at.0 -= 1000;
+        mempool.submit(Submission::new(ATTACKER, (), row, &[forged]), &load, now);
+    }
+    let checked = mempool.next_check().unwrap().run(&network.spec, now);
+    let decided = mempool.accept(checked, &load, now);
+    assert!(decided.iter().map(|it| it.verdict.refused[0].0).eq(0..3));
+}
