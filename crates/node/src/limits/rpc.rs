@@ -4,8 +4,9 @@ use std::time::Duration;
 
 // Submissions
 
-/// Submissions and questions that wait for the mempool's task. Beyond this, requests wait their turn.
-pub const MEMPOOL_REQUESTS_QUEUED: usize = 1024;
+/// Submissions and questions that wait for the mempool's task. It takes them in order of arrival, so
+/// one address can put half as many ahead of another's.
+pub const MEMPOOL_REQUESTS_QUEUED: usize = 4096;
 
 /// Transfers that requests look up after each block, since the gateway does not hold them.
 pub const WATCHED_TRANSFERS_MAX: usize = 1 << 19;

@@ -7,7 +7,8 @@ use std::{
 };
 
 use commonware_macros::select;
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use futures::{StreamExt, channel::mpsc};
+use tokio::sync::OwnedSemaphorePermit;
 use tollway_core::Limit;
 use tollway_protocol::{
     Code, Height, SignedTransfer,
@@ -35,7 +36,7 @@ pub struct Events {
     lookup: Arc<Lookup>,
     ready: VecDeque<Event>,
     /// About the rows that the gateway holds for this request, while there are any.
-    notices: Option<mpsc::Receiver<Notice>>,
+    notices: Option<mpsc::UnboundedReceiver<Notice>>,
     /// The other rows. The request looks them up itself after each block, so that they cost the
     /// write path nothing.
     watched: Vec<Asked>,
@@ -50,7 +51,7 @@ pub struct Events {
 impl Events {
     pub(super) fn new(
         lookup: Arc<Lookup>,
-        notices: mpsc::Receiver<Notice>,
+        notices: mpsc::UnboundedReceiver<Notice>,
         wait: Duration,
     ) -> Self {
         Self {
@@ -73,7 +74,7 @@ impl Events {
     ) -> Result<Self, Rejection> {
         let Lookup { node, rejections, .. } = &**lookup;
         tips::current(node).map_err(|code| rejections.retry(code))?;
-        let no_notices = mpsc::channel(1).1;
+        let no_notices = mpsc::unbounded().1;
         let mut events = Self { is_look_up: true, ..Self::new(lookup.clone(), no_notices, wait) };
         if events.watch((0..).zip(transfers).collect()).is_err() {
             return Err(rejections.overloaded(Limit::WatchedTransfers));
@@ -131,7 +132,7 @@ impl Events {
             let left = self.deadline.duration_since(host.clock()).unwrap_or_default();
             let is_new = |tip: &Option<Arc<Tip>>| tip.as_ref().map(|it| it.ordered.height) > looked;
             select! {
-                notice = or_never(self.notices.as_mut().map(|inbox| inbox.recv())) => match notice {
+                notice = or_never(self.notices.as_mut().map(|inbox| inbox.next())) => match notice {
                     Some(notice) => self.take(notice),
                     None => self.notices = None,
                 },

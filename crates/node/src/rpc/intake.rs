@@ -2,8 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::{StreamExt, channel::mpsc};
 use prometheus_client::metrics::{counter::Counter, family::Family};
-use tokio::sync::mpsc;
 use tollway_core::{
     Caller, Limit,
     mempool::{Lag, Submission, Verdict, limits::SIGNATURE_BATCH_MAX},
@@ -55,8 +55,8 @@ impl Intake {
         check_lag(&self.node).map_err(|code| self.reject(code, Limit::ExecutionLag, transfers))?;
 
         let parts = transfers.chunks(SIGNATURE_BATCH_MAX);
-        let (verdicts, mut decided) = mpsc::channel(parts.len());
-        let (notices, inbox) = mpsc::channel(transfers.len());
+        let (verdicts, mut decided) = mpsc::unbounded();
+        let (notices, inbox) = mpsc::unbounded();
         let submitter = Arc::new(Submitter { arrived_at, verdicts, notices });
         for (first_row, part) in (0..).step_by(SIGNATURE_BATCH_MAX).zip(parts.clone()) {
             self.mempool.submit(Submission::new(caller, submitter.clone(), first_row, part)).await;
@@ -65,7 +65,7 @@ impl Intake {
         // request never ends, which is better than a wrong verdict.
         let (mut refused, mut repeated, mut limit) = (Vec::new(), Vec::new(), None);
         for _ in 0..parts.len() {
-            let mut verdict = decided.recv().await.expect("the submitter is held");
+            let mut verdict = decided.next().await.expect("the submitter is held");
             self.confirm(&mut verdict, transfers);
             refused.append(&mut verdict.refused);
             repeated.append(&mut verdict.repeated);

@@ -6,30 +6,38 @@ use std::{
 };
 
 use commonware_macros::select;
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt, channel::mpsc::UnboundedSender, future::BoxFuture,
+    stream::FuturesUnordered,
+};
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::sync::{mpsc, oneshot};
 use tollway_core::{
+    Limit,
     chain::{Commit, Update},
     mempool::{self, Checked, Mempool, Ordered, OwnBatch, Submission, Verdict},
 };
 use tollway_protocol::{AccountId, Amount, Height, SignedTransfer, TransferId, stream::Event};
 
-use super::events::{Notice, or_never};
+use super::{
+    events::{Notice, or_never},
+    quota::{Permit, Quota},
+};
 use crate::{Node, Priority, limits::MEMPOOL_REQUESTS_QUEUED};
 
 /// A request that waits for some transfers. Its channels close once none of them is held.
 pub struct Submitter {
     pub arrived_at: SystemTime,
-    /// These have room for all that can be sent, so sending fails only if the request has gone.
-    pub verdicts: mpsc::Sender<Verdict>,
-    pub notices: mpsc::Sender<Notice>,
+    /// Each gets at most one message for a row. Every pending transfer keeps them alive, so they are
+    /// of a kind that allocates no slots in advance.
+    pub verdicts: UnboundedSender<Verdict>,
+    pub notices: UnboundedSender<Notice>,
 }
 
 type Machine = Mempool<Arc<Submitter>>;
 
 enum Request {
-    Submit(Submission<Arc<Submitter>>),
+    Submit { submission: Submission<Arc<Submitter>>, _place: Permit },
     Get(AccountId, TransferId, oneshot::Sender<Option<SignedTransfer>>),
     Debits(AccountId, Height, oneshot::Sender<Option<Amount>>),
 }
@@ -47,6 +55,7 @@ enum Input {
 #[derive(Clone)]
 pub struct MempoolHandle {
     requests: mpsc::Sender<Request>,
+    places: Quota,
     pending: Gauge,
 }
 
@@ -54,14 +63,21 @@ impl MempoolHandle {
     pub fn start(node: Arc<Node>) -> Self {
         let (requests, inbox) = mpsc::channel(MEMPOOL_REQUESTS_QUEUED);
         let (host, updates, task) = (node.host.clone(), node.updates(), Task::new(node));
-        let handle = Self { requests, pending: task.pending.clone() };
+        let places = Quota::new(Limit::Intake, MEMPOOL_REQUESTS_QUEUED);
+        let handle = Self { requests, places, pending: task.pending.clone() };
         host.spawn("mempool", Arc::new(task).run(updates, inbox).map(drop));
         handle
     }
 
     /// The verdict goes to the submitter.
-    pub async fn submit(&self, submission: Submission<Arc<Submitter>>) {
-        let _ = self.requests.send(Request::Submit(submission)).await;
+    pub async fn submit(&self, mut submission: Submission<Arc<Submitter>>) {
+        match self.places.take(submission.caller.source, 1) {
+            Ok(_place) => _ = self.requests.send(Request::Submit { submission, _place }).await,
+            Err(limit) => {
+                submission.refuse_all(limit);
+                answer(submission);
+            }
+        }
     }
 
     pub async fn get(&self, from: AccountId, id: TransferId) -> Option<SignedTransfer> {
@@ -87,6 +103,11 @@ impl MempoolHandle {
         self.requests.send(request(answer)).await.ok()?;
         answered.await.ok()?
     }
+}
+
+/// Sending fails only if the request has gone.
+fn answer(Submission { submitter, verdict, .. }: Submission<Arc<Submitter>>) {
+    let _ = submitter.verdicts.unbounded_send(verdict);
 }
 
 struct Task {
@@ -142,7 +163,7 @@ impl Task {
             let mut decided = Vec::new();
             match input {
                 Input::Update(update) => mempool = self.follow(mempool, update).await,
-                Input::Request(Request::Submit(submission)) => {
+                Input::Request(Request::Submit { submission, .. }) => {
                     decided.extend(mempool.submit(submission, &node.load(), host.now()));
                 }
                 Input::Request(Request::Get(from, id, to)) => _ = to.send(mempool.get(from, id)),
@@ -168,9 +189,7 @@ impl Task {
             }
             pause = mempool.wake_at(now).map(|at| at.since(now));
             self.show(&mempool);
-            for Submission { submitter, verdict, .. } in decided {
-                let _ = submitter.verdicts.try_send(verdict);
-            }
+            decided.into_iter().for_each(answer);
         }
     }
 
@@ -187,7 +206,7 @@ impl Task {
                     task.certify(commit, entry, transfers, committed_at);
                 }
                 mempool::Notice::Released { submitter, row, signed } => {
-                    let _ = submitter.notices.try_send(Notice::Over(row, signed));
+                    let _ = submitter.notices.unbounded_send(Notice::Over(row, signed));
                 }
             });
             if let Some(commit) = commit {
@@ -215,7 +234,7 @@ impl Task {
                 let (rows, indexes) = run.iter().map(|it| (it.row, it.index)).unzip();
                 let inclusion = Box::new(block.prove(finality.clone(), entry, indexes));
                 let event = Event::Certified { rows, inclusion };
-                let _ = notices.try_send(Notice::Certified { event, committed_at });
+                let _ = notices.unbounded_send(Notice::Certified { event, committed_at });
             }
         }
         self.ordered.inc_by(transfers.len() as u64);

@@ -14,6 +14,7 @@ pub mod http;
 mod intake;
 mod lookup;
 mod mempool;
+mod quota;
 mod read_limiter;
 mod receipts;
 mod rejection;

@@ -23,7 +23,8 @@ use tollway_protocol::{
     encode, stream,
 };
 
-use super::{Api, Parameters, Segments, problem::Problems, quota::Permit};
+use super::{Api, Parameters, Segments, problem::Problems};
+use crate::rpc::quota::Permit;
 use crate::{
     limits::DOWNLOAD_PIECE_BYTES,
     rpc::{Rejection, Source, statements::Statements},
@@ -139,8 +140,9 @@ mod tests {
     use tollway_core::Limit;
     use tollway_protocol::{Batch, CompactBlock, Entry, Header};
 
-    use super::{super::quota::Quota, *};
+    use super::*;
     use crate::fuzz::Samples;
+    use crate::rpc::quota::Quota;
 
     /// The Rust client closes its connection at the 101st empty frame, so no node could serve it
     /// such a block.

@@ -32,7 +32,7 @@ use tokio_rustls::{
 use tollway_core::Limit;
 use tower_service::Service;
 
-use super::quota::Quota;
+use crate::rpc::quota::Quota;
 use crate::{
     limits::{
         ACCEPT_PAUSE, CLOSE_GRACE, CONNECTION_IDLE_MAX, CONNECTION_WINDOW_BYTES, CONNECTIONS_MAX,

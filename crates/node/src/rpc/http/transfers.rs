@@ -21,11 +21,15 @@ use tollway_protocol::{
 use super::{
     Api, Parameters,
     problem::{Problems, malformed},
-    quota::{Permit, Quota, caller_of},
+    quota::caller_of,
 };
 use crate::{
     limits::{JSON_BYTES_MAX, RECEIVE_TIMEOUT},
-    rpc::{Caller, Events, Gateway, Rejection, Source, rejection::check_length},
+    rpc::{
+        Caller, Events, Gateway, Rejection, Source,
+        quota::{Permit, Quota},
+        rejection::check_length,
+    },
 };
 
 const BINARY_BYTES_MAX: usize = 64 + SUBMISSION_TRANSFERS_MAX * TRANSFER_BYTES_MAX;
