@@ -12,8 +12,8 @@ use std::{
 
 use futures::future::join_all;
 use tokio::{task::JoinSet, time::sleep};
-use tollway_client::{Outcome, Policy};
-use tollway_protocol::{AccountId, Amount, Payee, SignedTransfer, Transfer};
+use tollway_client::{Answer, Node, Outcome, Policy};
+use tollway_protocol::{AccountId, Amount, Code, Payee, SignedTransfer, Transfer};
 use tollway_rig::{funding::Funding, local::Setup};
 
 use crate::trial::{Payer, Site};
@@ -120,4 +120,43 @@ async fn a_backlog_from_bulk_clients_does_not_crowd_out_single_fares() {
     println!("then they got {shares:?}");
     let equal_share = shares.iter().sum::<usize>() as f64 / shares.len() as f64;
     assert!(shares.iter().all(|&share| share as f64 >= SHARE_MIN * equal_share), "{shares:?}");
+}
+
+/// Whether the first row is pending at the node, or already ordered.
+async fn takes_first(node: &Node, rows: Vec<SignedTransfer>) -> bool {
+    let Ok(mut attempt) = node.submit(rows, Duration::ZERO).await else { return false };
+    let Ok(Some(Answer::Refused(refusals))) = attempt.next().await else { return false };
+    refusals.iter().all(|refusal| refusal.row > 0 || refusal.code == Code::Duplicate)
+}
+
+/// As a lying gateway could, the attacker has the fare first. It hands it to every gateway, on
+/// connections that it keeps full of transfers that expire sooner.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fare_is_not_held_back_by_an_attacker_who_brought_it_to_every_gateway_first() {
+    let setup = Setup { burn_us: BURN_US, ..Setup::default() };
+    let site = Site::launch(&setup, &Funding::uniform(ACCOUNTS, 1_000_000_000)).await;
+    let (attacker, till) = (Payer::new(&site), Payer::new(&site));
+    let (mut riders, nodes) = ((CROWDS[0].start..ACCOUNTS).cycle(), attacker.client.nodes());
+    let mut wave = async |first: Option<SignedTransfer>| {
+        let sends = nodes.iter().map(|node| {
+            let sooner = riders.by_ref().take(HANDFUL).map(|it| fare(&attacker, it, FARE_LIFE));
+            takes_first(node, first.into_iter().chain(sooner).collect())
+        });
+        tokio::join!(join_all(sends), sleep(FARE_INTERVAL / 2)).0
+    };
+    let is_swamped = async || {
+        wave(None).await;
+        site.refusals("overloaded").await > 0
+    };
+    site.network.until("the attacker's flows are full", is_swamped).await.unwrap();
+
+    let victim = [fare(&till, RIDERS.start, 5 * FARE_LIFE)];
+    let is_hijacked = async || !wave(Some(victim[0])).await.contains(&false);
+    site.network.until("every gateway holds the fare", is_hijacked).await.unwrap();
+    tokio::select! {
+        outcomes = till.client.deliver(&victim, FARE_LIFE) => {
+            assert!(outcomes[0].position().is_some(), "{outcomes:?}");
+        }
+        _ = async { loop { wave(None).await; } } => {}
+    }
 }
