@@ -19,7 +19,8 @@ use crate::PeerId;
 #[derive(Clone)]
 pub struct Pooled {
     pub batch: Arc<Batch>,
-    /// The signatures of the senders numbered below this were checked, and hold.
+    /// The signatures of the senders numbered below this were checked, and hold. `u32::MAX` means
+    /// all. It is less if a sender's account is too new for this node to have its key yet.
     pub checked_below: u32,
 }
 
@@ -28,7 +29,8 @@ pub struct Pooled {
 pub struct Candidates {
     /// How many transfers the block may order.
     pub room: u64,
-    /// Oldest first, so that a copy is refused rather than its original.
+    /// The batches that fill the room if nothing in them is refused. Oldest first, so
+    /// that a copy is refused rather than its original.
     pub fitting: Vec<(PeerId, Pooled)>,
     /// The next in turn, for the room that refusals leave.
     pub spare: Vec<(PeerId, Pooled)>,

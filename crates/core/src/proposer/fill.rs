@@ -39,6 +39,7 @@ pub fn fill(
     Candidates { room, fitting, spare, waste_budgets }: Candidates,
     is_sound: impl Fn(&Pooled) -> bool + Sync,
 ) -> (Body, Summary) {
+    // First, all of the batches that fit, in one pass.
     let fitting: Vec<_> = fitting.into_par_iter().filter(|(_, pooled)| is_sound(pooled)).collect();
     let transfers: Vec<_> = fitting.iter().flat_map(|(_, pooled)| transfers_of(pooled)).collect();
     let admission = reserve.admit(time, &transfers);
@@ -58,6 +59,8 @@ pub fn fill(
         return (named.into_body(), admission.summary);
     }
 
+    // Something was refused, so go on one batch at a time: with the spare ones, or from the start if
+    // a lane overdrew its budget.
     // Each batch must be judged after those that are named, and no others. Otherwise copies in a
     // batch of junk would get their originals passed over too, in block after block, for nothing.
     let (mut draft, mut named, mut group) = match is_within_budgets {

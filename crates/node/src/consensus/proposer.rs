@@ -38,6 +38,7 @@ impl Proposer {
         let reserve = chain.find(|chain| chain.reserve(parent)).await;
 
         let (started, base) = (host.clock(), reserve.base().clone());
+        // An overdue block is made smaller, in case its size is why views are failing.
         let candidates = lanes.candidates(view, parent, turn.halvings(host.now())).await;
         let (proposer, time) = (self.clone(), turn.time(host.now()));
         let fill = move || proposer.fill(&reserve, time, candidates);

@@ -134,7 +134,7 @@ impl Voter {
         let mut missing = Vec::new();
         while self.chain.snapshot().get(hash).is_none() {
             let compact = self.fetcher.compact(hash, source).await?;
-            // What is finalized is for the committer to fetch, and it may be a long way.
+            // What is finalized is for the syncer to fetch, and it may be a long way.
             (compact.header.view > self.finalized.view()).then_some(())?;
             hash = compact.header.parent;
             missing.push(compact);

@@ -14,7 +14,8 @@ pub async fn check(lanes: Arc<Lanes>, batches: Vec<(PeerId, Bytes)>) {
     let (started, worker) = (lanes.host.clock(), lanes.clone());
     // Only a committed state will do: on a fork, the same account can have another key.
     let keys = lanes.executor.chain.snapshot().executed().cloned();
-    let checked = lanes.host.compute(Priority::Intake, move || sort(&worker, batches, keys)).await;
+    let checked =
+        lanes.host.compute(Priority::Intake, move || verify(&worker, batches, keys)).await;
     lanes.metrics.stages.observe("check_batches", lanes.host.since(started));
 
     for lane in &checked.offenders {
@@ -25,7 +26,7 @@ pub async fn check(lanes: Arc<Lanes>, batches: Vec<(PeerId, Bytes)>) {
     lanes.update(|machine, now| machine.on_checked(checked, now));
 }
 
-fn sort(lanes: &Lanes, batches: Vec<(PeerId, Bytes)>, keys: Option<State>) -> Checked {
+fn verify(lanes: &Lanes, batches: Vec<(PeerId, Bytes)>, keys: Option<State>) -> Checked {
     let (mut sound, mut offenders, mut new) = (Vec::new(), Vec::new(), Vec::new());
     let accounts = keys.as_ref().map_or(0, State::accounts);
     for (lane, bytes) in batches.iter().cloned() {

@@ -203,7 +203,7 @@ impl Task {
             mempool.update(block, tip, now, |notice| match notice {
                 mempool::Notice::Ordered { entry, transfers } => {
                     let commit = commit.as_ref().expect("only a block orders transfers");
-                    task.certify(commit, entry, transfers, committed_at);
+                    task.send_certificates(commit, entry, transfers, committed_at);
                 }
                 mempool::Notice::Released { submitter, row, signed } => {
                     let _ = submitter.notices.unbounded_send(Notice::Over(row, signed));
@@ -218,7 +218,7 @@ impl Task {
     }
 
     /// One proof for each run of a request's transfers in the entry's batch.
-    fn certify(
+    fn send_certificates(
         &self,
         Commit { block, finality }: &Commit,
         entry: usize,

@@ -74,7 +74,8 @@ impl Syncer {
         let (view, mut ancestry) = (target.view().get(), self.source.top(&target).await?);
         let (from, top) = (self.height(), ancestry[0].0.clone());
         self.is_behind.set(top.height.above(from) > limits::CATCH_UP_BLOCKS_AHEAD as u64);
-        // Asked twice: the headers that tell how much there is to execute may be too many to fetch.
+        // A healthy node is one block behind, and skips nothing. One that is far behind tries a
+        // snapshot before it fetches any headers, and again once they show how much there is to execute.
         if self.skip_ahead(from, &top, 0).await {
             return Ok(());
         }
