@@ -1,40 +1,56 @@
 use tollway_protocol::{
-    AccountId, Amount, Batch, ChainSpec, Finalization, Genesis, Payee, SignedTransfer,
-    StateSummary, Timestamp, TransferId, ValidatorSecret, limits::PROTOCOL_VERSION,
-    test_seed::TestSeed,
+    AccountId, Amount, Batch, ChainSpec, Finalization, Genesis, Payee, SecretKey, Signature,
+    SignedTransfer, StateSummary, Timestamp, TransferId, ValidatorSecret, limits::PROTOCOL_VERSION,
 };
 
 use super::*;
 use crate::proposer::Turn;
 
-const SEED: TestSeed = TestSeed([7; 32]);
 pub const BALANCE: u64 = 100;
 
-/// A current node at genesis, with three accounts, and every update that it has published.
+/// To account 0, with a fee limit of 1 and a worst-case debit of `debit`. It is not signed.
+pub fn payment(from: u32, id: u32, debit: u64) -> SignedTransfer {
+    let transfer = Transfer {
+        from: AccountId(from),
+        to: Payee::Account(AccountId(0)),
+        amount: Amount(debit - 1),
+        fee_limit: Amount(1),
+        id: TransferId(u128::from(id).to_le_bytes()),
+        expires_at: Timestamp(30_000),
+    };
+    SignedTransfer { transfer, signature: Signature([0; 64]) }
+}
+
+/// A current node at genesis, and every update that it has published. All accounts have one key.
 pub struct Node {
     pub spec: ChainSpec,
     pub chain: Chain,
-    updates: Vec<Update>,
+    pub updates: Vec<Update>,
     genesis: (ValidBlock, State),
+    key: SecretKey,
 }
 
 impl Node {
     pub fn new(k: u64) -> Self {
-        let keys = (0..3).flat_map(|number| SEED.account_key(AccountId(number)).public().0);
-        let state = State::genesis(&[Amount(BALANCE); 3], keys.collect::<Vec<_>>().into());
+        Self::with_balances(k, &[Amount(BALANCE); 3])
+    }
+
+    pub fn with_balances(k: u64, balances: &[Amount]) -> Self {
+        let key = SecretKey::from_seed([1; 32]);
+        let state = State::genesis(balances, key.public().0.repeat(balances.len()).into());
         let genesis = Genesis {
             version: PROTOCOL_VERSION,
             name: "test".into(),
             rules: Rules { k, ..Rules::default() },
             validators: vec![ValidatorSecret::from_seed([0; 32]).public()],
             account_keys: Hash::ZERO,
-            supply: Amount(3 * BALANCE),
+            supply: Amount(balances.iter().map(|balance| balance.0).sum()),
             state: *state.summary(),
         };
         let spec = ChainSpec::new(genesis).unwrap();
         let first = ValidBlock::empty(spec.genesis_header());
         let chain = Chain::new(*spec.rules(), Arc::default());
-        let mut node = Self { spec, chain, updates: Vec::new(), genesis: (first, state) };
+        let mut node = Self { spec, chain, updates: Vec::new(), genesis: (first, state), key };
         node.start();
         node.apply(Event::CaughtUp(0));
         node
@@ -53,31 +69,44 @@ impl Node {
         self.chain.ordered().unwrap().hash()
     }
 
-    /// From account 1, with a fee limit of 1.
-    pub fn payment(&self, id: u8, debit: u64) -> SignedTransfer {
-        let transfer = Transfer {
-            from: AccountId(1),
-            to: Payee::Account(AccountId(2)),
-            amount: Amount(debit - 1),
-            fee_limit: Amount(1),
-            id: TransferId([id; 16]),
-            expires_at: Timestamp(30_000),
-        };
-        transfer.sign(&self.spec, &SEED.account_key(transfer.from))
+    pub fn sign(&self, transfer: Transfer) -> SignedTransfer {
+        transfer.sign(&self.spec, &self.key)
+    }
+
+    /// From account 1.
+    pub fn payment(&self, id: u32, debit: u64) -> SignedTransfer {
+        self.sign(payment(1, id, debit).transfer)
+    }
+
+    /// For the block after the highest committed one.
+    pub fn reserve(&self) -> Reserve {
+        self.chain.reserve(self.top()).unwrap()
     }
 
     /// What an honest leader would propose, had it checked nothing. It is not put in the tree.
     pub fn child(&self, parent: Hash, view: u64, transfers: &[SignedTransfer]) -> ValidBlock {
+        let batches = transfers.chunks(8).map(|it| (Arc::new(Batch::new(it)), Vec::new()));
+        self.child_naming(parent, view, batches.collect())
+    }
+
+    /// The same from batches, each with the indexes that it omits. With k = 0 it must omit none.
+    pub fn child_naming(
+        &self,
+        parent: Hash,
+        view: u64,
+        parts: Vec<(Arc<Batch>, Vec<u16>)>,
+    ) -> ValidBlock {
         let rules = self.spec.rules();
         let height = self.chain.get(parent).unwrap().header().height.next();
         let state_at = |height| self.chain.state_at(parent, height).unwrap();
-        let unsigned: Vec<_> = transfers.iter().map(|signed| &signed.transfer).collect();
+        let (batches, omitted): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
+        let all =
+            Vec::from_iter(batches.iter().flat_map(|it| it.transfers()).map(|it| &it.transfer));
         let carried = match rules.k {
-            0 => *state_at(height.minus(1)).execute(rules, &unsigned).unwrap().summary(),
+            0 => *state_at(height.minus(1)).execute(rules, &all).unwrap().summary(),
             _ => *state_at(rules.carried_height(height)).summary(),
         };
-        let batches = Vec::from_iter(transfers.chunks(8).map(|it| Arc::new(Batch::new(it))));
-        let entries = tollway_protocol::Entry::list(batches.iter().map(|it| (&**it, Vec::new())));
+        let entries = tollway_protocol::Entry::list(batches.iter().map(|it| &**it).zip(omitted));
         let turn = Turn::take(&self.chain, view, parent).unwrap();
         ValidBlock::notarized(turn.seal(turn.time(Timestamp(0)), entries, batches, carried).into())
     }
@@ -92,6 +121,7 @@ impl Node {
         let (header, finalization) =
             (valid.block.header().clone(), Finalization(Default::default()));
         let finality = Finality { header, descendants: Vec::new(), finalization };
+        self.chain.live_ids.commit(&valid.summary, finality.header.time);
         self.apply(Event::Finalized(valid.clone(), finality));
     }
 

@@ -1,10 +1,10 @@
 use tollway_protocol::{
-    AccountId, Amount, Entry, Header, Payee, Signature, SignedTransfer, Transfer, TransferId,
     encode,
     limits::{BATCH_TRANSFERS_MAX, TRANSFER_BYTES_MIN},
 };
 
 use super::{limits::*, *};
+use crate::chain::tests::{Node, payment};
 
 const ME: PeerId = PeerId(0);
 
@@ -20,15 +20,7 @@ fn machine(validators: u16) -> Machine {
 }
 
 fn batch(number: u64, length: usize) -> Arc<Batch> {
-    let transfer = Transfer {
-        from: AccountId(1),
-        to: Payee::Account(AccountId(0)),
-        amount: Amount(number),
-        fee_limit: Amount(1),
-        id: TransferId([0; 16]),
-        expires_at: Timestamp(1),
-    };
-    Batch::new(&vec![SignedTransfer { transfer, signature: Signature([0; 64]) }; length]).into()
+    Batch::new(&vec![payment(1, 0, number + 1); length]).into()
 }
 
 fn insert(pool: &mut Pool, lane: u16, batch: &Arc<Batch>) {
@@ -45,21 +37,10 @@ fn pool_of(batches: impl IntoIterator<Item = (u16, usize)>) -> Pool {
 }
 
 /// Of view 1, with each batch and how many of its transfers are left out.
-fn block<'a>(parts: impl IntoIterator<Item = (&'a Arc<Batch>, u16)>) -> Block {
-    let (batches, omitted): (Vec<_>, Vec<Vec<u16>>) =
-        parts.into_iter().map(|(batch, omitted)| (batch.clone(), (0..omitted).collect())).unzip();
-    let entries = Entry::list(batches.iter().map(|batch| &**batch).zip(omitted));
-    let header = Header {
-        height: Height(1),
-        view: 1,
-        parent: Hash::ZERO,
-        time: Timestamp(0),
-        transfers: entries.iter().map(Entry::transfers).sum(),
-        entries: entries.len() as u32,
-        entries_root: Entry::tree(&entries).root(),
-        carried: *tollway_ledger::State::genesis(&[Amount(1)], vec![0; 32].into()).summary(),
-    };
-    Block::new(CompactBlock { header, entries }, batches).unwrap()
+fn block<'a>(parts: impl IntoIterator<Item = (&'a Arc<Batch>, u16)>) -> Arc<Block> {
+    let parts = parts.into_iter().map(|(batch, omitted)| (batch.clone(), (0..omitted).collect()));
+    let node = Node::new(1);
+    node.child_naming(node.top(), 1, parts.collect()).block
 }
 
 fn proposal(block: &Block) -> Vec<u8> {

@@ -144,27 +144,13 @@ mod tests {
     use std::ops::Range;
 
     use rand::{RngExt, SeedableRng, rngs::ChaCha20Rng};
-    use tollway_ledger::State;
-    use tollway_protocol::{
-        AccountId, Amount, Height, Payee, Signature, SignedTransfer, TransferId,
-    };
+    use tollway_protocol::{Amount, Payee, SignedTransfer};
 
     use super::*;
+    use crate::chain::tests::{Node, payment};
 
     const BALANCE: u64 = 1000;
     const WASTE_BUDGET: u64 = 80;
-
-    fn payment(from: u32, id: u32, debit: u64) -> SignedTransfer {
-        let transfer = Transfer {
-            from: AccountId(from),
-            to: Payee::Account(AccountId(0)),
-            amount: Amount(debit - 1),
-            fee_limit: Amount(1),
-            id: TransferId(u128::from(id).to_le_bytes()),
-            expires_at: Timestamp(1),
-        };
-        SignedTransfer { transfer, signature: Signature([0; 64]) }
-    }
 
     fn fares(senders: Range<u32>) -> Vec<SignedTransfer> {
         senders.map(|from| payment(from, 0, 2)).collect()
@@ -176,9 +162,7 @@ mod tests {
 
     /// Each batch has a lane of its own. Returns how many each entry orders and leaves out.
     fn fill(room: u64, batches: &[Vec<SignedTransfer>], fitting: usize) -> Vec<(u32, usize)> {
-        let (rules, accounts) = (Rules::default(), 1000);
-        let base = State::genesis(&vec![Amount(BALANCE); accounts], vec![0; 32 * accounts].into());
-        let reserve = Reserve::new(rules, Height(1), base, Vec::new(), Arc::default());
+        let reserve = Node::with_balances(1, &[Amount(BALANCE); 1000]).reserve();
         let pooled = |batch: &Vec<_>| Pooled { batch: Batch::new(batch).into(), checked_below: 0 };
         let mut all: Vec<_> = (0..).map(PeerId).zip(batches.iter().map(pooled)).collect();
         let waste_budgets = all.iter().map(|&(lane, _)| (lane, WASTE_BUDGET)).collect();

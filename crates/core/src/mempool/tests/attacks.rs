@@ -8,7 +8,7 @@ const ATTACKER: Caller = Caller { source: Source(666), port: 1 };
 
 impl Network {
     /// Spreads copies of the fares of `riders`, which another lane gets ordered.
-    fn spread_copies(&mut self, caller: Caller, riders: Range<u32>) {
+    pub fn spread_copies(&mut self, caller: Caller, riders: Range<u32>) {
         let mut copies = self.fares(riders);
         self.offer(0, caller, &copies);
         copies.reverse();
@@ -56,11 +56,13 @@ fn a_till_waits_only_a_few_blocks_whatever_came_before_its_fare() {
             assert_eq!(network.offer(0, TILL, &[fare]), [], "{case}");
         }
         let is_ordered = (0..blocks).any(|block| {
-            let expires_at = Timestamp(network.now.0 + 4 * BLOCK_MS);
-            let first = 10_000 + 100 * block;
+            let (first, expiry) = (10_000 + 100 * block, network.now.0 / BLOCK_MS + 4);
             let sooner = network.fares(first..first + 100).into_iter();
-            let sooner = sooner.map(|it| network.sign(Transfer { expires_at, ..it.transfer }));
-            network.offer(0, ATTACKER, &Vec::from_iter(sooner));
+            network.offer(
+                0,
+                ATTACKER,
+                &Vec::from_iter(sooner.map(|it| network.expiring(it, expiry))),
+            );
             network.run().transfers().any(|it| *it == fare)
         });
         assert!(is_ordered, "{case}");
@@ -103,38 +105,28 @@ fn of_queued_transfers_only_those_that_a_committed_block_has_left_money_for_are_
 fn no_signature_is_checked_for_a_transfer_that_a_pending_one_rules_out() {
     let (mut network, _) = Network::with_payment(90, 100);
     let rows = [network.payment(PAYER, 2, 11), network.payment(PAYER, 1, 2)];
-    let load = network.load(0);
-    let decided =
-        network.gateways[0].submit(Submission::new(ATTACKER, (), 0, &rows), &load, network.now);
-    let refused = decided.unwrap().verdict.refused;
+    let refused = network.submit(ATTACKER, &rows).unwrap().verdict.refused;
     assert_eq!(refused, [(0, Code::InsufficientReserve), (1, Code::IdPending)]);
 }
 
 #[test]
 fn a_till_is_checked_before_whole_requests_from_many_connections_of_its_address() {
     let mut network = Network::new(1);
-    let (load, now, forged) = (network.load(0), network.now, [network.forgery(); 512]);
-    let (fare, mempool) = (network.payment(PAYER, 1, 2), &mut network.gateways[0]);
-    let mut is_queued = |port, rows: &[_]| {
-        mempool.submit(Submission::new(Caller { port, ..TILL }, (), 0, rows), &load, now).is_none()
-    };
+    let (fare, forged) = (network.payment(PAYER, 1, 2), [network.forgery(); 512]);
+    let mut is_queued = |port, rows: &[_]| network.submit(Caller { port, ..TILL }, rows).is_none();
     let queued = (2..1000).filter(|&port| is_queued(port, &forged)).count() * forged.len();
     assert!(queued as u64 <= limits::UNVERIFIED_TRANSFERS_MAX && is_queued(TILL.port, &[fare]));
-    let checked = mempool.next_check().unwrap().run(&network.spec, now);
-    assert_eq!(mempool.accept(checked, &load, now)[0].caller, TILL);
+    let checked = network.check();
+    assert_eq!(network.accept(checked)[0].caller, TILL);
 }
 
 /// Room in a flow is counted by walking its expiries, of which a forger could make up any number.
 #[test]
 fn a_connections_requests_are_checked_in_order_whatever_their_expiries() {
     let mut network = Network::new(1);
-    let (load, now, mut forged) = (network.load(0), network.now, network.forgery());
-    let mempool = &mut network.gateways[0];
-    for row in 0..3 {
-        forged.transfer.expires_at.0 -= 1000;
-        mempool.submit(Submission::new(ATTACKER, (), row, &[forged]), &load, now);
-    }
-    let checked = mempool.next_check().unwrap().run(&network.spec, now);
-    let decided = mempool.accept(checked, &load, now);
-    assert!(decided.iter().map(|it| it.verdict.refused[0].0).eq(0..3));
+    network.submit(ATTACKER, &[network.forgery()]);
+    network.submit(ATTACKER, &[network.expiring(network.forgery(), 1)]);
+    let checked = network.check();
+    let refusals = network.accept(checked).into_iter().map(|it| it.verdict.refused[0].1);
+    assert!(refusals.eq([Code::BadSignature, Code::ExpiryTooNear]));
 }

@@ -148,12 +148,9 @@ fn a_lying_lane_that_holds_many_blocks_leaves_a_gateway_its_equal_part() {
 fn a_client_that_sends_only_copies_leaves_others_half_of_the_window_and_is_not_shut_out() {
     let mut network = Network::new(1);
     network.window = 200;
-    let (mut riders, mut copied) = (10.., 0);
-    for round in 0..3 * POOL_AGE_BLOCKS {
-        let copies: Vec<_> =
-            riders.by_ref().take(400).map(|it| network.payment(it, 0, 2)).collect();
-        network.offer(0, TILL, &copies);
-        network.run_elsewhere(&copies[..].iter().rev().copied().collect::<Vec<_>>());
+    let mut copied = 0;
+    for round in 0..3 * POOL_AGE_BLOCKS as u32 {
+        network.spread_copies(TILL, 10 + 400 * round..410 + 400 * round);
         assert!(network.load(0).window_free >= 100, "after {round} blocks");
         copied += std::mem::take(&mut network.spread);
     }

@@ -16,9 +16,7 @@ impl Network {
     /// One gateway, which has accepted a payment.
     fn with_payment(debit: u64, life_blocks: u64) -> (Self, SignedTransfer) {
         let mut network = Self::new(1);
-        let expires_at = Timestamp(life_blocks * BLOCK_MS);
-        let signed =
-            network.sign(Transfer { expires_at, ..network.payment(PAYER, 1, debit).transfer });
+        let signed = network.expiring(network.payment(PAYER, 1, debit), life_blocks);
         assert_eq!(network.offer(0, TILL, &[signed]), []);
         (network, signed)
     }
@@ -67,12 +65,10 @@ fn a_debit_counts_against_its_sender_exactly_once_wherever_it_is() {
 #[test]
 fn a_block_that_commits_during_the_signature_check_is_taken_into_account() {
     let mut network = Network::new(1);
-    let (rows, load) = ([network.payment(PAYER, 1, 60)], network.load(0));
-    network.gateways[0].submit(Submission::new(TILL, (), 0, &rows), &load, network.now);
-    let checked = network.gateways[0].next_check().unwrap().run(&network.spec, network.now);
+    network.submit(TILL, &[network.payment(PAYER, 1, 60)]);
+    let checked = network.check();
     network.run_elsewhere(&[network.payment(PAYER, 2, 60)]);
-    let decided = network.gateways[0].accept(checked, &load, network.now);
-    assert_eq!(decided[0].verdict.refused, [(0, Code::InsufficientReserve)]);
+    assert_eq!(network.accept(checked)[0].verdict.refused, [(0, Code::InsufficientReserve)]);
 }
 
 #[test]
@@ -83,14 +79,14 @@ fn a_forgery_takes_no_id_or_reserve_and_its_address_is_then_checked_apart_on_hal
     assert_eq!(network.offer(0, TILL, &[forged, real]), [(0, Code::BadSignature)]);
     assert_eq!(network.blame(), (true, false));
 
-    let (forged, load, mempool) = (network.forgery(), network.load(0), &mut network.gateways[0]);
+    let forged = network.forgery();
     let mut submit = |caller, rows: &[_]| {
-        mempool.submit(Submission::new(caller, (), 0, rows), &load, network.now);
-        mempool.next_check()
+        network.submit(caller, rows);
+        network.check()
     };
     assert!(submit(TILL, &[forged; 500]).is_some() && submit(TILL, &[forged; 500]).is_none());
-    let checked = submit(Caller::default(), &[forged]).unwrap().run(&network.spec, network.now);
-    assert_eq!(mempool.accept(checked, &load, network.now).len(), 1);
+    let checked = submit(Caller::default(), &[forged]);
+    assert_eq!(network.accept(checked).len(), 1);
 }
 
 #[test]
@@ -134,7 +130,7 @@ fn an_omitted_transfer_holds_up_no_other_and_is_not_spread_again_until_it_can_be
     (0..5).for_each(|_| _ = network.run());
     assert_eq!((network.spread, network.ordered.len()), (2, 1));
     network.run_elsewhere(&[network.payment(BANK, 1, 81)]);
-    assert_eq!(network.blocks_until_resubmission(), Some(network.spec.rules().k - 1));
+    assert_eq!(network.blocks_until_resubmission(), Some(network.node.spec.rules().k - 1));
     network.run();
     assert_eq!(network.ordered.len(), 2);
 }
@@ -200,15 +196,6 @@ fn a_batch_that_no_block_names_goes_again_only_once_it_is_dropped_even_by_a_fast
 }
 
 #[test]
-fn a_transfer_ordered_in_a_block_that_the_gateway_skipped_is_released() {
-    let (mut network, signed) = Network::with_payment(10, 100);
-    network.wait_for_block();
-    network.commit_unseen(vec![Batch::new(&[signed]).into()], &[]);
-    assert_eq!(network.blocks_until_resubmission(), None);
-    assert_eq!((&network.released, network.gateways[0].counts().pending), (&vec![0], 0));
-}
-
-#[test]
 fn a_transfer_that_expires_in_the_lane_is_released_only_then_and_counts_as_waste() {
     for life in 3..2 * POOL_AGE_BLOCKS {
         let (mut network, _) = Network::with_payment(10, life);
@@ -236,9 +223,8 @@ fn a_sender_whose_backlog_expired_over_many_blocks_soon_has_its_whole_rate_again
     let mut network = Network::new(1);
     // In a batch each, or the whole backlog would be given up as soon as half of it had expired.
     for block in 0..6 {
-        let expires_at = Timestamp(BLOCK_MS * u64::from(3 + block));
-        let unsigned = (0..RATE).map(|id| network.payment(BANK, RATE * block + id, 2).transfer);
-        let rows: Vec<_> = unsigned.map(|it| network.sign(Transfer { expires_at, ..it })).collect();
+        let rows = (0..RATE).map(|id| network.payment(BANK, RATE * block + id, 2));
+        let rows: Vec<_> = rows.map(|it| network.expiring(it, u64::from(3 + block))).collect();
         assert_eq!(network.offer(0, TILL, &rows), []);
         network.step();
     }

@@ -1,19 +1,20 @@
-//! Some gateways and a leader, with a real ledger and real signatures.
+//! Some gateways and a leader, with a real chain and real signatures.
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use tollway_ledger::{LiveIds, Reserve, State, Summary};
 use tollway_protocol::{
-    AccountId, Amount, Batch, Block, ChainSpec, Code, CompactBlock, Entry, Genesis, Hash, Header,
-    Payee, Rules, SecretKey, SignedTransfer, Timestamp, Transfer, TransferId, ValidatorSecret,
-    limits::PROTOCOL_VERSION, stream::Row,
+    AccountId, Amount, Batch, Block, Code, Payee, Rules, SignedTransfer, Timestamp, Transfer,
+    stream::Row,
 };
 
 use crate::{
     Caller,
-    chain::Tip,
+    chain::{
+        Update,
+        tests::{Node, payment},
+    },
     lanes::{limits::POOL_AGE_BLOCKS, mostly_refused},
-    mempool::{Load, Mempool, Notice, Submission, limits::SIGNATURE_BATCH_MAX},
+    mempool::{Checked, Load, Mempool, Notice, Submission, limits::SIGNATURE_BATCH_MAX},
 };
 
 pub const BLOCK_MS: u64 = 500;
@@ -25,7 +26,7 @@ pub const BANK: u32 = 2;
 pub const ACCOUNTS: u32 = 20_000;
 
 pub struct Network {
-    pub spec: ChainSpec,
+    pub node: Node,
     pub gateways: Vec<Mempool<()>>,
     pub now: Timestamp,
     pub budget: u64,
@@ -38,61 +39,34 @@ pub struct Network {
     pub spread: usize,
     pub ordered: Vec<Row>,
     pub released: Vec<Row>,
-    key: SecretKey,
-    last: Header,
-    states: Vec<State>,
-    summaries: Vec<Arc<Summary>>,
-    live_ids: Arc<LiveIds>,
 }
 
 impl Network {
     pub fn new(gateways: usize) -> Self {
-        let (key, rules) = (SecretKey::from_seed([1; 32]), Rules::default());
-        let mut balances = vec![Amount(1_000_000); ACCOUNTS as usize];
+        let (rules, mut balances) = (Rules::default(), vec![Amount(1_000_000); ACCOUNTS as usize]);
         balances[PAYER as usize] = Amount(100);
-        let state = State::genesis(&balances, key.public().0.repeat(balances.len()).into());
-        let genesis = Genesis {
-            version: PROTOCOL_VERSION,
-            name: "test".into(),
-            rules,
-            validators: vec![ValidatorSecret::from_seed([0; 32]).public()],
-            account_keys: Hash::ZERO,
-            supply: Amount(balances.iter().map(|balance| balance.0).sum()),
-            state: *state.summary(),
-        };
-        let spec = ChainSpec::new(genesis).unwrap();
-        let (now, pool, spoiled, spread, ordered, released, summaries, live_ids) =
-            Default::default();
         let mut network = Self {
+            node: Node::with_balances(rules.k, &balances),
             gateways: (0..gateways).map(|_| Mempool::new(&rules, gateways, 2)).collect(),
+            now: Timestamp(0),
             budget: 100_000,
             window: 100_000,
-            last: spec.genesis_header(),
-            states: vec![state],
-            spec,
-            key,
-            now,
-            pool,
-            spoiled,
-            spread,
-            ordered,
-            released,
-            summaries,
-            live_ids,
+            pool: Vec::new(),
+            spoiled: Vec::new(),
+            spread: 0,
+            ordered: Vec::new(),
+            released: Vec::new(),
         };
-        network.publish(None);
+        network.publish();
         network
     }
 
-    /// Its worst-case debit is `debit`, and it lives for 100 blocks.
+    /// Its worst-case debit is `debit`, and it lives for 100 blocks. The bank pays the payer.
     pub fn payment(&self, from: u32, id: u32, debit: u64) -> SignedTransfer {
-        self.sign(Transfer {
-            from: AccountId(from),
+        self.node.sign(Transfer {
             to: Payee::Account(AccountId(if from == BANK { PAYER } else { BANK })),
-            amount: Amount(debit - 1),
-            fee_limit: Amount(1),
-            id: TransferId(u128::from(id).to_le_bytes()),
             expires_at: Timestamp(self.now.0 + 100 * BLOCK_MS),
+            ..payment(from, id, debit).transfer
         })
     }
 
@@ -100,8 +74,9 @@ impl Network {
         riders.map(|rider| self.payment(rider, 0, 2)).collect()
     }
 
-    pub fn sign(&self, transfer: Transfer) -> SignedTransfer {
-        transfer.sign(&self.spec, &self.key)
+    /// The same terms, but expiring at the time of block `height`.
+    pub fn expiring(&self, signed: SignedTransfer, height: u64) -> SignedTransfer {
+        self.node.sign(Transfer { expires_at: Timestamp(height * BLOCK_MS), ..signed.transfer })
     }
 
     pub fn load(&self, gateway: usize) -> Load {
@@ -118,6 +93,22 @@ impl Network {
         }
     }
 
+    /// To the first gateway. Gives the submission back if that decides all of it.
+    pub fn submit(&mut self, caller: Caller, rows: &[SignedTransfer]) -> Option<Submission<()>> {
+        let load = self.load(0);
+        self.gateways[0].submit(Submission::new(caller, (), 0, rows), &load, self.now)
+    }
+
+    /// Runs the first gateway's next check.
+    pub fn check(&mut self) -> Option<Checked<()>> {
+        Some(self.gateways[0].next_check()?.run(&self.node.spec, self.now))
+    }
+
+    pub fn accept(&mut self, checked: Option<Checked<()>>) -> Vec<Submission<()>> {
+        let load = self.load(0);
+        self.gateways[0].accept(checked.unwrap(), &load, self.now)
+    }
+
     /// Returns the refused rows.
     pub fn offer(
         &mut self,
@@ -131,7 +122,11 @@ impl Network {
         {
             decided.extend(mempool.submit(Submission::new(caller, (), row, part), &load, self.now));
             while let Some(check) = mempool.next_check() {
-                decided.extend(mempool.accept(check.run(&self.spec, self.now), &load, self.now));
+                decided.extend(mempool.accept(
+                    check.run(&self.node.spec, self.now),
+                    &load,
+                    self.now,
+                ));
             }
         }
         let mut refused: Vec<_> = decided.into_iter().flat_map(|it| it.verdict.refused).collect();
@@ -156,14 +151,14 @@ impl Network {
     }
 
     /// An interval, and then an honest leader's block.
-    pub fn run(&mut self) -> Block {
+    pub fn run(&mut self) -> Arc<Block> {
         self.wait_for_block();
         self.lead()
     }
 
     /// Names the oldest batches that fit and are not mostly refused.
-    pub fn lead(&mut self) -> Block {
-        let (reserve, mut named) = (self.reserve(), Vec::<Arc<Batch>>::new());
+    pub fn lead(&mut self) -> Arc<Block> {
+        let (reserve, mut named) = (self.node.reserve(), Vec::<Arc<Batch>>::new());
         for (_, batch) in &self.pool {
             let all = named.iter().chain([batch]).flat_map(|batch| batch.transfers());
             let all: Vec<_> = all.map(|signed| &signed.transfer).collect();
@@ -187,76 +182,50 @@ impl Network {
         self.commit(transfers.chunks(1024).map(|it| Arc::new(Batch::new(it))).collect(), &[]);
     }
 
-    pub fn commit(&mut self, batches: Vec<Arc<Batch>>, censored: &[usize]) -> Block {
-        let block = self.commit_unseen(batches, censored);
-        self.publish(Some(&block));
-        block
-    }
-
     /// Leaves out whatever does not fit, and the transfers with the `censored` numbers.
-    pub fn commit_unseen(&mut self, batches: Vec<Arc<Batch>>, censored: &[usize]) -> Block {
+    pub fn commit(&mut self, batches: Vec<Arc<Batch>>, censored: &[usize]) -> Arc<Block> {
         let all = batches.iter().flat_map(|batch| batch.transfers()).map(|it| &it.transfer);
         let (numbers, terms): (Vec<_>, Vec<_>) =
             all.enumerate().filter(|(number, _)| !censored.contains(number)).unzip();
-        let admission = self.reserve().admit(self.next_time(), &terms);
+        let admission = self.node.reserve().admit(self.next_time(), &terms);
         let mut omitted: Vec<_> = admission.refused.iter().map(|it| numbers[it.0]).collect();
         omitted.extend(censored);
         let mut numbers = 0..;
-        let entries = Entry::list(batches.iter().map(|batch| {
+        let parts = batches.iter().map(|batch| {
             let indexes = (0..batch.transfers().len() as u16).zip(&mut numbers);
-            (&**batch, indexes.filter(|it| omitted.contains(&it.1)).map(|it| it.0).collect())
-        }));
-        self.last = Header {
-            height: self.last.height.next(),
-            time: self.next_time(),
-            transfers: entries.iter().map(Entry::transfers).sum(),
-            entries: entries.len() as u32,
-            entries_root: Entry::tree(&entries).root(),
-            ..self.last.clone()
-        };
-        let compact = CompactBlock { header: self.last.clone(), entries };
-        let block = Block::new(compact, batches.clone()).unwrap();
-        let ordered: Vec<_> = block.transfers().map(|signed| &signed.transfer).collect();
-        self.states.push(self.states.last().unwrap().execute(self.spec.rules(), &ordered).unwrap());
-        self.live_ids.commit(&admission.summary, self.last.time);
-        self.summaries.push(Arc::new(admission.summary));
+            (batch.clone(), indexes.filter(|it| omitted.contains(&it.1)).map(|it| it.0).collect())
+        });
+        let height = self.node.reserve().height().0;
+        let valid = self.node.child_naming(self.node.top(), height, parts.collect());
+        self.node.finalize(&valid);
+        self.node.execute_all();
+        self.publish();
 
-        let (reserve, time, height) = (self.reserve(), self.next_time(), self.last.height.0);
+        let (reserve, time) = (self.node.reserve(), self.next_time());
         self.spoiled.retain(|it| it.2 > height);
         self.pool.retain(|(_, batch)| batches.iter().all(|named| named.name() != batch.name()));
         let spoiled =
             self.pool.extract_if(.., |it| mostly_refused(&reserve, time, &it.1).is_some());
         let until = height + POOL_AGE_BLOCKS;
         self.spoiled.extend(spoiled.map(|(lane, it)| (lane, it.transfers().len() as u64, until)));
-        block
+        valid.block
     }
 
-    pub fn publish(&mut self, block: Option<&Block>) {
-        let tip = Arc::new(Tip {
-            ordered: self.last.clone(),
-            reserve: self.reserve(),
-            executed: self.states[0].clone(),
-            settled: None,
-            recent: Vec::new(),
-        });
-        for mempool in &mut self.gateways {
-            mempool.update(block, Some(tip.clone()), self.now, |notice| match notice {
-                Notice::Ordered { transfers, .. } => {
-                    self.ordered.extend(transfers.iter().map(|it| it.row))
-                }
-                Notice::Released { row, .. } => self.released.push(row),
-            });
+    fn publish(&mut self) {
+        for Update { commit, tip, .. } in self.node.updates.drain(..) {
+            let block = commit.as_ref().map(|commit| &*commit.block);
+            for mempool in &mut self.gateways {
+                mempool.update(block, tip.clone(), self.now, |notice| match notice {
+                    Notice::Ordered { transfers, .. } => {
+                        self.ordered.extend(transfers.iter().map(|it| it.row))
+                    }
+                    Notice::Released { row, .. } => self.released.push(row),
+                });
+            }
         }
     }
 
     fn next_time(&self) -> Timestamp {
-        Timestamp(self.last.time.0 + BLOCK_MS)
-    }
-
-    fn reserve(&self) -> Reserve {
-        let (rules, height) = (*self.spec.rules(), self.last.height.next());
-        let base = self.states[rules.base_height(height).0 as usize].clone();
-        let ancestors = self.summaries.iter().rev().take(rules.k as usize).cloned().collect();
-        Reserve::new(rules, height, base, ancestors, self.live_ids.clone())
+        Timestamp(self.node.chain.ordered().unwrap().time.0 + BLOCK_MS)
     }
 }
