@@ -47,19 +47,67 @@ So admitting by expiry is worth a quarter of the worst wait, and a deeper queue 
   saw free room and took it. With four validators the light client's p99 was 1.14 s, in spikes of 1.5 s. With the last block counted too it was 0.70 s
   twice, though on a quieter machine.
 - **Dropping the old gateway's steps.** A flood that reached four idle gateways at once put four blocks in the lanes, and on a very busy machine 31 of the
-  fairness test's 40 fares expired. Repeated on two cores, the budget then fell from 978 to about 200 and 15 expired. With steps none did. A gateway now sends at most a quarter
-  of a budget, or its equal part, in a quarter of an interval. So only a burst of that size is sure of the very next block.
+  fairness test's 40 fares expired. Repeated on two cores, the budget then fell from 978 to about 200 and 15 expired. With steps none did. The step was then a quarter
+  of a budget, or an equal part, in a quarter of an interval, until attack 4 below.
 - **Letting a late block make room for two.** With steps, 2 of 40 fares still expired in one run on a machine with several times more work than cores. On two
   cores the lanes had gone from 730 to 1,800 during one late block, mostly other gateways' and just as the budget fell. Room now stops growing at 1.5 blocks.
 - **Not counting batches over three blocks old.** It was meant for batches that too few nodes got, but in that run it let a slow lane grow from 570
   to 1,113. Now the lane must have stood still.
 - **Waste charged only to a flow's turn.** Dropped on paper: a round robin serves a lone debtor at once, and copies do their harm in calm. Hence a debt
-  that outlives the turn, and half of the window for all debtors.
+  that outlives the turn. Half of the window for all debtors went with it, until attack 2 below.
 - **No pauses for a sender that races twenty gateways.** With a window alone the lanes carried 3.2 times what was ordered, and with pauses 2.1. Connections
   and addresses are free to such a sender, so its throttle stays a mechanism of its own.
 
+## Attacks
+
+Someone who had not written the mempool beat it in nine ways. All but 7 and 9 are in `crates/core/src/mempool/tests/attacks.rs`.
+
+| | Attack | What closed it |
+|---|---|---|
+| 1 | A lying gateway submits a fare everywhere first, in a flow that it keeps full of earlier expiries. The owner's submission was only a repeat, and the fare waited 98 blocks | A repeater is remembered. After each block the transfer goes in its flow too, once for each retry |
+| 2 | Copies from one address fill half of the window, and one forgery makes the till's address a debtor, which then gets none of it | Debt no longer closes the lane. An address holds no more of the window than it leaves free, plus what the last block named of it |
+| 3 | Each fresh address halves the window for 16 blocks: eight left 4 of 1,024 | The same |
+| 4 | A burst at 16 gateways at once goes straight to the lanes | A gateway sends its equal part in a quarter of an interval, or its part of the last block, or three times what the others have seen |
+| 5 | What a block has made unpayable is still spread from the queue: 2,000 of 2,000 | A transfer that has waited through a block is judged as it leaves the queue |
+| 6 | Forgeries on 600 connections fill the check queue to eight times its depth, and a till at that address is refused | A request must fit its share whole, and a new flow starts by owing for its first item |
+| 7 | 60,000 one-row requests from one address delay another's, in the channel to the mempool's task | An address may have 2,048 there. The check queue also ignores expiries, which nobody has validated yet |
+| 8 | Rows that a pending transfer rules out have their signatures checked, again and again | They are refused first |
+| 9 | Each waiting request holds about 14 KB | Its two channels allocate nothing in advance, and 7 bounds their number |
+
+Four validators, or eight for the burst, in test builds on 16 shared cores, at load averages of 12 to 27. The till pays ten times a second.
+
+| Attack | Before: the till's p50 and p99, ms | After |
+|---|---|---|
+| 6 | 10,871 and 25,647, and 28 of 60 never | 1,111 and 1,568, and all 60 |
+| 7 and 9 | 1,222 and 2,004; the gateway peaked at 1,045 MB | 572 and 1,270; 305 MB |
+| 4, p99 of three runs | 849, 823, 834 | 1,985 (during a build), 701, 618 |
+| 1, from an address in debt | 260 and 507 | 247 and 516 |
+
+The last row did not reproduce the attack, which had given a p99 of 27 s on a far busier machine. The test in `crates/rig/tests/load/fairness.rs`
+does: it failed three times of three before. Two pairs of runs at 90,000/s were swamped by other work (p99 842 and 4,419 ms before, 1,321 and 3,811 after), and show nothing.
+
+These were dropped on paper:
+
+- **Giving a transfer to its last repeater, or pushing it in that flow only once.** The attacker repeats too, or has it in a doomed batch when the owner asks.
+- **The window's rule without the last block.** One honest address would get 60,000 of a lane among four validators, and 400,000/s needs more.
+- **Charging the address for 8.** An honest sender at the end of its reserve would put its address in debt.
+- **Judging at the queue's exit in place of the sender's throttle.** A race through many gateways happens within one block, which no judgement can see.
+
+The price of 4: late in an interval, a burst at one gateway of 16 gets a sixteenth of the next block, where it got a quarter. That gateway sees exactly what it would see in the attack.
+
 ## Still open
+
+- Room in a flow is counted by walking up to 470 steps of expiry, for each row that comes to a full queue.
+- Attack 8 remains at one fee for a request, and a till at an attacker's address waits for up to one round of its requests: see [threats.md](../docs/threats.md).
+
 
 The fairness test fails on a starved machine. At a load average of 280, four runs at once lost 37 to 40 of their 40 fares, and in one the bulk
 clients got only 38 ordered in 10 s. Those runs had no control. At about 150, side by side on two cores each, this gateway lost none and held at most
 1.5 budgets in the lanes, while the old one lost 3 and held 3.7. What is in a lane when the budget collapses still drains first.
+
+Pinned to four cores it passed five times of five, with a smallest share of 0.85 to 0.99 against the 0.8 that it demands. On 16 cores with twice the burn, and
+so a steady budget of 465, that was 0.87 and 0.92. Below four the cause is the first budget, which supposes that each validator has its cores to itself:
+
+- **On one core** it is 978 where 100 would be right. The first full blocks took 10 s to execute, and only three more were committed meanwhile. No queue can get a fare through that.
+- **On two** it falls from 978 to 215, and every fare is served. But the queue has taken 3,000, and since nothing is evicted it is still draining after 30 s. Five of six runs had unequal shares in that time.
+  The guess that clients avoid nodes which look slow is not the whole cause: with that turned off, one run of two still failed.
