@@ -34,7 +34,7 @@ pub struct Timing {
 pub fn run(options: &Options) -> anyhow::Result<Timing> {
     let (asked_us, rounds) = match &options.dir {
         Some(dir) => {
-            let rules = *Folder::new(dir).network()?.rules();
+            let rules = *Folder::new(dir).spec()?.rules();
             (rules.burn_us, rules.burn_rounds)
         }
         None => (options.burn_us, calibrate(options.burn_us)),

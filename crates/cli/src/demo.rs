@@ -45,7 +45,7 @@ pub struct Demo {
 
 impl Demo {
     pub fn new(client: Client, seed: TestSeed) -> Result<Self> {
-        let accounts = client.network().genesis().state.accounts;
+        let accounts = client.spec().genesis().state.accounts;
         ensure!(accounts >= ACCOUNTS_MIN, "--demo needs at least {ACCOUNTS_MIN} accounts");
         Ok(Self { client, seed, riders: COLLECTOR.0 + 1..accounts })
     }
@@ -65,7 +65,7 @@ impl Demo {
     /// It keeps to one gateway, as a busy sender should. Each run takes a new account for it,
     /// because stopping leaves part of the float with riders.
     async fn serve(&self, service: &Service, node: usize) {
-        let (account, rules) = (self.rider(), self.client.network().rules());
+        let (account, rules) = (self.rider(), self.client.spec().rules());
         // Money is away until the top-up and then the fare are ordered, and the fare is in the base.
         let away = rules.block_interval().as_secs_f64() * (rules.k.max(1) + 1) as f64;
         let top_ups_away = service.top_ups * away / TICK.as_secs_f64();
@@ -91,14 +91,14 @@ impl Demo {
     }
 
     fn mistake(&self) -> Option<SignedTransfer> {
-        let terms = self.client.terms(self.rider(), Payee::Account(COLLECTOR), Amount(5));
-        let (signer, terms) = match random_range(0..60) {
-            0..4 => (terms.from, Transfer { expires_at: Timestamp(0), ..terms }),
-            4..6 => (COLLECTOR, terms),
-            6 => (terms.from, Transfer { to: Payee::Account(AccountId(u32::MAX)), ..terms }),
+        let unsigned = self.client.new_transfer(self.rider(), Payee::Account(COLLECTOR), Amount(5));
+        let (signer, unsigned) = match random_range(0..60) {
+            0..4 => (unsigned.from, Transfer { expires_at: Timestamp(0), ..unsigned }),
+            4..6 => (COLLECTOR, unsigned),
+            6 => (unsigned.from, Transfer { to: Payee::Account(AccountId(u32::MAX)), ..unsigned }),
             _ => return None,
         };
-        Some(terms.sign(self.client.network(), &self.seed.account_key(signer)))
+        Some(unsigned.sign(self.client.spec(), &self.seed.account_key(signer)))
     }
 
     /// Submits once, through `node` or else the next that answers. Returns those certified.
@@ -129,8 +129,8 @@ impl Demo {
     }
 
     fn pay(&self, from: AccountId, to: AccountId, amount: Amount) -> SignedTransfer {
-        let terms = self.client.terms(from, Payee::Account(to), amount);
-        terms.sign(self.client.network(), &self.seed.account_key(from))
+        let unsigned = self.client.new_transfer(from, Payee::Account(to), amount);
+        unsigned.sign(self.client.spec(), &self.seed.account_key(from))
     }
 
     fn rider(&self) -> AccountId {

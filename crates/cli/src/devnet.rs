@@ -72,7 +72,7 @@ async fn supervise(nodes: &mut Nodes, options: &Options, output: Output) -> Resu
     let dir = &options.dir;
     let folder = Folder::new(dir);
     let cluster = folder.cluster()?;
-    let client = Client::new(folder.network()?.into(), cluster.nodes.iter().map(|node| &node.api))?;
+    let client = Client::new(folder.spec()?.into(), cluster.nodes.iter().map(|node| &node.api))?;
     let demo = options.demo.then(|| Demo::new(client.clone(), folder.test_seed()?)).transpose()?;
     let program = std::env::args().next().unwrap_or("tollway".into());
     let mut running = Running { program, dir: dir.into(), nodes: Vec::new() };

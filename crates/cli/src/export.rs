@@ -24,7 +24,7 @@ use crate::output::progress;
 /// Blocks being fetched at once. Each may be tens of megabytes.
 const BLOCKS_IN_FLIGHT: usize = 4;
 
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Args)]
@@ -69,7 +69,7 @@ pub async fn run(options: Options) -> Result<Exported> {
 }
 
 async fn export(node: &Node, Options { out, from, .. }: &Options) -> Result<Exported> {
-    let (state, balances) = patiently(|| node.balances()).await?;
+    let (state, balances) = with_retries(|| node.balances()).await?;
     ensure!(*from <= state.height.0 + 1, "the node has only executed up to block {}", state.height);
 
     fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
@@ -111,11 +111,11 @@ async fn export(node: &Node, Options { out, from, .. }: &Options) -> Result<Expo
 
 /// A block, and its lines of `transfers.csv`.
 async fn fetch_block(node: Node, height: Height) -> Result<(Block, Bytes)> {
-    let block = patiently(|| node.block(height)).await?;
+    let block = with_retries(|| node.block(height)).await?;
     if block.transfers == 0 {
         return Ok((block, Bytes::new()));
     }
-    let transfers = patiently(|| node.block_transfers(height)).await?;
+    let transfers = with_retries(|| node.block_transfers(height)).await?;
     ensure!(transfers.len() == block.transfers as usize, "block {height} is cut short");
     let opens = |signed: &&SignedTransfer| matches!(signed.transfer.to, Payee::New(_));
     let mut opened = match transfers.iter().filter(opens).count() as u32 {
@@ -132,7 +132,7 @@ async fn fetch_block(node: Node, height: Height) -> Result<(Block, Bytes)> {
             Payee::New(_) => opened.next().context("more accounts were opened than exist")?,
         };
         let (id, from, amount) = (transfer.id, transfer.from, transfer.amount);
-        let (fee_limit, fee) = (transfer.fee_limit, transfer.fee(node.network().rules()));
+        let (fee_limit, fee) = (transfer.fee_limit, transfer.fee(node.spec().rules()));
         writeln!(rows, "{height},{index},{id},{from},{to},{amount},{fee_limit},{fee}")?;
     }
     Ok((block, rows.into()))
@@ -140,16 +140,16 @@ async fn fetch_block(node: Node, height: Height) -> Result<(Block, Bytes)> {
 
 /// How many accounts there are after a block, which the header k blocks later says.
 async fn accounts_after(node: &Node, height: Height) -> Result<u32> {
-    let later = patiently(|| node.block(height.plus(node.network().rules().k))).await?;
+    let later = with_retries(|| node.block(height.plus(node.spec().rules().k))).await?;
     Ok(later.finality.context("a committed block has no proof")?.0.header.carried.accounts)
 }
 
 /// Asks again for a while, if the node is busy or does not have it yet.
-async fn patiently<T, Reading>(read: impl Fn() -> Reading) -> Result<T, Error>
+async fn with_retries<T, Reading>(read: impl Fn() -> Reading) -> Result<T, Error>
 where
     Reading: Future<Output = Result<T, Error>>,
 {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     let may_pass = |code: Code| code.is_retryable() || code == Code::NotFound;
     loop {
         match read().await {

@@ -23,7 +23,7 @@ use crate::{
 /// Cheap to clone. Clones share connections, batches and what is known of each node's health.
 #[derive(Clone)]
 pub struct Client {
-    network: Arc<ChainSpec>,
+    spec: Arc<ChainSpec>,
     nodes: Arc<[Node]>,
     /// Started on first use, so that a client can be made outside a runtime.
     driver: Arc<OnceLock<Handle>>,
@@ -38,16 +38,16 @@ impl Client {
     /// Refusals are not signed, so those take it that at most f of the listed nodes lie. To learn
     /// of an expiry while f validators are down, list at least 2f + 1.
     pub fn new(
-        network: Arc<ChainSpec>,
+        spec: Arc<ChainSpec>,
         addresses: impl IntoIterator<Item = impl AsRef<str>>,
     ) -> Result<Self, Error> {
-        let nodes = Node::list(network.clone(), addresses)?;
+        let nodes = Node::list(spec.clone(), addresses)?;
         let reader = Arc::new(rand::random_range(0..nodes.len()).into());
-        Ok(Self { network, nodes: nodes.into(), driver: Arc::default(), reader })
+        Ok(Self { spec, nodes: nodes.into(), driver: Arc::default(), reader })
     }
 
-    pub fn network(&self) -> &Arc<ChainSpec> {
-        &self.network
+    pub fn spec(&self) -> &Arc<ChainSpec> {
+        &self.spec
     }
 
     /// In the order of their addresses, without repeats.
@@ -57,8 +57,8 @@ impl Client {
 
     /// A transfer ready to sign, with a random id and the least fee limit. It lives for half the
     /// longest lifetime, which leaves the other half for clocks to differ by.
-    pub fn terms(&self, from: AccountId, to: Payee, amount: Amount) -> Transfer {
-        let rules = self.network.rules();
+    pub fn new_transfer(&self, from: AccountId, to: Payee, amount: Amount) -> Transfer {
+        let rules = self.spec.rules();
         let expires_at = Timestamp::from(SystemTime::now()).plus(rules.lifetime_max() / 2);
         let (id, fee_limit) = (TransferId::random(), Amount::ZERO);
         let transfer = Transfer { from, to, amount, fee_limit, id, expires_at };
@@ -185,9 +185,9 @@ impl Client {
         T: Send + 'static,
         Reading: Future<Output = Result<T, Error>> + Send + 'static,
     {
-        let (nodes, timing) = (self.nodes(), Timing::new(self.network().rules()));
+        let (nodes, timing) = (self.nodes(), Timing::new(self.spec().rules()));
         // So many of the listed nodes include an honest one, unless the list is shorter.
-        let enough = nodes.len().min(self.network.faults() + 1);
+        let enough = nodes.len().min(self.spec.faults() + 1);
         // Any node may be the only one to keep an old block.
         let witnesses = if denial == Some(Code::Pruned) { nodes.len() } else { enough };
         let mut deniers = vec![false; nodes.len()];

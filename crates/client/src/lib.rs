@@ -17,8 +17,8 @@
 //! # use tollway_client::{Client, Outcome};
 //! # use tollway_protocol::{AccountId, Amount, Payee, SecretKey};
 //! # async fn pay(client: Client, key: SecretKey, save: impl Fn(&[u8])) {
-//! let terms = client.terms(AccountId(1), Payee::Account(AccountId(2)), Amount(250));
-//! let signed = terms.sign(client.network(), &key);
+//! let unsigned = client.new_transfer(AccountId(1), Payee::Account(AccountId(2)), Amount(250));
+//! let signed = unsigned.sign(client.spec(), &key);
 //! save(&tollway_protocol::encode(&signed));
 //! match &client.deliver(&[signed], Duration::from_secs(60)).await[0] {
 //!     Outcome::Certified { position, .. } => println!("paid in block {}", position.height),

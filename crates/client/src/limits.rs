@@ -42,7 +42,7 @@ pub const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 pub const INTERVAL_MIN: Duration = Duration::from_millis(160);
 
 /// How long a request goes without a certificate before another node may be tried.
-pub const PATIENCE_INTERVALS: f32 = 2.5;
+pub const HEDGE_DELAY_INTERVALS: f32 = 2.5;
 
 /// The pause after a refusal, which doubles each time.
 pub const BACKOFF_INTERVALS: RangeInclusive<f32> = 0.25..=4.0;

@@ -51,11 +51,11 @@ impl Node {
         let url = base_url(address)?;
         let http = http_client(url.starts_with("https"))?;
         let genesis = json(http.get(format!("{url}/v1/genesis")).timeout(limits::READ_TIMEOUT));
-        let network = ChainSpec::new(genesis.await?).map_err(|_| Malformed("genesis"))?;
-        Ok(Self { url, http, verifier: Verifier::new(network.into()) })
+        let spec = ChainSpec::new(genesis.await?).map_err(|_| Malformed("genesis"))?;
+        Ok(Self { url, http, verifier: Verifier::new(spec.into()) })
     }
 
-    pub fn network(&self) -> &ChainSpec {
+    pub fn spec(&self) -> &ChainSpec {
         &self.verifier.spec
     }
 
@@ -104,7 +104,7 @@ impl Node {
         require(account.proof.is_some() || !query.proof, "it has no proof")?;
         if let Some(Hex(proof)) = &mut account.proof {
             self.verifier.prepare(&mut proof.finality).await?;
-            let proven = proof.verify(self.network(), number)?;
+            let proven = proof.verify(self.spec(), number)?;
             let claimed = (account.balance, account.height);
             require(proven == claimed, "its proof is of another balance")?;
         }
@@ -128,20 +128,19 @@ impl Node {
         };
         require(signed.is_none_or(is_it), "it is about another transfer")?;
 
-        let place =
-            |transfers: &[SignedTransfer]| transfers.iter().position(|t| Some(*t) == signed);
+        let find = |transfers: &[SignedTransfer]| transfers.iter().position(|t| Some(*t) == signed);
         let mut position = None;
         if let Some(Hex(certificate)) = &mut report.certificate {
             self.verifier.prepare(&mut certificate.inclusion.finality).await?;
-            let positions = certificate.verify(self.network())?;
-            position = place(&certificate.transfers).map(|place| positions[place]);
+            let positions = certificate.verify(self.spec())?;
+            position = find(&certificate.transfers).map(|index| positions[index]);
         }
         let mut receipt = None;
         if let Some(Hex(proof)) = &mut report.receipt_proof {
             self.verifier.prepare(&mut proof.certificate.inclusion.finality).await?;
             self.verifier.prepare(&mut proof.settlement).await?;
-            let receipts = proof.verify(self.network())?;
-            receipt = place(&proof.certificate.transfers).map(|place| receipts[place]);
+            let receipts = proof.verify(self.spec())?;
+            receipt = find(&proof.certificate.transfers).map(|index| receipts[index]);
         }
 
         use api::Stage::{Executed, Ordered, Settled};
@@ -161,7 +160,7 @@ impl Node {
 
     /// A block's transfers by index, on the node's word.
     pub async fn block_transfers(&self, height: Height) -> Result<Vec<SignedTransfer>, Error> {
-        let transfers_max = self.network().rules().block_transfers_max as usize;
+        let transfers_max = self.spec().rules().block_transfers_max as usize;
         let bytes_max = size_of::<u32>() + transfers_max * TRANSFER_BYTES_MAX;
         Ok(decode(&self.download(&format!("blocks/{height}/transfers"), bytes_max).await?)?)
     }
@@ -189,7 +188,7 @@ impl Node {
     /// Every balance after one executed block, on the node's word.
     pub async fn balances(&self) -> Result<(StateSummary, Vec<Amount>), Error> {
         let bytes = self.download("balances", limits::BALANCES_BYTES_MAX).await?;
-        let summary_bytes = encode(&self.network().genesis().state).len();
+        let summary_bytes = encode(&self.spec().genesis().state).len();
         let (summary, rest) = bytes.split_at_checked(summary_bytes).ok_or(Malformed("state"))?;
         let summary: StateSummary = decode(summary)?;
         let (balances, rest) = rest.as_chunks();
@@ -203,9 +202,9 @@ impl Node {
         let header = match &mut block.finality {
             Some(Hex(finality)) => {
                 self.verifier.prepare(finality).await?;
-                finality.verify(self.network())?.clone()
+                finality.verify(self.spec())?.clone()
             }
-            None => self.network().genesis_header(),
+            None => self.spec().genesis_header(),
         };
         let is_proven = (block.height, header.height) == (height, height)
             && (block.hash, block.parent) == (header.hash(), header.parent)
@@ -222,7 +221,7 @@ impl Node {
         transfers: Vec<SignedTransfer>,
         wait: Duration,
     ) -> Result<Attempt, Error> {
-        let submission = Submission { network: self.network().id(), transfers };
+        let submission = Submission { network: self.spec().id(), transfers };
         let request = self
             .http
             .post(format!("{}/v1/{path}?wait_ms={}", self.url, wait.as_millis()))
@@ -234,7 +233,7 @@ impl Node {
 
     async fn status_at(&self, path: &str) -> Result<api::Status, Error> {
         let status: api::Status = json(self.get(path)).await?;
-        let is_ours = status.network == self.network().id();
+        let is_ours = status.network == self.spec().id();
         require(is_ours, "it is of another network").map(|()| status)
     }
 

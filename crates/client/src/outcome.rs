@@ -8,7 +8,7 @@ use tollway_protocol::{Certificate, Code, Position};
 pub enum Outcome {
     /// It is in the ledger, for good. The certificate may cover other transfers too.
     Certified { position: Position, certificate: Arc<Certificate> },
-    /// No block can ever hold it: that is plain from its terms, or more nodes say so than can lie.
+    /// No block can ever hold it: that is plain from its fields, or more nodes say so than can lie.
     Refused(Code),
     /// It is in no block and never will be, on the signed word of f + 1 validators. Signing the
     /// payment again is safe.

@@ -142,8 +142,7 @@ impl Handle {
         let (commands, inbox) = mpsc::channel(CHANNEL_MESSAGES_MAX);
         let (responses, answers) = mpsc::channel(CHANNEL_MESSAGES_MAX);
         let (nodes, started_at) = (client.nodes().to_vec(), Instant::now());
-        let submitter =
-            Submitter::new(client.network().clone(), nodes.len(), &policy, rand::random());
+        let submitter = Submitter::new(client.spec().clone(), nodes.len(), &policy, rand::random());
         let driver = Driver { submitter, nodes, tasks: HashMap::new(), permits: None, responses };
         tokio::spawn(driver.run(started_at, inbox, answers));
         let capacity = policy.capacity.clamp(REQUEST_ROWS_MAX, u32::MAX as usize);

@@ -10,13 +10,13 @@ use crate::limits;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Timing {
     pub interval: Duration,
-    pub patience: Duration,
+    pub hedge_delay: Duration,
 }
 
 impl Timing {
     pub fn new(rules: &Rules) -> Self {
         let interval = rules.block_interval().max(limits::INTERVAL_MIN);
-        Self { interval, patience: interval.mul_f32(limits::PATIENCE_INTERVALS) }
+        Self { interval, hedge_delay: interval.mul_f32(limits::HEDGE_DELAY_INTERVALS) }
     }
 
     /// The pause after a failure that follows `earlier` others. Jittered, so that clients refused

@@ -91,7 +91,7 @@ impl<B: Blob> File for B {
     }
 }
 
-/// Whether opening a file failed because the runtime's own header in it is spoiled.
+/// Whether opening a file failed because the runtime's own header in it is damaged.
 pub fn is_bad_header(error: &DiskError) -> bool {
     matches!(
         error,

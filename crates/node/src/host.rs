@@ -1,4 +1,4 @@
-//! The machine under a node: its clock, tasks, cores and dice, real or simulated.
+//! The machine under a node: its clock, tasks, cores and randomness, real or simulated.
 //!
 //! Node code takes all of these from here, which lets a simulation run it unchanged, and keeps the
 //! runtime's type out of every signature.

@@ -16,10 +16,10 @@ use crate::p2p::{Directory, PeerId};
 pub struct Leaders(Arc<[PeerId]>);
 
 impl Leaders {
-    pub fn new(network: &ChainSpec) -> Self {
-        let participants = network.vote_verifier().participants();
-        let elector = Config::<VoteScheme>::build(elector(network), participants);
-        let directory = Directory::new(network, &[]).expect("genesis was checked");
+    pub fn new(spec: &ChainSpec) -> Self {
+        let participants = spec.vote_verifier().participants();
+        let elector = Config::<VoteScheme>::build(elector(spec), participants);
+        let directory = Directory::new(spec, &[]).expect("genesis was checked");
         let leader = |view| {
             let participant = elector.elect(Round::new(Epoch::zero(), View::new(view)), ());
             directory.peer(&participants[participant.get() as usize]).expect("it is in genesis")
@@ -34,6 +34,6 @@ impl Leaders {
 }
 
 /// The same order, for the engine.
-pub fn elector(network: &ChainSpec) -> RoundRobin {
-    RoundRobin::shuffled(&network.id().0)
+pub fn elector(spec: &ChainSpec) -> RoundRobin {
+    RoundRobin::shuffled(&spec.id().0)
 }

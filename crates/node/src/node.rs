@@ -30,7 +30,7 @@ use crate::{
 };
 
 pub struct Setup {
-    pub network: Arc<ChainSpec>,
+    pub spec: Arc<ChainSpec>,
     pub secret: ValidatorSecret,
     /// The first accounts' keys, which have been compared with genesis.
     pub genesis_keys: GenesisKeys,
@@ -49,7 +49,7 @@ pub struct Setup {
 #[derive(Clone)]
 pub struct Node {
     pub host: Host,
-    pub network: Arc<ChainSpec>,
+    pub spec: Arc<ChainSpec>,
     pub identity: SecretKey,
     /// This node's number in genesis, unless it is a follower.
     pub validator: Option<u16>,
@@ -75,25 +75,25 @@ pub struct Node {
 /// # Panics
 /// If the link's directory does not list the node.
 pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) -> Node {
-    let network = setup.network.clone();
+    let spec = setup.spec.clone();
     let identity = setup.secret.identity.clone();
     let me = link.directory.peer_with_identity(&identity.public()).expect("a node lists itself");
-    let peers = Peers::start(host.clone(), link, me, network.validators().len());
+    let peers = Peers::start(host.clone(), link, me, spec.validators().len());
     let metrics = Metrics::new(&host);
 
-    let store = Store::open(context.child("store"), host.clone(), network.clone()).await;
+    let store = Store::open(context.child("store"), host.clone(), spec.clone()).await;
     let keys = setup.genesis_keys.clone();
     let snapshots =
-        Snapshots::open(context.child("snapshots"), host.clone(), network.clone(), keys).await;
-    let journal = Journal::inspect(context.child("inspect"), &host, &network, me).await;
+        Snapshots::open(context.child("snapshots"), host.clone(), spec.clone(), keys).await;
+    let journal = Journal::inspect(context.child("inspect"), &host, &spec, me).await;
 
     let live_ids = Arc::new(LiveIds::default());
-    let chain = Chain::new(*network.rules(), live_ids.clone());
+    let chain = Chain::new(*spec.rules(), live_ids.clone());
     let chain = ChainHandle::start(host.clone(), metrics.clone(), chain);
     let executor = Executor::start(host.clone(), metrics.clone(), chain.clone());
     let lanes = Lanes::start(
         host.clone(),
-        network.clone(),
+        spec.clone(),
         peers.clone(),
         store.clone(),
         executor.clone(),
@@ -101,25 +101,25 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     );
     let fetcher = Fetcher::new(&lanes);
     let folder = |name| disk::partition(context.child("conflicts"), name);
-    let conflicts = Conflicts::start(folder, &host, &network, &peers, &store, &chain).await;
+    let conflicts = Conflicts::start(folder, &host, &spec, &peers, &store, &chain).await;
     let latest = conflicts.finalized.clone();
     let finalized = Finalizations { latest, lanes: lanes.clone(), conflicts: conflicts.clone() };
     let committed = {
         let (chain, store, conflicts) = (chain.clone(), store.clone(), conflicts.clone());
         move || (!conflicts.is_halted()).then(|| ordered_height(&chain.snapshot(), &store))
     };
-    let freshness = Freshness::new(host.clone(), peers.clone(), network.clone(), committed);
-    let witness = Witness::new(network.clone(), &journal);
+    let freshness = Freshness::new(host.clone(), peers.clone(), spec.clone(), committed);
+    let witness = Witness::new(spec.clone(), &journal);
     // What the disk proves has to be known before this node reports on votes, or asks others to.
     let proofs = [conflicts.own_finality(Height(u64::MAX)).await, snapshots.newest_finality()];
-    for proof in proofs.iter().flatten().filter(|proof| proof.verify(&network).is_ok()) {
+    for proof in proofs.iter().flatten().filter(|proof| proof.verify(&spec).is_ok()) {
         witness.saw(&proof.finalization);
-        network.decode_finalization(&proof.finalization).iter().for_each(|it| finalized.learn(it));
+        spec.decode_finalization(&proof.finalization).iter().for_each(|it| finalized.learn(it));
     }
-    let signer = network.vote_signer(&setup.secret);
+    let signer = spec.vote_signer(&setup.secret);
     let node = Node {
         host: host.clone(),
-        network: network.clone(),
+        spec: spec.clone(),
         identity,
         validator: signer.is_some().then_some(me.0),
         store: store.clone(),
@@ -139,7 +139,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     };
     let voter = Voter {
         host: host.clone(),
-        spec: network.clone(),
+        spec: spec.clone(),
         chain: chain.clone(),
         lanes,
         fetcher: fetcher.clone(),
@@ -147,8 +147,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         finalized: finalized.clone(),
         metrics: metrics.clone(),
     };
-    let source =
-        BlockSource { host: host.clone(), spec: network, peers, store, fetcher, chain, conflicts };
+    let source = BlockSource { host: host.clone(), spec, peers, store, fetcher, chain, conflicts };
 
     let interval = setup.snapshot_interval.max(1);
     let syncer = Syncer {
@@ -287,7 +286,7 @@ impl Node {
         };
         let gaps = self.retention.gaps().into_iter().take(limits::KEPT_RUNS_MAX);
         api::Status {
-            network: self.network.id(),
+            network: self.spec.id(),
             validator: self.validator,
             ordered_height: ordered_height(&chain, &self.store),
             executed_height: executed.unwrap_or_default(),
@@ -315,7 +314,7 @@ impl Node {
 
     /// Whether it could vote for a block proposed now, give or take one still executing.
     fn is_voting(&self) -> bool {
-        let k = self.network.rules().k;
+        let k = self.spec.rules().k;
         let keeps_up = |chain: &Chain| chain.is_current() && chain.lag() <= k.max(1);
         self.join.get() == Join::Voting
             && !self.is_halted()
@@ -327,7 +326,7 @@ impl Node {
         loop {
             metrics.voting.set(self.is_voting().into());
             metrics.in_touch.set(self.quorum_height().is_some().into());
-            self.host.sleep(self.network.rules().block_interval()).await;
+            self.host.sleep(self.spec.rules().block_interval()).await;
         }
     }
 }

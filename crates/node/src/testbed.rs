@@ -38,7 +38,7 @@ const LATENCY: Duration = Duration::from_millis(5);
 pub struct Testbed {
     context: deterministic::Context,
     pub host: Host,
-    pub network: Arc<ChainSpec>,
+    pub spec: Arc<ChainSpec>,
     signers: Vec<VoteScheme>,
     requests: Arc<AtomicUsize>,
 }
@@ -53,8 +53,8 @@ impl Testbed {
     }
 
     /// The same validators on the same disk, under another genesis.
-    pub fn other_network(&self) -> Self {
-        Self::new(self.context(), "other", self.signers.len() as u8, self.network.rules().k)
+    pub fn other_spec(&self) -> Self {
+        Self::new(self.context(), "other", self.signers.len() as u8, self.spec.rules().k)
     }
 
     fn new(context: deterministic::Context, name: &str, validators: u8, k: u64) -> Self {
@@ -69,11 +69,11 @@ impl Testbed {
             supply: Amount(1),
             state: *State::genesis(&[Amount(1)], vec![0; 32].into()).summary(),
         };
-        let network = Arc::new(ChainSpec::new(genesis).unwrap());
-        let signers = secrets.iter().map(|secret| network.vote_signer(secret).unwrap()).collect();
+        let spec = Arc::new(ChainSpec::new(genesis).unwrap());
+        let signers = secrets.iter().map(|secret| spec.vote_signer(secret).unwrap()).collect();
         let workers = Workers::Simulated(Arc::new(|_| Duration::from_millis(1)));
         let host = Host::new(context.child("host"), workers);
-        Self { context, host, network, signers, requests: Arc::default() }
+        Self { context, host, spec, signers, requests: Arc::default() }
     }
 
     pub fn context(&self) -> deterministic::Context {
@@ -106,13 +106,13 @@ impl Testbed {
         });
         let follower = ValidatorSecret::from_seed([u8::MAX; 32]).identity.public();
         let followers = has_follower.then_some(follower);
-        let directory = Directory::new(&self.network, followers.as_slice()).unwrap();
+        let directory = Directory::new(&self.spec, followers.as_slice()).unwrap();
         Peers::start(self.host.clone(), Link { directory, outbox, inboxes }, me, self.signers.len())
     }
 
     /// An empty chain, which never becomes current.
     pub fn chain(&self) -> ChainHandle {
-        let chain = Chain::new(*self.network.rules(), Arc::default());
+        let chain = Chain::new(*self.spec.rules(), Arc::default());
         ChainHandle::start(self.host.clone(), Metrics::new(&self.host), chain)
     }
 
@@ -138,30 +138,26 @@ impl Testbed {
         view: u64,
     ) -> Notarization<VoteScheme, sha256::Digest> {
         let votes: Vec<_> = voters.iter().map(|&voter| self.notarize(voter, view)).collect();
-        let keys = self.network.vote_verifier();
+        let keys = self.spec.vote_verifier();
         Notarization::from_notarizes(keys, non_empty![@votes.iter()], &Sequential).unwrap()
     }
 
     pub fn nullification(&self, voters: &[usize], view: u64) -> Nullification<VoteScheme> {
         let votes: Vec<_> = voters.iter().map(|&voter| self.nullify(voter, view)).collect();
-        let keys = self.network.vote_verifier();
+        let keys = self.spec.vote_verifier();
         Nullification::from_nullifies(keys, non_empty![@votes.iter()], &Sequential).unwrap()
     }
 
     pub fn finalization_by(&self, voters: &[usize], view: u64, block: Hash) -> EngineFinalization {
         let sign = |&voter: &usize| Finalize::sign(&self.signers[voter], proposal(view, block));
         let votes: Vec<_> = voters.iter().map(sign).map(Option::unwrap).collect();
-        let keys = self.network.vote_verifier();
+        let keys = self.spec.vote_verifier();
         EngineFinalization::from_finalizes(keys, non_empty![@votes.iter()], &Sequential).unwrap()
     }
 
     /// Signed by the last validators, and so not by [`ME`].
     pub fn finalization(&self, view: u64, block: Hash) -> EngineFinalization {
-        self.finalization_by(
-            &Vec::from_iter(self.network.faults()..self.signers.len()),
-            view,
-            block,
-        )
+        self.finalization_by(&Vec::from_iter(self.spec.faults()..self.signers.len()), view, block)
     }
 
     pub fn finality(&self, header: Header) -> Finality {

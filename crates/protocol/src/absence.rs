@@ -16,24 +16,20 @@ pub struct Absence {
 
 impl Absence {
     pub fn sign(
-        network: &ChainSpec,
+        spec: &ChainSpec,
         validator: u16,
         identity: &SecretKey,
         transfers: &[SignedTransfer],
     ) -> Self {
-        let signature = identity.sign(&network.namespace("absence"), &encode(&transfers));
+        let signature = identity.sign(&spec.namespace("absence"), &encode(&transfers));
         Self { validator, signature }
     }
 
-    pub fn verify(
-        &self,
-        network: &ChainSpec,
-        transfers: &[SignedTransfer],
-    ) -> Result<(), ProofError> {
-        let validator = network.validators().get(usize::from(self.validator));
+    pub fn verify(&self, spec: &ChainSpec, transfers: &[SignedTransfer]) -> Result<(), ProofError> {
+        let validator = spec.validators().get(usize::from(self.validator));
         let identity = validator.ok_or(ProofError::Signer)?.identity;
         identity
-            .verify(&network.namespace("absence"), &encode(&transfers), &self.signature)
+            .verify(&spec.namespace("absence"), &encode(&transfers), &self.signature)
             .then_some(())
             .ok_or(ProofError::Signer)
     }

@@ -9,9 +9,9 @@ use crate::{
     merkle::Tree,
 };
 
-/// From 1 to [`BATCH_TRANSFERS_MAX`] transfers, end to end, named by the root of their tree.
+/// From 1 to [`BATCH_TRANSFERS_MAX`] transfers, end to end. Its digest is their Merkle root.
 ///
-/// The name covers every byte, so no two batches share one.
+/// The digest covers every byte, so no two batches share one.
 #[derive(Debug)]
 pub struct Batch {
     bytes: Bytes,
@@ -47,7 +47,7 @@ impl Batch {
         Ok(Self { bytes, transfers, tree })
     }
 
-    pub fn name(&self) -> Hash {
+    pub fn digest(&self) -> Hash {
         self.tree.root()
     }
 

@@ -38,17 +38,17 @@ pub struct Entry {
     pub length: u16,
     /// The index in the block of the first transfer that is not left out.
     pub first_index: u32,
-    /// The places in the batch of the transfers left out, ascending. They are not in the ledger.
+    /// The slots in the batch of the transfers left out, ascending. They are not in the ledger.
     pub omitted: Vec<u16>,
 }
 
 impl Entry {
-    /// The entries for `batches`, in order, each with the places to leave out of it.
+    /// The entries for `batches`, in order, each with the slots to leave out of it.
     pub fn list<'a>(batches: impl IntoIterator<Item = (&'a Batch, Vec<u16>)>) -> Vec<Self> {
         let mut first_index = 0;
         let entry = |(batch, omitted): (&Batch, Vec<u16>)| {
             let length = batch.transfers().len() as u16;
-            let entry = Self { batch: batch.name(), length, first_index, omitted };
+            let entry = Self { batch: batch.digest(), length, first_index, omitted };
             first_index += entry.transfers();
             entry
         };
@@ -64,21 +64,21 @@ impl Entry {
         u32::from(self.length).saturating_sub(self.omitted.len() as u32)
     }
 
-    /// The index in the block of the transfer at `place` in the batch, unless it is left out.
-    pub fn index_of(&self, place: u16) -> Option<u32> {
-        let omitted_before = self.omitted.binary_search(&place).err()?;
-        let kept_before = u32::from(place).checked_sub(omitted_before as u32)?;
-        self.first_index.checked_add(kept_before).filter(|_| place < self.length)
+    /// The index in the block of the transfer at `slot` in the batch, unless it is left out.
+    pub fn index_of(&self, slot: u16) -> Option<u32> {
+        let omitted_before = self.omitted.binary_search(&slot).err()?;
+        let kept_before = u32::from(slot).checked_sub(omitted_before as u32)?;
+        self.first_index.checked_add(kept_before).filter(|_| slot < self.length)
     }
 
-    /// The places in the batch of the transfers that are in the ledger.
-    pub fn places(&self) -> impl Iterator<Item = u16> + '_ {
-        (0..self.length).filter(|place| self.omitted.binary_search(place).is_err())
+    /// The slots in the batch of the transfers that are in the ledger.
+    pub fn slots(&self) -> impl Iterator<Item = u16> + '_ {
+        (0..self.length).filter(|slot| self.omitted.binary_search(slot).is_err())
     }
 
     /// The transfers of `batch`, which must be the one named, that are in the ledger.
     pub fn kept<'a>(&'a self, batch: &'a Batch) -> impl Iterator<Item = &'a SignedTransfer> {
-        self.places().map(|place| &batch.transfers()[usize::from(place)])
+        self.slots().map(|slot| &batch.transfers()[usize::from(slot)])
     }
 
     fn is_well_formed(&self) -> bool {
@@ -144,7 +144,7 @@ impl Block {
         let CompactBlock { header, entries } = &compact;
         let tree = Entry::tree(entries);
         let names = |(entry, batch): (&Entry, &Arc<Batch>)| {
-            entry.batch == batch.name() && usize::from(entry.length) == batch.transfers().len()
+            entry.batch == batch.digest() && usize::from(entry.length) == batch.transfers().len()
         };
         let is_whole = tree.root() == header.entries_root
             && entries.len() == header.entries as usize
@@ -186,23 +186,23 @@ impl Block {
         self.parts().flat_map(|(entry, batch)| entry.kept(batch))
     }
 
-    /// The number of the entry that holds the transfer at `index`, and its place in that batch.
+    /// The number of the entry that holds the transfer at `index`, and its slot in that batch.
     pub fn locate(&self, index: u32) -> Option<(usize, u16)> {
         let entries = &self.compact.entries;
         let number = entries.partition_point(|entry| entry.first_index <= index).checked_sub(1)?;
         let entry = &entries[number];
-        Some((number, entry.places().nth((index - entry.first_index) as usize)?))
+        Some((number, entry.slots().nth((index - entry.first_index) as usize)?))
     }
 
-    /// Proves the transfers at `places`, which ascend, in the batch of entry `number`.
-    pub fn prove(&self, finality: Finality, number: usize, places: Vec<u16>) -> Inclusion {
+    /// Proves the transfers at `slots`, which ascend, in the batch of entry `number`.
+    pub fn prove(&self, finality: Finality, number: usize, slots: Vec<u16>) -> Inclusion {
         Inclusion {
             finality,
             entry: self.compact.entries[number].clone(),
             entry_number: number as u32,
             entry_siblings: self.tree.prove([number]),
-            siblings: self.batches[number].tree().prove(places.iter().map(|&place| place.into())),
-            places,
+            siblings: self.batches[number].tree().prove(slots.iter().map(|&slot| slot.into())),
+            slots,
         }
     }
 }

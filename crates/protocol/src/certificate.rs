@@ -35,7 +35,7 @@ pub struct Finality {
 }
 
 impl Finality {
-    pub fn verify(&self, network: &ChainSpec) -> Result<&Header, ProofError> {
+    pub fn verify(&self, spec: &ChainSpec) -> Result<&Header, ProofError> {
         let mut hash = self.header.hash();
         for descendant in &self.descendants {
             if descendant.parent != hash {
@@ -43,7 +43,7 @@ impl Finality {
             }
             hash = descendant.hash();
         }
-        if network.finalized(&self.finalization)? != hash {
+        if spec.finalized(&self.finalization)? != hash {
             return Err(ProofError::Headers);
         }
         Ok(&self.header)
@@ -57,23 +57,23 @@ pub struct Inclusion {
     pub entry: Entry,
     pub entry_number: u32,
     pub entry_siblings: Vec<Hash>,
-    /// The places of the transfers in the batch, ascending.
-    pub places: Vec<u16>,
+    /// The slots of the transfers in the batch, ascending.
+    pub slots: Vec<u16>,
     pub siblings: Vec<Hash>,
 }
 
 impl Inclusion {
-    /// The position of each of `transfers`, which are in the order of `places`.
+    /// The position of each of `transfers`, which are in the order of `slots`.
     pub fn verify(
         &self,
-        network: &ChainSpec,
+        spec: &ChainSpec,
         transfers: &[SignedTransfer],
     ) -> Result<Vec<Position>, ProofError> {
-        let header = self.finality.verify(network)?;
+        let header = self.finality.verify(spec)?;
         let entry = vec![(self.entry_number as usize, Hash::of(&[&encode(&self.entry)]))];
         let hashes = Hash::of_each(&transfers.iter().map(encode).collect::<Vec<_>>());
-        let leaves = self.places.iter().map(|&place| place.into()).zip(hashes).collect();
-        let is_sound = transfers.len() == self.places.len()
+        let leaves = self.slots.iter().map(|&slot| slot.into()).zip(hashes).collect();
+        let is_sound = transfers.len() == self.slots.len()
             && root_from(header.entries as usize, entry, &self.entry_siblings)
                 == Some(header.entries_root)
             && root_from(self.entry.length.into(), leaves, &self.siblings)
@@ -81,11 +81,11 @@ impl Inclusion {
         if !is_sound {
             return Err(ProofError::Path);
         }
-        let position = |&place| {
-            let index = self.entry.index_of(place).ok_or(ProofError::Omitted)?;
+        let position = |&slot| {
+            let index = self.entry.index_of(slot).ok_or(ProofError::Omitted)?;
             Ok(Position { height: header.height, index })
         };
-        self.places.iter().map(position).collect()
+        self.slots.iter().map(position).collect()
     }
 }
 
@@ -97,7 +97,7 @@ pub struct Certificate {
 }
 
 impl Certificate {
-    pub fn verify(&self, network: &ChainSpec) -> Result<Vec<Position>, ProofError> {
-        self.inclusion.verify(network, &self.transfers)
+    pub fn verify(&self, spec: &ChainSpec) -> Result<Vec<Position>, ProofError> {
+        self.inclusion.verify(spec, &self.transfers)
     }
 }

@@ -31,9 +31,9 @@ impl Tree {
         top.copied().unwrap_or(Hash::ZERO)
     }
 
-    /// The hashes that lead from the leaves at `places`, which ascend, to the root.
-    pub fn prove(&self, places: impl IntoIterator<Item = usize>) -> Vec<Hash> {
-        let mut known: Vec<usize> = places.into_iter().collect();
+    /// The hashes that lead from the leaves at `indexes`, which ascend, to the root.
+    pub fn prove(&self, indexes: impl IntoIterator<Item = usize>) -> Vec<Hash> {
+        let mut known: Vec<usize> = indexes.into_iter().collect();
         let mut siblings = Vec::new();
         for level in &self.levels {
             let pairs = known.chunk_by(|left, right| left / 2 == right / 2);
@@ -47,7 +47,7 @@ impl Tree {
 
 /// The root of a tree of `width` leaves that holds `known`, given what [`Tree::prove`] returned.
 ///
-/// `None` unless the places ascend within the tree and the siblings are exactly as many as needed.
+/// `None` unless the indexes ascend within the tree and the siblings are exactly as many as needed.
 pub fn root_from(
     mut width: usize,
     mut known: Vec<(usize, Hash)>,
@@ -61,14 +61,14 @@ pub fn root_from(
     while width > 1 {
         let pairs = known.chunk_by(|left, right| left.0 / 2 == right.0 / 2);
         let above = pairs.map(|pair| {
-            let (place, hash) = &pair[0];
+            let (index, hash) = &pair[0];
             let parent = match pair.get(1) {
                 Some((_, right)) => join(hash, right),
-                None if place ^ 1 >= width => *hash,
-                None if place % 2 == 0 => join(hash, siblings.next()?),
+                None if index ^ 1 >= width => *hash,
+                None if index % 2 == 0 => join(hash, siblings.next()?),
                 None => join(siblings.next()?, hash),
             };
-            Some((place / 2, parent))
+            Some((index / 2, parent))
         });
         known = above.collect::<Option<_>>()?;
         width = width.div_ceil(2);

@@ -60,20 +60,20 @@ impl BalanceProof {
     /// The account's balance, and the height after which it held.
     pub fn verify(
         &self,
-        network: &ChainSpec,
+        spec: &ChainSpec,
         account: AccountId,
     ) -> Result<(Amount, Height), ProofError> {
-        let state = &self.finality.verify(network)?.carried;
+        let state = &self.finality.verify(spec)?.carried;
         if account.0 >= state.accounts || self.siblings.len() != state.balances_depth() {
             return Err(ProofError::State);
         }
         let mut hash = Hash::of(&[&encode(&self.leaf)]);
-        let mut place = account.index() / LEAF_BALANCES;
+        let mut index = account.index() / LEAF_BALANCES;
         for siblings in &self.siblings {
             let mut children = siblings.map(|sibling| sibling.0).to_vec();
-            children.insert(place % BRANCH_CHILDREN, hash.0);
+            children.insert(index % BRANCH_CHILDREN, hash.0);
             hash = Hash::of(&[children.as_flattened()]);
-            place /= BRANCH_CHILDREN;
+            index /= BRANCH_CHILDREN;
         }
         if hash != state.balances_root {
             return Err(ProofError::Path);
@@ -112,15 +112,15 @@ pub struct ReceiptProof {
 
 impl ReceiptProof {
     /// A receipt for each of the certificate's transfers.
-    pub fn verify(&self, network: &ChainSpec) -> Result<Vec<Receipt>, ProofError> {
-        let positions = self.certificate.verify(network)?;
-        let state = &self.settlement.verify(network)?.carried;
+    pub fn verify(&self, spec: &ChainSpec) -> Result<Vec<Receipt>, ProofError> {
+        let positions = self.certificate.verify(spec)?;
+        let state = &self.settlement.verify(spec)?.carried;
         if state.height != self.certificate.inclusion.finality.header.height
             || state.openings != StateSummary::hash_openings(&self.openings)
         {
             return Err(ProofError::State);
         }
-        let fees = self.certificate.transfers.iter().map(|t| t.transfer.fee(network.rules()));
+        let fees = self.certificate.transfers.iter().map(|t| t.transfer.fee(spec.rules()));
         let receipt = |(position, fee)| Receipt::new(position, fee, state.accounts, &self.openings);
         Ok(positions.into_iter().zip(fees).map(receipt).collect())
     }

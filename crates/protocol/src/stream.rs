@@ -32,7 +32,7 @@ pub enum Event {
     /// The first event is always of this kind, even if empty: the rows it leaves out were accepted.
     /// It comes again only if history is pruned, or holds a row's transfer with another signature.
     Refused(Vec<Refusal>),
-    /// These rows are committed. They are in the order of the proof's places.
+    /// These rows are committed. They are in the order of the proof's slots.
     Certified { rows: Vec<Row>, inclusion: Box<Inclusion> },
     /// These rows expired unordered. A follower signs no absence.
     Expired { rows: Vec<Row>, absence: Option<Absence> },

@@ -38,8 +38,8 @@ pub struct Transfer {
 }
 
 impl Transfer {
-    pub fn sign(self, network: &ChainSpec, key: &SecretKey) -> SignedTransfer {
-        let signature = key.sign(network.transfer_namespace(), &encode(&self));
+    pub fn sign(self, spec: &ChainSpec, key: &SecretKey) -> SignedTransfer {
+        let signature = key.sign(spec.transfer_namespace(), &encode(&self));
         SignedTransfer { transfer: self, signature }
     }
 
@@ -80,31 +80,31 @@ pub struct SignedTransfer {
 }
 
 impl SignedTransfer {
-    pub fn is_signed_by(&self, network: &ChainSpec, key: &PublicKey) -> bool {
-        key.verify(network.transfer_namespace(), &encode(&self.transfer), &self.signature)
+    pub fn is_signed_by(&self, spec: &ChainSpec, key: &PublicKey) -> bool {
+        key.verify(spec.transfer_namespace(), &encode(&self.transfer), &self.signature)
     }
 
     /// Whether each transfer is signed by the key beside it.
     pub fn are_signed_by<'a>(
-        network: &ChainSpec,
+        spec: &ChainSpec,
         claims: impl IntoIterator<Item = (&'a SignedTransfer, PublicKey)>,
     ) -> bool {
         // Most keys are not in the CPU's cache. Copying them all first lets the misses overlap.
         let claims: Vec<_> = claims.into_iter().collect();
         let claims = claims
             .into_iter()
-            .map(|(signed, key)| (key, Terms::of(&signed.transfer), signed.signature));
-        Verifier::fastest().verify_all(network.transfer_namespace(), claims)
+            .map(|(signed, key)| (key, EncodedTransfer::of(&signed.transfer), signed.signature));
+        Verifier::fastest().verify_all(spec.transfer_namespace(), claims)
     }
 }
 
 /// A transfer's encoding, kept off the heap because one is made for every signature checked.
-struct Terms {
+struct EncodedTransfer {
     bytes: [u8; Self::CAPACITY],
     length: usize,
 }
 
-impl Terms {
+impl EncodedTransfer {
     const CAPACITY: usize = crate::limits::TRANSFER_BYTES_MAX - size_of::<Signature>();
 
     fn of(transfer: &Transfer) -> Self {
@@ -116,7 +116,7 @@ impl Terms {
     }
 }
 
-impl AsRef<[u8]> for Terms {
+impl AsRef<[u8]> for EncodedTransfer {
     fn as_ref(&self) -> &[u8] {
         &self.bytes[..self.length]
     }

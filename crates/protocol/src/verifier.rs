@@ -7,7 +7,7 @@ use commonware_utils::union_unique;
 
 use crate::{PublicKey, Signature, keys::from_array};
 
-type Claim<'a> = (PublicKey, &'a [u8], Signature);
+type SignedMessage<'a> = (PublicKey, &'a [u8], Signature);
 
 /// A library that checks batches. Both follow ZIP-215, so they differ in speed and never in verdict.
 #[derive(Clone, Copy, Debug)]
@@ -34,32 +34,32 @@ impl Verifier {
     pub fn verify_all<M: AsRef<[u8]>>(
         self,
         namespace: &[u8],
-        claims: impl IntoIterator<Item = (PublicKey, M, Signature)>,
+        signed: impl IntoIterator<Item = (PublicKey, M, Signature)>,
     ) -> bool {
-        let owned: Vec<_> = claims.into_iter().collect();
-        let claims: Vec<Claim> = owned
+        let owned: Vec<_> = signed.into_iter().collect();
+        let signed: Vec<SignedMessage> = owned
             .iter()
             .map(|(key, message, signature)| (*key, message.as_ref(), *signature))
             .collect();
-        match (self, claims.as_slice()) {
+        match (self, signed.as_slice()) {
             (_, []) => true,
             (_, [(key, message, signature)]) => key.verify(namespace, message, signature),
-            (Self::Commonware, claims) => with_commonware(namespace, claims),
-            (Self::Zebra, claims) => with_zebra(namespace, claims),
+            (Self::Commonware, signed) => with_commonware(namespace, signed),
+            (Self::Zebra, signed) => with_zebra(namespace, signed),
         }
     }
 }
 
 // Neither of these is generic, so the libraries' arithmetic is compiled once, with this crate.
 
-fn with_commonware(namespace: &[u8], claims: &[Claim]) -> bool {
-    let claims: Vec<(VerifyingKey, &[u8], signing::Signature)> = claims
+fn with_commonware(namespace: &[u8], signed: &[SignedMessage]) -> bool {
+    let signed: Vec<(VerifyingKey, &[u8], signing::Signature)> = signed
         .iter()
         .map(|(key, message, signature)| (from_array(&key.0), *message, from_array(&signature.0)))
         .collect();
     VerifyingKey::verify_batch(
         &mut rand::rng(),
-        &claims,
+        &signed,
         |_, (public_key, message, signature)| BatchEntry {
             namespace,
             message,
@@ -70,9 +70,9 @@ fn with_commonware(namespace: &[u8], claims: &[Claim]) -> bool {
     )
 }
 
-fn with_zebra(namespace: &[u8], claims: &[Claim]) -> bool {
+fn with_zebra(namespace: &[u8], signed: &[SignedMessage]) -> bool {
     let mut batch = ed25519_zebra::batch::Verifier::new();
-    for (key, message, signature) in claims {
+    for (key, message, signature) in signed {
         batch.queue((key.0.into(), signature.0.into(), &union_unique(namespace, message)));
     }
     batch.verify(rand::rng()).is_ok()

@@ -143,7 +143,7 @@ impl Bench {
         self.start(network)?;
         network.wait_until_committing().await?;
         let launch_seconds = launched.elapsed().as_secs_f64();
-        let signature_us = time_signature_check(&network.folder().network()?);
+        let signature_us = time_signature_check(&network.folder().spec()?);
 
         let process_ids = network.started().map(|node| Ok(network.process(node)?.id()));
         let liars = self.liars.among(self.setup.validators);
@@ -221,7 +221,7 @@ fn run_on(cores: Option<&[usize]>) -> Result<()> {
 }
 
 /// Microseconds a signature in a full batch, each by another key: the median of several trials.
-fn time_signature_check(network: &ChainSpec) -> f64 {
+fn time_signature_check(spec: &ChainSpec) -> f64 {
     let claim = |number| {
         let (key, one) = (SecretKey::generate(), Amount(1));
         let transfer = Transfer {
@@ -232,13 +232,13 @@ fn time_signature_check(network: &ChainSpec) -> f64 {
             id: TransferId::random(),
             expires_at: Timestamp(0),
         };
-        (transfer.sign(network, &key), key.public())
+        (transfer.sign(spec, &key), key.public())
     };
     let claims: Vec<_> = (0..BATCH_TRANSFERS_MAX as u32).map(claim).collect();
     let mut trials = [(); SIGNATURE_TRIALS].map(|()| {
         let start = Instant::now();
         let claims = claims.iter().map(|(signed, key)| (signed, *key));
-        assert!(SignedTransfer::are_signed_by(network, claims), "we signed them ourselves");
+        assert!(SignedTransfer::are_signed_by(spec, claims), "we signed them ourselves");
         start.elapsed()
     });
     trials.sort_unstable();

@@ -41,12 +41,12 @@ impl Folder {
         self.nodes.iter().map(|node| node.api.clone()).collect()
     }
 
-    pub fn network(&self) -> Result<ChainSpec> {
-        self.files.network()
+    pub fn spec(&self) -> Result<ChainSpec> {
+        self.files.spec()
     }
 
     pub fn opening_balances(&self) -> Result<Vec<u64>> {
-        let bytes = self.files.account_balances(self.network()?.genesis())?;
+        let bytes = self.files.account_balances(self.spec()?.genesis())?;
         Ok(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
     }
 

@@ -92,7 +92,7 @@ pub const DELAYED_MESSAGES_MAX: usize = 4096;
 pub const HEADER_LOOKS_MAX: usize = 100;
 
 /// How long a fault run waits for a recovering node's status before it takes its next step.
-pub const HEALTH_PATIENCE: Duration = Duration::from_millis(50);
+pub const HEALTH_TIMEOUT: Duration = Duration::from_millis(50);
 
 // Recordings
 
@@ -129,7 +129,7 @@ pub const RECORDED_LIFETIME: Duration = Duration::from_secs(20);
 pub const OUTCOME_GRACE: Duration = Duration::from_secs(10);
 
 /// How long one node has to give the next header before the ledger is copied from another.
-pub const LEDGER_SOURCE_PATIENCE: Duration = Duration::from_secs(1);
+pub const LEDGER_SOURCE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Nodes whose copy of a block's transfers is compared with the ledger's.
 pub const COPIES_COMPARED: usize = 10;

@@ -163,7 +163,7 @@ impl Load {
         let trace = match self.trace {
             Some(path) => Trace::File(std::path::absolute(path)?),
             None => {
-                let accounts = folder.network()?.genesis().state.accounts;
+                let accounts = folder.spec()?.genesis().state.accounts;
                 ensure!(
                     accounts == self.traffic.accounts,
                     "the network needs --accounts {accounts}"

@@ -10,7 +10,7 @@ use tollway_rig::{
     check::check,
     faults::Cuts,
     funding::Funding,
-    local::{LocalNetwork, PATIENCE, Setup},
+    local::{LocalNetwork, Setup, TIMEOUT},
     probe::Status,
     record::{Recording, Workload},
     tap::Disturbance,
@@ -39,7 +39,7 @@ impl Trial {
             let arguments = if node == FOLLOWER { &["node"] } else { arguments };
             network.set_command(node, env!("CARGO_BIN_EXE_tollway-rig"), arguments);
         }
-        let client = Client::new(network.folder().network()?.into(), network.folder().apis())?;
+        let client = Client::new(network.folder().spec()?.into(), network.folder().apis())?;
         Ok(Self { network, client, root })
     }
 
@@ -57,8 +57,8 @@ impl Trial {
     fn fare(&self) -> SignedTransfer {
         let from = AccountId(ACCOUNTS - 1);
         let key = self.network.folder().seed().expect("it is a test network").account_key(from);
-        let terms = self.client.terms(from, Payee::Account(AccountId(1)), Amount(1));
-        terms.sign(self.client.network(), &key)
+        let unsigned = self.client.new_transfer(from, Payee::Account(AccountId(1)), Amount(1));
+        unsigned.sign(self.client.spec(), &key)
     }
 
     async fn is_ready(&self, node: usize) -> bool {
@@ -168,7 +168,7 @@ async fn a_follower_that_restarts_behind_its_own_disk_admits_nothing() -> Result
 async fn a_stale_node_denies_nothing_and_still_proves_what_it_has() -> Result<()> {
     let mut trial = Trial::start().await?;
     let pay = async |signed| {
-        let outcomes = trial.client.deliver(&[signed], PATIENCE).await;
+        let outcomes = trial.client.deliver(&[signed], TIMEOUT).await;
         outcomes[0].position().expect("it is certified").height
     };
     let (early, late) = (trial.fare(), trial.fare());

@@ -72,7 +72,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             output.print(&pay::pay(Payee::New(owner), amount, options).await?)
         }
         Command::Resolve(options) => output.print(&pay::resolve(options).await?),
-        Command::Verify { file, trust } => output.print(&pay::verify(file, &trust.network()?)?),
+        Command::Verify { file, trust } => output.print(&pay::verify(file, &trust.spec()?)?),
         Command::Balance(options) => output.print(&look::balance(options).await?),
         Command::Transfer(options) => output.print(&look::transfer(options).await?),
         Command::NewKey { out } => output.print(&new_key(out)?),
@@ -96,10 +96,10 @@ impl Trust {
         self.dir.as_ref().map(Folder::new)
     }
 
-    fn network(&self) -> Result<ChainSpec> {
+    fn spec(&self) -> Result<ChainSpec> {
         match &self.genesis {
             Some(path) => Ok(ChainSpec::new(read_json(path)?)?),
-            None => self.folder().context("give --dir or --genesis")?.network(),
+            None => self.folder().context("give --dir or --genesis")?.spec(),
         }
     }
 }
@@ -119,7 +119,7 @@ struct Connection {
 
 impl Connection {
     fn client(&self) -> Result<Client> {
-        let network = self.trust.network()?.into();
+        let spec = self.trust.spec()?.into();
         let nodes = match (self.nodes.is_empty(), self.trust.folder()) {
             (false, _) => self.nodes.clone(),
             (true, Some(folder)) => {
@@ -127,7 +127,7 @@ impl Connection {
             }
             (true, None) => bail!("give --node, or a --dir that lists the nodes"),
         };
-        Ok(Client::new(network, nodes)?)
+        Ok(Client::new(spec, nodes)?)
     }
 }
 

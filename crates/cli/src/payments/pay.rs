@@ -70,7 +70,7 @@ pub async fn pay(to: Payee, amount: Amount, options: Options) -> Result<Paid> {
     let (client, timeout) = (options.connection.client()?, *options.connection.timeout);
     let (file, record) = match &options.save {
         Some(file) if file.try_exists()? => {
-            let record = Record::read(file, client.network())?;
+            let record = Record::read(file, client.spec())?;
             let saved = record.signed().transfer;
             let is_same = (saved.from, saved.to, saved.amount) == (options.from, to, amount);
             ensure!(is_same, "{} holds another payment", file.display());
@@ -80,7 +80,7 @@ pub async fn pay(to: Payee, amount: Amount, options: Options) -> Result<Paid> {
             let signed = sign(&client, to, amount, &options)?;
             let folder = options.connection.trust.dir.clone().unwrap_or_default().join("payments");
             let file = options.save.unwrap_or(folder.join(format!("{}.json", signed.transfer.id)));
-            let record = Record::create(&file, client.network(), signed)?;
+            let record = Record::create(&file, client.spec(), signed)?;
             (file, record)
         }
     };
@@ -90,14 +90,14 @@ pub async fn pay(to: Payee, amount: Amount, options: Options) -> Result<Paid> {
 
 pub async fn resolve(ResolveOptions { file, connection }: ResolveOptions) -> Result<Paid> {
     let (client, timeout) = (connection.client()?, *connection.timeout);
-    let record = Record::read(&file, client.network())?;
+    let record = Record::read(&file, client.spec())?;
     let signed = [record.signed()];
     finish(&client, file, record, timeout, client.resolve(&signed, timeout)).await
 }
 
-pub fn verify(file: PathBuf, network: &ChainSpec) -> Result<Paid> {
-    let record = Record::read(&file, network).context(Exit::Unproven)?;
-    let position = record.position(network)?;
+pub fn verify(file: PathBuf, spec: &ChainSpec) -> Result<Paid> {
+    let record = Record::read(&file, spec).context(Exit::Unproven)?;
+    let position = record.position(spec)?;
     let position =
         position.context("the file has no certificate yet: `resolve` it").context(Exit::Unknown)?;
     Ok(Paid { transfer: record.signed().into(), position, opened: None, file })
@@ -107,16 +107,16 @@ fn sign(client: &Client, to: Payee, amount: Amount, options: &Options) -> Result
     let key = match (&options.key, options.connection.trust.folder()) {
         (Some(file), _) => SecretKey::from_seed(secret_file::read(file)?),
         (None, folder) => {
-            let is_first = options.from.0 < client.network().genesis().state.accounts;
+            let is_first = options.from.0 < client.spec().genesis().state.accounts;
             let seed = folder.filter(|_| is_first).and_then(|folder| folder.test_seed().ok());
             let seed = seed.with_context(|| format!("give --key for account {}", options.from))?;
             seed.account_key(options.from)
         }
     };
-    let terms = client.terms(options.from, to, amount);
-    let expires_at = terms.expires_at.min(Timestamp::from(SystemTime::now()).plus(LIFETIME));
-    terms.worst_case_debit(client.network().rules()).context(Exit::Refused)?;
-    Ok(Transfer { expires_at, ..terms }.sign(client.network(), &key))
+    let unsigned = client.new_transfer(options.from, to, amount);
+    let expires_at = unsigned.expires_at.min(Timestamp::from(SystemTime::now()).plus(LIFETIME));
+    unsigned.worst_case_debit(client.spec().rules()).context(Exit::Refused)?;
+    Ok(Transfer { expires_at, ..unsigned }.sign(client.spec(), &key))
 }
 
 /// Runs `errand` unless the record has its certificate already.
@@ -128,7 +128,7 @@ async fn finish(
     errand: impl Future<Output = Vec<Outcome>>,
 ) -> Result<Paid> {
     let signed = record.signed();
-    let position = match record.position(client.network())? {
+    let position = match record.position(client.spec())? {
         Some(position) => position,
         None => match explaining_delay(errand, &file).await.remove(0) {
             Outcome::Certified { position, certificate } => {

@@ -26,15 +26,15 @@ pub struct Record {
 
 impl Record {
     /// Fails if the file exists: of two commands that race for it, only one may send.
-    pub fn create(path: &Path, network: &ChainSpec, signed: SignedTransfer) -> Result<Self> {
-        let record = Self { network: network.id(), transfer: signed.into(), certificate: None };
+    pub fn create(path: &Path, spec: &ChainSpec, signed: SignedTransfer) -> Result<Self> {
+        let record = Self { network: spec.id(), transfer: signed.into(), certificate: None };
         record.write(path, NamedTempFile::persist_noclobber)?;
         Ok(record)
     }
 
-    pub fn read(path: &Path, network: &ChainSpec) -> Result<Self> {
+    pub fn read(path: &Path, spec: &ChainSpec) -> Result<Self> {
         let record: Self = read_json(path)?;
-        ensure!(record.network == network.id(), "{} is for another network", path.display());
+        ensure!(record.network == spec.id(), "{} is for another network", path.display());
         Ok(record)
     }
 
@@ -48,13 +48,13 @@ impl Record {
     }
 
     /// The position that the certificate proves, if there is one yet.
-    pub fn position(&self, network: &ChainSpec) -> Result<Option<Position>> {
+    pub fn position(&self, spec: &ChainSpec) -> Result<Option<Position>> {
         let Some(Hex(certificate)) = &self.certificate else { return Ok(None) };
-        let positions = certificate.verify(network).context(Exit::Unproven)?;
-        let place = certificate.transfers.iter().position(|signed| *signed == self.signed());
-        let place =
-            place.context("the certificate is of another transfer").context(Exit::Unproven)?;
-        Ok(Some(positions[place]))
+        let positions = certificate.verify(spec).context(Exit::Unproven)?;
+        let index = certificate.transfers.iter().position(|signed| *signed == self.signed());
+        let index =
+            index.context("the certificate is of another transfer").context(Exit::Unproven)?;
+        Ok(Some(positions[index]))
     }
 
     /// A crash leaves the old file or the new one, and a return means that the new one is on disk.

@@ -114,9 +114,9 @@ pub fn genesis(options: &GenesisOptions) -> Result<Agreement> {
         .with_context(|| format!("cannot read {}", options.accounts.display()))?;
     let (addresses, validators): (Vec<_>, _) =
         cards.into_iter().map(|card| (card.address, card.keys)).unzip();
-    let network = found(&Folder::new(&options.dir), &options.name, rules, validators, accounts)?;
+    let spec = found(&Folder::new(&options.dir), &options.name, rules, validators, accounts)?;
     write_json(&options.dir.join(ADDRESSES_FILE), &addresses)?;
-    Ok(Agreement::of(&network))
+    Ok(Agreement::of(&spec))
 }
 
 pub fn join(options: &JoinOptions) -> Result<Agreement> {
@@ -124,20 +124,20 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
         fs::canonicalize(&options.network)
             .with_context(|| format!("cannot open {}", options.network.display()))?,
     );
-    let network = folder.network()?;
-    folder.account_keys(network.genesis())?;
-    folder.account_balances(network.genesis())?;
+    let spec = folder.spec()?;
+    folder.account_keys(spec.genesis())?;
+    folder.account_balances(spec.genesis())?;
     let addresses: Vec<Address> = read_json(&folder.path().join(ADDRESSES_FILE))?;
     let card: Card = read_json(&options.dir.join(CARD_FILE))?;
     let seed = secret_file::read(&options.dir.join(node_folder::KEY_FILE))?;
     let keys = ValidatorSecret::from_seed(seed).public();
-    let listed = network.validators().iter().find(|listed| listed.identity == keys.identity);
+    let listed = spec.validators().iter().find(|listed| listed.identity == keys.identity);
     ensure!(
         listed.is_none_or(|listed| *listed == keys),
         "genesis has another vote key for this node"
     );
 
-    let validators = network.validators().iter().zip(addresses);
+    let validators = spec.validators().iter().zip(addresses);
     let validators = validators.map(|(keys, address)| Peer { identity: keys.identity, address });
     let listen = SocketAddr::new(Ipv4Addr::UNSPECIFIED.into(), card.address.port());
     let mut config =
@@ -150,10 +150,10 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
             keys.identity, card.address
         );
     }
-    config.check(&network, keys.identity)?;
+    config.check(&spec, keys.identity)?;
     ensure!(!Config::path(&options.dir).exists(), "this node has a configuration already");
     config.write(&options.dir)?;
-    Ok(Agreement::of(&network))
+    Ok(Agreement::of(&spec))
 }
 
 pub fn begin(options: &BeginOptions) -> Result<Consent> {
@@ -186,12 +186,12 @@ fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
 }
 
 impl Agreement {
-    fn of(network: &ChainSpec) -> Self {
+    fn of(spec: &ChainSpec) -> Self {
         Self {
-            network: network.id(),
-            validators: network.validators().len(),
-            accounts: network.genesis().state.accounts,
-            supply: network.genesis().supply,
+            network: spec.id(),
+            validators: spec.validators().len(),
+            accounts: spec.genesis().state.accounts,
+            supply: spec.genesis().supply,
         }
     }
 }

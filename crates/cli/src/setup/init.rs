@@ -95,10 +95,10 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
 
     let folder = Folder::new(dir);
     let accounts = Accounts { keys: account_keys(&seed, balances.len()), balances };
-    let network = found(&folder, "test", rules, publics, accounts)?;
+    let spec = found(&folder, "test", rules, publics, accounts)?;
     folder.write_test_seed(&seed)?;
 
-    let validators = network.validators().iter().zip(&addresses);
+    let validators = spec.validators().iter().zip(&addresses);
     let validators: Vec<_> = validators
         .map(|(public, address)| Peer { identity: public.identity, address: address.clone() })
         .collect();
@@ -128,9 +128,9 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
     }
     // Written last, so a folder that has it is whole.
     folder.write_cluster(&Cluster { nodes: nodes.clone() })?;
-    let genesis = network.genesis();
+    let genesis = spec.genesis();
     let (accounts, supply) = (genesis.state.accounts, genesis.supply);
-    Ok(Made { dir: dir.into(), network: network.id(), accounts, supply, rules, nodes })
+    Ok(Made { dir: dir.into(), network: spec.id(), accounts, supply, rules, nodes })
 }
 
 impl Options {

@@ -38,11 +38,11 @@ fn found(
     );
     let (version, name) = (PROTOCOL_VERSION, name.into());
     let genesis = Genesis { version, name, rules, validators, account_keys, supply, state };
-    let network = ChainSpec::new(genesis)?;
+    let spec = ChainSpec::new(genesis)?;
     fs::create_dir_all(folder.path())
         .with_context(|| format!("cannot create {}", folder.path().display()))?;
-    folder.write_genesis(network.genesis(), &keys, &balances)?;
-    Ok(network)
+    folder.write_genesis(spec.genesis(), &keys, &balances)?;
+    Ok(spec)
 }
 
 /// Money is conserved, so no balance can overflow later if their sum does not now.

@@ -13,11 +13,11 @@ import pytest
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.select import Select
 
-PATIENCE_S = 120
+TIMEOUT_S = 120
 
 
 def eventually(attempt, is_right=bool):
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while not is_right(result := attempt()):
         assert time.monotonic() < deadline, f"still {result!r}"
         time.sleep(0.1)

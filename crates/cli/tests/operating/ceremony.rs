@@ -6,7 +6,7 @@ use tollway_client::{Client, Outcome};
 use tollway_node::process::Folder;
 use tollway_protocol::{AccountId, Amount, Payee, SecretKey};
 use tollway_rig::{
-    local::{PATIENCE, Ports, Process},
+    local::{Ports, Process, TIMEOUT},
     probe::Probe,
 };
 
@@ -67,15 +67,15 @@ impl Operators {
 
     /// Pays 99 and the fee, and returns what is left.
     async fn pay(&self) -> Amount {
-        let network = Arc::new(Folder::new(self.root.path().join("public")).network().unwrap());
-        let client = Client::new(network.clone(), &self.apis).unwrap();
-        let terms = client.terms(AccountId(1), Payee::Account(AccountId(0)), Amount(99));
+        let spec = Arc::new(Folder::new(self.root.path().join("public")).spec().unwrap());
+        let client = Client::new(spec.clone(), &self.apis).unwrap();
+        let unsigned = client.new_transfer(AccountId(1), Payee::Account(AccountId(0)), Amount(99));
         let outcome =
-            client.deliver(&[terms.sign(&network, &self.holder)], PATIENCE).await.remove(0);
+            client.deliver(&[unsigned.sign(&spec, &self.holder)], TIMEOUT).await.remove(0);
         let Outcome::Certified { position, .. } = outcome else {
             panic!("it ended as {outcome:?}")
         };
-        client.balance(AccountId(1), Some(position.height), PATIENCE).await.unwrap().balance
+        client.balance(AccountId(1), Some(position.height), TIMEOUT).await.unwrap().balance
     }
 
     async fn all_vote(&self) {

@@ -66,8 +66,8 @@ impl Trial {
         let lines = eventually("the statement is given", answer).await.lines;
         let entries = ledgers.iter().flat_map(|ledger| ledger.iter());
         let concerns = |(&position, signed): (&Position, &SignedTransfer)| {
-            let terms = signed.transfer;
-            (terms.from == ACCOUNT || terms.to == Payee::Account(ACCOUNT)).then_some(position)
+            let unsigned = signed.transfer;
+            (unsigned.from == ACCOUNT || unsigned.to == Payee::Account(ACCOUNT)).then_some(position)
         };
         let expected: Vec<_> = entries.filter_map(concerns).collect();
         assert!(!expected.is_empty());
@@ -129,13 +129,13 @@ async fn a_follower_says_that_it_has_a_gap_until_another_follower_fills_it() {
     for _crash in 0..2 {
         trial.network.kill(AWAY);
         trial.start(AWAY).await;
-        let (away, terms) = (&trial.nodes[AWAY], signed.transfer);
+        let (away, unsigned) = (&trial.nodes[AWAY], signed.transfer);
         let newest_first = StatementQuery { newest_first: true, ..Default::default() };
         let refusals = [
             code(away.block(position.height).await),
             code(away.block_transfers(position.height).await),
             code(away.feed(position, None).await),
-            code(away.transfer(terms.from, terms.id, Some(terms.expires_at)).await),
+            code(away.transfer(unsigned.from, unsigned.id, Some(unsigned.expires_at)).await),
             code(away.statement(ACCOUNT, StatementQuery::default()).await),
             code(away.statement(ACCOUNT, newest_first).await),
         ];

@@ -8,7 +8,7 @@ use tollway_protocol::{
     AccountId, Code, Height, Position,
     api::{AccountQuery, Movement, StatementLine, StatementQuery},
 };
-use tollway_rig::local::PATIENCE;
+use tollway_rig::local::TIMEOUT;
 
 use crate::{
     program::{ACCOUNTS, BALANCE, eventually, running_network},
@@ -31,7 +31,7 @@ async fn the_feed_gives_every_block_and_transfer_once_across_nodes_and_a_crash()
     while cursor.height <= last.plus(5) {
         // A new client for each page, starting at any node: the cursor is all that is kept.
         let page =
-            traffic::client(network.folder(), 0..4).feed(cursor, Some(7), PATIENCE).await.unwrap();
+            traffic::client(network.folder(), 0..4).feed(cursor, Some(7), TIMEOUT).await.unwrap();
         for entry in page.entries {
             assert!(fed.insert(entry.receipt.position, entry.transfer.into()).is_none());
             opened.extend(entry.receipt.opened.map(|account| account.0));

@@ -50,16 +50,16 @@ fn accounts_have_the_funding_files_balances_and_the_seeds_keys() {
     assert_eq!(made["supply"], "67987");
 
     let folder = Folder::new(root.path().join("d"));
-    let network = folder.network().unwrap();
-    let rules = network.rules();
+    let spec = folder.spec().unwrap();
+    let rules = spec.rules();
     assert_eq!(
         (rules.k, rules.fee.0, rules.burn_us, rules.block_transfers_max),
         (0, 1, 100, 60_000)
     );
     assert!(rules.burn_rounds > 0);
     let (keys, balances) = (
-        folder.account_keys(network.genesis()).unwrap(),
-        folder.account_balances(network.genesis()).unwrap(),
+        folder.account_keys(spec.genesis()).unwrap(),
+        folder.account_balances(spec.genesis()).unwrap(),
     );
     let last_key = folder.test_seed().unwrap().account_key(AccountId(4999)).public();
     assert!(keys.ends_with(&last_key.0));

@@ -10,7 +10,7 @@ use std::{
 use serde_json::Value;
 use tollway_rig::{
     funding::Funding,
-    local::{self, LocalNetwork, PATIENCE, Process, Setup},
+    local::{self, LocalNetwork, Process, Setup, TIMEOUT},
 };
 
 pub const ACCOUNTS: u32 = 50;
@@ -58,7 +58,7 @@ pub async fn running_network(root: &Path, init_arguments: &str) -> LocalNetwork 
 }
 
 pub async fn eventually<T>(what: &str, mut find: impl AsyncFnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         if let Some(found) = find().await {
             return found;

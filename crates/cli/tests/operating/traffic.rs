@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tollway_client::{Client, Outcome};
 use tollway_protocol::{AccountId, Amount, Payee, Position, SecretKey, SignedTransfer};
-use tollway_rig::{folder::Folder, local::PATIENCE};
+use tollway_rig::{folder::Folder, local::TIMEOUT};
 
 use crate::program::ACCOUNTS;
 
@@ -12,7 +12,7 @@ pub type Ledger = BTreeMap<Position, SignedTransfer>;
 
 pub fn client(folder: &Folder, nodes: impl IntoIterator<Item = usize>) -> Client {
     let addresses = nodes.into_iter().map(|node| folder.api(node));
-    Client::new(Arc::new(folder.network().unwrap()), addresses).unwrap()
+    Client::new(Arc::new(folder.spec().unwrap()), addresses).unwrap()
 }
 
 /// `count` transfers among the first accounts. Every tenth opens an account.
@@ -24,14 +24,14 @@ pub async fn send(folder: &Folder, client: &Client, count: u32) -> Ledger {
             9 => Payee::New(SecretKey::generate().public()),
             _ => Payee::Account(AccountId((number + 1) % ACCOUNTS)),
         };
-        let terms = client.terms(from, to, Amount(u64::from(number) + 1));
-        terms.sign(client.network(), &seed.account_key(from))
+        let unsigned = client.new_transfer(from, to, Amount(u64::from(number) + 1));
+        unsigned.sign(client.spec(), &seed.account_key(from))
     };
     let transfers: Vec<_> = (0..count).map(sign).collect();
-    let outcomes = client.deliver(&transfers, PATIENCE).await;
-    let place = |(outcome, signed)| match outcome {
+    let outcomes = client.deliver(&transfers, TIMEOUT).await;
+    let certified = |(outcome, signed)| match outcome {
         Outcome::Certified { position, .. } => (position, signed),
         other => panic!("a funded transfer ended as {other:?}"),
     };
-    outcomes.into_iter().zip(transfers).map(place).collect()
+    outcomes.into_iter().zip(transfers).map(certified).collect()
 }

@@ -2,7 +2,7 @@
 //!
 //! Age alone cannot tell a bad node from a slow chain, and hedging on a slow chain would make it
 //! slower. So a request is hedged when others show that it should have been answered by now.
-//! Without that evidence, the budget is one request in each period of patience, which a lone payment
+//! Without that evidence, the budget is one request in each hedge delay, which a lone payment
 //! needs.
 
 use std::time::Duration;
@@ -133,7 +133,7 @@ impl Hedging {
     /// The request brought a certificate for a transfer that no other node had.
     pub fn on_certified(&mut self, request: &Request, now: Duration) {
         self.certified = self.certified.max(Some(request.sent_at));
-        self.delivers_until[request.node] = now + self.timing.patience;
+        self.delivers_until[request.node] = now + self.timing.hedge_delay;
     }
 
     /// Whether a node other than `node` has lately brought certificates.
@@ -165,7 +165,7 @@ impl Hedging {
 
     /// If the request is to be hedged now, marks it so and says what its node is to blame for.
     pub fn judge(&mut self, request: &mut Request, now: Duration) -> Option<Fault> {
-        let Timing { interval, patience } = self.timing;
+        let Timing { interval, hedge_delay } = self.timing;
         let (age, sent_at) = (now - request.sent_at, Some(request.sent_at));
         let is_look_up = request.kind == Kind::LookUp;
         if request.state == State::Accepted && !is_look_up && self.certified > sent_at {
@@ -173,16 +173,16 @@ impl Hedging {
         }
         // Under overload an honest node serves light senders first, so being overtaken shows nothing.
         let is_queued = now < self.delivers_until[request.node]
-            && now - request.due_at < patience.max(2 * self.queue_wait);
-        if age < patience || is_queued {
+            && now - request.due_at < hedge_delay.max(2 * self.queue_wait);
+        if age < hedge_delay || is_queued {
             return None;
         }
         let has_evidence = match request.state {
             State::Unheard => is_look_up || self.heard > sent_at,
-            State::Accepted if is_look_up && age < 2 * patience => return None,
+            State::Accepted if is_look_up && age < 2 * hedge_delay => return None,
             State::Accepted => is_look_up,
             // Its own certificate may be in the next block.
-            State::Overtaken(at) if now - at < patience - interval => return None,
+            State::Overtaken(at) if now - at < hedge_delay - interval => return None,
             State::Overtaken(_) => true,
             State::Hedged => return None,
         };
@@ -190,7 +190,7 @@ impl Hedging {
             if now < self.guess_at {
                 return None;
             }
-            self.guess_at = now + patience;
+            self.guess_at = now + hedge_delay;
         }
         let was = std::mem::replace(&mut request.state, State::Hedged);
         Some(if was == State::Unheard { Fault::Silent } else { Fault::Slow })

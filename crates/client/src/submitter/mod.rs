@@ -244,7 +244,7 @@ impl<T: Ticket> Submitter<T> {
     /// Cancels a request that is of no more use, ends transfers at their deadline, or hedges.
     fn check(&mut self, now: Now, id: RequestId) {
         let request = self.requests.get_mut(&id).expect("only this call removes it");
-        let is_young = now.elapsed - request.sent_at < self.timing.patience;
+        let is_young = now.elapsed - request.sent_at < self.timing.hedge_delay;
         if request.is_empty() {
             // An honest node is about to end its answer, and cutting it short would cost a reset.
             if !is_young {
@@ -272,7 +272,7 @@ impl<T: Ticket> Submitter<T> {
     fn on_refusals(&mut self, now: Now, id: RequestId, refusals: &[Refusal]) {
         let Request { node, kind, size, is_fresh, sent_at, .. } = self.requests[&id];
         if refusals.iter().any(|refusal| refusal.code == Code::Overloaded) {
-            self.endpoints.on_overloaded(node, now.elapsed + self.timing.patience);
+            self.endpoints.on_overloaded(node, now.elapsed + self.timing.hedge_delay);
         }
         let is_whole = refusals.len() == size;
         if is_whole && refusals[0].code == Code::NotReady {
@@ -326,10 +326,14 @@ impl<T: Ticket> Submitter<T> {
         let Some(transfer) = self.pending.get_mut(key) else { return };
         let backoff = self.timing.backoff(transfer.failures, &mut self.rng);
         transfer.failures = transfer.failures.saturating_add(1);
-        let (terms, deadline) = (&transfer.signed.transfer, transfer.order.deadline);
-        if waits_for_room && terms.expires_at >= Backlog::expiry_min(now, self.timing) {
-            self.backlog.add(key, terms, now.elapsed + backoff.min(self.timing.interval).max(hint));
-            if deadline < now.elapsed + terms.expires_at.since(now.clock) {
+        let (unsigned, deadline) = (&transfer.signed.transfer, transfer.order.deadline);
+        if waits_for_room && unsigned.expires_at >= Backlog::expiry_min(now, self.timing) {
+            self.backlog.add(
+                key,
+                unsigned,
+                now.elapsed + backoff.min(self.timing.interval).max(hint),
+            );
+            if deadline < now.elapsed + unsigned.expires_at.since(now.clock) {
                 self.timers.insert((deadline, key));
             }
         } else {
@@ -364,7 +368,7 @@ impl<T: Ticket> Submitter<T> {
                 let transfers =
                     keys.iter().map(|&key| self.pending[key].enter(id, node, kind)).collect();
                 let wait =
-                    if kind == Kind::Submit { SUBMISSION_WAIT } else { self.timing.patience };
+                    if kind == Kind::Submit { SUBMISSION_WAIT } else { self.timing.hedge_delay };
                 self.actions.push(Action::Send { id, node, kind, transfers, wait });
             }
         }

@@ -87,6 +87,6 @@ async fn a_certificate_is_sound_to_keep_even_when_its_own_finalization_went_unch
 
     let mut spoiled = answers(client.nodes()[1].look_up(transfers, PLENTY).await).await.unwrap();
     let Answer::Certified { positions, certificate, .. } = spoiled.remove(1) else { panic!() };
-    let stranger = ChainSpec::new(client.network().genesis().clone()).unwrap();
+    let stranger = ChainSpec::new(client.spec().genesis().clone()).unwrap();
     assert_eq!(certificate.verify(&stranger), Ok(positions));
 }

@@ -24,7 +24,7 @@ pub const ACCOUNTS: u32 = 100;
 pub const OPENING_BALANCE: Amount = Amount(1_000_000_000);
 
 pub struct Chain {
-    pub network: Arc<ChainSpec>,
+    pub spec: Arc<ChainSpec>,
     secrets: Vec<ValidatorSecret>,
     /// By height, less one.
     blocks: Vec<(Block, Finality)>,
@@ -50,23 +50,24 @@ impl Chain {
             supply: Amount(OPENING_BALANCE.0 * u64::from(ACCOUNTS)),
             state: *state.summary(),
         };
-        let network = Arc::new(ChainSpec::new(genesis).unwrap());
-        Self { network, secrets, blocks: vec![], states: vec![state], positions: HashMap::new() }
+        let spec = Arc::new(ChainSpec::new(genesis).unwrap());
+        Self { spec, secrets, blocks: vec![], states: vec![state], positions: HashMap::new() }
     }
 
     /// A signed payment of 10 to account 99, with a random id.
     pub fn payment(&self, from: AccountId, expires_at: Timestamp) -> SignedTransfer {
         let (to, id) = (Payee::Account(AccountId(99)), TransferId::random());
-        let terms = Transfer { from, to, amount: Amount(10), fee_limit: Amount(1), id, expires_at };
-        terms.sign(&self.network, &SEED.account_key(from))
+        let unsigned =
+            Transfer { from, to, amount: Amount(10), fee_limit: Amount(1), id, expires_at };
+        unsigned.sign(&self.spec, &SEED.account_key(from))
     }
 
     pub fn tip(&self) -> Header {
         let tip = self.blocks.last().map(|(block, _)| block.header().clone());
-        tip.unwrap_or_else(|| self.network.genesis_header())
+        tip.unwrap_or_else(|| self.spec.genesis_header())
     }
 
-    /// Commits `batches`, leaving out of each the places beside it.
+    /// Commits `batches`, leaving out of each the slots beside it.
     pub fn commit(&mut self, time: Timestamp, batches: Vec<(Vec<SignedTransfer>, Vec<u16>)>) {
         let (batches, omitted): (Vec<_>, Vec<_>) =
             batches.into_iter().map(|(rows, omit)| (Arc::new(Batch::new(&rows)), omit)).unzip();
@@ -84,7 +85,7 @@ impl Chain {
         };
         let block = Block::new(CompactBlock { header: header.clone(), entries }, batches).unwrap();
         let transfers: Vec<_> = block.transfers().map(|signed| &signed.transfer).collect();
-        self.states.push(state.execute(self.network.rules(), &transfers).unwrap());
+        self.states.push(state.execute(self.spec.rules(), &transfers).unwrap());
         for (index, signed) in (0..).zip(block.transfers()) {
             let earlier = self.positions.insert(*signed, Position { height: header.height, index });
             assert_eq!(earlier, None);
@@ -95,14 +96,14 @@ impl Chain {
 
     /// Signed by a quorum, starting from validator `first`.
     pub fn finalize(&self, header: &Header, first: usize) -> Finalization {
-        let votes = self.votes(header, first, self.network.quorum());
-        let (scheme, votes) = (self.network.vote_verifier(), non_empty![@votes.iter()]);
+        let votes = self.votes(header, first, self.spec.quorum());
+        let (scheme, votes) = (self.spec.vote_verifier(), non_empty![@votes.iter()]);
         (&EngineFinalization::from_finalizes(scheme, votes, &Sequential).unwrap()).into()
     }
 
     /// Truly signed by those it names, who are one too few. The engine would not assemble it.
     pub fn finalize_short(&self, header: &Header) -> Finalization {
-        let votes = self.votes(header, 0, self.network.quorum() - 1);
+        let votes = self.votes(header, 0, self.spec.quorum() - 1);
         let mut signers = vec![0; self.secrets.len().div_ceil(8)];
         let mut sum = G1::zero();
         for vote in &votes {
@@ -125,7 +126,7 @@ impl Chain {
         let round = Round::new(Epoch::zero(), View::new(header.view));
         let proposal = Proposal::new(round, View::new(header.view - 100), header.hash().into());
         let vote = |secret| {
-            Finalize::sign(&self.network.vote_signer(secret).unwrap(), proposal.clone()).unwrap()
+            Finalize::sign(&self.spec.vote_signer(secret).unwrap(), proposal.clone()).unwrap()
         };
         self.secrets.iter().cycle().skip(first).take(count).map(vote).collect()
     }
@@ -139,20 +140,20 @@ impl Chain {
     }
 
     pub fn certificate(&self, Position { height, index }: Position) -> Certificate {
-        let (number, place) = self.block(height).0.locate(index).unwrap();
-        self.certificate_of(height, number, vec![place])
+        let (number, slot) = self.block(height).0.locate(index).unwrap();
+        self.certificate_of(height, number, vec![slot])
     }
 
-    pub fn certificate_of(&self, height: Height, entry: usize, places: Vec<u16>) -> Certificate {
+    pub fn certificate_of(&self, height: Height, entry: usize, slots: Vec<u16>) -> Certificate {
         let (block, finality) = self.block(height);
         let batch = block.batches()[entry].transfers();
-        let transfers = places.iter().map(|&place| batch[usize::from(place)]).collect();
-        Certificate { transfers, inclusion: block.prove(finality.clone(), entry, places) }
+        let transfers = slots.iter().map(|&slot| batch[usize::from(slot)]).collect();
+        Certificate { transfers, inclusion: block.prove(finality.clone(), entry, slots) }
     }
 
     pub fn absence(&self, validator: u16, transfers: &[SignedTransfer]) -> Absence {
         let identity = &self.secrets[usize::from(validator)].identity;
-        Absence::sign(&self.network, validator, identity, transfers)
+        Absence::sign(&self.spec, validator, identity, transfers)
     }
 
     /// Of the balance after block `height`, whose child must be committed.

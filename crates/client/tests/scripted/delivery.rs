@@ -54,7 +54,7 @@ async fn no_single_bad_node_stops_a_payment_or_falsifies_its_outcome() {
 }
 
 #[tokio::test]
-async fn a_node_that_withholds_is_shunned_and_taken_back_once_it_works() {
+async fn a_node_that_withholds_is_avoided_and_taken_back_once_it_works() {
     for script in [Paused, Censor] {
         let stage = Stage::new(&[script, Honest]).await;
         let client = stage.client();

@@ -60,7 +60,7 @@ impl Model {
         let signed = chain.payment(AccountId(1), Timestamp(0));
         chain.commit(Timestamp(0), vec![(vec![signed], vec![])]);
         let (position, mut genesis) =
-            (chain.position(&signed).unwrap(), chain.network.genesis().clone());
+            (chain.position(&signed).unwrap(), chain.spec.genesis().clone());
         genesis.rules.block_interval_ms = 500;
         let spec = Arc::new(ChainSpec::new(genesis).unwrap());
         let client = |seed| Submitter::new(spec.clone(), gateways.len(), &Policy::default(), seed);

@@ -30,15 +30,15 @@ async fn a_false_balance_or_receipt_or_another_use_of_the_id_is_an_error() {
     let receipt = client.receipt(&signed, PLENTY).await.unwrap();
     assert_eq!((Some(receipt.position), receipt.fee), (position, Amount(1)));
 
-    let (liar, terms) = (&client.nodes()[0], signed.transfer);
-    assert!(liar.transfer(terms.from, terms.id, None).await.unwrap_err().is_lie());
-    assert!(liar.account(terms.from, Default::default()).await.unwrap_err().is_lie());
+    let (liar, unsigned) = (&client.nodes()[0], signed.transfer);
+    assert!(liar.transfer(unsigned.from, unsigned.id, None).await.unwrap_err().is_lie());
+    assert!(liar.account(unsigned.from, Default::default()).await.unwrap_err().is_lie());
 
     // The honest script goes by the id alone.
     let node = &client.nodes()[1];
-    node.transfer(terms.from, terms.id, Some(terms.expires_at)).await.unwrap();
-    let later = Some(terms.expires_at.plus(PLENTY));
-    assert!(node.transfer(terms.from, terms.id, later).await.unwrap_err().is_lie());
+    node.transfer(unsigned.from, unsigned.id, Some(unsigned.expires_at)).await.unwrap();
+    let later = Some(unsigned.expires_at.plus(PLENTY));
+    assert!(node.transfer(unsigned.from, unsigned.id, later).await.unwrap_err().is_lie());
 }
 
 #[tokio::test]

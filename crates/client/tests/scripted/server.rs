@@ -109,8 +109,8 @@ impl Stage {
 
     /// With a network of its own, so that it remembers nothing that another checked.
     pub fn client_of(&self, nodes: impl IntoIterator<Item = usize>) -> Client {
-        let network = ChainSpec::new(self.world().chain.network.genesis().clone()).unwrap();
-        Client::new(network.into(), nodes.into_iter().map(|node| &self.urls[node])).unwrap()
+        let spec = ChainSpec::new(self.world().chain.spec.genesis().clone()).unwrap();
+        Client::new(spec.into(), nodes.into_iter().map(|node| &self.urls[node])).unwrap()
     }
 
     pub fn payment(&self, from: u32, lifetime: Duration) -> SignedTransfer {
@@ -154,8 +154,7 @@ impl World {
         } else if self.unfunded.contains(&from) {
             Some(Code::InsufficientReserve)
         } else {
-            let is_signed =
-                signed.is_signed_by(&self.chain.network, &SEED.account_key(from).public());
+            let is_signed = signed.is_signed_by(&self.chain.spec, &SEED.account_key(from).public());
             (!is_signed).then_some(Code::BadSignature)
         }
     }
@@ -272,7 +271,7 @@ async fn transfer(
         let &(_, signed) = world.submitted.iter().find(|(_, row)| row.transfer.id == id)?;
         let certificate = world.chain.certificate(world.chain.position(&signed)?);
         let proof = world.chain.receipt_proof(certificate.clone())?;
-        let mut receipt = proof.verify(&world.chain.network).unwrap()[0];
+        let mut receipt = proof.verify(&world.chain.spec).unwrap()[0];
         receipt.fee.0 += u64::from(matches!(world.scripts[node], Script::Inflate));
         Some(api::TransferReport {
             status: api::Stage::Settled,

@@ -29,7 +29,7 @@ fn the_published_vectors_are_current() {
 fn vectors() -> Value {
     // Ten validators need a second byte of signers.
     let mut chain = Chain::new(10);
-    let network = chain.network.clone();
+    let spec = chain.spec.clone();
     let opening = |seed| Payee::New(SEED.account_key(AccountId(seed)).public());
     let payees = (0..13).map(|row| match row {
         2 | 9 => opening(1000 + row),
@@ -44,7 +44,7 @@ fn vectors() -> Value {
             id: TransferId([row; 16]),
             expires_at: Timestamp(TIME.0 + 30_000),
         };
-        transfer.sign(&network, &SEED.account_key(transfer.from))
+        transfer.sign(&spec, &SEED.account_key(transfer.from))
     };
     let rows: Vec<_> = (0..).zip(payees).map(sign).collect();
     let batches = [(&rows[..4], vec![]), (&rows[4..11], vec![1, 3]), (&rows[11..], vec![])];
@@ -62,12 +62,12 @@ fn vectors() -> Value {
     };
     json!({
         "test_seed": SEED,
-        "genesis": network.genesis(),
-        "network": network.id(),
+        "genesis": spec.genesis(),
+        "network": spec.id(),
         "codes": Code::ALL,
         "transfers": rows[1..3].iter().map(transfer).collect::<Value>(),
-        "terms": terms(&chain, rows[0]),
-        "submission": Hex(Submission { network: network.id(), transfers: rows[1..3].to_vec() }),
+        "terms": unsigned(&chain, rows[0]),
+        "submission": Hex(Submission { network: spec.id(), transfers: rows[1..3].to_vec() }),
         "stream": stream(&chain, &rows),
         "certificates": certificates(&chain),
         "absences": absences(&chain, &rows),
@@ -82,9 +82,9 @@ fn case(name: &str, proof: impl serde::Serialize, result: Option<impl serde::Ser
     json!({ "name": name, "encoding": proof, "result": result })
 }
 
-fn terms(chain: &Chain, signed: SignedTransfer) -> Value {
+fn unsigned(chain: &Chain, signed: SignedTransfer) -> Value {
     let fair = signed.transfer;
-    let terms = [
+    let unsigned = [
         fair,
         Transfer { to: Payee::Account(fair.from), ..fair },
         Transfer { amount: Amount::ZERO, ..fair },
@@ -93,10 +93,10 @@ fn terms(chain: &Chain, signed: SignedTransfer) -> Value {
         Transfer { to: Payee::New(PublicKey([0; 32])), ..fair },
     ];
     let case = |transfer: Transfer| {
-        let refusal = transfer.worst_case_debit(chain.network.rules()).err();
+        let refusal = transfer.worst_case_debit(chain.spec.rules()).err();
         json!({ "encoding": Hex(SignedTransfer { transfer, ..signed }), "refusal": refusal })
     };
-    terms.into_iter().map(case).collect()
+    unsigned.into_iter().map(case).collect()
 }
 
 fn stream(chain: &Chain, rows: &[SignedTransfer]) -> Value {
@@ -115,7 +115,7 @@ fn stream(chain: &Chain, rows: &[SignedTransfer]) -> Value {
 }
 
 fn certificates(chain: &Chain) -> Value {
-    let of = |entry, places: &[u16]| chain.certificate_of(Height(1), entry, places.to_vec());
+    let of = |entry, slots: &[u16]| chain.certificate_of(Height(1), entry, slots.to_vec());
     let edited = |edit: &dyn Fn(&mut Certificate)| {
         let mut certificate = of(1, &[0, 4, 5, 6]);
         edit(&mut certificate);
@@ -148,10 +148,10 @@ fn certificates(chain: &Chain) -> Value {
         ("false: another amount", edited(&|c| c.transfers[0].transfer.amount.0 += 1)),
         ("false: an unproven extra transfer", edited(&|c| c.transfers.push(c.transfers[0]))),
         (
-            "false: places out of order",
+            "false: slots out of order",
             edited(&|c| {
                 c.transfers.reverse();
-                c.inclusion.places.reverse()
+                c.inclusion.slots.reverse()
             }),
         ),
         ("false: a spare sibling", edited(&|c| c.inclusion.siblings.push(header.parent))),
@@ -186,7 +186,7 @@ fn certificates(chain: &Chain) -> Value {
         ),
     ];
     let case = |(name, proof): (&str, Certificate)| {
-        case(name, Hex(&proof), proof.verify(&chain.network).ok())
+        case(name, Hex(&proof), proof.verify(&chain.spec).ok())
     };
     cases.into_iter().map(case).collect()
 }
@@ -202,7 +202,7 @@ fn absences(chain: &Chain, rows: &[SignedTransfer]) -> Value {
     ];
     let case =
         |(name, transfers, absence): (&str, &[SignedTransfer], tollway_protocol::Absence)| {
-            let result = absence.verify(&chain.network, transfers).ok().map(|()| absence.validator);
+            let result = absence.verify(&chain.spec, transfers).ok().map(|()| absence.validator);
             let mut case = case(name, Hex(absence), result);
             case["transfers"] =
                 transfers.iter().map(|signed| hex::encode(encode(signed))).collect();
@@ -221,7 +221,7 @@ fn balances(chain: &Chain) -> Value {
         ("false: another balance", 3, BalanceProof { leaf: [Amount(5); 16], ..of(3) }),
     ];
     let case = |(name, account, proof): (&str, u32, BalanceProof)| {
-        let result = proof.verify(&chain.network, AccountId(account)).ok();
+        let result = proof.verify(&chain.spec, AccountId(account)).ok();
         let result =
             result.map(|(balance, height)| json!({ "balance": balance, "height": height }));
         let mut case = case(name, Hex(proof), result);
@@ -243,7 +243,7 @@ fn receipts(chain: &Chain) -> Value {
         ),
     ];
     let case = |(name, proof): (&str, ReceiptProof)| {
-        case(name, Hex(&proof), proof.verify(&chain.network).ok())
+        case(name, Hex(&proof), proof.verify(&chain.spec).ok())
     };
     cases.into_iter().map(case).collect()
 }

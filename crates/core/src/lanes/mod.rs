@@ -53,7 +53,7 @@ pub struct Config {
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Action {
-    /// Decode these batches and check their signatures, and then call [`Machine::on_checked`].
+    /// Decode these batches and check their signatures, and then call [`Dissemination::on_checked`].
     Check(Vec<(PeerId, Bytes)>),
     /// Send `leader` an [`AvailabilityReport`].
     Report { leader: PeerId, view: u64, batches: Vec<HalfDigest> },
@@ -70,7 +70,7 @@ pub struct Checked {
 }
 
 /// One node's side of every lane. Call [`Self::poll`] whenever [`Self::wake_at`] has come.
-pub struct Machine {
+pub struct Dissemination {
     config: Config,
     view: u64,
     next_block_at: SystemTime,
@@ -91,7 +91,7 @@ pub struct Machine {
     fallback_at: SystemTime,
 }
 
-impl Machine {
+impl Dissemination {
     pub fn new(config: Config, now: SystemTime) -> Self {
         let validators = config.leaders.len();
         assert!(

@@ -84,7 +84,7 @@ pub struct Pool {
 
 impl PoolEntry {
     fn digest(&self) -> Hash {
-        self.pooled.batch.name()
+        self.pooled.batch.digest()
     }
 
     fn length(&self) -> u64 {
@@ -149,7 +149,7 @@ impl Pool {
     }
 
     pub(super) fn insert(&mut self, lane: PeerId, pooled: Pooled, now: SystemTime) {
-        let (digest, length) = (pooled.batch.name(), pooled.batch.transfers().len());
+        let (digest, length) = (pooled.batch.digest(), pooled.batch.transfers().len());
         if !self.is_new(lane, digest) {
             return;
         }
@@ -175,7 +175,7 @@ impl Pool {
             (self.fetched, self.fetched_work) = Default::default();
         }
         self.fetched_work += batch_work(batch.transfers().len());
-        self.fetched.insert(batch.name(), batch);
+        self.fetched.insert(batch.digest(), batch);
     }
 
     /// The batch is charged to its lanes until it is too old, which bounds how fast a lane can

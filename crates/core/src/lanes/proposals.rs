@@ -89,7 +89,7 @@ impl Proposals {
             };
             for batch in batches[entries.len()..].iter().map_while(|it| pool.starting_with(it)) {
                 entries.push(Entry {
-                    batch: batch.name(),
+                    batch: batch.digest(),
                     length: batch.transfers().len() as u16,
                     first_index: entries.last().map_or(0, |it| it.first_index + it.transfers()),
                     omitted: omitted.remove(&(entries.len() as u32)).unwrap_or_default(),

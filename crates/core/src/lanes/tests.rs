@@ -13,10 +13,10 @@ fn at(ms: u64) -> SystemTime {
 }
 
 /// Validator v leads view v.
-fn machine(validators: u16) -> Machine {
+fn machine(validators: u16) -> Dissemination {
     let (leaders, lanes) = ((0..validators).map(PeerId).collect(), validators.into());
     let (rules, quorum) = (Rules::default(), lanes - (lanes - 1) / 3);
-    Machine::new(Config { rules, me: ME, leaders, quorum, lanes, checks_max: 1 }, at(0))
+    Dissemination::new(Config { rules, me: ME, leaders, quorum, lanes, checks_max: 1 }, at(0))
 }
 
 fn batch(number: u64, length: usize) -> Arc<Batch> {
@@ -73,7 +73,7 @@ fn a_batch_waits_for_no_more_of_another_lanes_burst_than_its_own_size() {
 #[test]
 fn a_lane_is_charged_from_arrival_until_its_batch_is_checked_and_is_banned_for_a_forgery() {
     let (mut lanes, liar) = (machine(100), PeerId(1));
-    let send = |lanes: &mut Machine, lane, ms| lanes.on_batch(lane, unchecked(1024), at(ms));
+    let send = |lanes: &mut Dissemination, lane, ms| lanes.on_batch(lane, unchecked(1024), at(ms));
     let taken = (0..100).filter(|_| send(&mut lanes, liar, 0)).count() as u64;
     assert_eq!(taken, LaneLimits::new(100).share.div_ceil(1024));
     let Ok([Action::Check(batches)]) = <[_; 1]>::try_from(lanes.poll(at(0))) else { panic!() };
@@ -97,7 +97,7 @@ fn a_lane_of_tiny_batches_does_not_take_all_of_a_blocks_entries() {
 #[test]
 fn a_rejected_batch_is_not_offered_but_counts_against_its_lane_until_it_is_too_old() {
     let (mut pool, batch) = (pool_of([(1, 2)]), batch(0, 2));
-    let (digest, limits) = (batch.name(), pool.limits());
+    let (digest, limits) = (batch.digest(), pool.limits());
     assert_eq!((pool.reject(digest), pool.reject(digest)), (1, 0));
     insert(&mut pool, 2, &batch);
     assert_eq!((offered(&pool), pool.cost_of(PeerId(1))), (1, limits.cost(2)));
@@ -172,7 +172,7 @@ fn old_long_batches_take_no_short_ones_place_and_a_lane_just_served_waits_for_th
 
 #[test]
 fn a_fetched_batch_outlasts_its_view_but_is_neither_reported_nor_taken_for_checked() {
-    let (mut pool, digest) = (Pool::new(100), batch(0, 3).name());
+    let (mut pool, digest) = (Pool::new(100), batch(0, 3).digest());
     pool.keep_fetched(batch(0, 3), u64::MAX);
     assert!(pool.batch(digest).is_some() && pool.starting_with(&digest.0[..5]).is_some());
     assert!(pool.get(digest).is_none() && pool.since(0).next().is_none());
@@ -184,7 +184,7 @@ fn a_fetched_batch_outlasts_its_view_but_is_neither_reported_nor_taken_for_check
 fn a_batch_that_a_leader_left_out_whole_can_be_sent_again_at_once() {
     let (mut pool, batches) = (Pool::new(100), [batch(0, 3), batch(1, 1)]);
     pool.commit(&block(batches.iter().zip([1, 1])));
-    assert_eq!(batches.map(|batch| pool.is_new(PeerId(1), batch.name())), [false, true]);
+    assert_eq!(batches.map(|batch| pool.is_new(PeerId(1), batch.digest())), [false, true]);
 }
 
 #[test]
@@ -206,7 +206,7 @@ fn only_a_leaders_first_proposal_of_a_view_counts_and_it_is_expanded_once_its_ba
 fn a_validator_reports_its_pool_shortly_before_a_block_and_then_what_arrives_until_the_proposal() {
     let (mut lanes, batches) = (machine(4), [0, 1, 2].map(|number| batch(number, 1)));
     let report = |leader, view, batches: &[Arc<Batch>]| {
-        let batches = batches.iter().map(|batch| half_digest(batch.name())).collect();
+        let batches = batches.iter().map(|batch| half_digest(batch.digest())).collect();
         Action::Report { leader: PeerId(leader), view, batches }
     };
     lanes.on_block_due(Duration::from_millis(500), at(0));
@@ -240,10 +240,10 @@ fn a_leader_offers_a_batch_once_a_quorum_has_reported_it_near_its_turn() {
         ("a distant turn", 2, 8, 0),
         ("the turn before ours", 2, 3, 1),
     ] {
-        lanes.on_report(PeerId(from), &encode(&report(view, 0, &[batch.name()])));
+        lanes.on_report(PeerId(from), &encode(&report(view, 0, &[batch.digest()])));
         assert_eq!(lanes.candidates(10, &HashSet::default()).fitting.len(), offered, "{case}");
     }
-    assert!(lanes.candidates(10, &HashSet::from_iter([batch.name()])).fitting.is_empty());
+    assert!(lanes.candidates(10, &HashSet::from_iter([batch.digest()])).fitting.is_empty());
 }
 
 #[test]
@@ -253,7 +253,7 @@ fn lanes_that_have_filled_their_parts_of_a_report_leave_room_for_a_later_batch()
     assert!(reported.advance(&pool, 100).len() <= REPORTED_BATCHES_MAX / 3);
     insert(&mut pool, 0, &batch(0, 2));
     insert(&mut pool, 50, &batch(1, 2));
-    assert_eq!(reported.advance(&pool, 100), [half_digest(batch(1, 2).name())]);
+    assert_eq!(reported.advance(&pool, 100), [half_digest(batch(1, 2).digest())]);
 }
 
 #[test]

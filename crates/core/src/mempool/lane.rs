@@ -192,13 +192,13 @@ impl Lane {
     }
 
     pub fn holds(&self, digest: Hash) -> bool {
-        self.unnamed.iter().any(|sent| sent.own.batch.name() == digest)
+        self.unnamed.iter().any(|sent| sent.own.batch.digest() == digest)
     }
 
     /// Forgets the batches that the block names, and returns what it left out of them. A leader may
     /// leave out what it likes, so each is judged by the block's own `reserve`, if that is known.
     pub fn take_named(&mut self, block: &Block, reserve: Option<&Reserve>) -> Vec<Returned> {
-        let oldest = self.unnamed.iter().find(|it| !it.is_stale).map(|it| it.own.batch.name());
+        let oldest = self.unnamed.iter().find(|it| !it.is_stale).map(|it| it.own.batch.digest());
         let is_stalled = oldest.is_some_and(|it| block.parts().all(|(entry, _)| entry.batch != it));
         self.stalled_blocks = if is_stalled { self.stalled_blocks + 1 } else { 0 };
         if self.stalled_blocks == STALE_AFTER_BLOCKS {
@@ -209,7 +209,7 @@ impl Lane {
         let mut omitted = Vec::new();
         (self.ordered, self.ordered_own) = (block.header().transfers.into(), 0);
         for (entry, batch) in block.parts() {
-            for sent in self.unnamed.extract_if(.., |sent| sent.own.batch.name() == entry.batch) {
+            for sent in self.unnamed.extract_if(.., |sent| sent.own.batch.digest() == entry.batch) {
                 self.ordered_own += u64::from(entry.transfers());
                 let indexes = entry.omitted.iter().map(|&index| usize::from(index));
                 omitted.extend(indexes.map(|at| (batch.transfers()[at], sent.own.sources[at])));

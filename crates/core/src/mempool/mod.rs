@@ -371,7 +371,7 @@ impl<R: Clone> Mempool<R> {
     ) -> Result<(), Code> {
         let time = BlockTimes::at(tip, now).judging_time(signed.transfer.expires_at);
         self.judge(tip, &signed.transfer, time, fits_alone)?;
-        // Other terms hold the id here. They may never be ordered, so this is no duplicate.
+        // Another transfer holds the id here. They may never be ordered, so this is no duplicate.
         self.pending.get(key_of(signed)).map_or(Ok(()), |_| Err(Code::IdPending))
     }
 
@@ -381,7 +381,7 @@ impl<R: Clone> Mempool<R> {
         parts.sort_by_cached_key(|(_, (entry, _))| !self.lane.holds(entry.batch));
         for (number, (entry, batch)) in parts {
             let mut transfers = Vec::new();
-            for index in entry.places() {
+            for index in entry.slots() {
                 let signed = &batch.transfers()[usize::from(index)];
                 if let Some(Entry { caller, submitter, row, .. }) = self.pending.remove(signed) {
                     self.waste.credit(caller.source, signed.transfer.from);

@@ -77,7 +77,7 @@ impl<R> Pending<R> {
         assert!(replaced.is_none(), "an id is pending at most once");
     }
 
-    /// Removes the entry for these very bytes. Other terms under the same id stay.
+    /// Removes the entry for these very bytes. Another transfer with the same id stays.
     pub fn remove(&mut self, signed: &SignedTransfer) -> Option<Entry<R>> {
         self.holds(signed).then_some(())?;
         self.entries.remove(&key_of(signed)).inspect(|entry| self.senders.subtract(entry))

@@ -54,7 +54,7 @@ impl Waste {
         self.throttles.len()
     }
 
-    /// Notes one wasted transfer, and its sender if that is to blame. It can hold its place in the
+    /// Notes one wasted transfer, and its sender if that is to blame. It can hold its room in the
     /// lane for as long as this many ordered transfers would, one after another.
     pub fn charge(&mut self, source: Source, sender: Option<AccountId>) {
         if self.debts.len() < DEBTORS_MAX || self.is_in_debt(source) {

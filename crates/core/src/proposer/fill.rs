@@ -133,7 +133,7 @@ impl Named {
 }
 
 impl Body {
-    pub fn terms(&self) -> Vec<&Transfer> {
+    pub fn unsigned(&self) -> Vec<&Transfer> {
         let parts = self.entries.iter().zip(&self.batches);
         parts.flat_map(|(entry, batch)| entry.kept(batch)).map(|signed| &signed.transfer).collect()
     }
@@ -170,7 +170,7 @@ mod tests {
             Candidates { room, spare: all.split_off(fitting), fitting: all, waste_budgets };
         let (body, summary) = super::fill(&reserve, Timestamp(0), candidates, |_| true);
 
-        let verdict = reserve.admit(Timestamp(0), &body.terms());
+        let verdict = reserve.admit(Timestamp(0), &body.unsigned());
         assert!(verdict.refused.is_empty() && verdict.summary.transfers() == summary.transfers());
         body.entries.iter().map(|entry| (entry.transfers(), entry.omitted.len())).collect()
     }

@@ -15,7 +15,7 @@ fn state(accounts: u32) -> State {
 
 fn proof(committee: &Committee, state: &State, account: AccountId) -> BalanceProof {
     let carried = *state.summary();
-    let header = Header { height: Height(4), carried, ..committee.network.genesis_header() };
+    let header = Header { height: Height(4), carried, ..committee.spec.genesis_header() };
     let BalancePath { leaf, siblings } = state.prove(account).unwrap().unwrap();
     BalanceProof { finality: committee.finality(header), leaf, siblings }
 }
@@ -26,7 +26,7 @@ fn balances_are_proved_in_trees_of_every_depth() {
     for accounts in [2, 16, 17, 64, 65, 256, 257, 1025, 70_000] {
         let state = state(accounts);
         for account in [0, accounts / 2, accounts - 1].map(AccountId) {
-            let proved = proof(&committee, &state, account).verify(&committee.network, account);
+            let proved = proof(&committee, &state, account).verify(&committee.spec, account);
             assert_eq!(proved, Ok((state.balance(account).unwrap(), Height(1))));
         }
         assert_eq!(state.prove(AccountId(accounts)), Ok(None));
@@ -41,7 +41,7 @@ fn a_proof_that_was_tampered_with_is_rejected() {
     let verify = |account, tamper: &dyn Fn(&mut BalanceProof)| {
         let mut proof = honest.clone();
         tamper(&mut proof);
-        proof.verify(&committee.network, account).unwrap_err()
+        proof.verify(&committee.spec, account).unwrap_err()
     };
     assert_eq!(verify(account, &|proof| proof.leaf[11] = Amount(8)), ProofError::Path);
     assert_eq!(verify(account, &|proof| proof.siblings[2][0] = Hash::ZERO), ProofError::Path);

@@ -47,7 +47,8 @@ impl Proposer {
         // With k = 0 the base is the parent's state, and a block carries its own root.
         let (body, mut after) = (Arc::new(body), None);
         if spec.rules().k == 0 {
-            let executed = self.executor.execute(base.clone(), body.clone(), |body| body.terms());
+            let executed =
+                self.executor.execute(base.clone(), body.clone(), |body| body.unsigned());
             after = Some(executed.await.inspect_err(|breach| chain.report_damage(breach)).ok()?);
         }
         let carried = *after.as_ref().unwrap_or(&base).summary();
@@ -74,7 +75,7 @@ impl Proposer {
             };
             match are_signed {
                 Ok(true) => {}
-                Ok(false) => lanes.reject(batch.name()),
+                Ok(false) => lanes.reject(batch.digest()),
                 Err(damage) => chain.report_damaged_key(damage),
             }
             are_signed == Ok(true)

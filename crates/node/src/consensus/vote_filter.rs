@@ -135,7 +135,7 @@ mod tests {
             let far = (PeerId(2), Vote::Notarize(bed.notarize(2, 50)).encode());
             let sent = [vote(1, 4), vote(1, 5), vote(2, 5), vote(2, 4), far, vote(3, 5)];
             let votes = stream::iter(sent).chain(stream::pending());
-            let screened = filter.screen(&bed.host, &bed.network, Watch::new(5), votes.boxed());
+            let screened = filter.screen(&bed.host, &bed.spec, Watch::new(5), votes.boxed());
             let heard = screened.take_until(bed.host.sleep(Duration::from_secs(1)));
             assert_eq!(heard.collect::<Vec<_>>().await, [vote(3, 5), vote(2, 5)]);
         });

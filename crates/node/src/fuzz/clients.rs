@@ -17,20 +17,19 @@ use crate::process::Config;
 
 /// Judges transfers as a gateway does, and now and then as a block.
 fn gateway(samples: &Samples) -> impl Fn(&[SignedTransfer], &[u8]) {
-    let Samples { network, key, before, .. } = samples;
-    let rules = network.rules();
+    let Samples { spec, key, before, .. } = samples;
+    let rules = spec.rules();
     let reserve = Reserve::new(*rules, Height(1), before.clone(), Vec::new(), Arc::default());
     let (time, key, genuine) = (Timestamp(1000), key.public(), samples.transfers());
     move |transfers, bytes| {
-        let terms: Vec<&Transfer> = transfers.iter().map(|signed| &signed.transfer).collect();
-        terms.iter().for_each(|transfer| _ = reserve.judge(transfer, time, Amount::ZERO));
+        let unsigned: Vec<&Transfer> = transfers.iter().map(|signed| &signed.transfer).collect();
+        unsigned.iter().for_each(|transfer| _ = reserve.judge(transfer, time, Amount::ZERO));
         if is_one_in(64, bytes) {
-            let are_signed =
-                SignedTransfer::are_signed_by(network, transfers.iter().zip([key; 64]));
+            let are_signed = SignedTransfer::are_signed_by(spec, transfers.iter().zip([key; 64]));
             assert_eq!(are_signed, transfers.iter().take(64).all(|t| genuine.contains(t)));
         }
-        if is_one_in(1024, bytes) && reserve.admit(time, &terms).refused.is_empty() {
-            before.execute(rules, &terms).expect("what is admitted can pay");
+        if is_one_in(1024, bytes) && reserve.admit(time, &unsigned).refused.is_empty() {
+            before.execute(rules, &unsigned).expect("what is admitted can pay");
         }
     }
 }
@@ -39,8 +38,7 @@ fn gateway(samples: &Samples) -> impl Fn(&[SignedTransfer], &[u8]) {
 fn binary_submissions() {
     let samples = Samples::new();
     let judge = gateway(&samples);
-    let valid =
-        stream::Submission { network: samples.network.id(), transfers: samples.transfers() };
+    let valid = stream::Submission { network: samples.spec.id(), transfers: samples.transfers() };
     fuzz("binary submissions", &[encode(&valid)], |bytes| {
         let submission = decode_exactly::<stream::Submission>(bytes);
         submission.inspect(|submission| judge(&submission.transfers, bytes)).is_some()
@@ -52,7 +50,7 @@ fn json_submissions() {
     let samples = Samples::new();
     let judge = gateway(&samples);
     let transfers = samples.transfers().into_iter().map(Into::into).collect();
-    let valid = api::Submission { network: samples.network.id(), transfers };
+    let valid = api::Submission { network: samples.spec.id(), transfers };
     fuzz("JSON submissions", &[serde_json::to_vec(&valid).unwrap()], |bytes| {
         let Ok(api::Submission { transfers, .. }) = serde_json::from_slice(bytes) else {
             return false;
@@ -64,7 +62,7 @@ fn json_submissions() {
 
 #[test]
 fn genesis_files() {
-    let mut genesis = Samples::new().network.genesis().clone();
+    let mut genesis = Samples::new().spec.genesis().clone();
     genesis.validators.truncate(1);
     fuzz("genesis files", &[serde_json::to_vec(&genesis).unwrap()], |bytes| {
         let Ok(genesis) = serde_json::from_slice::<Genesis>(bytes) else { return false };
@@ -75,7 +73,7 @@ fn genesis_files() {
 #[test]
 fn configuration_files() {
     let samples = Samples::new();
-    let identity = samples.network.validators()[0].identity;
+    let identity = samples.spec.validators()[0].identity;
     let valid = format!(
         r#"network = ".."
 key = "k"
@@ -86,7 +84,7 @@ validators = [{{ identity = "{identity}", address = "a.example:3" }}]"#
     );
     fuzz("configuration files", &[valid.into()], |bytes| {
         let config = toml::from_slice::<Config>(bytes);
-        config.inspect(|config| _ = config.check(&samples.network, identity)).is_ok()
+        config.inspect(|config| _ = config.check(&samples.spec, identity)).is_ok()
     });
 }
 
@@ -100,8 +98,8 @@ fn is_true(samples: &Samples, certificate: &Certificate, positions: &[Position])
 #[test]
 fn streams_of_events() {
     let samples = Samples::new();
-    let (network, transfers) = (&samples.network, samples.transfers());
-    let word = Absence::sign(network, 0, &ValidatorSecret::from_seed([0; 32]).identity, &transfers);
+    let (spec, transfers) = (&samples.spec, samples.transfers());
+    let word = Absence::sign(spec, 0, &ValidatorSecret::from_seed([0; 32]).identity, &transfers);
     let events = [
         Event::Refused(vec![Refusal { row: 0, code: Code::Overloaded, retry_after_ms: 9 }]),
         Event::Expired { rows: vec![0, 1], absence: Some(word.clone()) },
@@ -114,7 +112,7 @@ fn streams_of_events() {
             if let Event::Expired { absence: Some(absence), .. } = event
                 && is_one_in(32, bytes)
             {
-                assert_eq!(absence.verify(network, &transfers).is_ok(), absence == word);
+                assert_eq!(absence.verify(spec, &transfers).is_ok(), absence == word);
             }
         }
         received.is_empty()
@@ -127,21 +125,21 @@ fn certificates() {
     fuzz("certificates", &[encode(&samples.certificate())], |bytes| {
         let Some(mut certificate) = decode_exactly::<Certificate>(bytes) else { return false };
         samples.vouch_for(&mut certificate.inclusion.finality);
-        let positions = certificate.verify(&samples.network);
+        let positions = certificate.verify(&samples.spec);
         positions.inspect(|positions| assert!(is_true(&samples, &certificate, positions))).is_ok()
     });
 }
 
 #[test]
 fn finalizations() {
-    let Samples { network, finality, .. } = Samples::new();
+    let Samples { spec, finality, .. } = Samples::new();
     fuzz("finalizations", &[finality.finalization.0.to_vec()], |bytes| {
         let finalization = Finalization(bytes.to_vec().into());
         if is_one_in(256, bytes) {
             let is_genuine = finalization == finality.finalization;
-            assert_eq!(network.finalized(&finalization).is_ok(), is_genuine);
+            assert_eq!(spec.finalized(&finalization).is_ok(), is_genuine);
         }
-        network.decode_finalization(&finalization).is_ok()
+        spec.decode_finalization(&finalization).is_ok()
     });
 }
 
@@ -151,7 +149,7 @@ fn balance_proofs() {
     fuzz("balance proofs", &[encode(&samples.balance_proof(account))], |bytes| {
         let Some(mut proof) = decode_exactly::<BalanceProof>(bytes) else { return false };
         samples.vouch_for(&mut proof.finality);
-        let proven = proof.verify(&samples.network, account);
+        let proven = proof.verify(&samples.spec, account);
         proven.inspect(|&proven| assert_eq!(proven, (Amount(1019), Height(1)))).is_ok()
     });
 }
@@ -161,12 +159,12 @@ fn receipt_proofs() {
     let samples = Samples::new();
     let (certificate, settlement) = (samples.certificate(), samples.finality.clone());
     let valid = ReceiptProof { certificate, settlement, openings: vec![1] };
-    let truth = valid.verify(&samples.network).unwrap();
+    let truth = valid.verify(&samples.spec).unwrap();
     fuzz("receipt proofs", &[encode(&valid)], |bytes| {
         let Some(mut proof) = decode_exactly::<ReceiptProof>(bytes) else { return false };
         samples.vouch_for(&mut proof.certificate.inclusion.finality);
         samples.vouch_for(&mut proof.settlement);
-        let receipts = proof.verify(&samples.network);
+        let receipts = proof.verify(&samples.spec);
         receipts.inspect(|all| assert!(all.iter().all(|one| truth.contains(one)))).is_ok()
     });
 }

@@ -22,36 +22,36 @@ fn batches() {
     fuzz("batches", &[valid.bytes().to_vec()], |bytes| {
         let Ok(batch) = Batch::decode(bytes.to_vec().into()) else { return false };
         assert!(batch.transfers().iter().flat_map(encode).eq(bytes.iter().copied()));
-        assert_eq!(batch.name() == valid.name(), bytes == valid.bytes());
+        assert_eq!(batch.digest() == valid.digest(), bytes == valid.bytes());
         true
     });
 }
 
 /// A leader can sign any entries, so the header is made to vouch for the damaged ones.
 #[test]
-fn compacts() {
-    let Samples { network, block, finality, .. } = Samples::new();
-    fuzz("outlines", &[encode(block.compact())], |bytes| {
+fn compact_blocks() {
+    let Samples { spec, block, finality, .. } = Samples::new();
+    fuzz("compact blocks", &[encode(block.compact())], |bytes| {
         let Some(mut compact) = decode_exactly::<CompactBlock>(bytes) else { return false };
         compact.header.entries_root = Entry::tree(&compact.entries).root();
-        let is_sound = compact.is_well_formed(network.rules());
+        let is_sound = compact.is_well_formed(spec.rules());
         let block = Block::new(compact, block.batches().to_vec());
         let Some(block) = block.ok().filter(|_| is_sound) else { return false };
         assert_eq!(block.transfers().count(), block.header().transfers as usize);
         for index in 0..block.header().transfers {
-            let (number, place) = block.locate(index).unwrap();
-            let proof = block.prove(finality.clone(), number, vec![place]);
-            assert_eq!(proof.entry.index_of(place), Some(index));
+            let (number, slot) = block.locate(index).unwrap();
+            let proof = block.prove(finality.clone(), number, vec![slot]);
+            assert_eq!(proof.entry.index_of(slot), Some(index));
         }
         true
     });
 }
 
 #[test]
-fn holdings() {
+fn availability_reports() {
     let valid =
         AvailabilityReport { view: 3, executed: Height(1), budget: 9, batches: vec![[7; 16]; 3] };
-    fuzz("holdings", &[encode(&valid)], |bytes| {
+    fuzz("reports", &[encode(&valid)], |bytes| {
         decode_exactly::<AvailabilityReport>(bytes).is_some()
     });
 }
@@ -129,7 +129,7 @@ fn votes_and_their_certificates() {
             Certificate::Nullification(testbed.nullification(&[1, 2, 3], 3)),
             Certificate::Finalization(testbed.finalization(3, Hash::ZERO)),
         ];
-        let bounds = testbed.network.vote_verifier().certificate_codec_config();
+        let bounds = testbed.spec.vote_verifier().certificate_codec_config();
         fuzz("certificates of votes", &certificates.map(|one| one.encode().to_vec()), |bytes| {
             Certificate::<VoteScheme, Digest>::decode_cfg(Copying(bytes), &bounds).is_ok()
         });

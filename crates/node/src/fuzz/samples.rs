@@ -13,7 +13,7 @@ use crate::testbed::Testbed;
 const ACCOUNTS: u64 = 20;
 
 pub struct Samples {
-    pub network: Arc<ChainSpec>,
+    pub spec: Arc<ChainSpec>,
     /// Every account's.
     pub key: SecretKey,
     pub before: State,
@@ -31,7 +31,7 @@ impl Samples {
     }
 
     fn of(testbed: &Testbed) -> Self {
-        let (network, key) = (testbed.network.clone(), SecretKey::from_seed([1; 32]));
+        let (spec, key) = (testbed.spec.clone(), SecretKey::from_seed([1; 32]));
         let balances: Vec<_> = (0..ACCOUNTS).map(|number| Amount(1000 + number)).collect();
         let before = State::genesis(&balances, key.public().0.repeat(balances.len()).into());
         let sign = |number: u8| {
@@ -41,20 +41,20 @@ impl Samples {
                 from: AccountId(number.into()),
                 to,
                 amount: Amount(5),
-                fee_limit: network.rules().opening_fee,
+                fee_limit: spec.rules().opening_fee,
                 id: TransferId([number; 16]),
                 expires_at: Timestamp(2000),
             };
-            transfer.sign(&network, &key)
+            transfer.sign(&spec, &key)
         };
         let batches = [Batch::new(&[0, 1, 2].map(sign)), Batch::new(&[sign(3)])];
         let entries = Entry::list(batches.iter().zip([vec![2], vec![]]));
         let ordered = [0, 1, 3].map(|number| sign(number).transfer);
-        let after = before.execute(network.rules(), &ordered.each_ref()).unwrap();
+        let after = before.execute(spec.rules(), &ordered.each_ref()).unwrap();
         let header = Header {
             height: Height(1),
             view: 3,
-            parent: network.genesis_header().hash(),
+            parent: spec.genesis_header().hash(),
             time: Timestamp(1000),
             transfers: 3,
             entries: 2,
@@ -64,7 +64,7 @@ impl Samples {
         let finality = testbed.finality(header.clone());
         let block =
             Block::new(CompactBlock { header, entries }, batches.map(Arc::new).into()).unwrap();
-        Self { network, key, before, after, block, finality }
+        Self { spec, key, before, after, block, finality }
     }
 
     /// A payment, and the opening of an account.

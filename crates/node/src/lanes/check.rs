@@ -35,7 +35,10 @@ fn verify(lanes: &Lanes, batches: Vec<(PeerId, Bytes)>, keys: Option<State>) -> 
             continue;
         };
         let (is_new, known) = lanes.machine.read(|machine| {
-            (machine.pool().is_new(lane, batch.name()), machine.pool().get(batch.name()).cloned())
+            (
+                machine.pool().is_new(lane, batch.digest()),
+                machine.pool().get(batch.digest()).cloned(),
+            )
         });
         if !is_new {
             lanes.peers.charge(lane, batch.bytes().len());

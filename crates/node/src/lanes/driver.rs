@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use tokio::sync::mpsc;
 use tollway_core::{
     chain::{Tip, Update},
-    lanes::{Action, AvailabilityReport, Machine, mostly_refused},
+    lanes::{Action, AvailabilityReport, Dissemination, mostly_refused},
 };
 use tollway_protocol::{Batch, Height, Timestamp, encode};
 
@@ -94,7 +94,7 @@ pub async fn run(lanes: Lanes, mut updates: mpsc::Receiver<Update>) {
             },
             _ = lanes.view.until(|&current| current != view) => {},
             _ = executor.chain.until(|chain| chain.entries().any(|it| it.header().time > time)) => {},
-            _ = machine.until(|machine| Machine::wake_at(machine) != wake_at) => {},
+            _ = machine.until(|machine| Dissemination::wake_at(machine) != wake_at) => {},
             _ = timer => {},
         }
     }
@@ -116,7 +116,7 @@ async fn judge(lanes: Arc<Lanes>, tip: Arc<Tip>) {
     let time = tip.ordered.time.plus(lanes.spec.rules().block_interval());
     let judge = move || -> Vec<_> {
         let judge =
-            |it: &Arc<Batch>| Some((it.name(), mostly_refused(&tip.reserve, time, it)?.len()));
+            |it: &Arc<Batch>| Some((it.digest(), mostly_refused(&tip.reserve, time, it)?.len()));
         batches.par_iter().filter_map(judge).collect()
     };
     for (digest, refused) in lanes.host.compute(Priority::Background, judge).await {

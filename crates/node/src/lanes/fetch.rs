@@ -7,7 +7,7 @@ use commonware_macros::select;
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tollway_core::lanes::Machine;
+use tollway_core::lanes::Dissemination;
 use tollway_protocol::{Batch, Block, CompactBlock, Hash, Header, limits::TRANSFER_BYTES_MAX};
 
 use super::Lanes;
@@ -101,7 +101,8 @@ impl Fetcher {
 
     /// Each of the batches with these digests, if it waits for a block.
     pub fn pooled(&self, digests: impl Iterator<Item = Hash>) -> Vec<Option<Bytes>> {
-        let bytes = |machine: &Machine, digest| Some(machine.pool().batch(digest)?.bytes().clone());
+        let bytes =
+            |machine: &Dissemination, digest| Some(machine.pool().batch(digest)?.bytes().clone());
         self.lanes.machine.read(|machine| digests.map(|digest| bytes(machine, digest)).collect())
     }
 
@@ -109,7 +110,7 @@ impl Fetcher {
     pub async fn assemble(&self, compact: CompactBlock, urgency: Urgency) -> Option<Arc<Block>> {
         let (Lanes { host, store, machine, .. }, hash) = (&*self.lanes, compact.header.hash());
         let mut batches = vec![None; compact.entries.len()];
-        let is_whole = |machine: &Machine, batches: &mut [_]| {
+        let is_whole = |machine: &Dissemination, batches: &mut [_]| {
             fill_from(machine, &compact, batches).next().is_none()
         };
         if !machine.read(|machine| is_whole(machine, &mut batches)) {
@@ -168,11 +169,11 @@ impl Fetcher {
             let mut sound: Vec<_> =
                 host.compute(Priority::Intake, || decoded.map(Arc::new).collect()).await;
             let mut got = got.lock();
-            sound.retain(|batch| got.contains_key(&batch.name()));
+            sound.retain(|batch| got.contains_key(&batch.digest()));
             if let Urgency::Proposal { .. } = urgency {
                 machine.update(|machine| machine.on_fetched(&sound));
             }
-            got.extend(sound.into_iter().map(|batch| (batch.name(), Some(batch))));
+            got.extend(sound.into_iter().map(|batch| (batch.digest(), Some(batch))));
             wanted.iter().map(|(number, digest)| Some((*number, got[digest].clone()?))).collect()
         };
         peers.fetch(order, request, urgency.hedge_delay(), accept).await
@@ -181,7 +182,7 @@ impl Fetcher {
 
 /// Takes the batches that are missing from the pool, and yields the number of each that it lacks.
 fn fill_from(
-    machine: &Machine,
+    machine: &Dissemination,
     compact: &CompactBlock,
     batches: &mut [Option<Arc<Batch>>],
 ) -> impl Iterator<Item = usize> {

@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use tollway_core::lanes::{Config, Machine, Proposal};
+use tollway_core::lanes::{Config, Dissemination, Proposal};
 use tollway_protocol::{decode, encode};
 
 use crate::{
@@ -12,12 +12,12 @@ use crate::{
 
 #[test]
 fn proposals() {
-    let (Samples { block, network, .. }, me, now) =
+    let (Samples { block, spec, .. }, me, now) =
         (Samples::new(), PeerId(0), SystemTime::UNIX_EPOCH);
-    let rules = *network.rules();
+    let rules = *spec.rules();
     fuzz("proposals", &[encode(&Proposal::from(block.compact()))], |bytes| {
         let config = Config { rules, me, leaders: vec![me], quorum: 1, lanes: 1, checks_max: 1 };
-        let mut machine = Machine::new(config, now);
+        let mut machine = Dissemination::new(config, now);
         let header = decode::<Proposal>(bytes).map(|proposal| proposal.header);
         machine.on_view(header.as_ref().map_or(0, |header| header.view), now);
         block.batches().iter().for_each(|batch| machine.on_own_batch(batch.clone(), now));

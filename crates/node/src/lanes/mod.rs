@@ -13,7 +13,7 @@ use std::{
 };
 
 pub use tollway_core::lanes::{Candidates, Pooled, Proposal};
-use tollway_core::lanes::{Config, Machine, limits::BATCH_RUSH};
+use tollway_core::lanes::{Config, Dissemination, limits::BATCH_RUSH};
 use tollway_core::mempool::Load;
 use tollway_protocol::{Batch, Block, ChainSpec, Hash, Height, encode};
 
@@ -39,7 +39,7 @@ pub struct Lanes {
     /// The view that consensus is in.
     view: Watch<u64>,
     /// Shared with the driver, so that a proposal or a vote never queues behind peers' messages.
-    machine: Watch<Machine>,
+    machine: Watch<Dissemination>,
 }
 
 impl Lanes {
@@ -60,7 +60,8 @@ impl Lanes {
             lanes: peers.directory().keys().len(),
             checks_max: host.parallelism(),
         };
-        let (machine, view) = (Watch::new(Machine::new(config, host.clock())), Watch::default());
+        let (machine, view) =
+            (Watch::new(Dissemination::new(config, host.clock())), Watch::default());
         let lanes = Self { host, spec, peers, store, executor, metrics, view, machine };
         lanes.host.spawn("lanes", driver::run(lanes.clone(), lanes.executor.chain.subscribe()));
         lanes
@@ -91,7 +92,7 @@ impl Lanes {
 
     /// The time until the next block is due, by this node's clock.
     pub fn next_block_in(&self) -> Duration {
-        self.read(Machine::next_block_in)
+        self.read(Dissemination::next_block_in)
     }
 
     pub fn view(&self) -> Watch<u64> {
@@ -119,7 +120,7 @@ impl Lanes {
         let reports = async {
             hear(self.spec.quorum() - 1).await;
             // The first quorum to report may take in f liars, who say that they hold nothing.
-            if !self.read(Machine::is_fully_reported) {
+            if !self.read(Dissemination::is_fully_reported) {
                 hear(awake.len()).await;
             }
         };
@@ -145,7 +146,7 @@ impl Lanes {
     /// For each of a block's batches, its [`Pooled::checked_below`].
     pub fn checked_below(&self, block: &Block) -> Vec<u32> {
         self.machine.read(|machine| {
-            let pooled = block.batches().iter().map(|batch| machine.pool().get(batch.name()));
+            let pooled = block.batches().iter().map(|batch| machine.pool().get(batch.digest()));
             pooled.map(|pooled| pooled.map_or(0, |pooled| pooled.checked_below)).collect()
         })
     }
@@ -155,12 +156,12 @@ impl Lanes {
         self.machine.read(|machine| machine.executed_by(peer))
     }
 
-    fn read<R>(&self, look: impl FnOnce(&Machine, SystemTime) -> R) -> R {
+    fn read<R>(&self, look: impl FnOnce(&Dissemination, SystemTime) -> R) -> R {
         self.machine.read(|machine| look(machine, self.host.clock()))
     }
 
     /// The clock is read under the lock, so that the machine never sees it go back.
-    fn update<R>(&self, change: impl FnOnce(&mut Machine, SystemTime) -> R) -> R {
+    fn update<R>(&self, change: impl FnOnce(&mut Dissemination, SystemTime) -> R) -> R {
         self.machine.update(|machine| change(machine, self.host.clock()))
     }
 }

@@ -115,8 +115,8 @@ pub struct Directory {
 
 impl Directory {
     /// A follower lists itself among `followers`. `None` if one of them is not a valid key.
-    pub fn new(network: &ChainSpec, followers: &[PublicKey]) -> Option<Self> {
-        let identities = network.validators().iter().map(|validator| &validator.identity);
+    pub fn new(spec: &ChainSpec, followers: &[PublicKey]) -> Option<Self> {
+        let identities = spec.validators().iter().map(|validator| &validator.identity);
         let keys = identities.chain(followers).map(transport_key).collect::<Option<Arc<[_]>>>()?;
         let peers = keys.iter().cloned().zip((0..).map(PeerId)).collect();
         Some(Self { keys, peers: Arc::new(peers) })

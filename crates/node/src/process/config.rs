@@ -131,14 +131,14 @@ impl Config {
     }
 
     /// Finds the mistakes that only show beside genesis, or between two settings.
-    pub fn check(&self, network: &ChainSpec, me: PublicKey) -> Result<()> {
+    pub fn check(&self, spec: &ChainSpec, me: PublicKey) -> Result<()> {
         let mut listed = BTreeSet::new();
-        let in_genesis = |identity| network.validators().iter().any(|v| v.identity == identity);
+        let in_genesis = |identity| spec.validators().iter().any(|v| v.identity == identity);
         for &Peer { identity, .. } in &self.validators {
             ensure!(in_genesis(identity), "`validators` has {identity}, which is not in genesis");
             ensure!(listed.insert(identity), "`validators` has {identity} twice");
         }
-        if let Some(missing) = network.validators().iter().find(|v| !listed.contains(&v.identity)) {
+        if let Some(missing) = spec.validators().iter().find(|v| !listed.contains(&v.identity)) {
             bail!("`validators` lacks {}, which is in genesis", missing.identity);
         }
         for &Follower { identity, .. } in &self.followers {

@@ -55,7 +55,7 @@ impl Folder {
         &self.0
     }
 
-    pub fn network(&self) -> Result<ChainSpec> {
+    pub fn spec(&self) -> Result<ChainSpec> {
         #[derive(Deserialize)]
         struct Versioned {
             version: u16,

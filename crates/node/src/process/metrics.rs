@@ -46,9 +46,9 @@ impl Collector for NetworkMetrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let Self(node) = self;
         let silences = node.status().peers.into_iter().filter_map(|peer| peer.silent_ms);
-        let silence_max = limits::PEER_SILENCE + 2 * node.network.rules().block_interval();
+        let silence_max = limits::PEER_SILENCE + 2 * node.spec.rules().block_interval();
         let heard = silences.filter(|&ms| Duration::from_millis(ms) < silence_max).count();
-        let (spec, is_validator) = (&node.network, node.validator.is_some().into());
+        let (spec, is_validator) = (&node.spec, node.validator.is_some().into());
         let missing = node.retention.missing_blocks() as usize;
         let gauges = [
             ("tollway_is_validator", "1 unless this is a follower", is_validator),

@@ -99,7 +99,7 @@ pub fn run(
         let serve = async {
             let link = transport::connect(context.child("transport"), &config, &setup)?;
             let link = wrap_link(link, &host, &setup);
-            let network = setup.network.id();
+            let network = setup.spec.id();
             let node = crate::start(context.child("node"), host.clone(), link, setup).await;
             host.spawn("begin", begin::ask(node.clone(), data.clone()));
             host.collect(metrics::NetworkMetrics(node.clone()));
@@ -136,23 +136,23 @@ fn router(node: Node, statements: Option<PathBuf>) -> Router {
 /// Reads what the configuration names, and checks it all against genesis.
 fn load(dir: &Path, config: &Config) -> Result<Setup> {
     let folder = Folder::new(dir.join(&config.network));
-    let network = Arc::new(folder.network()?);
+    let spec = Arc::new(folder.spec()?);
     let secret = ValidatorSecret::from_seed(secret_file::read(&dir.join(&config.key))?);
     let mistake = || format!("a mistake in {}", Config::path(dir).display());
-    config.check(&network, secret.identity.public()).with_context(mistake)?;
+    config.check(&spec, secret.identity.public()).with_context(mistake)?;
     let History { retention, first_height, snapshot_interval, .. } = config.history;
     Ok(Setup {
         secret,
-        genesis_keys: folder.account_keys(network.genesis())?,
-        genesis_balances: folder.account_balances(network.genesis())?,
+        genesis_keys: folder.account_keys(spec.genesis())?,
+        genesis_balances: folder.account_balances(spec.genesis())?,
         retention: match retention {
             Retention::For(duration) => Some(duration),
             Retention::Forever => None,
         },
         first_height,
         snapshot_interval: (snapshot_interval.as_millis() as u64)
-            .div_ceil(network.rules().block_interval_ms),
+            .div_ceil(spec.rules().block_interval_ms),
         may_begin: config.test_network,
-        network,
+        spec,
     })
 }

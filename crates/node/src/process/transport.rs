@@ -39,17 +39,17 @@ pub fn connect(
     config: &Config,
     setup: &Setup,
 ) -> Result<Link> {
-    let (network, identity) = (&setup.network, &setup.secret.identity);
+    let (spec, identity) = (&setup.spec, &setup.secret.identity);
     let me = identity.public();
     let mut followers: Vec<_> = config.followers.iter().map(|follower| follower.identity).collect();
-    let is_validator = network.validators().iter().any(|validator| validator.identity == me);
+    let is_validator = spec.validators().iter().any(|validator| validator.identity == me);
     if !is_validator && !followers.contains(&me) {
         followers.push(me);
     }
-    let directory = Directory::new(network, &followers).context("a follower's key is invalid")?;
+    let directory = Directory::new(spec, &followers).context("a follower's key is invalid")?;
 
     let peer_count = NonZeroUsize::new(directory.keys().len()).expect("genesis has a validator");
-    let settings = settings(config, network, identity, peer_count);
+    let settings = settings(config, spec, identity, peer_count);
     let (mut transport, mut oracle) = lookup::Network::new(context, settings);
     let to_dial = peers_to_dial(config, me, is_validator);
     let (mut dialed, mut awaited) = (Vec::new(), Vec::new());
@@ -93,7 +93,7 @@ fn dials(me: &PublicKey, peer: &PublicKey) -> bool {
 
 fn settings(
     config: &Config,
-    network: &ChainSpec,
+    spec: &ChainSpec,
     identity: &SecretKey,
     peer_count: NonZeroUsize,
 ) -> lookup::Config<commonware_stream::SakeCups<ed25519::PrivateKey, ChaCha20Poly1305>> {
@@ -109,7 +109,7 @@ fn settings(
     lookup::Config {
         handshake: Cups::new(handshake, cups::Version::V1),
         // The network's id covers the protocol's version, so a node of another one is turned away.
-        namespace: network.namespace("transport"),
+        namespace: spec.namespace("transport"),
         listen: config.listen,
         allow_private_ips: true,
         allow_dns: true,

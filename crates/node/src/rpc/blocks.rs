@@ -36,7 +36,7 @@ pub async fn summary(history: &History, height: Height) -> Result<api::Block, Re
         Height::GENESIS => None,
         _ => Some(history.finality(height).await?),
     };
-    let genesis = || history.node.network.genesis_header();
+    let genesis = || history.node.spec.genesis_header();
     let header = finality.as_ref().map_or_else(genesis, |finality| finality.header.clone());
     let after = history.state_after(height, &tip).await?;
     Ok(api::Block {
@@ -71,7 +71,7 @@ pub async fn executed(
     let Some(block) = contents(history, height).await? else { return Ok(None) };
     let after = history.state_after(height, &*tips::current(&history.node)?).await?;
     let (state, _) = after.ok_or(Code::NotReady)?;
-    let (rules, openings) = (*history.node.network.rules(), history.openings(&state).await?);
+    let (rules, openings) = (*history.node.spec.rules(), history.openings(&state).await?);
     Ok(Some(ExecutedBlock { block, rules, accounts: state.accounts, openings }))
 }
 

@@ -20,8 +20,8 @@ pub struct History {
 /// One entry of a committed block, with all that it takes to prove its transfers.
 pub struct Excerpt {
     batch: Arc<Batch>,
-    /// The places of the transfers that are in the ledger.
-    places: Vec<u16>,
+    /// The slots of the transfers that are in the ledger.
+    slots: Vec<u16>,
     /// The entry's proof, with no transfer selected yet.
     blank: Inclusion,
 }
@@ -55,9 +55,9 @@ impl History {
         tip: &Tip,
     ) -> Result<Option<(StateSummary, Option<Finality>)>, Rejection> {
         if height == Height::GENESIS {
-            return Ok(Some((self.node.network.genesis().state, None)));
+            return Ok(Some((self.node.spec.genesis().state, None)));
         }
-        let carrier = height.plus(self.node.network.rules().k);
+        let carrier = height.plus(self.node.spec.rules().k);
         let executed = tip.recent.iter().find(|state| state.height() == height);
         let executed = executed.map(|state| (*state.summary(), None));
         if carrier > tip.ordered.height {
@@ -147,13 +147,13 @@ impl History {
             let excerpt = |(entry_number, bytes): (u32, _)| {
                 let entry = entries[entry_number as usize].clone();
                 let batch =
-                    Batch::decode(bytes).ok().filter(|batch| batch.name() == entry.batch)?;
+                    Batch::decode(bytes).ok().filter(|batch| batch.digest() == entry.batch)?;
                 let blank = Inclusion {
                     finality: finality.clone(),
                     entry,
                     entry_number,
                     entry_siblings: tree.prove([entry_number as usize]),
-                    places: Vec::new(),
+                    slots: Vec::new(),
                     siblings: Vec::new(),
                 };
                 Some(Excerpt::new(Arc::new(batch), blank))
@@ -166,19 +166,19 @@ impl History {
 
 impl Excerpt {
     fn new(batch: Arc<Batch>, blank: Inclusion) -> Self {
-        Self { batch, places: blank.entry.places().collect(), blank }
+        Self { batch, slots: blank.entry.slots().collect(), blank }
     }
 
-    /// The place and the transfer at `index` in the block, if this entry holds it.
+    /// The slot and the transfer at `index` in the block, if this entry holds it.
     pub fn at(&self, index: u32) -> Option<(u16, &SignedTransfer)> {
-        let place = *self.places.get(index.checked_sub(self.blank.entry.first_index)? as usize)?;
-        Some((place, &self.batch.transfers()[usize::from(place)]))
+        let slot = *self.slots.get(index.checked_sub(self.blank.entry.first_index)? as usize)?;
+        Some((slot, &self.batch.transfers()[usize::from(slot)]))
     }
 
-    /// `places` ascend.
-    pub fn prove(&self, places: Vec<u16>) -> Inclusion {
-        let siblings = self.batch.tree().prove(places.iter().map(|&place| place.into()));
-        Inclusion { places, siblings, ..self.blank.clone() }
+    /// `slots` ascend.
+    pub fn prove(&self, slots: Vec<u16>) -> Inclusion {
+        let siblings = self.batch.tree().prove(slots.iter().map(|&slot| slot.into()));
+        Inclusion { slots, siblings, ..self.blank.clone() }
     }
 }
 

@@ -135,5 +135,5 @@ pub fn check_lag(node: &Node) -> Result<(), Code> {
     let tip = node.tip.get().filter(|tip| tip.ordered.height > Height::GENESIS);
     let tip = tip.ok_or(Code::NotReady)?;
     let (ordered, executed) = (tip.ordered.height, tip.executed.height());
-    Lag { quorum, stored, ordered, executed }.check(node.network.rules().k)
+    Lag { quorum, stored, ordered, executed }.check(node.spec.rules().k)
 }

@@ -142,20 +142,20 @@ impl Lookup {
         };
         let mut candidates = candidates.into_iter().peekable();
         for excerpt in excerpts {
-            let (mut rows, mut places) = (Vec::new(), Vec::new());
-            while let Some((place, found)) = candidates.peek().and_then(|it| excerpt.at(it.index)) {
+            let (mut rows, mut slots) = (Vec::new(), Vec::new());
+            while let Some((slot, found)) = candidates.peek().and_then(|it| excerpt.at(it.index)) {
                 let Candidate { asked: asked @ (row, signed), has_expired, .. } =
                     candidates.next().expect("just seen");
-                if *found == signed && places.last() == Some(&place) {
-                    // A proof names a place once, and the request has these bytes twice.
-                    let inclusion = Box::new(excerpt.prove(vec![place]));
+                if *found == signed && slots.last() == Some(&slot) {
+                    // A proof names a slot once, and the request has these bytes twice.
+                    let inclusion = Box::new(excerpt.prove(vec![slot]));
                     findings.certified.push(Event::Certified { rows: vec![row], inclusion });
                 } else if *found == signed {
                     rows.push(row);
-                    places.push(place);
+                    slots.push(slot);
                 } else if found.transfer == signed.transfer || found.signature == signed.signature {
                     // The payment was made, and this is a wrong copy of it or another signature
-                    // of its terms. Calling it absent would invite a second payment.
+                    // of its fields. Calling it absent would invite a second payment.
                     findings.refuse(asked, Code::Duplicate);
                 } else if has_expired {
                     findings.absent.push(asked);
@@ -164,7 +164,7 @@ impl Lookup {
                 }
             }
             if !rows.is_empty() {
-                let inclusion = Box::new(excerpt.prove(places));
+                let inclusion = Box::new(excerpt.prove(slots));
                 findings.certified.push(Event::Certified { rows, inclusion });
             }
         }
@@ -176,8 +176,8 @@ impl Lookup {
     async fn refuse_unsigned(&self, keys: State, findings: &mut Findings) {
         let absent = std::mem::take(&mut findings.absent);
         let transfers: Vec<_> = absent.iter().map(|&(_, signed)| signed).collect();
-        let network = self.node.network.clone();
-        let check = move || check_each(&network, &keys, transfers.iter());
+        let spec = self.node.spec.clone();
+        let check = move || check_each(&spec, &keys, transfers.iter());
         match self.limiter.compute(check).await {
             Ok(verdicts) => {
                 for (asked, is_signed) in absent.into_iter().zip(verdicts) {
@@ -199,7 +199,7 @@ impl Lookup {
         self.expired.inc_by(absent.len() as u64);
         let (rows, transfers): (Vec<_>, Vec<_>) = absent.into_iter().unzip();
         let node = &self.node;
-        let sign = |validator| Absence::sign(&node.network, validator, &node.identity, &transfers);
+        let sign = |validator| Absence::sign(&node.spec, validator, &node.identity, &transfers);
         Event::Expired { rows, absence: node.validator.map(sign) }
     }
 }

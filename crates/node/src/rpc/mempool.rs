@@ -55,7 +55,7 @@ enum Input {
 #[derive(Clone)]
 pub struct MempoolHandle {
     requests: mpsc::Sender<Request>,
-    places: Quota,
+    slots: Quota,
     pending: Gauge,
 }
 
@@ -63,15 +63,15 @@ impl MempoolHandle {
     pub fn start(node: Arc<Node>) -> Self {
         let (requests, inbox) = mpsc::channel(MEMPOOL_REQUESTS_QUEUED);
         let (host, updates, task) = (node.host.clone(), node.updates(), Task::new(node));
-        let places = Quota::new(Limit::Intake, MEMPOOL_REQUESTS_QUEUED);
-        let handle = Self { requests, places, pending: task.pending.clone() };
+        let slots = Quota::new(Limit::Intake, MEMPOOL_REQUESTS_QUEUED);
+        let handle = Self { requests, slots, pending: task.pending.clone() };
         host.spawn("mempool", Arc::new(task).run(updates, inbox).map(drop));
         handle
     }
 
     /// The verdict goes to the submitter.
     pub async fn submit(&self, mut submission: Submission<Arc<Submitter>>) {
-        match self.places.take(submission.caller.source, 1) {
+        match self.slots.take(submission.caller.source, 1) {
             Ok(_place) => _ = self.requests.send(Request::Submit { submission, _place }).await,
             Err(limit) => {
                 submission.refuse_all(limit);
@@ -117,7 +117,7 @@ struct Task {
     resubmitted: Counter,
     pending: Gauge,
     queued: Gauge,
-    restrained: Gauge,
+    throttled: Gauge,
     block_age_ms: Gauge,
 }
 
@@ -131,7 +131,7 @@ impl Task {
             resubmitted: counter("gateway_resubmitted", "Omitted or lost transfers queued again"),
             pending: gauge("gateway_pending", "Accepted transfers neither ordered nor expired"),
             queued: gauge("gateway_queued", "Accepted transfers that wait for room in the lane"),
-            restrained: gauge("gateway_restrained_senders", "Senders throttled for unpaid waste"),
+            throttled: gauge("gateway_throttled_senders", "Senders throttled for unpaid waste"),
             block_age_ms: gauge(
                 "gateway_block_age_ms",
                 "This node's clock less the last block's time, when that block committed here",
@@ -146,7 +146,7 @@ impl Task {
         mut requests: mpsc::Receiver<Request>,
     ) -> Option<()> {
         let (node, host) = (&self.node, &self.node.host);
-        let (rules, validators) = (node.network.rules(), node.network.validators().len());
+        let (rules, validators) = (node.spec.rules(), node.spec.validators().len());
         let mut mempool = Machine::new(rules, validators, host.parallelism());
         let mut jobs = FuturesUnordered::<BoxFuture<Input>>::new();
         // It never ends, so that the set is never empty.
@@ -180,7 +180,7 @@ impl Task {
 
             let now = host.now();
             while let Some(check) = mempool.next_check() {
-                let spec = node.network.clone();
+                let spec = node.spec.clone();
                 let work = move || Input::Checked(check.run(&spec, now));
                 jobs.push(host.compute(Priority::Intake, work).boxed());
             }
@@ -246,6 +246,6 @@ impl Task {
         self.resubmitted.inc_by(counts.resubmitted - self.resubmitted.get());
         self.pending.set(counts.pending as i64);
         self.queued.set(counts.queued as i64);
-        self.restrained.set(counts.throttled_senders as i64);
+        self.throttled.set(counts.throttled_senders as i64);
     }
 }

@@ -53,7 +53,7 @@ impl Gateway {
         let (host, node) = (node.host.clone(), Arc::new(node));
         let history = Arc::new(History::new(node.clone()));
         let limiter = ReadLimiter::new(host.clone());
-        let rejections = Rejections::new(&host, node.network.rules());
+        let rejections = Rejections::new(&host, node.spec.rules());
         let lookup = Lookup::new(history.clone(), limiter.clone(), rejections.clone());
         let (lookup, mempool) = (Arc::new(lookup), MempoolHandle::start(node.clone()));
         let intake = Intake::new(node.clone(), mempool.clone(), lookup.clone(), rejections.clone());
@@ -159,8 +159,7 @@ impl Gateway {
             return self.hinted(Err(Code::NotReady));
         }
         let tip = self.hinted(tips::executed(&self.node).await)?;
-        if BlockTimes::at(&tip, self.node.host.now()).is_clock_far_ahead(self.node.network.rules())
-        {
+        if BlockTimes::at(&tip, self.node.host.now()).is_clock_far_ahead(self.node.spec.rules()) {
             return self.hinted(Err(Code::NotReady));
         }
         Ok(self.status())

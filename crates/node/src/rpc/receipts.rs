@@ -73,9 +73,8 @@ async fn report_ordered(
     // The live ids and the store may be one block ahead of the tip.
     tips::wait_for(node, |tip| tip.ordered.height >= height).await?;
     let excerpt = history.excerpts(height, &[index]).await?.pop().ok_or(Code::NotReady)?;
-    let (place, &signed) = excerpt.at(index).ok_or(Code::NotReady)?;
-    let certificate =
-        Certificate { transfers: vec![signed], inclusion: excerpt.prove(vec![place]) };
+    let (slot, &signed) = excerpt.at(index).ok_or(Code::NotReady)?;
+    let certificate = Certificate { transfers: vec![signed], inclusion: excerpt.prove(vec![slot]) };
     let mut report = TransferReport {
         transfer: Some(signed.into()),
         position: Some(position),
@@ -89,7 +88,7 @@ async fn report_ordered(
     }
     let (state, settlement) = history.state_after(height, tip).await?.ok_or(Code::NotReady)?;
     let openings = history.openings(&state).await?;
-    let fee = signed.transfer.fee(node.network.rules());
+    let fee = signed.transfer.fee(node.spec.rules());
     report.receipt = Some(Receipt::new(position, fee, state.accounts, &openings));
     report.status = if settlement.is_some() { Stage::Settled } else { Stage::Executed };
     report.receipt_proof =

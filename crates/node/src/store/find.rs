@@ -40,7 +40,7 @@ use crate::{
 /// What the kept history says of a transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Search {
-    /// A transfer with the same sender and id is there. Its other terms may differ.
+    /// A transfer with the same sender and id is there. Its other fields may differ.
     Found(Position),
     /// It is in no block that could hold it, up to the highest one committed to the store.
     Absent,
@@ -64,7 +64,7 @@ impl Store {
     /// [`Self::find`] for each transfer.
     pub async fn find_all(&self, transfers: &[Transfer]) -> Vec<Search> {
         let mut periods = BTreeMap::<u64, (Vec<usize>, Vec<Transfer>)>::new();
-        let lifetime_ms = self.log.network.rules().lifetime_max_ms.max(1);
+        let lifetime_ms = self.log.spec.rules().lifetime_max_ms.max(1);
         for (number, transfer) in transfers.iter().enumerate() {
             let (numbers, group) = periods.entry(transfer.expires_at.0 / lifetime_ms).or_default();
             numbers.push(number);
@@ -115,7 +115,7 @@ impl Store {
 
     /// The times of the blocks that could hold the transfer.
     fn lifetime(&self, transfer: &Transfer) -> RangeInclusive<Timestamp> {
-        transfer.expires_at.minus(self.log.network.rules().lifetime_max())..=transfer.expires_at
+        transfer.expires_at.minus(self.log.spec.rules().lifetime_max())..=transfer.expires_at
     }
 
     /// The transfers should expire close together, since every block between is looked into.
@@ -254,9 +254,9 @@ fn hits<'a>(parts: impl Iterator<Item = (&'a Entry, &'a Batch)>, wanted: &[Trans
     let wanted: BTreeSet<_> = wanted.iter().map(|transfer| (transfer.from, transfer.id)).collect();
     let mut hits = Vec::new();
     for (entry, batch) in parts {
-        for (place, &SignedTransfer { transfer, .. }) in (0..).zip(batch.transfers()) {
+        for (slot, &SignedTransfer { transfer, .. }) in (0..).zip(batch.transfers()) {
             if wanted.contains(&(transfer.from, transfer.id))
-                && let Some(index) = entry.index_of(place)
+                && let Some(index) = entry.index_of(slot)
             {
                 hits.push(Hit { transfer, index });
             }

@@ -67,7 +67,7 @@ pub struct Store {
 /// What the handles share with the store's own tasks.
 struct Log {
     host: Host,
-    network: Arc<ChainSpec>,
+    spec: Arc<ChainSpec>,
     sizes: Sizes,
     files: Files,
     bytes: Gauge,
@@ -91,12 +91,12 @@ impl Sizes {
 
 impl Store {
     /// Never returns if the log is another version's or network's, or the disk refuses.
-    pub async fn open(context: impl Runtime, host: Host, network: Arc<ChainSpec>) -> Self {
-        Self::on(disk::partition(context, PARTITION), Sizes::REAL, host, network).await
+    pub async fn open(context: impl Runtime, host: Host, spec: Arc<ChainSpec>) -> Self {
+        Self::on(disk::partition(context, PARTITION), Sizes::REAL, host, spec).await
     }
 
-    async fn on(disk: Box<dyn Disk>, sizes: Sizes, host: Host, network: Arc<ChainSpec>) -> Self {
-        match Self::try_open(disk, sizes, host.clone(), network).await {
+    async fn on(disk: Box<dyn Disk>, sizes: Sizes, host: Host, spec: Arc<ChainSpec>) -> Self {
+        match Self::try_open(disk, sizes, host.clone(), spec).await {
             Ok(store) => store,
             Err(error) => {
                 host.fail(format_args!("cannot open the block log in the data folder: {error}"));
@@ -109,13 +109,13 @@ impl Store {
         disk: Box<dyn Disk>,
         sizes: Sizes,
         host: Host,
-        network: Arc<ChainSpec>,
+        spec: Arc<ChainSpec>,
     ) -> Result<Self, OpenError> {
-        let names = open::list(&*disk, network.id()).await?;
+        let names = open::list(&*disk, spec.id()).await?;
         let next_number = names.last().map_or(0, |last| last.number.saturating_add(1));
         let log = Arc::new(Log {
             host: host.clone(),
-            network,
+            spec,
             sizes,
             files: Files::new(disk),
             bytes: host.metric("store_bytes", "The block log's size on disk", Gauge::default()),
@@ -225,7 +225,7 @@ impl Store {
 
     /// The lowest height whose block, kept or not, may have the time `time` or a later one.
     pub fn lowest_since(&self, time: Timestamp) -> Height {
-        self.log.state.lock().index.lowest_since(time, self.log.network.rules().block_interval())
+        self.log.state.lock().index.lowest_since(time, self.log.spec.rules().block_interval())
     }
 
     /// The time of the last block of [`Self::history`].
@@ -247,7 +247,7 @@ impl Store {
     /// The committed header, and the finalization if that very block has one. Genesis has none.
     pub async fn header(&self, height: Height) -> Option<(Header, Option<Finalization>)> {
         if height == Height::GENESIS {
-            return Some((self.log.network.genesis_header(), None));
+            return Some((self.log.spec.genesis_header(), None));
         }
         let Commit { header, finalization } = self.log.commit(height).await?;
         Some((header, finalization))

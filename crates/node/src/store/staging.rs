@@ -45,7 +45,7 @@ impl Staging {
 
     /// Queues the batch for writing, unless it is known, the disk is behind or the credit is spent.
     pub fn offer(&mut self, batch: &Batch) {
-        let (digest, length) = (batch.name(), batch.bytes().len());
+        let (digest, length) = (batch.digest(), batch.bytes().len());
         let is_known = self.waiting.contains_key(&digest) || self.written.contains_key(&digest);
         let has_room = self.waiting_bytes + length <= STORE_STAGED_BYTES_MAX
             && self.waiting.len() < STORE_REMEMBERED_BATCHES_MAX;
@@ -77,11 +77,11 @@ impl Staging {
     /// Takes the batch for a block, and tells where it is if it was written already.
     pub fn use_in_block(&mut self, batch: &Batch) -> Option<Address> {
         let mut earned_bytes = batch.bytes().len() / STORE_WASTE_ONE_IN;
-        if let Some(bytes) = self.waiting.remove(&batch.name()) {
+        if let Some(bytes) = self.waiting.remove(&batch.digest()) {
             self.waiting_bytes -= bytes.len();
             earned_bytes += bytes.len();
         }
-        let address = self.written.get_mut(&batch.name()).map(|written| {
+        let address = self.written.get_mut(&batch.digest()).map(|written| {
             earned_bytes += std::mem::take(&mut written.deposit_bytes);
             written.address
         });

@@ -173,7 +173,7 @@ impl Writer {
             let written = self.log.state.lock().use_in_block(batch, block.height());
             let (segment, address) = written.unwrap_or_else(|| {
                 let address = group.append.push(Kind::Batch, batch.bytes().clone());
-                self.log.state.lock().staging.remember(batch.name(), address, 0);
+                self.log.state.lock().staging.remember(batch.digest(), address, 0);
                 (self.segment.name, address)
             });
             segments.insert(segment);

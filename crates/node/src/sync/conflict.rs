@@ -328,9 +328,9 @@ mod tests {
     #[test]
     fn a_conflict_met_just_before_a_snapshot_is_remembered_after_a_restart() {
         Testbed::run(4, 3, async |bed| {
-            let first = |view| Header { height: Height(1), view, ..bed.network.genesis_header() };
+            let first = |view| Header { height: Height(1), view, ..bed.spec.genesis_header() };
             let [ours, theirs] = [3, 4].map(|view| bed.finality(first(view)));
-            let store = Store::open(bed.context(), bed.host.clone(), bed.network.clone()).await;
+            let store = Store::open(bed.context(), bed.host.clone(), bed.spec.clone()).await;
             store.put(ValidBlock::empty(ours.header.clone()).block).await;
             store.commit(&ours.header, Some(ours.finalization.clone())).await;
             let start = async |shown: Option<Finality>| {
@@ -339,8 +339,7 @@ mod tests {
                 });
                 let folder =
                     |name| Box::new(Slow(bed.host.clone(), partition(bed.context(), name))) as _;
-                Conflicts::start(folder, &bed.host, &bed.network, &peers, &store, &bed.chain())
-                    .await
+                Conflicts::start(folder, &bed.host, &bed.spec, &peers, &store, &bed.chain()).await
             };
             assert!(!start(Some(theirs)).await.may_skip_to(&ours).await);
             bed.host.sleep(limits::COMPARISON_INTERVAL / 2).await;

@@ -151,7 +151,7 @@ mod tests {
         });
         let own = says.get()[0].map(|(height, _)| Height(height));
         let committed = move || Some(own.unwrap_or_default().minus(1));
-        let freshness = Freshness::new(bed.host.clone(), peers, bed.network.clone(), committed);
+        let freshness = Freshness::new(bed.host.clone(), peers, bed.spec.clone(), committed);
         own.into_iter().for_each(|own| freshness.voted.update(|voted| voted.recover(own)));
         bed.host.spawn("run", freshness.clone().run(bed.chain()));
         freshness

@@ -19,7 +19,7 @@ pub struct Retention {
 
 impl Retention {
     pub fn new(store: Store, setup: &Setup) -> Self {
-        let needed = setup.network.rules().lifetime_max() + limits::RETENTION_SLACK;
+        let needed = setup.spec.rules().lifetime_max() + limits::RETENTION_SLACK;
         let period = setup.retention.map(|period| period.max(needed));
         Self { store, period, first_height: setup.first_height.max(Height(1)) }
     }

@@ -131,7 +131,7 @@ mod tests {
                 let (height, view) = (parent.height.next(), parent.view + 3);
                 Some(Header { height, view, parent: parent.hash(), ..parent.clone() })
             };
-            let genesis = testbed.network.genesis_header();
+            let genesis = testbed.spec.genesis_header();
             let chain: Vec<_> = std::iter::successors(Some(genesis), child).take(4).collect();
             let bare = |height: usize| (chain[height].clone(), None);
             let signed = |height: usize, over: usize| {
@@ -152,7 +152,7 @@ mod tests {
             ];
             for (number, (top, hash, headers, expected)) in cases.into_iter().enumerate() {
                 let near_top = Anchor::Finalized(Height(top).minus(128)..=Height(top));
-                let taken = proven(&testbed.network, hash.map_or(near_top, Anchor::Hash), headers);
+                let taken = proven(&testbed.spec, hash.map_or(near_top, Anchor::Hash), headers);
                 let heights = taken.map(|all| all.iter().map(|(it, _)| it.height.0).collect());
                 assert_eq!(heights, expected, "case {number}");
             }

@@ -8,25 +8,27 @@ use tollway_protocol::{
     stream,
 };
 
-use crate::served::{ACCOUNTS, BALANCE, forge, from_now, problem, rules, serve, serve_with, terms};
+use crate::served::{
+    ACCOUNTS, BALANCE, forge, from_now, problem, rules, serve, serve_with, unsigned,
+};
 
 #[test]
 fn every_bad_transfer_gets_its_code_and_changes_nothing() {
     serve(async |served| {
-        let good = || terms(1, 2, 5);
+        let good = || unsigned(1, 2, 5);
         let opening = |key| Transfer { to: Payee::New(key), fee_limit: Amount(100), ..good() };
         let cases = [
-            (terms(1, 1, 5), Code::SelfTransfer),
-            (terms(1, 2, 0), Code::ZeroAmount),
+            (unsigned(1, 1, 5), Code::SelfTransfer),
+            (unsigned(1, 2, 0), Code::ZeroAmount),
             (opening(PublicKey([0; 32])), Code::WeakKey),
             (Transfer { fee_limit: Amount(0), ..good() }, Code::FeeLimitTooLow),
-            (terms(1, 2, u64::MAX), Code::Overflow),
+            (unsigned(1, 2, u64::MAX), Code::Overflow),
             (Transfer { expires_at: Timestamp(1), ..good() }, Code::Expired),
             (Transfer { expires_at: from_now(600_000), ..good() }, Code::ExpiryTooFar),
             (Transfer { expires_at: Timestamp(u64::MAX), ..good() }, Code::ExpiryTooFar),
-            (terms(u32::MAX, 2, 5), Code::UnknownAccount),
-            (terms(1, ACCOUNTS, 5), Code::UnknownAccount),
-            (terms(1, 2, BALANCE), Code::InsufficientReserve),
+            (unsigned(u32::MAX, 2, 5), Code::UnknownAccount),
+            (unsigned(1, ACCOUNTS, 5), Code::UnknownAccount),
+            (unsigned(1, 2, BALANCE), Code::InsufficientReserve),
         ];
         let mut cases = cases.map(|(transfer, code)| (served.sign(transfer), code)).to_vec();
         cases.push((forge(served.sign(good())), Code::BadSignature));
@@ -45,8 +47,8 @@ fn every_bad_transfer_gets_its_code_and_changes_nothing() {
 #[test]
 fn every_bad_body_gets_a_problem() {
     serve(async |served| {
-        let signed = served.sign(terms(1, 2, 5));
-        let network = served.network.id();
+        let signed = served.sign(unsigned(1, 2, 5));
+        let network = served.spec.id();
         let whole = encode(&stream::Submission { network, transfers: vec![signed] });
         let foreign = stream::Submission { network: Hash::ZERO, transfers: vec![signed] };
         let too_many = vec![signed; SUBMISSION_TRANSFERS_MAX + 1];
@@ -109,7 +111,7 @@ fn every_bad_path_or_parameter_gets_a_problem() {
 #[test]
 fn a_node_that_hears_no_quorum_takes_nothing_and_answers_nothing_but_its_status() {
     serve_with(rules(), 4, async |served| {
-        let signed = served.sign(terms(1, 2, 5));
+        let signed = served.sign(unsigned(1, 2, 5));
         let transfer = format!("/v1/transfers/1/{}", signed.transfer.id);
         let reads =
             ["/v1/ready", "/v1/accounts/1", "/v1/balances", &transfer].map(|path| served.get(path));

@@ -8,7 +8,7 @@ use tollway_node::{
 };
 use tollway_protocol::{AccountId, Amount, Code, Transfer, stream::Event};
 
-use crate::served::{BALANCE, SEED, simulate, terms};
+use crate::served::{BALANCE, SEED, simulate, unsigned};
 
 const PAYER: AccountId = AccountId(1);
 
@@ -16,8 +16,8 @@ const PAYER: AccountId = AccountId(1);
 async fn refused(gateway: &Gateway, debits: &[u64]) -> Vec<(usize, Code)> {
     let expires_at = gateway.node.host.now().plus(Duration::from_secs(30));
     let sign = |debit: &u64| {
-        Transfer { expires_at, ..terms(PAYER.0, 2, debit - 1) }
-            .sign(&gateway.node.network, &SEED.account_key(PAYER))
+        Transfer { expires_at, ..unsigned(PAYER.0, 2, debit - 1) }
+            .sign(&gateway.node.spec, &SEED.account_key(PAYER))
     };
     let caller = Caller { source: Source(1), port: 1 };
     let events = gateway.submit(caller, debits.iter().map(sign).collect(), Duration::ZERO).await;
@@ -51,8 +51,8 @@ fn an_ordered_transfer_is_not_called_unknown_as_the_block_that_outlives_it_commi
         let node = &gateway.node;
         node.tip.until(|tip| tip.as_ref().is_some_and(|tip| tip.ordered.height.0 > 1)).await;
         let expires_at = node.host.now().plus(Duration::from_secs(30));
-        let transfer = Transfer { expires_at, ..terms(PAYER.0, 2, 1) };
-        let signed = transfer.sign(&node.network, &SEED.account_key(PAYER));
+        let transfer = Transfer { expires_at, ..unsigned(PAYER.0, 2, 1) };
+        let signed = transfer.sign(&node.spec, &SEED.account_key(PAYER));
         let caller = Caller { source: Source(1), port: 1 };
         let mut events =
             gateway.submit(caller, vec![signed], Duration::from_secs(9)).await.unwrap();

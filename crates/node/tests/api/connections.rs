@@ -9,7 +9,7 @@ use tollway_node::{
 };
 use tollway_protocol::{Code, limits::SUBMISSION_TRANSFERS_MAX};
 
-use crate::served::{Served, problem, serve, terms};
+use crate::served::{Served, problem, serve, unsigned};
 
 /// All that the node says to `request` before it closes the connection.
 async fn exchange(served: &Served, request: &str) -> String {
@@ -68,20 +68,20 @@ fn http2_is_spoken_in_the_clear_and_over_tls() {
 #[test]
 fn a_client_that_waits_for_too_much_is_refused_more_and_can_still_pay() {
     serve(async |served| {
-        let never_sent = vec![served.sign(terms(1, 2, 5)); SUBMISSION_TRANSFERS_MAX];
+        let never_sent = vec![served.sign(unsigned(1, 2, 5)); SUBMISSION_TRANSFERS_MAX];
         let request = || served.post_binary("/v1/certificates?wait_ms=60000", &never_sent);
         let mut waiting = Vec::new();
         for _ in 0..LOOKED_UP_TRANSFERS_MAX / 2 / SUBMISSION_TRANSFERS_MAX {
-            waiting.push(served.patiently(request()).await);
+            waiting.push(served.with_retries(request()).await);
         }
         let refusal = problem(request()).await;
         assert_eq!(refusal.code, Code::Overloaded);
         assert!(refusal.detail.unwrap().starts_with("looked_up_transfers: "));
         let counted = r#"tollway_gateway_overloaded_total{limit="looked_up_transfers"} 1"#;
         assert!(served.gateway.node.host.metrics_text().contains(counted));
-        served.pay(served.sign(terms(3, 4, 5))).await;
+        served.pay(served.sign(unsigned(3, 4, 5))).await;
 
         waiting.pop();
-        assert!(served.patiently(request()).await.status().is_success());
+        assert!(served.with_retries(request()).await.status().is_success());
     });
 }

@@ -2,13 +2,14 @@ use futures::future::join_all;
 use tollway_protocol::{Absence, Code, Rules, Transfer, api::Outcome, stream::Event};
 
 use crate::served::{
-    ACCOUNTS, BALANCE, events, forge, from_now, refusal, rules, serve, serve_with, terms,
+    ACCOUNTS, BALANCE, events, forge, from_now, refusal, rules, serve, serve_with, unsigned,
 };
 
 #[test]
 fn each_transfer_of_a_batch_gets_its_own_result() {
     serve(async |served| {
-        let batch = [terms(1, 2, 5), terms(3, 3, 5), terms(4, 5, 6)].map(|t| served.sign(t));
+        let batch =
+            [unsigned(1, 2, 5), unsigned(3, 3, 5), unsigned(4, 5, 6)].map(|t| served.sign(t));
         let answer = served.submit(&batch).await;
         assert_eq!(refusal(&answer.results[1]), Some(Code::SelfTransfer));
         assert_ne!(served.proved(&answer, 0, &batch[0]), served.proved(&answer, 2, &batch[2]));
@@ -18,7 +19,7 @@ fn each_transfer_of_a_batch_gets_its_own_result() {
 #[test]
 fn the_same_bytes_are_ordered_once_however_they_are_sent() {
     serve(async |served| {
-        let signed = served.sign(terms(1, 2, 5));
+        let signed = served.sign(unsigned(1, 2, 5));
         let twice = [signed, signed];
         let answers = join_all((0..4).map(|_| served.submit(&twice))).await;
         let later = served.ask("/v1/certificates?wait_ms=0", &twice).await;
@@ -41,7 +42,7 @@ fn the_same_bytes_are_ordered_once_however_they_are_sent() {
 #[test]
 fn a_forgery_takes_neither_the_id_nor_the_reserve_of_the_real_transfer() {
     serve(async |served| {
-        let real = served.sign(terms(1, 2, BALANCE - 1));
+        let real = served.sign(unsigned(1, 2, BALANCE - 1));
         let answer = served.submit(&[forge(real), real]).await;
         assert_eq!(refusal(&answer.results[0]), Some(Code::BadSignature));
         served.proved(&answer, 1, &real);
@@ -52,7 +53,7 @@ fn a_forgery_takes_neither_the_id_nor_the_reserve_of_the_real_transfer() {
 fn forgeries_among_concurrent_requests_cost_no_honest_transfer_its_place() {
     serve(async |served| {
         let request = async |from: u32| {
-            let mut batch: Vec<_> = (0..5).map(|_| served.sign(terms(from, 0, 1))).collect();
+            let mut batch: Vec<_> = (0..5).map(|_| served.sign(unsigned(from, 0, 1))).collect();
             let forged = from.is_multiple_of(7).then_some(from as usize % 5);
             forged.inspect(|&row| batch[row] = forge(batch[row]));
             let answer = served.submit(&batch).await;
@@ -71,7 +72,8 @@ fn forgeries_among_concurrent_requests_cost_no_honest_transfer_its_place() {
 #[test]
 fn a_sender_funded_to_the_unit_gets_all_but_the_one_too_many() {
     serve(async |served| {
-        let batch: Vec<_> = (0..101).map(|_| served.sign(terms(1, 2, BALANCE / 100 - 1))).collect();
+        let batch: Vec<_> =
+            (0..101).map(|_| served.sign(unsigned(1, 2, BALANCE / 100 - 1))).collect();
         let answer = served.submit(&batch).await;
         (0..100).for_each(|row| _ = served.proved(&answer, row, &batch[row]));
         assert_eq!(refusal(&answer.results[100]), Some(Code::InsufficientReserve));
@@ -81,7 +83,7 @@ fn a_sender_funded_to_the_unit_gets_all_but_the_one_too_many() {
 #[test]
 fn a_transfer_stays_accepted_when_its_request_does_not_wait() {
     serve(async |served| {
-        let signed = served.sign(terms(1, 2, 5));
+        let signed = served.sign(unsigned(1, 2, 5));
         let answer = served.ask("/v1/transfers?wait_ms=0", &[signed]).await;
         assert_eq!(refusal(&answer.results[0]), None);
         served.proved(&served.look_up(&[signed]).await, 0, &signed);
@@ -92,9 +94,10 @@ fn a_transfer_stays_accepted_when_its_request_does_not_wait() {
 fn a_flood_is_partly_refused_with_hints_and_all_that_is_accepted_is_certified() {
     serve_with(Rules { block_transfers_max: 1024, ..rules() }, 1, async |served| {
         served.until_ready().await;
-        let flood: Vec<_> = (0..6000).map(|row| served.sign(terms(1 + row % 50, 0, 1))).collect();
+        let flood: Vec<_> =
+            (0..6000).map(|row| served.sign(unsigned(1 + row % 50, 0, 1))).collect();
         let request = served.post_binary("/v1/transfers?wait_ms=60000", &flood);
-        let mut events = events(served.patiently(request).await).await.into_iter();
+        let mut events = events(served.with_retries(request).await).await.into_iter();
         let Some(Event::Refused(refused)) = events.next() else { panic!("refusals come first") };
         assert!(refused.iter().all(|r| r.code == Code::Overloaded && r.retry_after_ms > 0));
         assert!((flood.len() / 3..flood.len()).contains(&refused.len()), "{}", refused.len());
@@ -103,7 +106,7 @@ fn a_flood_is_partly_refused_with_hints_and_all_that_is_accepted_is_certified() 
         for event in events {
             let Event::Certified { rows, inclusion } = event else { panic!("{event:?}") };
             let transfers: Vec<_> = rows.iter().map(|&row| flood[row as usize]).collect();
-            inclusion.verify(&served.network, &transfers).unwrap();
+            inclusion.verify(&served.spec, &transfers).unwrap();
             told.extend(rows);
         }
         told.sort_unstable();
@@ -115,18 +118,18 @@ fn a_flood_is_partly_refused_with_hints_and_all_that_is_accepted_is_certified() 
 fn only_a_transfer_that_expired_unordered_is_declared_absent() {
     serve(async |served| {
         let expires_at = from_now(5000);
-        let paid = served.sign(Transfer { expires_at, ..terms(1, 2, 5) });
+        let paid = served.sign(Transfer { expires_at, ..unsigned(1, 2, 5) });
         let position = served.pay(paid).await;
-        let unsent = served.sign(Transfer { expires_at, ..terms(1, 2, 5) });
+        let unsent = served.sign(Transfer { expires_at, ..unsigned(1, 2, 5) });
         let namesake = served.sign(Transfer { id: paid.transfer.id, ..unsent.transfer });
-        let namesake = served.sign(Transfer { to: terms(1, 3, 5).to, ..namesake.transfer });
+        let namesake = served.sign(Transfer { to: unsigned(1, 3, 5).to, ..namesake.transfer });
 
         let answer = served.look_up(&[unsent, namesake]).await;
-        assert!(from_now(served.network.rules().clock_tolerance_ms) >= expires_at);
+        assert!(from_now(served.spec.rules().clock_tolerance_ms) >= expires_at);
         assert_eq!(answer.results, vec![Outcome::Expired { absence: Some(0) }; 2]);
         let word = &answer.absences[0];
         let absence = Absence { validator: word.validator, signature: word.signature };
-        absence.verify(&served.network, &[unsent, namesake]).unwrap();
+        absence.verify(&served.spec, &[unsent, namesake]).unwrap();
 
         let answer = served.look_up(&[paid, forge(paid)]).await;
         assert_eq!(served.proved(&answer, 0, &paid), position);

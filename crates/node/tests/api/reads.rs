@@ -11,14 +11,14 @@ use tollway_protocol::{
 };
 
 use crate::served::{
-    ACCOUNTS, BALANCE, eventually, from_now, refusal, rules, serve, serve_with, terms,
+    ACCOUNTS, BALANCE, eventually, from_now, refusal, rules, serve, serve_with, unsigned,
 };
 
 #[test]
 fn a_balance_comes_from_the_height_asked_for_and_with_a_proof_if_settled() {
     for k in [0, 3] {
         serve_with(Rules { k, ..rules() }, 1, async |served| {
-            let height = served.pay(served.sign(terms(1, 2, 5))).await.height;
+            let height = served.pay(served.sign(unsigned(1, 2, 5))).await.height;
 
             let payer: Account = served.read(&format!("/v1/accounts/1?min_height={height}")).await;
             assert_eq!([payer.balance, payer.spendable], [Amount(BALANCE - 6); 2]);
@@ -26,7 +26,7 @@ fn a_balance_comes_from_the_height_asked_for_and_with_a_proof_if_settled() {
 
             let payee: Account =
                 served.read(&format!("/v1/accounts/2?min_height={height}&proof=true")).await;
-            let proof = payee.proof.unwrap().0.verify(&served.network, AccountId(2));
+            let proof = payee.proof.unwrap().0.verify(&served.spec, AccountId(2));
             assert_eq!(proof, Ok((Amount(BALANCE + 5), payee.height)));
             assert!(payee.settled && payee.height >= height);
         });
@@ -37,7 +37,7 @@ fn a_balance_comes_from_the_height_asked_for_and_with_a_proof_if_settled() {
 fn a_hot_senders_debits_are_committed_until_the_base_takes_them_in() {
     let rules = Rules::default();
     serve_with(rules, 1, async |served| {
-        let signed = [1, 1, 1, 3].map(|from| served.sign(terms(from, 2, 5)));
+        let signed = [1, 1, 1, 3].map(|from| served.sign(unsigned(from, 2, 5)));
         let height = served.proved(&served.submit(&signed).await, 0, &signed[0]).height;
         let activity = eventually(async || {
             let activity: Activity = served.read("/v1/activity").await;
@@ -63,8 +63,8 @@ fn a_hot_senders_debits_are_committed_until_the_base_takes_them_in() {
 fn a_receipt_names_the_opened_account_and_is_proved_long_after() {
     serve(async |served| {
         let to = Payee::New(SecretKey::generate().public());
-        let opening = served.sign(Transfer { to, fee_limit: Amount(150), ..terms(1, 2, 5) });
-        let answer = served.submit(&[served.sign(terms(3, 4, 5)), opening]).await;
+        let opening = served.sign(Transfer { to, fee_limit: Amount(150), ..unsigned(1, 2, 5) });
+        let answer = served.submit(&[served.sign(unsigned(3, 4, 5)), opening]).await;
         let position = served.proved(&answer, 1, &opening);
         let forgotten = position.height.plus(STORE_RECENT_BLOCKS_MAX as u64 + 1);
         eventually(async || (served.gateway.status().ordered_height > forgotten).then_some(()))
@@ -75,7 +75,7 @@ fn a_receipt_names_the_opened_account_and_is_proved_long_after() {
         assert_eq!((report.status, report.position), (Stage::Settled, Some(position)));
         let receipt = report.receipt.unwrap();
         assert_eq!((receipt.fee, receipt.opened), (Amount(100), Some(AccountId(ACCOUNTS))));
-        assert_eq!(report.receipt_proof.unwrap().0.verify(&served.network), Ok(vec![receipt]));
+        assert_eq!(report.receipt_proof.unwrap().0.verify(&served.spec), Ok(vec![receipt]));
     });
 }
 
@@ -87,7 +87,7 @@ fn a_node_is_not_ready_before_its_first_block() {
 #[test]
 fn a_transfer_never_sent_is_unknown_whatever_its_expiry() {
     serve(async |served| {
-        let path = format!("/v1/transfers/1/{}", terms(1, 2, 5).id);
+        let path = format!("/v1/transfers/1/{}", unsigned(1, 2, 5).id);
         let status = async |query: String| {
             served.read::<TransferReport>(&format!("{path}{query}")).await.status
         };
@@ -101,7 +101,7 @@ fn a_transfer_never_sent_is_unknown_whatever_its_expiry() {
 #[test]
 fn a_paid_transfer_asked_about_with_wrong_terms_is_never_called_expired() {
     serve(async |served| {
-        let paid = served.sign(Transfer { expires_at: from_now(4000), ..terms(1, 2, 5) });
+        let paid = served.sign(Transfer { expires_at: from_now(4000), ..unsigned(1, 2, 5) });
         let Transfer { id, expires_at, .. } = paid.transfer;
         served.pay(paid).await;
         let is_long_over = |tip: &Option<Arc<Tip>>| {
@@ -134,7 +134,7 @@ fn a_paid_transfer_asked_about_with_wrong_terms_is_never_called_expired() {
 #[test]
 fn blocks_list_their_transfers_and_carry_the_roots_reported_for_earlier_ones() {
     serve(async |served| {
-        let batch: Vec<_> = (1..6).map(|from| served.sign(terms(from, 0, 5))).collect();
+        let batch: Vec<_> = (1..6).map(|from| served.sign(unsigned(from, 0, 5))).collect();
         let height = served.proved(&served.submit(&batch).await, 0, &batch[0]).height;
         let path = format!("/v1/blocks/{height}");
         let block =
@@ -143,10 +143,10 @@ fn blocks_list_their_transfers_and_carry_the_roots_reported_for_earlier_ones() {
         let carrier: Block = served.read(&format!("/v1/blocks/{}", height.plus(3))).await;
         assert_eq!(block.state_root, Some(carrier.carried_root));
         assert_eq!(carrier.carried_height, height);
-        assert_eq!(block.finality.unwrap().0.verify(&served.network).unwrap().hash(), block.hash);
+        assert_eq!(block.finality.unwrap().0.verify(&served.spec).unwrap().hash(), block.hash);
 
         let request = served.get(&format!("{path}/transfers")).header(ACCEPT, stream::CONTENT_TYPE);
-        let whole = served.patiently(request).await.bytes().await.unwrap();
+        let whole = served.with_retries(request).await.bytes().await.unwrap();
         assert_eq!(decode::<Vec<SignedTransfer>>(&whole).unwrap(), batch);
         let (mut paged, mut next) = (Vec::new(), Some(0));
         while let Some(start) = next {
@@ -167,11 +167,11 @@ fn blocks_list_their_transfers_and_carry_the_roots_reported_for_earlier_ones() {
 #[test]
 fn all_balances_come_from_one_state() {
     serve(async |served| {
-        let height = served.pay(served.sign(terms(1, 2, 5))).await.height;
+        let height = served.pay(served.sign(unsigned(1, 2, 5))).await.height;
         served.read::<Account>(&format!("/v1/accounts/1?min_height={height}")).await;
 
-        let bytes = served.patiently(served.get("/v1/balances")).await.bytes().await.unwrap();
-        let (summary, balances) = bytes.split_at(encode(&served.network.genesis().state).len());
+        let bytes = served.with_retries(served.get("/v1/balances")).await.bytes().await.unwrap();
+        let (summary, balances) = bytes.split_at(encode(&served.spec.genesis().state).len());
         let mut expected = [BALANCE; ACCOUNTS as usize];
         expected[..3].copy_from_slice(&[BALANCE + 1, BALANCE - 6, BALANCE + 5]);
         assert_eq!(decode(balances), Ok(expected));

@@ -31,10 +31,10 @@ use tollway_protocol::{
 pub const ACCOUNTS: u32 = 100;
 pub const BALANCE: u64 = 1_000_000;
 pub const SEED: TestSeed = TestSeed([7; 32]);
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct Served {
-    pub network: Arc<ChainSpec>,
+    pub spec: Arc<ChainSpec>,
     pub gateway: Gateway,
     pub address: SocketAddr,
     pub client: reqwest::Client,
@@ -63,7 +63,7 @@ pub fn serve(test: impl AsyncFnOnce(Served)) {
 /// Only the first of `validators` runs.
 pub fn serve_with(rules: Rules, validators: u16, test: impl AsyncFnOnce(Served)) {
     let setup = setup(rules, validators);
-    let network = setup.network.clone();
+    let spec = setup.spec.clone();
     let folder = tempfile::tempdir().unwrap();
     let config = runtime::Config::new().with_storage_directory(folder.path());
     runtime::Runner::new(config.with_worker_threads(2)).start(async |context| {
@@ -73,14 +73,14 @@ pub fn serve_with(rules: Rules, validators: u16, test: impl AsyncFnOnce(Served))
         let address = listener.local_addr().unwrap();
         tokio::spawn(http::serve(http::router(gateway.clone()), listener, None));
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
-        let test = test(Served { network, gateway, address, client });
-        tokio::time::timeout(PATIENCE, test).await.expect("the test is stuck");
+        let test = test(Served { spec, gateway, address, client });
+        tokio::time::timeout(TIMEOUT, test).await.expect("the test is stuck");
     });
 }
 
 /// Runs `test` on a lone validator with no socket, in simulated time.
 pub fn simulate(workers: Workers, test: impl AsyncFnOnce(Gateway)) {
-    deterministic::Runner::timed(PATIENCE).start(async |context| {
+    deterministic::Runner::timed(TIMEOUT).start(async |context| {
         test(start(&context, workers, setup(Rules::default(), 1)).await).await;
     });
 }
@@ -88,7 +88,7 @@ pub fn simulate(workers: Workers, test: impl AsyncFnOnce(Gateway)) {
 async fn start(context: &impl Runtime, workers: Workers, setup: Setup) -> Gateway {
     let host = Host::new(context.child("host"), workers);
     let link = Link {
-        directory: Directory::new(&setup.network, &[]).unwrap(),
+        directory: Directory::new(&setup.spec, &[]).unwrap(),
         outbox: Arc::new(Nobody),
         inboxes: Channel::ALL.map(|_| pending().boxed()),
     };
@@ -110,7 +110,7 @@ fn setup(rules: Rules, validators: u16) -> Setup {
         state: *State::genesis(&balances, keys.clone().into()).summary(),
     };
     Setup {
-        network: Arc::new(ChainSpec::new(genesis).unwrap()),
+        spec: Arc::new(ChainSpec::new(genesis).unwrap()),
         secret: secret(0),
         genesis_keys: keys.into(),
         genesis_balances: encode(&balances).into(),
@@ -125,7 +125,7 @@ pub fn from_now(ms: u64) -> Timestamp {
     Timestamp::from(SystemTime::now()).plus(Duration::from_millis(ms))
 }
 
-pub fn terms(from: u32, to: u32, amount: u64) -> Transfer {
+pub fn unsigned(from: u32, to: u32, amount: u64) -> Transfer {
     Transfer {
         from: AccountId(from),
         to: Payee::Account(AccountId(to)),
@@ -181,7 +181,7 @@ impl Served {
     }
 
     pub fn sign(&self, transfer: Transfer) -> SignedTransfer {
-        transfer.sign(&self.network, &SEED.account_key(transfer.from))
+        transfer.sign(&self.spec, &SEED.account_key(transfer.from))
     }
 
     pub fn get(&self, path: &str) -> RequestBuilder {
@@ -194,17 +194,17 @@ impl Served {
 
     pub fn post_json(&self, path: &str, transfers: &[SignedTransfer]) -> RequestBuilder {
         let transfers = transfers.iter().map(|&signed| signed.into()).collect();
-        self.post(path).json(&Submission { network: self.network.id(), transfers })
+        self.post(path).json(&Submission { network: self.spec.id(), transfers })
     }
 
     pub fn post_binary(&self, path: &str, transfers: &[SignedTransfer]) -> RequestBuilder {
         let submission =
-            stream::Submission { network: self.network.id(), transfers: transfers.into() };
+            stream::Submission { network: self.spec.id(), transfers: transfers.into() };
         self.post(path).header(CONTENT_TYPE, stream::CONTENT_TYPE).body(encode(&submission))
     }
 
     /// Sends the request again for as long as the node says that it is busy.
-    pub async fn patiently(&self, request: RequestBuilder) -> Response {
+    pub async fn with_retries(&self, request: RequestBuilder) -> Response {
         let is_busy = |response: &Response| matches!(response.status().as_u16(), 429 | 503);
         eventually(async || {
             Some(request.try_clone()?.send().await.unwrap()).filter(|response| !is_busy(response))
@@ -213,11 +213,11 @@ impl Served {
     }
 
     pub async fn read<T: DeserializeOwned>(&self, path: &str) -> T {
-        self.patiently(self.get(path)).await.error_for_status().unwrap().json().await.unwrap()
+        self.with_retries(self.get(path)).await.error_for_status().unwrap().json().await.unwrap()
     }
 
     pub async fn ask(&self, path: &str, transfers: &[SignedTransfer]) -> Answer {
-        let response = self.patiently(self.post_json(path, transfers)).await;
+        let response = self.with_retries(self.post_json(path, transfers)).await;
         response.error_for_status().unwrap().json().await.unwrap()
     }
 
@@ -231,8 +231,8 @@ impl Served {
             panic!("row {row} is {:?}", answer.results[row]);
         };
         let certificate = &answer.certificates[certificate].0;
-        let place = certificate.transfers.iter().position(|other| other == signed).unwrap();
-        assert_eq!(certificate.verify(&self.network).unwrap()[place], position);
+        let slot = certificate.transfers.iter().position(|other| other == signed).unwrap();
+        assert_eq!(certificate.verify(&self.spec).unwrap()[slot], position);
         position
     }
 

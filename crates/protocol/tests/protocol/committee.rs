@@ -12,7 +12,7 @@ use tollway_protocol::{
 };
 
 pub struct Committee {
-    pub network: ChainSpec,
+    pub spec: ChainSpec,
     pub secrets: Vec<ValidatorSecret>,
 }
 
@@ -37,16 +37,16 @@ impl Committee {
                 burn: Hash::ZERO,
             },
         };
-        Self { network: ChainSpec::new(genesis).unwrap(), secrets }
+        Self { spec: ChainSpec::new(genesis).unwrap(), secrets }
     }
 
     /// Finalized by the first quorum of validators.
     pub fn finality(&self, header: Header) -> Finality {
         let round = Round::new(Epoch::zero(), View::new(header.view + 1));
         let proposal = Proposal::new(round, View::zero(), header.hash().into());
-        let vote = |secret| Finalize::sign(&self.network.vote_signer(secret)?, proposal.clone());
-        let votes: Vec<_> = self.secrets[..self.network.quorum()].iter().flat_map(vote).collect();
-        let (keys, votes) = (self.network.vote_verifier(), non_empty![@votes.iter()]);
+        let vote = |secret| Finalize::sign(&self.spec.vote_signer(secret)?, proposal.clone());
+        let votes: Vec<_> = self.secrets[..self.spec.quorum()].iter().flat_map(vote).collect();
+        let (keys, votes) = (self.spec.vote_verifier(), non_empty![@votes.iter()]);
         let finalization = EngineFinalization::from_finalizes(keys, votes, &Sequential).unwrap();
         Finality { header, descendants: Vec::new(), finalization: (&finalization).into() }
     }

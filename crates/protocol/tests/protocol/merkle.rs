@@ -5,7 +5,7 @@ use tollway_protocol::{
 };
 
 fn leaves(width: usize) -> Vec<Hash> {
-    (0..width as u32).map(|place| Hash::tagged("leaf", &place)).collect()
+    (0..width as u32).map(|index| Hash::tagged("leaf", &index)).collect()
 }
 
 /// The same tree, described from the top: the left side is the largest that is full.
@@ -17,7 +17,7 @@ fn root(leaves: &[Hash]) -> Hash {
     Hash::of(&[&root(left).0, &root(right).0])
 }
 
-/// A tree's width, and some of its leaves with their places.
+/// A tree's width, and some of its leaves with their indexes.
 fn claims() -> impl Strategy<Value = (usize, Vec<(usize, Hash)>)> {
     (1..150_usize).prop_flat_map(|width| {
         let all: Vec<_> = leaves(width).into_iter().enumerate().collect();
@@ -27,7 +27,7 @@ fn claims() -> impl Strategy<Value = (usize, Vec<(usize, Hash)>)> {
 
 fn prove(width: usize, known: &[(usize, Hash)]) -> (Hash, Vec<Hash>) {
     let tree = Tree::new(leaves(width));
-    (tree.root(), tree.prove(known.iter().map(|&(place, _)| place)))
+    (tree.root(), tree.prove(known.iter().map(|&(index, _)| index)))
 }
 
 proptest! {
@@ -39,7 +39,7 @@ proptest! {
     }
 
     #[test]
-    fn a_wrong_leaf_place_or_sibling_leads_elsewhere(
+    fn a_wrong_leaf_index_or_sibling_leads_elsewhere(
         (width, known) in claims(),
         at: Index,
         step in 1..200_usize,
@@ -61,7 +61,7 @@ proptest! {
 }
 
 #[test]
-fn a_claim_of_no_leaf_or_of_one_place_twice_is_no_proof() {
+fn a_claim_of_no_leaf_or_of_one_index_twice_is_no_proof() {
     let [left, right] = leaves(2).try_into().unwrap();
     assert_eq!(root_from(2, vec![], &[]), None);
     assert_eq!(root_from(2, vec![(0, left), (0, right)], &[]), None);

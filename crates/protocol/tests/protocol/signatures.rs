@@ -156,7 +156,7 @@ fn signing_matches_the_other_library_and_any_flipped_bit_spoils_it() {
 
 #[test]
 fn a_transfer_is_signed_for_one_network_and_in_every_field() {
-    let [network, other] = [0, 1].map(|number| Committee::new(number, 1).network);
+    let [spec, other] = [0, 1].map(|number| Committee::new(number, 1).spec);
     let key = SecretKey::from_seed([1; 32]);
     let honest = Transfer {
         from: AccountId(1),
@@ -166,16 +166,13 @@ fn a_transfer_is_signed_for_one_network_and_in_every_field() {
         id: TransferId([5; 16]),
         expires_at: Timestamp(6),
     };
-    let signed = honest.sign(&network, &key);
-    let verdicts = |network, transfer| {
+    let signed = honest.sign(&spec, &key);
+    let verdicts = |spec, transfer| {
         let claimed = SignedTransfer { transfer, ..signed };
         let batch = [(&claimed, key.public()), (&signed, key.public())];
-        [
-            claimed.is_signed_by(network, &key.public()),
-            SignedTransfer::are_signed_by(network, batch),
-        ]
+        [claimed.is_signed_by(spec, &key.public()), SignedTransfer::are_signed_by(spec, batch)]
     };
-    assert_eq!(verdicts(&network, honest), [true; 2]);
+    assert_eq!(verdicts(&spec, honest), [true; 2]);
     assert_eq!(verdicts(&other, honest), [false; 2]);
     for changed in [
         Transfer { from: AccountId(9), ..honest },
@@ -185,6 +182,6 @@ fn a_transfer_is_signed_for_one_network_and_in_every_field() {
         Transfer { id: TransferId([9; 16]), ..honest },
         Transfer { expires_at: Timestamp(9), ..honest },
     ] {
-        assert_eq!(verdicts(&network, changed), [false; 2]);
+        assert_eq!(verdicts(&spec, changed), [false; 2]);
     }
 }

@@ -15,7 +15,7 @@ pub use self::{
     ledger::{Entry, Ledger},
 };
 use crate::{
-    folder::Folder, limits::EXAMPLES_MAX, load::Run, local::PATIENCE, outcomes, probe::Probe,
+    folder::Folder, limits::EXAMPLES_MAX, load::Run, local::TIMEOUT, outcomes, probe::Probe,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
@@ -62,7 +62,7 @@ pub struct Verdict {
 /// Audits the run whose files are in `out`.
 pub async fn audit(folder: &Folder, out: &Path, ledger: &Ledger) -> Result<Verdict> {
     let run = Run::read(out)?;
-    let rules = *folder.network()?.rules();
+    let rules = *folder.spec()?.rules();
     let replayed = ledger.first <= Height(1);
     let opening = folder.opening_balances()?;
 
@@ -95,7 +95,7 @@ pub async fn audit(folder: &Folder, out: &Path, ledger: &Ledger) -> Result<Verdi
 pub async fn fetch(node: &Probe, out: &Path, begun: Option<Ledger>) -> Result<Ledger> {
     let run = Run::read(out)?;
     let catch_up = async {
-        let mut poll = tokio::time::interval(PATIENCE / 1000);
+        let mut poll = tokio::time::interval(TIMEOUT / 1000);
         loop {
             poll.tick().await;
             match node.json::<api::Status>("/v1/ready").await {
@@ -104,7 +104,7 @@ pub async fn fetch(node: &Probe, out: &Path, begun: Option<Ledger>) -> Result<Le
             }
         }
     };
-    let status = tokio::time::timeout(PATIENCE, catch_up).await;
+    let status = tokio::time::timeout(TIMEOUT, catch_up).await;
     let status = status.with_context(|| format!("{} has not caught up", node.api()))?;
     let is_whole = status.earliest_height.is_none_or(|earliest| earliest <= Height(1));
     let first = if is_whole { Height(1) } else { run.height_before.next() };

@@ -12,7 +12,7 @@ use super::{
 
 pub struct Answers<'a> {
     model: &'a Model<'a>,
-    network: &'a ChainSpec,
+    spec: &'a ChainSpec,
     findings: &'a mut Findings,
     /// The first root heard for each block, where no committed block carries one yet.
     roots: HashMap<Height, Hash>,
@@ -20,8 +20,8 @@ pub struct Answers<'a> {
 }
 
 impl<'a> Answers<'a> {
-    pub fn new(model: &'a Model<'a>, network: &'a ChainSpec, findings: &'a mut Findings) -> Self {
-        Self { model, network, findings, roots: HashMap::default(), contents: HashMap::default() }
+    pub fn new(model: &'a Model<'a>, spec: &'a ChainSpec, findings: &'a mut Findings) -> Self {
+        Self { model, spec, findings, roots: HashMap::default(), contents: HashMap::default() }
     }
 
     pub fn check(&mut self, diary: &Diary, exchange: &Exchange) {
@@ -116,7 +116,7 @@ impl<'a> Answers<'a> {
         }
         if code == Code::BadSignature {
             let key = self.model.key(signed.transfer.from);
-            let is_forged = key.is_some_and(|key| !signed.is_signed_by(self.network, &key));
+            let is_forged = key.is_some_and(|key| !signed.is_signed_by(self.spec, &key));
             self.require(exchange, Certainty, is_forged, || {
                 format!("called forged, but it is not: {signed:?}")
             });

@@ -12,8 +12,8 @@ use super::{
 
 const SIGNATURES_AT_ONCE: usize = 512;
 
-pub fn replay<'a>(history: &'a History, network: &ChainSpec, findings: &mut Findings) -> Model<'a> {
-    let mut model = Model::new(history, network.genesis_header().hash());
+pub fn replay<'a>(history: &'a History, spec: &ChainSpec, findings: &mut Findings) -> Model<'a> {
+    let mut model = Model::new(history, spec.genesis_header().hash());
     let is_genesis = model.states[0].balances_root == history.genesis.state.balances_root;
     findings.require(Roots, is_genesis, || "genesis has the root of other balances".into());
     for block in &history.ledger {
@@ -33,7 +33,7 @@ pub fn replay<'a>(history: &'a History, network: &ChainSpec, findings: &mut Find
         findings.blocks += 1;
         findings.transfers += block.transfers.len() as u64;
     }
-    signatures(&model, network, findings);
+    signatures(&model, spec, findings);
     let (supply, first) = (model.supply(), history.genesis.supply);
     findings.require(Conservation, supply == first.0.into(), || {
         format!("the balances add up to {supply} after block {}, and not {first}", model.top())
@@ -78,7 +78,7 @@ fn admit<'a>(model: &mut Model<'a>, block: &'a LedgerBlock, findings: &mut Findi
     }
 }
 
-fn signatures(model: &Model, network: &ChainSpec, findings: &mut Findings) {
+fn signatures(model: &Model, spec: &ChainSpec, findings: &mut Findings) {
     let senders: foldhash::HashSet<_> = model.ids.keys().map(|(from, _)| *from).collect();
     let keys: HashMap<AccountId, PublicKey> =
         senders.into_par_iter().filter_map(|from| Some((from, model.key(from)?))).collect();
@@ -86,7 +86,7 @@ fn signatures(model: &Model, network: &ChainSpec, findings: &mut Findings) {
         let claims =
             transfers.iter().map(|signed| Some((signed, *keys.get(&signed.transfer.from)?)));
         let claims = claims.collect::<Option<Vec<_>>>();
-        claims.is_some_and(|claims| SignedTransfer::are_signed_by(network, claims))
+        claims.is_some_and(|claims| SignedTransfer::are_signed_by(spec, claims))
     };
     let forgery = |block: &LedgerBlock| {
         let run =

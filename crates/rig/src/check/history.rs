@@ -67,7 +67,7 @@ pub struct Cut {
     pub during: Range<Moment>,
 }
 
-/// A transfer's place in [`Diary::sent`].
+/// A transfer's index in [`Diary::sent`].
 pub type Ticket = u32;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -229,7 +229,7 @@ impl History {
 
 impl VoteLog {
     /// Notes what the validator's status says, if the log has it saying otherwise.
-    pub fn note_standing(&mut self, at: Moment, is_voting: bool) {
+    pub fn note_voting(&mut self, at: Moment, is_voting: bool) {
         let said = self.acts.iter().rfind(|(_, act)| matches!(act, Act::Started | Act::Voting(_)));
         if said.is_some_and(|(_, act)| *act == Act::Voting(true)) != is_voting {
             self.acts.push((at, Act::Voting(is_voting)));

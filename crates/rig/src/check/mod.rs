@@ -29,10 +29,10 @@ pub use self::{
 };
 
 pub fn check(history: &History) -> Result<Findings, GenesisError> {
-    let network = ChainSpec::new(history.genesis.clone())?;
+    let spec = ChainSpec::new(history.genesis.clone())?;
     let mut findings = Findings::new();
-    let model = blocks::replay(history, &network, &mut findings);
-    let mut answers = answers::Answers::new(&model, &network, &mut findings);
+    let model = blocks::replay(history, &spec, &mut findings);
+    let mut answers = answers::Answers::new(&model, &spec, &mut findings);
     for diary in &history.diaries {
         diary.exchanges.iter().for_each(|exchange| answers.check(diary, exchange));
     }

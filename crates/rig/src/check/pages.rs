@@ -180,6 +180,6 @@ fn statements(
 }
 
 fn difference<T: PartialEq + std::fmt::Debug>(given: &[T], due: &[T]) -> Option<String> {
-    let place = (0..given.len().max(due.len())).find(|&at| given.get(at) != due.get(at))?;
-    Some(format!("has {:?} in place {place}, not {:?}", given.get(place), due.get(place)))
+    let index = (0..given.len().max(due.len())).find(|&at| given.get(at) != due.get(at))?;
+    Some(format!("has {:?} at index {index}, not {:?}", given.get(index), due.get(index)))
 }

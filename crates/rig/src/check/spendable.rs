@@ -11,19 +11,19 @@ use super::{
 };
 
 /// A transfer that a node may have been holding room for.
-struct Claim<'a> {
+struct PendingDebit<'a> {
     sent: &'a Sent,
     ordered_in: Option<Height>,
 }
 
 pub fn check(model: &Model, diary: &Diary, findings: &mut Findings) {
-    let (claims, strangers) = (claims(model, diary), strangers(model, diary));
+    let (debits, strangers) = (debits(model, diary), strangers(model, diary));
     for exchange in diary.exchanges.iter().filter(|it| model.history.binds(it.node)) {
         let Heard::Balance { account, height, spendable, .. } = exchange.heard else { continue };
-        let claims = claims.get(&account).map_or(&[][..], Vec::as_slice);
+        let debits = debits.get(&account).map_or(&[][..], Vec::as_slice);
         let bounds_after = |last: Height| {
             let reserve = model.available(account, model.base(last.next()), last);
-            let pending = claims.iter().map(|claim| claim.held(model, last, exchange.ended));
+            let pending = debits.iter().map(|debit| debit.held(model, last, exchange.ended));
             let least =
                 if strangers.contains(&account) { 0 } else { reserve - pending.sum::<i128>() };
             least..=reserve
@@ -38,7 +38,7 @@ pub fn check(model: &Model, diary: &Diary, findings: &mut Findings) {
     }
 }
 
-impl Claim<'_> {
+impl PendingDebit<'_> {
     /// The most that it can have taken by `moment`, at a node whose latest block was `last`.
     fn held(&self, model: &Model, last: Height, moment: Moment) -> i128 {
         let transfer = &self.sent.signed.transfer;
@@ -49,13 +49,16 @@ impl Claim<'_> {
     }
 }
 
-fn claims<'a>(model: &Model, diary: &'a Diary) -> HashMap<AccountId, Vec<Claim<'a>>> {
-    let mut claims = HashMap::<_, Vec<_>>::default();
+fn debits<'a>(model: &Model, diary: &'a Diary) -> HashMap<AccountId, Vec<PendingDebit<'a>>> {
+    let mut debits = HashMap::<_, Vec<_>>::default();
     for sent in &diary.sent {
         let ordered_in = model.positions.get(&sent.signed).map(|position| position.height);
-        claims.entry(sent.signed.transfer.from).or_default().push(Claim { sent, ordered_in });
+        debits
+            .entry(sent.signed.transfer.from)
+            .or_default()
+            .push(PendingDebit { sent, ordered_in });
     }
-    claims
+    debits
 }
 
 /// The accounts that others spend from too, so that the diary cannot tell what they had pending.

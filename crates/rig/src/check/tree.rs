@@ -25,12 +25,12 @@ impl BalanceTree {
             }
             self.0[depth].resize(width, Hash::ZERO);
             stale.dedup();
-            for place in &mut stale {
-                self.0[depth][*place] = match depth.checked_sub(1) {
-                    None => leaf(&balances[*place * LEAF_BALANCES..]),
-                    Some(below) => branch(&self.0[below][*place * BRANCH_CHILDREN..]),
+            for index in &mut stale {
+                self.0[depth][*index] = match depth.checked_sub(1) {
+                    None => leaf(&balances[*index * LEAF_BALANCES..]),
+                    Some(below) => branch(&self.0[below][*index * BRANCH_CHILDREN..]),
                 };
-                *place /= BRANCH_CHILDREN;
+                *index /= BRANCH_CHILDREN;
             }
             if width == 1 {
                 break;
@@ -43,12 +43,12 @@ impl BalanceTree {
 
 fn leaf(balances: &[Amount]) -> Hash {
     let padded: [_; LEAF_BALANCES] =
-        std::array::from_fn(|place| balances.get(place).map_or(0, |b| b.0).to_le_bytes());
+        std::array::from_fn(|index| balances.get(index).map_or(0, |b| b.0).to_le_bytes());
     Hash::of(&[padded.as_flattened()])
 }
 
 fn branch(children: &[Hash]) -> Hash {
     let padded: [_; BRANCH_CHILDREN] =
-        std::array::from_fn(|place| children.get(place).unwrap_or(&Hash::ZERO).0);
+        std::array::from_fn(|index| children.get(index).unwrap_or(&Hash::ZERO).0);
     Hash::of(&[padded.as_flattened()])
 }

@@ -21,7 +21,7 @@ struct Ballot {
 }
 
 #[derive(Clone, Copy)]
-enum Standing {
+enum VotingState {
     Starting,
     Voting,
     WithdrawnSince(Moment),
@@ -49,19 +49,19 @@ fn check_log(
     ballots: &mut HashMap<(NodeNumber, u64), Ballot>,
     findings: &mut Findings,
 ) {
-    let mut standing = Standing::Starting;
+    let mut state = VotingState::Starting;
     for &(at, ref act) in acts {
         let view = match *act {
             Act::Notarize { view, .. } | Act::Nullify { view } | Act::Finalize { view, .. } => view,
             _ => {
-                standing = standing.after(at, act);
+                state = state.after(at, act);
                 continue;
             }
         };
         let ballot = ballots.entry((validator, view)).or_default();
         // To send an old vote again vouches for nothing new.
         if let (&Act::Notarize { block, .. }, None) = (act, ballot.notarized) {
-            findings.require(CaughtUp, standing.allows_vouching(at), || {
+            findings.require(CaughtUp, state.allows_vouching(at), || {
                 format!(
                     "validator {validator} notarized in view {view} while it said it was not voting"
                 )
@@ -116,7 +116,7 @@ impl Ballot {
     }
 }
 
-impl Standing {
+impl VotingState {
     fn after(self, at: Moment, act: &Act) -> Self {
         match (self, act) {
             (_, Act::Started) => Self::Starting,

@@ -10,7 +10,7 @@ use crate::{
 #[derive(Default)]
 pub struct Cuts {
     all: Vec<Cut>,
-    /// For each link that was cut when last noted, its place in `all`.
+    /// For each link that was cut when last noted, its index in `all`.
     open: BTreeMap<(NodeNumber, NodeNumber), usize>,
 }
 
@@ -21,12 +21,12 @@ impl Cuts {
         let before = std::mem::take(&mut self.open);
         for (from, to) in links {
             let (from, to) = (from as NodeNumber, to as NodeNumber);
-            let place = before.get(&(from, to)).copied().unwrap_or_else(|| {
+            let index = before.get(&(from, to)).copied().unwrap_or_else(|| {
                 self.all.push(Cut { from, to, during: now + moment(CUT_TAKES_EFFECT)..now });
                 self.all.len() - 1
             });
-            self.all[place].during.end = now;
-            self.open.insert((from, to), place);
+            self.all[index].during.end = now;
+            self.open.insert((from, to), index);
         }
     }
 

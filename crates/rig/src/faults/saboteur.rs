@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     check::{Heard, Moment, NodeNumber, moment},
-    limits::{CONTROL_POLL, HEALTH_PATIENCE},
+    limits::{CONTROL_POLL, HEALTH_TIMEOUT},
     local::LocalNetwork,
     record::Recorder,
     tap::Disturbance,
@@ -65,7 +65,7 @@ impl<'a> Saboteur<'a> {
         recorder: &'a Recorder,
         liars: BTreeSet<usize>,
     ) -> Result<Self> {
-        let genesis = network.folder().network()?;
+        let genesis = network.folder().spec()?;
         Ok(Self {
             leaders: Leaders::new(&genesis),
             validators: genesis.validators().len(),
@@ -287,7 +287,7 @@ impl<'a> Saboteur<'a> {
         };
         let ask = async |node| {
             let status = self.network.probe(node).json::<api::Status>("/v1/status");
-            Some((node, timeout(HEALTH_PATIENCE, status).await.ok()?.ok()?))
+            Some((node, timeout(HEALTH_TIMEOUT, status).await.ok()?.ok()?))
         };
         let statuses = join_all((0..self.validators).filter(is_mending).map(ask)).await;
         for (node, status) in statuses.into_iter().flatten().filter(|(_, status)| status.voting) {

@@ -28,12 +28,12 @@ impl Tactic for Answers {
                 return;
             }
             let mut response: Numbered<Response> = decode(&bytes).expect("the node encoded it");
-            if let Some(patience) = patience_for(&response.body)
+            if let Some(timeout) = timeout_for(&response.body)
                 && matches!(&to, To::One(peer) if liar.honest.contains(peer))
                 && liar.tells(Lie::SlowAnswers)
             {
                 let nothing = encode(&Numbered { body: Response::Nothing, ..response });
-                let pause = liar.host.sleep(patience.saturating_sub(ROUND_TRIP));
+                let pause = liar.host.sleep(timeout.saturating_sub(ROUND_TRIP));
                 let outbox = layer.outbox.clone();
                 return liar.host.spawn("slow_answer", async move {
                     pause.await;
@@ -48,7 +48,7 @@ impl Tactic for Answers {
 }
 
 /// The least time that a fetch of this gives one peer before it asks another.
-fn patience_for(response: &Response) -> Option<Duration> {
+fn timeout_for(response: &Response) -> Option<Duration> {
     match response {
         Response::Nothing | Response::CompactBlock(_) | Response::Batches(_) => {
             Some(PROPOSAL_HEDGE_DELAY)

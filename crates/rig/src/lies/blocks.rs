@@ -19,7 +19,7 @@ const HOUR: Duration = Duration::from_secs(3600);
 #[derive(Clone)]
 pub struct Draft {
     header: Header,
-    /// Each batch with the places to leave out of it.
+    /// Each batch with the slots to leave out of it.
     parts: Vec<(Arc<Batch>, Vec<u16>)>,
 }
 
@@ -43,7 +43,7 @@ impl Draft {
     }
 
     pub fn falsify(mut self, liar: &Liar, lie: Lie) -> Vec<Showing> {
-        let (rules, time) = (liar.network.rules(), self.header.time);
+        let (rules, time) = (liar.spec.rules(), self.header.time);
         let (mut delay, mut supply) = (Duration::ZERO, Supply::Everything);
         match lie {
             Lie::Stall => return Vec::new(),
@@ -98,7 +98,7 @@ impl Draft {
         self.parts.clear();
         let mut audience = liar.honest.clone();
         audience.sort_by_cached_key(|_| liar.host.random());
-        audience.truncate(liar.network.quorum().saturating_sub(1 + liar.allies.len()));
+        audience.truncate(liar.spec.quorum().saturating_sub(1 + liar.allies.len()));
         let (block, delay, supply) = (self.seal(), Duration::ZERO, Supply::Everything);
         vec![Showing { block, audience, delay, supply }]
     }
@@ -141,9 +141,9 @@ impl Draft {
 
     fn omit(&mut self, is_unwanted: impl Fn(&SignedTransfer) -> bool) {
         for (batch, omitted) in &mut self.parts {
-            let places = (0..).zip(batch.transfers());
-            let out = places.filter(|(place, t)| is_unwanted(t) || omitted.contains(place));
-            *omitted = out.map(|(place, _)| place).collect();
+            let slots = (0..).zip(batch.transfers());
+            let out = slots.filter(|(slot, t)| is_unwanted(t) || omitted.contains(slot));
+            *omitted = out.map(|(slot, _)| slot).collect();
         }
     }
 

@@ -18,7 +18,7 @@ use tollway_protocol::{Batch, SignedTransfer, encode, limits::BATCH_TRANSFERS_MA
 
 use super::{Liar, Lie};
 
-/// Places left in the lane for the batches of the liar's own gateway.
+/// Room left in the lane for the batches of the liar's own gateway.
 const SPARE_BATCHES: usize = 24;
 
 /// Time for a victim to check all that filled the lanes.
@@ -38,8 +38,8 @@ pub fn start(link: Link, liar: &Arc<Liar>) -> Link {
 }
 
 async fn send_waves(liar: Arc<Liar>) {
-    let rules = liar.network.rules();
-    let lane = LaneLimits::new(liar.network.validators().len());
+    let rules = liar.spec.rules();
+    let lane = LaneLimits::new(liar.spec.validators().len());
     let fill = ((lane.share / lane.cost(1)) as usize).saturating_sub(SPARE_BATCHES);
     // With a quarter to spare, for bursts that are cut short.
     let needed = (REPORTED_BATCHES_MAX * 5 / 4).div_ceil(liar.liars());

@@ -59,7 +59,7 @@ async fn deny(liar: &Liar, lie: Lie, request: Request, node: Next) -> Result<Byt
 
     let rows = 0..transfers.len() as Row;
     let events = if lie == Lie::FalseAbsences {
-        let absence = Some(Absence::sign(&liar.network, liar.me.0, &liar.identity, &transfers));
+        let absence = Some(Absence::sign(&liar.spec, liar.me.0, &liar.identity, &transfers));
         vec![Event::Refused(Vec::new()), Event::Expired { rows: rows.collect(), absence }]
     } else {
         let code = Code::ALL[liar.roll(Code::ALL.len())];
@@ -96,7 +96,7 @@ fn spoil_inclusion(liar: &Liar, inclusion: &mut Inclusion) {
     match liar.roll(4) {
         0 => header.height = header.height.next(),
         1 => inclusion.entry.first_index += 1,
-        2 => inclusion.places.iter_mut().for_each(|place| *place += 1),
+        2 => inclusion.slots.iter_mut().for_each(|slot| *slot += 1),
         _ => {
             // A block of its own making, as if the finalized one descended from it.
             inclusion.finality.descendants.insert(0, header.clone());

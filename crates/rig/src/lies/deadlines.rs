@@ -25,12 +25,12 @@ pub struct Deadlines {
 impl Deadlines {
     /// Takes a certificate that the liar's node sends, as it does on leaving a view.
     pub fn note(&self, liar: &Liar, certificate: Bytes) {
-        let bounds = liar.network.vote_verifier().certificate_codec_config();
+        let bounds = liar.spec.vote_verifier().certificate_codec_config();
         let Ok(certificate) = Certificate::<VoteScheme, Digest>::decode_cfg(certificate, &bounds)
         else {
             return;
         };
-        let (view, interval) = (certificate.view().get(), liar.network.rules().block_interval());
+        let (view, interval) = (certificate.view().get(), liar.spec.rules().block_interval());
         let mut timeout = interval + LEADER_GRACE;
         if let Certificate::Nullification(_) = certificate {
             timeout -= timeout.mul_f32(SHORT_TIMEOUT_CUT).min(interval);

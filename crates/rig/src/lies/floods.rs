@@ -79,7 +79,7 @@ impl Flood {
         batches.map(|batch| (Channel::Batches, batch.bytes().clone())).collect()
     }
 
-    /// The latest transfers seen, in a new order so that their batch has a new name.
+    /// The latest transfers seen, in a new order so that their batch has a new digest.
     fn replays(&self) -> Vec<SignedTransfer> {
         let memory = self.liar.memory.lock();
         let batches = memory.newest_first().filter_map(|(_, b)| Batch::decode(b.clone()).ok());
@@ -101,7 +101,7 @@ impl Flood {
         let liar = &self.liar;
         let (block, proposal) = {
             let memory = liar.memory.lock();
-            let block = memory.block.unwrap_or(liar.network.id());
+            let block = memory.block.unwrap_or(liar.spec.id());
             (block, decode::<Proposal>(&memory.samples[Channel::Proposals as usize]))
         };
         let top = proposal.map_or(Height(1), |proposal| proposal.header.height.minus(2));
@@ -128,11 +128,11 @@ impl Flood {
         let channel = DAMAGED_CHANNELS[liar.roll(DAMAGED_CHANNELS.len())];
         let sample = liar.memory.lock().samples[channel as usize].clone();
         let mut bytes = sample[..sample.len().min(4096)].to_vec();
-        let place = liar.roll(bytes.len() + 1);
+        let at = liar.roll(bytes.len() + 1);
         match liar.roll(3) {
-            0 => bytes.truncate(place),
-            1 => bytes.iter_mut().skip(place).take(8).for_each(|byte| *byte = u8::MAX),
-            _ => drop(bytes.splice(place..place, liar.noise::<4>())),
+            0 => bytes.truncate(at),
+            1 => bytes.iter_mut().skip(at).take(8).for_each(|byte| *byte = u8::MAX),
+            _ => drop(bytes.splice(at..at, liar.noise::<4>())),
         }
         (channel, bytes.into())
     }

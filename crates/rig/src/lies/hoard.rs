@@ -18,7 +18,7 @@ pub fn start(link: Link, liar: &Arc<Liar>, lie: Lie) -> Link {
 }
 
 async fn send_batches(liar: Arc<Liar>, lie: Lie) {
-    let rules = liar.network.rules();
+    let rules = liar.spec.rules();
     let (victims, make, blocks): (_, fn(&Liar) -> _, _) = match lie {
         Lie::Hoard => (liar.honest[..1].to_vec(), Liar::own_opening, 4),
         // Sending far more than fills the pool would delay honest batches for another reason.

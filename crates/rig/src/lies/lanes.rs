@@ -46,7 +46,7 @@ fn audience(liar: &Liar, to: To) -> To {
         let leaders = (1..=2).map(|ahead| liar.leaders.of(liar.view() + ahead));
         shown.extend(leaders.filter(|leader| liar.honest.contains(leader)));
     } else if liar.tells(Lie::BareQuorum) {
-        let lacking = liar.network.quorum().saturating_sub(1 + shown.len());
+        let lacking = liar.spec.quorum().saturating_sub(1 + shown.len());
         let honest = liar.honest.iter().cycle().skip(liar.roll(liar.honest.len()));
         shown.extend(honest.take(lacking));
     } else {

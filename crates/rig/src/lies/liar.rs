@@ -24,7 +24,7 @@ use crate::limits::LIAR_BALANCE_MIN;
 
 pub struct Liar {
     pub(super) host: Host,
-    pub(super) network: Arc<ChainSpec>,
+    pub(super) spec: Arc<ChainSpec>,
     pub(super) me: PeerId,
     pub(super) lies: Vec<Lie>,
     /// Without this validator.
@@ -54,10 +54,10 @@ impl Liar {
         setup: &Setup,
         seed: TestSeed,
     ) -> Self {
-        let network = setup.network.clone();
+        let spec = setup.spec.clone();
         let me = link.directory.peer_with_identity(&setup.secret.identity.public());
         let me = me.expect("a node is in its own directory");
-        let others = (0..network.validators().len() as u16).map(PeerId).filter(|&peer| peer != me);
+        let others = (0..spec.validators().len() as u16).map(PeerId).filter(|&peer| peer != me);
         let (allies, honest): (Vec<_>, _) = others.partition(|peer| plot.allies.contains(&peer.0));
         let rank = plot.allies.iter().position(|&ally| ally == me.0).unwrap_or(me.index());
         let settle = |&lie| if lie == Lie::Mixed { Lie::mixed(rank) } else { lie };
@@ -71,15 +71,15 @@ impl Liar {
             lies: plot.lies.iter().map(settle).collect(),
             allies,
             honest,
-            leaders: Leaders::new(&network),
+            leaders: Leaders::new(&spec),
             identity: setup.secret.identity.clone(),
-            signer: network.vote_signer(&setup.secret).expect("only a validator can lie"),
+            signer: spec.vote_signer(&setup.secret).expect("only a validator can lie"),
             wire: link.outbox.clone(),
             memory: Mutex::default(),
             view: AtomicU64::new(0),
             seed,
             told: host.metric("lies", "Lies told, by name", Family::default()),
-            network,
+            spec,
         }
     }
 
@@ -102,21 +102,21 @@ impl Liar {
         self.allies.len() + 1
     }
 
-    /// This one's place among them.
+    /// This one's index among them.
     pub(super) fn rank(&self) -> usize {
         self.allies.iter().filter(|&&ally| ally < self.me).count()
     }
 
     /// The fewest honest validators that make a quorum with the liars.
     pub(super) fn honest_in_a_quorum(&self) -> usize {
-        self.network.quorum().saturating_sub(self.liars())
+        self.spec.quorum().saturating_sub(self.liars())
     }
 
     /// Honest validators without whose reports no leader hears from a quorum, if the liars report
     /// nothing. There is one to spare, since a leader needs no report from itself. Allies that pass
     /// the same `turn` get the same ones, and the next turn has others.
     pub(super) fn needed_reporters(&self, turn: u64) -> Vec<PeerId> {
-        let count = (self.honest.len() + 2).saturating_sub(self.network.quorum());
+        let count = (self.honest.len() + 2).saturating_sub(self.spec.quorum());
         let first = (turn as usize * count) % self.honest.len();
         self.honest.iter().cycle().skip(first).take(count.min(self.honest.len())).copied().collect()
     }
@@ -153,9 +153,9 @@ impl Liar {
 
     /// A small payment between two of the first accounts, which would be good if it were signed.
     pub(super) fn payment(&self) -> Transfer {
-        let accounts = self.network.genesis().state.accounts;
+        let accounts = self.spec.genesis().state.accounts;
         let from = self.roll(accounts as usize) as u32;
-        let rules = self.network.rules();
+        let rules = self.spec.rules();
         Transfer {
             from: AccountId(from),
             to: Payee::Account(AccountId((from + 1) % accounts)),
@@ -168,7 +168,7 @@ impl Liar {
 
     /// A small payment from its own account, which would be ordered if it were signed.
     pub(super) fn own_payment(&self) -> Transfer {
-        let to = AccountId((self.account.0 + 1) % self.network.genesis().state.accounts);
+        let to = AccountId((self.account.0 + 1) % self.spec.genesis().state.accounts);
         Transfer { from: self.account, to: Payee::Account(to), ..self.payment() }
     }
 
@@ -177,7 +177,7 @@ impl Liar {
         Transfer {
             to: Payee::New(SecretKey::from_seed(self.noise()).public()),
             amount: Amount(0),
-            fee_limit: self.network.rules().opening_fee,
+            fee_limit: self.spec.rules().opening_fee,
             ..self.own_payment()
         }
     }
@@ -188,12 +188,12 @@ impl Liar {
         transfers: impl Iterator<Item = Transfer>,
     ) -> Vec<SignedTransfer> {
         let key = self.seed.account_key(self.account);
-        transfers.map(|transfer| transfer.sign(&self.network, &key)).collect()
+        transfers.map(|transfer| transfer.sign(&self.spec, &key)).collect()
     }
 
     /// A signed payment of all the money that there is, and a fee.
     pub(super) fn unpayable(&self) -> SignedTransfer {
-        self.sign(Transfer { amount: self.network.genesis().supply, ..self.payment() })
+        self.sign(Transfer { amount: self.spec.genesis().supply, ..self.payment() })
     }
 
     /// A payment under a well-formed signature of something else.
@@ -202,7 +202,7 @@ impl Liar {
     }
 
     pub(super) fn sign(&self, transfer: Transfer) -> SignedTransfer {
-        transfer.sign(&self.network, &self.seed.account_key(transfer.from))
+        transfer.sign(&self.spec, &self.seed.account_key(transfer.from))
     }
 }
 

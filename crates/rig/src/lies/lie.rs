@@ -79,7 +79,7 @@ pub enum Lie {
     IgnoreRequests,
     /// Says that it lacks what it is asked for, just before the asker would take it for a slow peer.
     SlowAnswers,
-    /// Answers with false outlines, batches and headers.
+    /// Answers with false compact blocks, batches and headers.
     FalseHistory,
     /// Offers false snapshots, and serves false chunks of true ones.
     FalseSnapshots,
@@ -88,7 +88,7 @@ pub enum Lie {
     /// Says that it has voted for nothing, or for blocks far ahead.
     FalseFreshness,
 
-    /// Gives clients certificates for other places, blocks and transfers.
+    /// Gives clients certificates for other slots, blocks and transfers.
     FalseCertificates,
     /// Accepts transfers, and tells their clients that they were refused.
     FalseRefusals,

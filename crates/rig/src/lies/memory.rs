@@ -24,7 +24,7 @@ pub struct Memory {
 impl Memory {
     pub fn remember(&mut self, batch: &Batch) {
         self.bytes += batch.bytes().len();
-        self.batches.push_back((batch.name(), batch.bytes().clone()));
+        self.batches.push_back((batch.digest(), batch.bytes().clone()));
         while self.bytes > LIAR_BATCH_BYTES_MAX
             && let Some((_, oldest)) = self.batches.pop_front()
         {
@@ -32,9 +32,9 @@ impl Memory {
         }
     }
 
-    /// The newest batch whose name starts with these bytes.
+    /// The newest batch whose digest starts with these bytes.
     pub fn starting_with(&self, prefix: &[u8]) -> Option<Bytes> {
-        let (_, bytes) = self.batches.iter().rfind(|(name, _)| name.0.starts_with(prefix))?;
+        let (_, bytes) = self.batches.iter().rfind(|(digest, _)| digest.0.starts_with(prefix))?;
         Some(bytes.clone())
     }
 

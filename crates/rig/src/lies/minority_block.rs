@@ -29,7 +29,7 @@ pub fn victims(liar: &Liar) -> Vec<PeerId> {
 }
 
 async fn send_ahead(liar: Arc<Liar>) {
-    let rules = liar.network.rules();
+    let rules = liar.spec.rules();
     let size = BLOCK_TRANSFERS.min(rules.block_transfers_max) as usize;
     let mut stock = Stock::new(&liar, size, Liar::own_payment);
     let reach = async |view: u64| {

@@ -1,7 +1,7 @@
 //! Lying validators. `docs/threats.md` says what stops each.
 //!
 //! A liar is the real node, behind a [`Link`] that holds its keys and rewrites, drops or invents
-//! messages. The link takes its time, tasks and dice from [`Host`], so it runs in a simulation too.
+//! messages. The link takes its time, tasks and rng from [`Host`], so it runs in a simulation too.
 
 mod answers;
 mod bad_votes;

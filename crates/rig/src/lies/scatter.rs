@@ -37,7 +37,7 @@ struct Scatter(Arc<Shared>);
 
 #[derive(Default)]
 struct Shared {
-    /// Each liar's latest wave, by the names of its batches.
+    /// Each liar's latest wave, by the digests of its batches.
     waves: Mutex<BTreeMap<PeerId, BTreeMap<Hash, Bytes>>>,
     /// The view and leader of the latest report that had the waves in it.
     reported: Mutex<Option<(u64, To)>>,
@@ -53,7 +53,7 @@ pub fn start(link: Link, liar: &Arc<Liar>) -> Link {
 
 impl Scatter {
     async fn send_waves(self, liar: Arc<Liar>) {
-        let rules = liar.network.rules();
+        let rules = liar.spec.rules();
         // Half a block's entries between them, and no more than the transport takes at once.
         let burst = Channel::Batches.quota().burst_size().get() as usize;
         let size = (rules.block_batches_max as usize / 2 / liar.liars()).clamp(1, burst);
@@ -84,28 +84,30 @@ impl Scatter {
 
     fn note(&self, liar: PeerId, transfers: &[SignedTransfer]) {
         let batches = transfers.iter().map(|signed| Batch::new(slice::from_ref(signed)));
-        let wave = batches.map(|batch| (batch.name(), batch.bytes().clone())).collect();
+        let wave = batches.map(|batch| (batch.digest(), batch.bytes().clone())).collect();
         self.0.waves.lock().insert(liar, wave);
         *self.0.reported.lock() = None;
     }
 
     fn add_to_report(&self, to: &To, bytes: &Bytes) -> Option<Bytes> {
-        let mut holdings: AvailabilityReport = decode(bytes).ok()?;
-        let report = Some((holdings.view, to.clone()));
+        let mut availability: AvailabilityReport = decode(bytes).ok()?;
+        let report = Some((availability.view, to.clone()));
         (std::mem::replace(&mut *self.0.reported.lock(), report.clone()) != report).then_some(())?;
         let waves = self.0.waves.lock();
-        holdings.batches.extend(waves.values().flat_map(BTreeMap::keys).copied().map(half_digest));
-        Some(encode(&holdings).into())
+        availability
+            .batches
+            .extend(waves.values().flat_map(BTreeMap::keys).copied().map(half_digest));
+        Some(encode(&availability).into())
     }
 
     /// One batch of many is enough to pass for a peer that gives what it has.
     fn least_answer(&self, wanted: &[(u32, Hash)]) -> Response {
         let waves = self.0.waves.lock();
-        let find = |name| waves.values().find_map(|wave| wave.get(name)).cloned();
-        let first = (0..).zip(wanted).find_map(|(place, (_, name))| Some((place, find(name)?)));
+        let find = |digest| waves.values().find_map(|wave| wave.get(digest)).cloned();
+        let first = (0..).zip(wanted).find_map(|(index, (_, digest))| Some((index, find(digest)?)));
         let mut batches = vec![Bytes::new(); wanted.len()];
-        if let Some((place, batch)) = first.filter(|_| wanted.len() >= WANTED_FOR_ONE_MIN) {
-            batches[place] = batch;
+        if let Some((index, batch)) = first.filter(|_| wanted.len() >= WANTED_FOR_ONE_MIN) {
+            batches[index] = batch;
         }
         Response::Batches(batches)
     }

@@ -20,7 +20,7 @@ impl Stock {
         Self { liar: liar.clone(), size, make, transfers: Vec::new(), renew_at: Timestamp(0) }
     }
 
-    /// The whole stock, `copies` times over, each time in a new order and so under new names.
+    /// The whole stock, `copies` times over, each time in a new order and so with new digests.
     pub async fn batches(&mut self, copies: usize) -> Vec<Batch> {
         self.renew().await;
         let (liar, mut transfers) = (self.liar.clone(), self.transfers.clone());
@@ -41,7 +41,7 @@ impl Stock {
     async fn renew(&mut self) {
         let (liar, size, make) = (self.liar.clone(), self.size, self.make);
         if liar.host.now() >= self.renew_at {
-            self.renew_at = liar.host.now().plus(liar.network.rules().lifetime_max() / 4);
+            self.renew_at = liar.host.now().plus(liar.spec.rules().lifetime_max() / 4);
             let sign = move || liar.sign_own((0..size).map(|_| make(&liar)));
             self.transfers = self.liar.host.compute(Priority::Background, sign).await;
         }

@@ -27,7 +27,7 @@ pub async fn send(client: Client, first_node: usize, rows: Vec<Signed>, tally: A
     let junk = |signed| Junk { signed, is_answered: false, put_off: None, unrefused: 0 };
     let mut rows: Vec<_> = rows.into_iter().map(junk).collect();
     let nodes = client.nodes().iter().cycle().skip(first_node);
-    for node in nodes.take(JUNK_ATTEMPTS_MAX.max(client.network().faults() + 1)) {
+    for node in nodes.take(JUNK_ATTEMPTS_MAX.max(client.spec().faults() + 1)) {
         let mut waiting: Vec<_> = rows.iter_mut().filter(|row| !row.is_answered).collect();
         waiting.iter_mut().for_each(|row| row.unrefused += 1);
         let hint_ms = match timeout(JUNK_WAIT, attempt(node, &mut waiting, &tally)).await {

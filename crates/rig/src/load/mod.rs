@@ -125,14 +125,14 @@ impl Run {
 /// Runs the trace and writes the results to `options.out`. Prints `started` at time zero.
 pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<Record> {
     fs::create_dir_all(&options.out)?;
-    let network = Arc::new(folder.network()?);
+    let spec = Arc::new(folder.spec()?);
     let nodes = chosen_nodes(folder, &options.nodes)?;
-    let client = Client::new(network.clone(), nodes.iter().map(|&node| folder.api(node)))?;
-    let signer = Signer::new(network.clone(), folder.seed()?);
+    let client = Client::new(spec.clone(), nodes.iter().map(|&node| folder.api(node)))?;
+    let signer = Signer::new(spec.clone(), folder.seed()?);
 
     let (script, lines, fates, signing_time) = {
         let (trace, signer, opening) = (trace.clone(), signer.clone(), folder.opening_balances()?);
-        let (shard, sign_ahead, fee) = (options.shard, options.sign_ahead, network.rules().fee);
+        let (shard, sign_ahead, fee) = (options.shard, options.sign_ahead, spec.rules().fee);
         spawn_blocking(move || {
             let script = Script::survey(&trace, shard, fee, opening)?;
             let (lines, rows) = (script.lines()?, script.rows.min(sign_ahead));
@@ -187,7 +187,7 @@ pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<R
     signing.await??;
     wind_down(&payments, &tally).await;
 
-    let mut record = Record::new(script.length_us, network.validators().len());
+    let mut record = Record::new(script.length_us, spec.validators().len());
     record.nodes = monitor.finish().await;
     let cpu_seconds = Usage::of(std::process::id())?.cpu_seconds - usage_before.cpu_seconds;
     let busy_seconds = (tally.lock().last_commit - zero).as_secs_f64().max(record.seconds as f64);
@@ -267,7 +267,7 @@ fn write_outcomes(
         let outcome = tally.outcome(&line);
         file.write(Answer { row: line.number, id: signer.id(line.id_of), outcome })?;
         let hot = script.hot_senders.iter().position(|&account| account == line.row.terms.from);
-        let group = hot.map_or(0, |place| place + 1);
+        let group = hot.map_or(0, |index| index + 1);
         let class = match line.part {
             Part::Payment { prospect: Prospect::Funded, .. } => report::Class::Funded { group },
             Part::Payment { .. } => report::Class::Unfunded,

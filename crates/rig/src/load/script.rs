@@ -14,7 +14,7 @@ use crate::{
 /// A sender is hot if it has at least this many rows, and one in this many of the trace's.
 const HOT_ROWS: u64 = 500;
 
-/// A row's place among those of its shard.
+/// A row's index among those of its shard.
 pub type Slot = usize;
 
 #[derive(Clone, Copy, Debug)]

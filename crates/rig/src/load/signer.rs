@@ -27,15 +27,15 @@ pub struct Signed {
 
 #[derive(Clone)]
 pub struct Signer {
-    network: Arc<ChainSpec>,
+    spec: Arc<ChainSpec>,
     seed: TestSeed,
     /// Keeps this run's ids apart from any other's.
     nonce: [u8; 16],
 }
 
 impl Signer {
-    pub fn new(network: Arc<ChainSpec>, seed: TestSeed) -> Self {
-        Self { network, seed, nonce: rand::random() }
+    pub fn new(spec: Arc<ChainSpec>, seed: TestSeed) -> Self {
+        Self { spec, seed, nonce: rand::random() }
     }
 
     pub fn id(&self, slot: Slot) -> TransferId {
@@ -56,12 +56,11 @@ impl Signer {
     }
 
     pub fn sign_until(&self, transfer: Transfer, expires_at: Timestamp) -> SignedTransfer {
-        Transfer { expires_at, ..transfer }
-            .sign(&self.network, &self.seed.account_key(transfer.from))
+        Transfer { expires_at, ..transfer }.sign(&self.spec, &self.seed.account_key(transfer.from))
     }
 
     pub fn lifetime(&self) -> Duration {
-        LIFETIME.min(self.network.rules().lifetime_max() / 2)
+        LIFETIME.min(self.spec.rules().lifetime_max() / 2)
     }
 
     /// About how long `rows` would take to sign, by a trial.

@@ -29,7 +29,7 @@ use crate::{
 };
 
 /// How long a wait may last. It ends a hung run, and is far too long to measure anything.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const LOG_TAIL_LINES: usize = 20;
@@ -219,7 +219,7 @@ impl LocalNetwork {
 
     /// Waits until `holds`, and fails if a node stops meanwhile.
     pub async fn until(&self, what: &str, mut holds: impl AsyncFnMut() -> bool) -> Result<()> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         while !holds().await {
             self.ensure_alive()?;
             ensure!(Instant::now() < deadline, "gave up waiting until {what}: see {:?}", self.root);
@@ -234,7 +234,7 @@ impl LocalNetwork {
         node: usize,
         condition: impl Fn(&Status) -> bool,
     ) -> Result<Status> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         loop {
             self.ensure_alive()?;
             match self.probe(node).status().await {

@@ -9,7 +9,7 @@ use tollway_protocol::{Header, Height};
 use super::Recorder;
 use crate::{
     check::{LedgerBlock, NodeNumber},
-    limits::{CONVERGENCE, LEDGER_SOURCE_PATIENCE, READ_INTERVAL},
+    limits::{CONVERGENCE, LEDGER_SOURCE_TIMEOUT, READ_INTERVAL},
 };
 
 pub async fn follow(recorder: Arc<Recorder>) {
@@ -47,7 +47,7 @@ async fn copy_until(recorder: &Recorder, top: Height) {
 /// The header is proved. The transfers are borne out later, by replay and by the other nodes.
 async fn fetch(recorder: &Recorder, node: NodeNumber, height: Height) -> Option<LedgerBlock> {
     let node = recorder.node(node);
-    let block = timeout(LEDGER_SOURCE_PATIENCE, node.block(height)).await.ok()?.ok()?;
+    let block = timeout(LEDGER_SOURCE_TIMEOUT, node.block(height)).await.ok()?.ok()?;
     let header = block.finality?.0.header;
     Some(LedgerBlock { header, transfers: node.block_transfers(height).await.ok()? })
 }

@@ -89,7 +89,7 @@ impl Recording {
         let recorder = Arc::new(Recorder {
             notebook: Notebook::new(),
             folder: folder.clone(),
-            client: Client::new(Arc::new(folder.network()?), folder.apis())?,
+            client: Client::new(Arc::new(folder.spec()?), folder.apis())?,
             seed: folder.seed()?,
             first_balances,
             workload: workload.clone(),
@@ -101,10 +101,10 @@ impl Recording {
         let mut rng = || ChaCha8Rng::from_rng(&mut seeds);
         let (mut senders, mut deliveries, mut readers) =
             <(JoinSet<_>, JoinSet<_>, JoinSet<_>)>::default();
-        let (courier, outcomes) = riders::Courier::new(&recorder);
-        senders.spawn(riders::ride(courier.clone(), rng()));
-        senders.spawn(riders::open_accounts(courier.clone(), rng()));
-        senders.spawn(stunts::perform(courier, rng()));
+        let (payer, outcomes) = riders::Payer::new(&recorder);
+        senders.spawn(riders::ride(payer.clone(), rng()));
+        senders.spawn(riders::open_accounts(payer.clone(), rng()));
+        senders.spawn(stunts::perform(payer, rng()));
         deliveries.spawn(outcomes);
         for node in recorder.nodes() {
             readers.spawn(readers::read(recorder.clone(), node, rng()));
@@ -127,7 +127,7 @@ impl Recording {
         inspection::inspect(&recorder).await;
         self.readers.shutdown().await;
 
-        let genesis = recorder.client.network().genesis().clone();
+        let genesis = recorder.client.spec().genesis().clone();
         let mut history = History::new(genesis, recorder.seed, recorder.first_balances.clone());
         for node in 0..recorder.folder.nodes() {
             history.vote_logs.extend(read_vote_logs(&recorder.folder.node_path(node))?);
@@ -155,7 +155,7 @@ impl Recorder {
     }
 
     fn is_follower(&self, node: NodeNumber) -> bool {
-        usize::from(node) >= self.client.network().validators().len()
+        usize::from(node) >= self.client.spec().validators().len()
     }
 
     fn node(&self, node: NodeNumber) -> &tollway_client::Node {
@@ -163,7 +163,7 @@ impl Recorder {
     }
 
     fn sign(&self, transfer: Transfer) -> SignedTransfer {
-        transfer.sign(self.client.network(), &self.seed.account_key(transfer.from))
+        transfer.sign(self.client.spec(), &self.seed.account_key(transfer.from))
     }
 
     /// The view of the latest block known to be committed.

@@ -83,8 +83,9 @@ pub async fn report(
     ticket: Ticket,
     signed: SignedTransfer,
 ) -> Option<Progress> {
-    let terms = signed.transfer;
-    let request = recorder.node(node).transfer(terms.from, terms.id, Some(terms.expires_at));
+    let unsigned = signed.transfer;
+    let request =
+        recorder.node(node).transfer(unsigned.from, unsigned.id, Some(unsigned.expires_at));
     let (began, report) = ask(recorder, node, request).await?;
     // A report goes by sender and id, so it may be about a rival.
     if report.transfer.is_some_and(|it| SignedTransfer::from(it) != signed) {

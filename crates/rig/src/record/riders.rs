@@ -20,13 +20,13 @@ const FARE_MAX: u64 = 100;
 
 /// Hands transfers to the Rust client, which fails over and retries.
 #[derive(Clone)]
-pub struct Courier {
+pub struct Payer {
     pub recorder: Arc<Recorder>,
     intake: Intake,
 }
 
-impl Courier {
-    /// The future notes the outcomes, and ends after the last one of the last courier.
+impl Payer {
+    /// The future notes the outcomes, and ends after the last one of the last payer.
     pub fn new(recorder: &Arc<Recorder>) -> (Self, impl Future<Output = ()> + use<>) {
         let policy = Policy { timeout: recorder.lifetime() + OUTCOME_GRACE, ..Policy::default() };
         let (intake, outcomes) = recorder.client.pipeline(policy);
@@ -50,12 +50,12 @@ impl Courier {
 
 impl Recorder {
     fn lifetime(&self) -> Duration {
-        RECORDED_LIFETIME.min(self.client.network().rules().lifetime_max() / 2)
+        RECORDED_LIFETIME.min(self.client.spec().rules().lifetime_max() / 2)
     }
 
-    pub(super) fn terms(&self, from: AccountId, to: Payee, amount: Amount) -> Transfer {
+    pub(super) fn new_transfer(&self, from: AccountId, to: Payee, amount: Amount) -> Transfer {
         let expires_at = (SystemTime::now() + self.lifetime()).into();
-        Transfer { expires_at, ..self.client.terms(from, to, amount) }
+        Transfer { expires_at, ..self.client.new_transfer(from, to, amount) }
     }
 
     pub(super) fn rider(&self, rng: &mut impl Rng) -> AccountId {
@@ -65,13 +65,14 @@ impl Recorder {
     pub(super) fn fare(&self, rng: &mut impl Rng) -> Transfer {
         let (from, friend) = (self.rider(rng), self.rider(rng));
         let to = if friend == from || rng.random_ratio(1, 3) { COLLECTOR } else { friend };
-        let terms = self.terms(from, Payee::Account(to), Amount(rng.random_range(1..=FARE_MAX)));
-        Transfer { fee_limit: Amount(terms.fee_limit.0 + rng.random_range(0..5)), ..terms }
+        let unsigned =
+            self.new_transfer(from, Payee::Account(to), Amount(rng.random_range(1..=FARE_MAX)));
+        Transfer { fee_limit: Amount(unsigned.fee_limit.0 + rng.random_range(0..5)), ..unsigned }
     }
 }
 
-pub async fn ride(courier: Courier, mut rng: ChaCha8Rng) {
-    let recorder = &courier.recorder;
+pub async fn ride(payer: Payer, mut rng: ChaCha8Rng) {
+    let recorder = &payer.recorder;
     let per_tick = f64::from(recorder.workload.rate) * RECORDING_TICK.as_secs_f64();
     let (mut ticks, mut due) = (interval(RECORDING_TICK), 0.0);
     loop {
@@ -79,36 +80,37 @@ pub async fn ride(courier: Courier, mut rng: ChaCha8Rng) {
         due += per_tick;
         let fares = (0..due as usize).map(|_| recorder.sign(recorder.fare(&mut rng))).collect();
         due = due.fract();
-        courier.pursue(fares).await;
+        payer.pursue(fares).await;
     }
 }
 
-pub async fn open_accounts(courier: Courier, mut rng: ChaCha8Rng) {
+pub async fn open_accounts(payer: Payer, mut rng: ChaCha8Rng) {
     let (mut ticks, mut openings) = (interval(OPENING_INTERVAL), JoinSet::new());
     loop {
         ticks.tick().await;
         while openings.try_join_next().is_some() {}
-        openings.spawn(open_and_spend(courier.clone(), rand::SeedableRng::from_rng(&mut rng)));
+        openings.spawn(open_and_spend(payer.clone(), rand::SeedableRng::from_rng(&mut rng)));
     }
 }
 
 /// The new account spends all that it has as soon as any node tells its number.
-async fn open_and_spend(courier: Courier, mut rng: ChaCha8Rng) {
-    let recorder = &courier.recorder;
-    let (key, fee) = (SecretKey::from_seed(rng.random()), recorder.client.network().rules().fee);
+async fn open_and_spend(payer: Payer, mut rng: ChaCha8Rng) {
+    let recorder = &payer.recorder;
+    let (key, fee) = (SecretKey::from_seed(rng.random()), recorder.client.spec().rules().fee);
     let gift = fee.saturating_add(Amount(FARE_MAX));
-    let terms = recorder.terms(recorder.rider(&mut rng), Payee::New(key.public()), gift);
-    let signed = recorder.sign(terms);
-    let ticket = courier.pursue(vec![signed]).await[0];
-    while Timestamp::from(SystemTime::now()) < terms.expires_at {
+    let unsigned = recorder.new_transfer(recorder.rider(&mut rng), Payee::New(key.public()), gift);
+    let signed = recorder.sign(unsigned);
+    let ticket = payer.pursue(vec![signed]).await[0];
+    while Timestamp::from(SystemTime::now()) < unsigned.expires_at {
         tokio::time::sleep(OPENING_INTERVAL).await;
         let node = rng.random_range(recorder.nodes());
         let progress = readers::report(recorder, node, ticket, signed).await;
         if let Some(Progress::Executed { opened: Some(account), .. }) = progress
             && !recorder.liars.contains(&node)
         {
-            let terms = recorder.terms(account, Payee::Account(COLLECTOR), Amount(FARE_MAX));
-            courier.pursue(vec![terms.sign(recorder.client.network(), &key)]).await;
+            let unsigned =
+                recorder.new_transfer(account, Payee::Account(COLLECTOR), Amount(FARE_MAX));
+            payer.pursue(vec![unsigned.sign(recorder.client.spec(), &key)]).await;
             return;
         }
     }

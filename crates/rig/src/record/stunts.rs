@@ -10,7 +10,7 @@ use tokio::{task::JoinSet, time::interval};
 use tollway_client::{Answer, Attempt, Error};
 use tollway_protocol::{Amount, Payee, SignedTransfer, Transfer, stream::Row};
 
-use super::{HOT_SENDERS, Recorder, riders::Courier};
+use super::{HOT_SENDERS, Recorder, riders::Payer};
 use crate::{
     check::{Heard, Moment, NodeNumber, Sent, Ticket},
     limits::{ATTEMPT_WAIT, ATTEMPTS_MAX, STUNT_INTERVAL},
@@ -19,8 +19,8 @@ use crate::{
 /// From each hot sender, in each request.
 const HOT_TRANSFERS: u64 = 2;
 
-pub async fn perform(courier: Courier, mut rng: ChaCha8Rng) {
-    let recorder = &courier.recorder;
+pub async fn perform(payer: Payer, mut rng: ChaCha8Rng) {
+    let recorder = &payer.recorder;
     let (mut ticks, mut attempts) = (interval(STUNT_INTERVAL), JoinSet::new());
     loop {
         ticks.tick().await;
@@ -42,21 +42,21 @@ pub async fn perform(courier: Courier, mut rng: ChaCha8Rng) {
             let node = rng.random_range(recorder.nodes());
             attempts.spawn(submit(recorder.clone(), node, began, rows));
         }
-        courier.pursue(vec![genuine]).await;
+        payer.pursue(vec![genuine]).await;
     }
 }
 
 /// A quarter of each worst-case debit is a fee limit that comes back, k blocks later.
 fn hot_transfers(recorder: &Recorder) -> impl Iterator<Item = SignedTransfer> {
-    let rules = recorder.client.network().rules();
+    let rules = recorder.client.spec().rules();
     let window_ms = rules.k.max(1) * rules.block_interval_ms;
     let requests = (window_ms / STUNT_INTERVAL.as_millis() as u64).max(1);
     let float = recorder.first_balances[HOT_SENDERS[0].index()].0;
     let quarter = Amount((float / (4 * requests * HOT_TRANSFERS)).max(1));
     (0..2 * HOT_TRANSFERS as usize).map(move |turn| {
         let (from, to) = (HOT_SENDERS[turn % 2], HOT_SENDERS[1 - turn % 2]);
-        let terms = recorder.terms(from, Payee::Account(to), Amount(3 * quarter.0));
-        recorder.sign(Transfer { fee_limit: quarter.max(rules.fee), ..terms })
+        let unsigned = recorder.new_transfer(from, Payee::Account(to), Amount(3 * quarter.0));
+        recorder.sign(Transfer { fee_limit: quarter.max(rules.fee), ..unsigned })
     })
 }
 
@@ -75,7 +75,7 @@ fn rivals(recorder: &Recorder, rng: &mut impl Rng) -> (SignedTransfer, SignedTra
 
 /// A transfer that breaks one rule, or expires so soon that it races the next few blocks.
 fn oddity(recorder: &Recorder, rng: &mut impl Rng) -> Transfer {
-    let (fare, rules) = (recorder.fare(rng), recorder.client.network().rules());
+    let (fare, rules) = (recorder.fare(rng), recorder.client.spec().rules());
     let soon = SystemTime::now() + rules.block_interval().mul_f64(rng.random_range(0.0..5.0));
     match rng.random_range(0..14) {
         0 => Transfer { to: Payee::Account(fare.from), ..fare },

@@ -67,12 +67,7 @@ impl Client {
         let seed = world.rng().random();
         let ((orders, inbox), (responses, answers)) = (mpsc::unbounded(), mpsc::unbounded());
         let driver = Driver {
-            submitter: Submitter::new(
-                world.network.clone(),
-                machines.len(),
-                &Policy::default(),
-                seed,
-            ),
+            submitter: Submitter::new(world.spec.clone(), machines.len(), &Policy::default(), seed),
             machines: machines.into_values().collect(),
             world: world.clone(),
             caller,

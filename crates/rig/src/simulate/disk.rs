@@ -46,10 +46,10 @@ impl Image {
         let mut files: Vec<_> = self.0.values_mut().filter(|file| !file.is_empty()).collect();
         for _ in 0..rng.random_range(1..=8) {
             let Some(file) = files.choose_mut(rng).filter(|file| !file.is_empty()) else { return };
-            let place = rng.random_range(0..file.len());
+            let at = rng.random_range(0..file.len());
             match rng.random_bool(0.8) {
-                true => file[place] ^= 1 << rng.random_range(0..8),
-                false => file.truncate(place),
+                true => file[at] ^= 1 << rng.random_range(0..8),
+                false => file.truncate(at),
             }
         }
     }

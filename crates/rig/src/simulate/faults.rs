@@ -177,7 +177,7 @@ impl Saboteur {
             Aim::Machine(number) => number,
             Aim::NextLeader => {
                 let view = self.world.record.lock().view;
-                Leaders::new(&self.world.network).of(view + 1).index()
+                Leaders::new(&self.world.spec).of(view + 1).index()
             }
         };
         &self.world.machines[number]
@@ -274,14 +274,14 @@ impl Saboteur {
     /// Takes a place among the f for the machine, if there is one, until it has voted again and
     /// the chain has moved on.
     fn impair(&self, machine: &Machine) -> bool {
-        let World { plan, network, .. } = &*self.world;
+        let World { plan, spec, .. } = &*self.world;
         let is_validator = |it: &Machine| it.peer.index() < plan.validators;
         if !is_validator(machine) {
             return true;
         }
         let others = self.world.honest_machines().filter(|other| other.number != machine.number);
         let sound = others.filter(|other| is_validator(other) && self.is_sound(other));
-        let has_room = sound.count() >= network.quorum();
+        let has_room = sound.count() >= spec.quorum();
         if has_room {
             let loss = Loss { at: self.world.moment(), view: self.world.record.lock().view };
             self.losses.lock().insert(machine.number, loss);

@@ -13,8 +13,8 @@ use crate::check::LedgerBlock;
 /// The checker shows that a reserve is never too large. Only here, where a block's omissions can
 /// be seen, does it show that one is never too small.
 pub fn omissions(plan: &Plan, Record { history, blocks, .. }: &Record) -> Result<u64, String> {
-    let network = ChainSpec::new(history.genesis.clone()).expect("the nodes took this genesis");
-    let (rules, leaders) = (plan.rules, Leaders::new(&network));
+    let spec = ChainSpec::new(history.genesis.clone()).expect("the nodes took this genesis");
+    let (rules, leaders) = (plan.rules, Leaders::new(&spec));
     let worst_case = |transfer: &Transfer| transfer.amount.0 + transfer.fee_limit.0;
     // Both by height.
     let mut balances = vec![i128::from(history.first_balances[HOT_SENDER.index()].0)];
@@ -27,7 +27,7 @@ pub fn omissions(plan: &Plan, Record { history, blocks, .. }: &Record) -> Result
         let (mut balance, mut spent) = (balances[height - 1], 0);
         let is_honest = plan.is_honest(leaders.of(header.view));
         let offered = block.parts().flat_map(|(entry, batch)| {
-            (0..).zip(batch.transfers()).map(|(place, it)| (it.transfer, entry.index_of(place)))
+            (0..).zip(batch.transfers()).map(|(slot, it)| (it.transfer, entry.index_of(slot)))
         });
         for (transfer, index) in offered {
             let lifetime = header.time..=header.time.plus(rules.lifetime_max());

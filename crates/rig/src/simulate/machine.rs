@@ -72,14 +72,14 @@ impl Machine {
     pub async fn ask<T: Send + 'static, Answer: Future<Output = T> + Send + 'static>(
         &self,
         world: &World,
-        patience: Duration,
+        timeout: Duration,
         request: impl FnOnce(Gateway) -> Answer,
     ) -> Option<T> {
         let (gateway, (done, answer)) = (self.gateway()?, oneshot::channel());
         let request = request(gateway.clone());
         gateway.node.host.spawn("request", async { drop(done.send(request.await)) });
         drop(gateway);
-        world.context.timeout(patience, answer).await.ok()?.ok()
+        world.context.timeout(timeout, answer).await.ok()?.ok()
     }
 
     pub fn start(&self, world: &Arc<World>, image: Image) {
@@ -131,7 +131,7 @@ async fn run_node(
     let process = context.process.clone();
     let host = Host::with_wall_clock(context.child("host"), workers, move || process.wall_clock());
     let setup = Setup {
-        network: world.network.clone(),
+        spec: world.spec.clone(),
         secret: ValidatorSecret::from_seed(world.seed.node_seed(peer.0)),
         genesis_keys: world.genesis_keys.clone().into(),
         genesis_balances: world.genesis_balances.clone(),
@@ -150,8 +150,8 @@ async fn run_node(
         let node = tollway_node::start(context.child("parts"), host.clone(), link, setup).await;
         gateway.get_or_init(|| Gateway::start(node.clone()));
         if world.plan.is_honest(peer) {
-            let standing = world.watch_standing(context.process.machine, &node);
-            futures::join!(standing, world.copy_ledger(&node.store));
+            let voting = world.watch_voting(context.process.machine, &node);
+            futures::join!(voting, world.copy_ledger(&node.store));
         }
     };
     let watch = async {

@@ -90,7 +90,7 @@ impl World {
             self.start_soon(Self::press_the_limit);
             self.start_soon(async |world| {
                 let amount = hot_income(&world.plan);
-                let top_up = world.terms(PATRON, Payee::Account(HOT_SENDER), amount, 1);
+                let top_up = world.new_transfer(PATRON, Payee::Account(HOT_SENDER), amount, 1);
                 world.offer_once(vec![world.sign(top_up)]).await;
             });
         }
@@ -119,7 +119,8 @@ impl World {
             let hand_over = async |handover| {
                 self.sleep_until(start + pause * handover).await;
                 let from = |nth| AccountId(self.plan.accounts_before(number) + nth % senders);
-                let fare = |nth| self.sign(self.terms(from(nth), Payee::Account(PATRON), 1, 1));
+                let fare =
+                    |nth| self.sign(self.new_transfer(from(nth), Payee::Account(PATRON), 1, 1));
                 let fares = (due_by(handover)..due_by(handover + 1)).map(fare).collect();
                 self.clients().bulk[number].deliver(self.note_sent(fares)).await
             };
@@ -142,7 +143,7 @@ impl World {
     fn fare(&self) -> SignedTransfer {
         let (from, amount) = (self.any_rider(), self.roll(1..100));
         let to = Payee::Account(AccountId(self.roll(0..from.0) & !HOT_SENDER.0));
-        self.sign(self.terms(from, to, amount, self.roll(1..4)))
+        self.sign(self.new_transfer(from, to, amount, self.roll(1..4)))
     }
 
     pub fn any_ticket(&self) -> Option<(Ticket, SignedTransfer)> {
@@ -157,13 +158,13 @@ impl World {
     async fn press_the_limit(self: Arc<Self>) {
         let debit = |_| {
             let to = Payee::Account(self.any_rider());
-            self.sign(self.terms(HOT_SENDER, to, HOT_AMOUNT, HOT_FEE_LIMIT))
+            self.sign(self.new_transfer(HOT_SENDER, to, HOT_AMOUNT, HOT_FEE_LIMIT))
         };
         self.offer_once((0..self.plan.workload.hot_debits / 2).map(debit).collect()).await;
     }
 
     async fn stunt(self: Arc<Self>) {
-        let terms = self.terms(self.any_rider(), Payee::Account(PATRON), 5, 1);
+        let unsigned = self.new_transfer(self.any_rider(), Payee::Account(PATRON), 5, 1);
         match self.roll(0..10) {
             0..=3 => {
                 let repeats = (0..4).filter_map(|_| self.any_ticket());
@@ -174,36 +175,36 @@ impl World {
                 self.call(self.any_machine(), kind, repeats).await;
             }
             4 => {
-                let forgery = terms.sign(&self.network, &self.seed.account_key(PATRON));
+                let forgery = unsigned.sign(&self.spec, &self.seed.account_key(PATRON));
                 self.offer_once(vec![forgery]).await;
-                self.pursue(self.sign(terms)).await;
+                self.pursue(self.sign(unsigned)).await;
             }
             5 => {
-                let rival = Transfer { amount: Amount(6), ..terms };
-                let offer = |terms| self.offer_once(vec![self.sign(terms)]);
-                futures::join!(offer(terms), offer(rival));
+                let rival = Transfer { amount: Amount(6), ..unsigned };
+                let offer = |unsigned| self.offer_once(vec![self.sign(unsigned)]);
+                futures::join!(offer(unsigned), offer(rival));
             }
             6 => {
                 let expires_at = self.now().plus(self.roll(Duration::ZERO..self.interval() * 5));
-                self.offer_once(vec![self.sign(Transfer { expires_at, ..terms })]).await;
+                self.offer_once(vec![self.sign(Transfer { expires_at, ..unsigned })]).await;
             }
-            7 => drop(self.open_and_spend(terms.from).await),
-            _ => self.deliver_a_doubtful_one(terms).await,
+            7 => drop(self.open_and_spend(unsigned.from).await),
+            _ => self.deliver_a_doubtful_one(unsigned).await,
         }
     }
 
     /// Gives the client a transfer whose outcome it has to find out: one that is about to expire,
     /// and perhaps also forged, unfunded, already sent, or sharing its id with another.
-    async fn deliver_a_doubtful_one(self: &Arc<Self>, terms: Transfer) {
+    async fn deliver_a_doubtful_one(self: &Arc<Self>, unsigned: Transfer) {
         let life = (self.interval() * 10).min(self.plan.rules.lifetime_max() / 2);
         let expires_at = self.now().plus(self.roll(Duration::ZERO..life));
-        let terms = Transfer { expires_at, ..terms };
+        let unsigned = Transfer { expires_at, ..unsigned };
         let (signed, earlier) = match self.roll(0..5) {
-            0 => (terms.sign(&self.network, &self.seed.account_key(PATRON)), None),
-            1 => (self.sign(Transfer { amount: Amount(2 * FORTUNE), ..terms }), None),
-            2 => (self.sign(terms), Some(terms)),
-            3 => (self.sign(terms), Some(Transfer { amount: Amount(6), ..terms })),
-            _ => (self.sign(terms), None),
+            0 => (unsigned.sign(&self.spec, &self.seed.account_key(PATRON)), None),
+            1 => (self.sign(Transfer { amount: Amount(2 * FORTUNE), ..unsigned }), None),
+            2 => (self.sign(unsigned), Some(unsigned)),
+            3 => (self.sign(unsigned), Some(Transfer { amount: Amount(6), ..unsigned })),
+            _ => (self.sign(unsigned), None),
         };
         self.offer_once(earlier.map(|it| self.sign(it)).into_iter().collect()).await;
         self.any_light_client().deliver(self.note_sent(vec![signed])).await;
@@ -212,16 +213,15 @@ impl World {
     async fn open_and_spend(self: &Arc<Self>, sponsor: AccountId) -> Option<()> {
         let key = SecretKey::from_seed(self.rng().random());
         let fee = self.plan.rules.opening_fee.0;
-        let opening = self.sign(self.terms(sponsor, Payee::New(key.public()), 20, fee));
+        let opening = self.sign(self.new_transfer(sponsor, Payee::New(key.public()), 20, fee));
         self.pursue(opening).await.certified_at?;
         self.sleep(self.interval()).await;
         let Transfer { from, id, expires_at, .. } = opening.transfer;
         let read =
             |gateway: Gateway| async move { gateway.transfer(from, id, Some(expires_at)).await };
         let report = self.any_machine().ask(self, self.wait(), read).await?.ok()?;
-        let spending = self.terms(report.receipt?.opened?, Payee::Account(PATRON), 19, 1);
-        let has_spent =
-            self.pursue(spending.sign(&self.network, &key)).await.certified_at.is_some();
+        let spending = self.new_transfer(report.receipt?.opened?, Payee::Account(PATRON), 19, 1);
+        let has_spent = self.pursue(spending.sign(&self.spec, &key)).await.certified_at.is_some();
         self.count("opened_account_spent", has_spent.into());
         Some(())
     }
@@ -230,14 +230,14 @@ impl World {
         AccountId(self.roll(FIRST_RIDER..self.plan.workload.accounts))
     }
 
-    fn terms(&self, from: AccountId, to: Payee, amount: u64, fee_limit: u64) -> Transfer {
+    fn new_transfer(&self, from: AccountId, to: Payee, amount: u64, fee_limit: u64) -> Transfer {
         let id = TransferId(self.rng().random());
         let expires_at = self.now().plus(self.plan.rules.lifetime_max() * 9 / 10);
         Transfer { from, to, amount: Amount(amount), fee_limit: Amount(fee_limit), id, expires_at }
     }
 
-    fn sign(&self, terms: Transfer) -> SignedTransfer {
-        terms.sign(&self.network, &self.seed.account_key(terms.from))
+    fn sign(&self, unsigned: Transfer) -> SignedTransfer {
+        unsigned.sign(&self.spec, &self.seed.account_key(unsigned.from))
     }
 
     /// For transfers that P6 does not cover: they are offered once, or are unfit, or exceed a share.

@@ -77,7 +77,7 @@ impl World {
     ) -> Result<Heard, Rejection> {
         let query = AccountQuery { min_height: None, proof: self.roll(0..3) == 0 };
         let answer = from.account(account, query).await?;
-        let proved = answer.proof.as_ref().map(|proof| proof.0.verify(&self.network, account));
+        let proved = answer.proof.as_ref().map(|proof| proof.0.verify(&self.spec, account));
         Ok(unless_disproved((&answer).into(), proved, (answer.balance, answer.height)))
     }
 
@@ -92,7 +92,7 @@ impl World {
             return Ok((&gateway.status()).into());
         }
         let heard = Heard::Report { ticket, height: report.height, progress: (&report).into() };
-        let proved = report.receipt_proof.map(|proof| proof.0.verify(&self.network));
+        let proved = report.receipt_proof.map(|proof| proof.0.verify(&self.spec));
         Ok(unless_disproved(heard, proved, report.receipt.into_iter().collect()))
     }
 
@@ -101,14 +101,14 @@ impl World {
     }
 
     /// Notes each time that a node commits, and that it begins or ceases to say that it votes.
-    pub async fn watch_standing(&self, machine: usize, node: &Node) {
+    pub async fn watch_voting(&self, machine: usize, node: &Node) {
         let mut height = Height::GENESIS;
         loop {
             let (status, now) = (node.status(), self.moment());
             let has_grown = std::mem::replace(&mut height, status.ordered_height) < height;
             {
                 let Record { history, timings, .. } = &mut *self.record.lock();
-                history.vote_logs[machine].note_standing(now, status.voting);
+                history.vote_logs[machine].note_voting(now, status.voting);
                 timings.commits.entry(machine).or_default().extend(has_grown.then_some(now));
             }
             self.sleep(SHADOW_POLL).await;

@@ -63,7 +63,7 @@ impl Call {
     async fn run(self, gateway: Gateway, mut listen: impl FnMut(Answer)) -> End {
         let Request { caller, kind, ref rows, wait } = self.request;
         let transfers: Vec<_> = rows.iter().map(|row| row.1).collect();
-        let mut checker = AnswerChecker::new(self.world.network.clone(), transfers.clone());
+        let mut checker = AnswerChecker::new(self.world.spec.clone(), transfers.clone());
         self.hear_status(&gateway);
         let events = match kind {
             Kind::Submit => gateway.submit(caller, transfers, wait).await,

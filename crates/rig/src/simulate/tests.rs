@@ -11,7 +11,7 @@ use super::{
     run::run,
     start_time,
     wires::Group,
-    world::network_of,
+    world::spec_of,
 };
 use crate::lies::Lie;
 
@@ -42,7 +42,7 @@ fn between(start_ms: u64, end_ms: u64, fault: Fault) -> Episode {
 
 /// The time and the skipped views in each gap of the chain, when so many leaders in a row stall.
 fn gaps_with_stallers(plan: Plan, stallers: u64) -> Vec<(Duration, u64)> {
-    let leaders = Leaders::new(&network_of(&plan));
+    let leaders = Leaders::new(&spec_of(&plan));
     let liars = (0..stallers).map(|view| leaders.of(view).index()).collect();
     let outcome =
         run(Plan { liars, lies: vec![Lie::Stall], storm: Duration::from_secs(20), ..plan });

@@ -17,7 +17,7 @@ use tollway_protocol::Rules;
 
 use super::{
     plan::{Plan, Workload},
-    world::network_of,
+    world::spec_of,
 };
 use crate::{
     check::Moment,
@@ -105,7 +105,7 @@ impl Attack {
             episodes: Vec::new(),
             wait_max: Some(WAIT_MAX),
         };
-        let leaders = Leaders::new(&network_of(&plan));
+        let leaders = Leaders::new(&spec_of(&plan));
         let turns = self.lying_turns(validators, &mut rng);
         plan.liars = turns.into_iter().map(|turn| leaders.of(turn).index()).collect();
         plan
@@ -129,8 +129,8 @@ impl Attack {
     fn lying_turns(&self, validators: usize, rng: &mut ChaCha8Rng) -> Vec<u64> {
         // The row of liars before each honest leader.
         let mut rows = vec![0; validators - liars_among(validators)];
-        let places: Vec<_> = (0..rows.len()).collect();
-        rows[*places.choose(rng).expect("most are honest")] = self.liars_in_a_row;
+        let indexes: Vec<_> = (0..rows.len()).collect();
+        rows[*indexes.choose(rng).expect("most are honest")] = self.liars_in_a_row;
         for _ in self.liars_in_a_row..liars_among(validators) {
             let short = rows.iter_mut().filter(|row| **row < self.liars_in_a_row);
             *short.choose(rng).expect("there are more rows than liars") += 1;
@@ -248,7 +248,7 @@ mod tests {
     fn f_validators_lie_and_their_longest_row_is_the_one_asked_for() {
         for (seed, liars_in_a_row) in (0..20).zip((1..=10).cycle()) {
             let plan = Attack { validators: Some(31), liars_in_a_row, lies: Vec::new() }.plan(seed);
-            let leaders = Leaders::new(&network_of(&plan));
+            let leaders = Leaders::new(&spec_of(&plan));
             let honest: Vec<_> = (0..62).map(|view| plan.is_honest(leaders.of(view))).collect();
             let longest = honest.split(|&is_honest| is_honest).map(<[_]>::len).max();
             assert_eq!((plan.liars.len(), longest), (10, Some(liars_in_a_row)));

@@ -34,7 +34,7 @@ use crate::check::{Diary, Exchange, Heard, History, Moment, NodeNumber, Ticket, 
 pub struct World {
     pub plan: Plan,
     pub context: deterministic::Context,
-    pub network: Arc<ChainSpec>,
+    pub spec: Arc<ChainSpec>,
     pub directory: Directory,
     pub seed: TestSeed,
     pub genesis_keys: Bytes,
@@ -65,7 +65,7 @@ pub struct Record {
 }
 
 /// It does not depend on who lies, so a plan can place its liars in the leaders' order.
-pub fn network_of(plan: &Plan) -> ChainSpec {
+pub fn spec_of(plan: &Plan) -> ChainSpec {
     let (seed, balances, keys) =
         (test_seed(plan), payers::first_balances(plan), genesis_keys(plan));
     let secret = |number: usize| ValidatorSecret::from_seed(seed.node_seed(number as u16));
@@ -93,7 +93,7 @@ fn genesis_keys(plan: &Plan) -> Bytes {
 
 impl World {
     pub fn new(mut context: deterministic::Context, plan: Plan) -> Arc<Self> {
-        let (seed, network) = (test_seed(&plan), Arc::new(network_of(&plan)));
+        let (seed, spec) = (test_seed(&plan), Arc::new(spec_of(&plan)));
         let (balances, genesis_keys) = (payers::first_balances(&plan), genesis_keys(&plan));
         let secret = |number: usize| ValidatorSecret::from_seed(seed.node_seed(number as u16));
         let follower = plan.has_follower.then(|| secret(plan.validators).identity.public());
@@ -101,7 +101,7 @@ impl World {
         let identities = plan.identities();
         let genesis_balances =
             balances.iter().flat_map(|balance| balance.0.to_le_bytes()).collect();
-        let mut history = History::new(network.genesis().clone(), seed, balances);
+        let mut history = History::new(spec.genesis().clone(), seed, balances);
         history.diaries.push(Diary::default());
         for &peer in &identities {
             history.vote_logs.push(VoteLog { validator: peer.0, acts: Vec::new() });
@@ -110,7 +110,7 @@ impl World {
         let (blocks, events, view, hot_refusals, given_up, timings) = Default::default();
         let record = Record { history, blocks, events, view, hot_refusals, given_up, timings };
         let world = Arc::new(Self {
-            directory: Directory::new(&network, follower.as_slice()).expect("the keys are sound"),
+            directory: Directory::new(&spec, follower.as_slice()).expect("the keys are sound"),
             machines: (0..).zip(&identities).map(|(n, &peer)| Machine::new(n, peer)).collect(),
             wires: Wires::new(context.child("wires"), identities, plan.latency),
             record: Arc::new(Mutex::new(record)),
@@ -119,7 +119,7 @@ impl World {
             rng: Mutex::new(ChaCha8Rng::from_rng(&mut context)),
             plan,
             context,
-            network,
+            spec,
             seed,
             genesis_keys,
             genesis_balances,

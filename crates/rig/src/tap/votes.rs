@@ -87,13 +87,13 @@ impl Scribe {
         let scribe = self.clone();
         node.host.spawn("scribe", async move {
             loop {
-                scribe.note_standing();
+                scribe.note_voting();
                 tokio::time::sleep(CONTROL_POLL).await;
             }
         });
     }
 
-    fn note_standing(&self) {
+    fn note_voting(&self) {
         let mut said_voting = self.said_voting.lock();
         let is_voting = self.node.get().is_some_and(|node| node.status().voting);
         if std::mem::replace(&mut *said_voting, is_voting) != is_voting {
@@ -136,7 +136,7 @@ impl Outbox for Tapped {
         if channel == Channel::Votes {
             let act = act_of(bytes.clone()).expect("only votes travel on this channel");
             if let Act::Notarize { block, .. } = act {
-                self.scribe.note_standing();
+                self.scribe.note_voting();
                 self.scribe.clone().note_header(block);
             }
             self.scribe.note(act);

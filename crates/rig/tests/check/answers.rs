@@ -141,8 +141,8 @@ fn expired_is_false_if_a_transfer_sent_afterwards_is_in_a_block_that_is_not_past
     ];
     for (heard, heard_at, height, broken) in cases {
         let mut story = Story::new();
-        let terms = Transfer { expires_at: Timestamp(3000), ..story.terms(1, 2, 1, 1) };
-        story.send(story.sign(terms));
+        let unsigned = Transfer { expires_at: Timestamp(3000), ..story.unsigned(1, 2, 1, 1) };
+        story.send(story.sign(unsigned));
         let signed = story.pay(3, 2, 1, 1);
         story.diary().send(Sent { signed, at: 5 * SECOND, pursued_until: None });
         story.empty_blocks(height - 1).block(&[signed]).empty_blocks(5);

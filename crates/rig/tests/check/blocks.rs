@@ -47,16 +47,16 @@ fn an_id_may_be_used_again_only_once_it_has_expired() {
 #[test]
 fn a_block_may_hold_no_invalid_transfer() {
     let spoilers: [fn(Transfer) -> Transfer; 5] = [
-        |terms| Transfer { to: Payee::Account(terms.from), ..terms },
-        |terms| Transfer { amount: Amount::ZERO, ..terms },
-        |terms| Transfer { fee_limit: Amount::ZERO, ..terms },
-        |terms| Transfer { expires_at: Timestamp(999), ..terms },
-        |terms| Transfer { expires_at: Timestamp(61_001), ..terms },
+        |unsigned| Transfer { to: Payee::Account(unsigned.from), ..unsigned },
+        |unsigned| Transfer { amount: Amount::ZERO, ..unsigned },
+        |unsigned| Transfer { fee_limit: Amount::ZERO, ..unsigned },
+        |unsigned| Transfer { expires_at: Timestamp(999), ..unsigned },
+        |unsigned| Transfer { expires_at: Timestamp(61_001), ..unsigned },
     ];
     for spoil in spoilers {
         let mut story = Story::new();
-        let terms = story.terms(1, 2, 1, 1);
-        let signed = story.sign(spoil(terms));
+        let unsigned = story.unsigned(1, 2, 1, 1);
+        let signed = story.sign(spoil(unsigned));
         story.block(&[signed]).breaks(&[Admission]);
     }
 }
@@ -74,8 +74,8 @@ fn a_new_account_exists_k_blocks_after_it_opens() {
     for (blocks_between, broken) in [(1, &[Admission][..]), (2, &[])] {
         let mut story = Story::new();
         let to = Payee::New(SecretKey::from_seed([1; 32]).public());
-        let terms = Transfer { to, ..story.terms(1, 2, 10, 1) };
-        let (opening, gift) = (story.sign(terms), story.pay(2, 64, 1, 1));
+        let unsigned = Transfer { to, ..story.unsigned(1, 2, 10, 1) };
+        let (opening, gift) = (story.sign(unsigned), story.pay(2, 64, 1, 1));
         story.block(&[opening]).empty_blocks(blocks_between).block(&[gift]).empty_blocks(3);
         story.breaks(broken);
     }

@@ -13,7 +13,7 @@ const OPENED: AccountId = AccountId(64);
 fn story() -> (Story, [SignedTransfer; 4]) {
     let mut story = Story::new();
     let owner = SecretKey::from_seed([1; 32]).public();
-    let opening = Transfer { to: Payee::New(owner), ..story.terms(1, 0, 7, 1) };
+    let opening = Transfer { to: Payee::New(owner), ..story.unsigned(1, 0, 7, 1) };
     let transfers =
         [story.pay(1, 2, 30, 5), story.sign(opening), story.pay(3, 1, 4, 1), story.pay(2, 1, 9, 1)];
     story.empty_blocks(1).block(&transfers[..3]).block(&transfers[3..]).empty_blocks(1);

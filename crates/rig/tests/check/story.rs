@@ -18,7 +18,7 @@ const ACCOUNTS: usize = 64;
 pub struct Story {
     pub history: History,
     pub states: Vec<StateSummary>,
-    network: ChainSpec,
+    spec: ChainSpec,
     balances: Vec<Amount>,
     ids: u128,
 }
@@ -39,11 +39,11 @@ impl Story {
         };
         let mut history = History::new(genesis.clone(), SEED, balances.clone());
         history.diaries.push(Diary::default());
-        let network = ChainSpec::new(genesis).unwrap();
-        Self { history, states: vec![state], network, balances, ids: 0 }
+        let spec = ChainSpec::new(genesis).unwrap();
+        Self { history, states: vec![state], spec, balances, ids: 0 }
     }
 
-    pub fn terms(&mut self, from: u32, to: u32, amount: u64, fee_limit: u64) -> Transfer {
+    pub fn unsigned(&mut self, from: u32, to: u32, amount: u64, fee_limit: u64) -> Transfer {
         self.ids += 1;
         Transfer {
             from: AccountId(from),
@@ -55,13 +55,13 @@ impl Story {
         }
     }
 
-    pub fn sign(&self, terms: Transfer) -> SignedTransfer {
-        terms.sign(&self.network, &SEED.account_key(terms.from))
+    pub fn sign(&self, unsigned: Transfer) -> SignedTransfer {
+        unsigned.sign(&self.spec, &SEED.account_key(unsigned.from))
     }
 
     pub fn pay(&mut self, from: u32, to: u32, amount: u64, fee_limit: u64) -> SignedTransfer {
-        let terms = self.terms(from, to, amount, fee_limit);
-        self.sign(terms)
+        let unsigned = self.unsigned(from, to, amount, fee_limit);
+        self.sign(unsigned)
     }
 
     /// Commits a block, whatever it holds.
@@ -92,7 +92,7 @@ impl Story {
 
     pub fn next_header(&self) -> Header {
         let last = self.history.ledger.last().map(|block| block.header.clone());
-        let parent = last.unwrap_or_else(|| self.network.genesis_header());
+        let parent = last.unwrap_or_else(|| self.spec.genesis_header());
         let height = parent.height.next();
         Header {
             height,

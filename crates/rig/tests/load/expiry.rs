@@ -20,8 +20,8 @@ const LONG_LIFETIME: Duration = Duration::from_secs(30);
 
 fn sign(payer: &Payer, count: usize, lifetime: Duration) -> Vec<SignedTransfer> {
     let expires_at = (SystemTime::now() + lifetime).into();
-    let terms = || payer.client.terms(SENDER, Payee::Account(AccountId(0)), Amount(1));
-    (0..count).map(|_| Transfer { expires_at, ..terms() }).map(payer.signer(SENDER)).collect()
+    let unsigned = || payer.client.new_transfer(SENDER, Payee::Account(AccountId(0)), Amount(1));
+    (0..count).map(|_| Transfer { expires_at, ..unsigned() }).map(payer.signer(SENDER)).collect()
 }
 
 /// A node can be voting before it takes transfers, and these have no time to wait for that.
@@ -123,10 +123,10 @@ async fn a_sender_whose_transfers_expired_in_an_outage_is_served_after_it() {
     tokio::time::sleep(SHORT_LIFETIME + Duration::from_secs(1)).await;
     others.for_each(|node| network.resume(node).unwrap());
     let count = async |series| network.probe(0).count(series).await.unwrap();
-    let is_restrained = async || count("tollway_gateway_restrained_senders").await == 1;
-    network.until("the expiries count against their sender", is_restrained).await.unwrap();
+    let is_throttled = async || count("tollway_gateway_throttled_senders").await == 1;
+    network.until("the expiries count against their sender", is_throttled).await.unwrap();
 
-    let alone = tollway_client::Client::new(payer.client.network().clone(), [gateway.url()]);
+    let alone = tollway_client::Client::new(payer.client.spec().clone(), [gateway.url()]);
     let transfers = sign(&payer, 2 * TRANSFERS, LONG_LIFETIME);
     assert!(are_certified(&alone.unwrap().deliver(&transfers, LONG_LIFETIME).await));
 }

@@ -43,9 +43,10 @@ struct Flood {
 }
 
 fn fare(payer: &Payer, from: u32, life: Duration) -> SignedTransfer {
-    let terms = payer.client.terms(AccountId(from), Payee::Account(AccountId(2)), Amount(1));
-    let terms = Transfer { expires_at: (SystemTime::now() + life).into(), ..terms };
-    payer.signer(terms.from)(terms)
+    let unsigned =
+        payer.client.new_transfer(AccountId(from), Payee::Account(AccountId(2)), Amount(1));
+    let unsigned = Transfer { expires_at: (SystemTime::now() + life).into(), ..unsigned };
+    payer.signer(unsigned.from)(unsigned)
 }
 
 impl Flood {

@@ -113,14 +113,14 @@ impl Site {
 impl Payer {
     pub fn new(site: &Site) -> Self {
         let folder = site.network.folder();
-        let client = Client::new(Arc::new(folder.network().unwrap()), folder.apis()).unwrap();
+        let client = Client::new(Arc::new(folder.spec().unwrap()), folder.apis()).unwrap();
         Self { client, seed: folder.seed().unwrap() }
     }
 
     /// Signs for one sender, whose key is worked out only once.
     pub fn signer(&self, from: AccountId) -> impl Fn(Transfer) -> SignedTransfer {
         let key = self.seed.account_key(from);
-        move |terms| terms.sign(self.client.network(), &key)
+        move |unsigned| unsigned.sign(self.client.spec(), &key)
     }
 }
 

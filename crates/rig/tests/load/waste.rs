@@ -21,7 +21,10 @@ const WAIT: Duration = Duration::from_secs(20);
 
 fn sign(payer: &Payer, from: u32, count: usize) -> Vec<SignedTransfer> {
     let (from, to) = (AccountId(from), Payee::Account(AccountId(0)));
-    (0..count).map(|_| payer.client.terms(from, to, Amount(1))).map(payer.signer(from)).collect()
+    (0..count)
+        .map(|_| payer.client.new_transfer(from, to, Amount(1)))
+        .map(payer.signer(from))
+        .collect()
 }
 
 /// Sends each gateway what `wave` makes for an account, account after account.

@@ -68,7 +68,7 @@ async fn a_follower_takes_transfers_and_keeps_what_validators_prune() -> Result<
         .until("the follower answers", async || trial.answers(FOLLOWER, MARKED).await)
         .await?;
 
-    let client = Client::new(trial.genesis.clone(), [trial.nodes[FOLLOWER].url()])?;
+    let client = Client::new(trial.spec.clone(), [trial.nodes[FOLLOWER].url()])?;
     let transfer = trial.clients.sign(MARKED, AccountId(2), 500);
     let outcomes = trial.clients.deliver_through(&client, vec![transfer]).await;
     ensure!(outcomes[0].position().is_some(), "through the follower: {outcomes:?}");

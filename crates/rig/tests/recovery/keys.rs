@@ -36,8 +36,8 @@ async fn a_validator_whose_key_file_is_damaged_blames_no_one_and_stops() -> Resu
 
     for way in [Use::Submission, Use::PeersBatch, Use::Read] {
         trial.recovers(0).await?;
-        let place = 32 * u64::from(MARKED.0);
-        keys.write_all_at(&[key.public().0[0] ^ 1], place)?;
+        let at = 32 * u64::from(MARKED.0);
+        keys.write_all_at(&[key.public().0[0] ^ 1], at)?;
         use_key(&trial, way, MARKED, &key).await.with_context(|| format!("{way:?}"))?;
 
         let stop = trial.network.until("the node stops", async || has_blamed(&trial)).await;
@@ -46,7 +46,7 @@ async fn a_validator_whose_key_file_is_damaged_blames_no_one_and_stops() -> Resu
         ensure!(stop.starts_with("node 0 stopped") && stop.contains("accounts.keys"), "{stop}");
         trial.network.kill(0);
         fs::remove_file(trial.network.log_path(0))?;
-        keys.write_all_at(&key.public().0, place)?;
+        keys.write_all_at(&key.public().0, at)?;
         trial.network.start(0)?;
     }
     trial.is_needed(0).await?;
@@ -57,10 +57,10 @@ async fn a_validator_whose_key_file_is_damaged_blames_no_one_and_stops() -> Resu
 async fn a_validator_with_a_damaged_key_in_memory_blames_no_one_and_repairs_itself() -> Result<()> {
     let mut trial = Trial::begin(3, &[]).await?;
     let (client, key) = (others(&trial)?, SecretKey::generate());
-    let terms = client.terms(MARKED, Payee::New(key.public()), Amount(1000));
+    let unsigned = client.new_transfer(MARKED, Payee::New(key.public()), Amount(1000));
     let sponsor = trial.network.folder().seed()?.account_key(MARKED);
-    let opened = AccountId(trial.genesis.genesis().state.accounts);
-    let opening = terms.sign(&trial.genesis, &sponsor);
+    let opened = AccountId(trial.spec.genesis().state.accounts);
+    let opening = unsigned.sign(&trial.spec, &sponsor);
     ensure!(trial.clients.deliver(vec![opening]).await[0].position().is_some());
 
     for (divergences, way) in (1..).zip([Use::Submission, Use::PeersBatch, Use::Read]) {
@@ -84,8 +84,8 @@ async fn a_validator_with_a_damaged_key_in_memory_blames_no_one_and_repairs_itse
 /// Fails if validator 0 says anything false of the account or its transfer.
 async fn use_key(trial: &Trial, way: Use, account: AccountId, key: &SecretKey) -> Result<()> {
     let client = others(trial)?;
-    let terms = client.terms(account, Payee::Account(AccountId(2)), Amount(5));
-    let signed = terms.sign(&trial.genesis, key);
+    let unsigned = client.new_transfer(account, Payee::Account(AccountId(2)), Amount(5));
+    let signed = unsigned.sign(&trial.spec, key);
     match way {
         Use::Submission => {
             let refusal = refusal(trial, signed).await;
@@ -118,7 +118,7 @@ fn has_blamed(trial: &Trial) -> bool {
 }
 
 fn others(trial: &Trial) -> Result<Client> {
-    Ok(Client::new(trial.genesis.clone(), &trial.network.folder().apis()[1..])?)
+    Ok(Client::new(trial.spec.clone(), &trial.network.folder().apis()[1..])?)
 }
 
 /// The nodes of a test network share one copy. Returns validator 0's own `accounts.keys`.

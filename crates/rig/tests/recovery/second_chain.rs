@@ -10,7 +10,7 @@ use tollway_client::{Client, Outcome};
 use tollway_protocol::{AccountId, Amount, Hash, Height, Payee, SignedTransfer, encode, stream};
 use tollway_rig::{
     funding::Funding,
-    local::{LocalNetwork, PATIENCE, Setup},
+    local::{LocalNetwork, Setup, TIMEOUT},
 };
 
 use crate::trial::files_under;
@@ -164,7 +164,7 @@ impl Nodes {
         let funding = Funding::uniform(50, 1_000_000).with(PAYEE.0, 1, 0);
         let network = LocalNetwork::launch(root.path(), &setup, &funding).await?;
         let folder = network.folder();
-        let client = Client::new(folder.network()?.into(), &folder.apis()[VALIDATORS])?;
+        let client = Client::new(folder.spec()?.into(), &folder.apis()[VALIDATORS])?;
         let nodes = Self { network, client, root };
         nodes.pay(PAYEE, 1).await?;
         nodes
@@ -183,13 +183,13 @@ impl Nodes {
 
     fn sign(&self, to: AccountId) -> Result<SignedTransfer> {
         let (from, seed) = (AccountId(1), self.network.folder().seed()?);
-        let terms = self.client.terms(from, Payee::Account(to), Amount(500));
-        Ok(terms.sign(self.client.network(), &seed.account_key(from)))
+        let unsigned = self.client.new_transfer(from, Payee::Account(to), Amount(500));
+        Ok(unsigned.sign(self.client.spec(), &seed.account_key(from)))
     }
 
     async fn pay(&self, to: AccountId, times: usize) -> Result<()> {
         let transfers = (0..times).map(|_| self.sign(to)).collect::<Result<Vec<_>>>()?;
-        let outcomes = self.client.deliver(&transfers, PATIENCE).await;
+        let outcomes = self.client.deliver(&transfers, TIMEOUT).await;
         let is_certified = |outcome: &Outcome| outcome.position().is_some();
         ensure!(outcomes.iter().all(is_certified), "they ended as {outcomes:?}");
         Ok(())
@@ -326,10 +326,10 @@ impl Nodes {
 
     /// Whether the node says of a transfer that expired long ago that it is in no block.
     async fn calls_absent(&self, node: usize) -> Result<bool> {
-        let mut terms = self.sign(PAYEE)?.transfer;
-        terms.expires_at = terms.expires_at.minus(Duration::from_hours(1));
-        let key = self.network.folder().seed()?.account_key(terms.from);
-        let signed = terms.sign(self.client.network(), &key);
+        let mut unsigned = self.sign(PAYEE)?.transfer;
+        unsigned.expires_at = unsigned.expires_at.minus(Duration::from_hours(1));
+        let key = self.network.folder().seed()?.account_key(unsigned.from);
+        let signed = unsigned.sign(self.client.spec(), &key);
         let count = || self.network.probe(node).count("tollway_gateway_expired_total");
         let before = count().await?;
         self.post(node, "/v1/certificates?wait_ms=100", signed).await?;
@@ -337,7 +337,7 @@ impl Nodes {
     }
 
     async fn post(&self, node: usize, path: &str, signed: SignedTransfer) -> Result<String> {
-        let (network, transfers) = (self.client.network().id(), vec![signed]);
+        let (network, transfers) = (self.client.spec().id(), vec![signed]);
         let http = reqwest::Client::builder().no_proxy().build()?;
         let request = http.post(format!("{}{path}", self.network.probe(node).api()));
         let request = request.header("content-type", stream::CONTENT_TYPE);

@@ -12,7 +12,7 @@ use tollway_client::{Client, Node, Outcome};
 use tollway_protocol::{
     AccountId, Amount, Height, Payee, SignedTransfer, api::AccountQuery, test_seed::TestSeed,
 };
-use tollway_rig::local::PATIENCE;
+use tollway_rig::local::TIMEOUT;
 
 /// Accounts below this pay one another. The rest are left alone.
 pub const BUSY_ACCOUNTS: u32 = 80_000;
@@ -54,8 +54,8 @@ impl Clients {
     }
 
     pub fn sign(&self, from: AccountId, to: AccountId, amount: u64) -> SignedTransfer {
-        let terms = self.client.terms(from, Payee::Account(to), Amount(amount));
-        terms.sign(self.client.network(), &self.seed.account_key(from))
+        let unsigned = self.client.new_transfer(from, Payee::Account(to), Amount(amount));
+        unsigned.sign(self.client.spec(), &self.seed.account_key(from))
     }
 
     pub async fn deliver(&self, transfers: Vec<SignedTransfer>) -> Vec<Outcome> {
@@ -67,8 +67,8 @@ impl Clients {
         client: &Client,
         transfers: Vec<SignedTransfer>,
     ) -> Vec<Outcome> {
-        let outcomes = client.deliver(&transfers, PATIENCE).await;
-        let heights = outcomes.iter().filter_map(Outcome::position).map(|place| place.height);
+        let outcomes = client.deliver(&transfers, TIMEOUT).await;
+        let heights = outcomes.iter().filter_map(Outcome::position).map(|position| position.height);
         let mut record = self.record.lock();
         record.certified = heights.fold(record.certified, Height::max);
         record.outcomes.extend(transfers.into_iter().zip(outcomes.clone()));

@@ -36,7 +36,7 @@ pub fn opening_balance(account: AccountId) -> Amount {
 
 pub struct Trial {
     pub network: LocalNetwork,
-    pub genesis: Arc<ChainSpec>,
+    pub spec: Arc<ChainSpec>,
     pub nodes: Vec<Node>,
     pub clients: Clients,
     pub(crate) traffic: Option<Traffic>,
@@ -71,13 +71,13 @@ impl Trial {
         let network = LocalNetwork::init(root.path(), &setup, &funding)?;
 
         let folder = network.folder();
-        let (genesis, apis) = (Arc::new(folder.network()?), folder.apis());
-        let node = |api| Ok(Client::new(genesis.clone(), [api])?.nodes()[0].clone());
+        let (spec, apis) = (Arc::new(folder.spec()?), folder.apis());
+        let node = |api| Ok(Client::new(spec.clone(), [api])?.nodes()[0].clone());
         let nodes = apis.iter().map(node).collect::<Result<Vec<_>>>()?;
-        let client = Client::new(genesis.clone(), &apis[..setup.validators])?;
+        let client = Client::new(spec.clone(), &apis[..setup.validators])?;
         let clients = Clients::new(client, folder.seed()?);
         let traffic = Some(Traffic::start(&clients, &nodes));
-        Ok(Self { network, genesis, nodes, clients, traffic, root, _cores: cores })
+        Ok(Self { network, spec, nodes, clients, traffic, root, _cores: cores })
     }
 
     pub fn certified(&self) -> Height {
@@ -102,7 +102,7 @@ impl Trial {
     /// Proves that the node has recovered, by crashing another so that no block commits without it.
     pub async fn is_needed(&mut self, node: usize) -> Result<()> {
         self.recovers(node).await?;
-        let other = (node + 1) % self.genesis.validators().len();
+        let other = (node + 1) % self.spec.validators().len();
         self.crash(other).await?;
         self.certifies(15).await?;
         self.network.start(other)?;

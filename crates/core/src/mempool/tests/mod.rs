@@ -90,7 +90,7 @@ fn a_forgery_takes_no_id_or_reserve_and_its_address_is_then_checked_apart_on_hal
 }
 
 #[test]
-fn other_terms_under_the_same_id_are_never_taken_for_the_transfer() {
+fn another_under_the_same_id_is_never_taken_for_the_transfer() {
     let (mut network, _) = Network::with_payment(10, 100);
     assert_eq!(network.pay(1, 20), Some(Code::IdPending));
     network.name_all(&[network.payment(PAYER, 1, 20)], &[]);

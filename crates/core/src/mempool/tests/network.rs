@@ -34,7 +34,7 @@ pub struct Network {
     /// The batches that wait, oldest first, each with its lane.
     pub pool: Vec<(usize, Arc<Batch>)>,
     /// For each mostly refused batch: its lane, its length, and when the pool drops it.
-    spoiled: Vec<(usize, u64, u64)>,
+    rejected: Vec<(usize, u64, u64)>,
     /// How many transfers the lanes have carried, and the rows of which gateways have given notice.
     pub spread: usize,
     pub ordered: Vec<Row>,
@@ -52,7 +52,7 @@ impl Network {
             budget: 100_000,
             window: 100_000,
             pool: Vec::new(),
-            spoiled: Vec::new(),
+            rejected: Vec::new(),
             spread: 0,
             ordered: Vec::new(),
             released: Vec::new(),
@@ -82,13 +82,13 @@ impl Network {
     pub fn load(&self, gateway: usize) -> Load {
         let lengths = self.pool.iter().map(|(lane, it)| (*lane, it.transfers().len() as u64));
         let own = lengths.clone().filter(|it| it.0 == gateway).map(|it| it.1).sum();
-        let spoiled: u64 = self.spoiled.iter().filter(|it| it.0 == gateway).map(|it| it.1).sum();
+        let rejected: u64 = self.rejected.iter().filter(|it| it.0 == gateway).map(|it| it.1).sum();
         Load {
             budget: self.budget,
             own,
             others: lengths.map(|it| it.1).sum::<u64>() - own,
             window: self.window,
-            window_free: self.window.saturating_sub(own + spoiled / 2),
+            window_free: self.window.saturating_sub(own + rejected / 2),
             batching_delay: Duration::ZERO,
         }
     }
@@ -185,9 +185,9 @@ impl Network {
     /// Leaves out whatever does not fit, and the transfers with the `censored` numbers.
     pub fn commit(&mut self, batches: Vec<Arc<Batch>>, censored: &[usize]) -> Arc<Block> {
         let all = batches.iter().flat_map(|batch| batch.transfers()).map(|it| &it.transfer);
-        let (numbers, terms): (Vec<_>, Vec<_>) =
+        let (numbers, unsigned): (Vec<_>, Vec<_>) =
             all.enumerate().filter(|(number, _)| !censored.contains(number)).unzip();
-        let admission = self.node.reserve().admit(self.next_time(), &terms);
+        let admission = self.node.reserve().admit(self.next_time(), &unsigned);
         let mut omitted: Vec<_> = admission.refused.iter().map(|it| numbers[it.0]).collect();
         omitted.extend(censored);
         let mut numbers = 0..;
@@ -202,12 +202,12 @@ impl Network {
         self.publish();
 
         let (reserve, time) = (self.node.reserve(), self.next_time());
-        self.spoiled.retain(|it| it.2 > height);
-        self.pool.retain(|(_, batch)| batches.iter().all(|named| named.name() != batch.name()));
-        let spoiled =
+        self.rejected.retain(|it| it.2 > height);
+        self.pool.retain(|(_, batch)| batches.iter().all(|named| named.digest() != batch.digest()));
+        let rejected =
             self.pool.extract_if(.., |it| mostly_refused(&reserve, time, &it.1).is_some());
         let until = height + POOL_AGE_BLOCKS;
-        self.spoiled.extend(spoiled.map(|(lane, it)| (lane, it.transfers().len() as u64, until)));
+        self.rejected.extend(rejected.map(|(lane, it)| (lane, it.transfers().len() as u64, until)));
         valid.block
     }
 

@@ -50,7 +50,7 @@ pub fn router(gateway: Gateway) -> Router {
         .routes(routes!(reads::genesis))
         .routes(routes!(reads::metrics))
         .split_for_parts();
-    let document = Arc::new(document::make_exact(&document, api.gateway.node.network.id()));
+    let document = Arc::new(document::make_exact(&document, api.gateway.node.spec.id()));
     router
         .route("/v1/openapi.json", get(async move || Json(document.as_ref().clone())))
         .merge(dashboard::routes())

@@ -119,7 +119,7 @@ pub(super) async fn ready(State(api): State<Api>) -> Result<Json<Status>, Reject
     responses((status = 200, description = "The genesis", body = Object)),
 )]
 pub(super) async fn genesis(State(api): State<Api>) -> Json<Genesis> {
-    Json(api.gateway.node.network.genesis().clone())
+    Json(api.gateway.node.spec.genesis().clone())
 }
 
 /// Metrics for Prometheus

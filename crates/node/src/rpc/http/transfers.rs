@@ -104,7 +104,7 @@ impl FromRequest<Api> for Posted {
             tokio::time::timeout(RECEIVE_TIMEOUT, receive(api, caller.source, body, limit)).await;
         let bytes = bytes.map_err(|_| malformed("the body came too slowly"))??;
         let stream::Submission { network, transfers } = parse(&bytes, is_binary)?;
-        let ours = api.gateway.node.network.id();
+        let ours = api.gateway.node.spec.id();
         if network != ours {
             return Err(Rejection::because(Code::WrongNetwork, format!("this network is {ours}")));
         }
@@ -179,9 +179,8 @@ fn record(gateway: &Gateway, transfers: &[SignedTransfer], event: Event, answer:
         Event::Certified { rows, inclusion } => {
             let (height, certificate) =
                 (inclusion.finality.header.height, answer.certificates.len());
-            for (&row, &place) in rows.iter().zip(&inclusion.places) {
-                let index =
-                    inclusion.entry.index_of(place).expect("only what is ordered is proved");
+            for (&row, &slot) in rows.iter().zip(&inclusion.slots) {
+                let index = inclusion.entry.index_of(slot).expect("only what is ordered is proved");
                 let position = Position { height, index };
                 answer.results[row as usize] = Outcome::Ordered { position, certificate };
             }

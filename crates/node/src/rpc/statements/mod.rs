@@ -75,7 +75,7 @@ impl Statements {
     ) -> Result<Statement, Rejection> {
         let not_ready = || gateway.rejections.retry(Code::NotReady);
         let index = self.index.get().ok_or_else(not_ready)?;
-        let interval = gateway.node.network.rules().block_interval();
+        let interval = gateway.node.spec.rules().block_interval();
         let reach = reach(self.caught_up_at.get(), current_height(gateway), interval);
         let extent = Extent { floor: gateway.node.retention.floor(), reach };
         let read = spawn_blocking(move || index.read(account, query, extent)).await;
@@ -116,7 +116,7 @@ impl Statements {
                 tried = covered.clone();
                 let moved =
                     node.tip.until(|tip| tip.as_ref().map(|it| it.executed.height()) != executed);
-                node.host.timeout(node.network.rules().block_interval(), moved).await;
+                node.host.timeout(node.spec.rules().block_interval(), moved).await;
                 continue;
             };
             tried.insert(height);

@@ -12,12 +12,12 @@ use tollway_protocol::{
 /// Blocks are a second apart, so a transfer could be in four of them.
 const LIFETIME_MS: u64 = 3000;
 
-pub fn network() -> Arc<ChainSpec> {
-    static NETWORK: LazyLock<Arc<ChainSpec>> = LazyLock::new(|| network_with(LIFETIME_MS));
+pub fn spec() -> Arc<ChainSpec> {
+    static NETWORK: LazyLock<Arc<ChainSpec>> = LazyLock::new(|| spec_with(LIFETIME_MS));
     NETWORK.clone()
 }
 
-pub fn network_with(lifetime_max_ms: u64) -> Arc<ChainSpec> {
+pub fn spec_with(lifetime_max_ms: u64) -> Arc<ChainSpec> {
     let genesis = Genesis {
         version: PROTOCOL_VERSION,
         name: "store".into(),
@@ -57,7 +57,7 @@ pub fn batches(height: u64, count: u64, length: u64) -> Vec<Arc<Batch>> {
     (0..count).map(|number| batch(serials(number).map(|serial| transfer(height, serial)))).collect()
 }
 
-/// The child of `parent`, with the places `omitted` left out of every batch.
+/// The child of `parent`, with the slots `omitted` left out of every batch.
 pub fn child(parent: &Header, view: u64, batches: Vec<Arc<Batch>>, omitted: &[u16]) -> Arc<Block> {
     let entries = Entry::list(batches.iter().map(|batch| (&**batch, omitted.to_vec())));
     let height = parent.height.next();
@@ -76,7 +76,7 @@ pub fn child(parent: &Header, view: u64, batches: Vec<Arc<Batch>>, omitted: &[u1
 
 /// The blocks from height 1, each of `count` batches of `length` transfers.
 pub fn chain(blocks: u64, count: u64, length: u64) -> Vec<Arc<Block>> {
-    let mut parent = network().genesis_header();
+    let mut parent = spec().genesis_header();
     let next = |height| {
         let block = child(&parent, height, batches(height, count, length), &[]);
         parent = block.header().clone();

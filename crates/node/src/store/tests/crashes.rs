@@ -22,7 +22,7 @@ use tollway_protocol::{Block, Height};
 
 use super::{
     Machine, TINY,
-    chain::{batches, chain, finalization, network, transfer},
+    chain::{batches, chain, finalization, spec, transfer},
     host, open,
 };
 use crate::{
@@ -131,7 +131,7 @@ fn crash(
         let fuse = Arc::new(Fuse { host: host.clone(), changes_left: changes.into(), blown });
         let disk = Fused(disk::partition(context.child("store"), PARTITION), fuse.clone());
         let work = async {
-            let store = Store::on(Box::new(disk), sizes, host, network()).await;
+            let store = Store::on(Box::new(disk), sizes, host, spec()).await;
             follow(&store, blocks, to).await;
         };
         select! {

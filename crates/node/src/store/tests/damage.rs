@@ -14,7 +14,7 @@ use tollway_protocol::{Block, Header, Height, Position};
 
 use super::{
     Machine, TINY,
-    chain::{batches, chain, child, finalization, network, network_with, transfer},
+    chain::{batches, chain, child, finalization, spec, spec_with, transfer},
     host, open,
 };
 use crate::{
@@ -102,11 +102,11 @@ fn a_flipped_bit_anywhere_costs_at_most_one_height_and_can_be_repaired() {
     let mut harmful = 0;
     for (file, (_, bytes)) in image.iter().enumerate() {
         // Every field of a frame but the kind is at least this wide, and `records` flips them all.
-        for place in (0..bytes.len()).step_by(4) {
+        for at in (0..bytes.len()).step_by(4) {
             let mut damaged = image.clone();
-            damaged[file].1[place] ^= 1 << (place / 4 % 8);
+            damaged[file].1[at] ^= 1 << (at / 4 % 8);
             let lost = survive(&damaged, &blocks);
-            assert!(lost <= 1, "byte {place} of file {file} cost {lost} heights");
+            assert!(lost <= 1, "byte {at} of file {file} cost {lost} heights");
             harmful += lost;
         }
     }
@@ -134,14 +134,14 @@ fn a_cut_or_deleted_file_reads_as_missing_and_can_be_repaired() {
 #[test]
 fn a_log_of_another_version_or_network_is_refused_and_left_alone() {
     let labels = [
-        (Label { version: FORMAT_VERSION + 1, network: network().id() }, "in data format 2"),
-        (Label { version: FORMAT_VERSION, network: network_with(999).id() }, "another network"),
+        (Label { version: FORMAT_VERSION + 1, network: spec().id() }, "in data format 2"),
+        (Label { version: FORMAT_VERSION, network: spec_with(999).id() }, "another network"),
     ];
     for (label, complaint) in labels {
         Machine::new().boot(async |context| {
             restore(&context, &vec![(LABEL_NAME.to_vec(), label.to_bytes())]).await;
             let (host, before) = (host(&context), context.storage_audit());
-            let opening = Store::open(context.child("store"), host.clone(), network());
+            let opening = Store::open(context.child("store"), host.clone(), spec());
             assert!(host.timeout(Duration::from_secs(60), opening).await.is_none());
             assert!(host.failure().await.contains(complaint));
             assert_eq!(context.storage_audit(), before);

@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use commonware_runtime::deterministic;
 use tollway_protocol::Block;
 
-use self::chain::{finalization, network};
+use self::chain::{finalization, spec};
 use super::{PARTITION, Sizes, Store};
 use crate::{Host, Runtime, Workers, disk};
 
@@ -22,7 +22,7 @@ fn host(context: &impl Runtime) -> Host {
 
 async fn open(context: &impl Runtime, sizes: Sizes) -> Store {
     let disk = disk::partition(context.child("store"), PARTITION);
-    Store::on(disk, sizes, host(context), network()).await
+    Store::on(disk, sizes, host(context), spec()).await
 }
 
 /// A simulated machine, which loses power after each run.

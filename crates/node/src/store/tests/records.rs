@@ -40,9 +40,9 @@ proptest! {
         let name = SegmentName { salt, ..NAME };
         let (written, addresses) = write(name, &records);
         let mut bytes = written.clone();
-        for (place, smear) in smears {
-            let place = place.index(bytes.len());
-            bytes[place..].iter_mut().zip(smear).for_each(|(byte, smear)| *byte = smear);
+        for (at, smear) in smears {
+            let at = at.index(bytes.len());
+            bytes[at..].iter_mut().zip(smear).for_each(|(byte, smear)| *byte = smear);
         }
         bytes.truncate(kept.map_or(written.len(), |kept| kept.index(written.len())));
         let is_spared = |at: &Address| bytes.get(at.range()) == written.get(at.range());

@@ -7,7 +7,7 @@ use tollway_protocol::{Height, Position, Timestamp, Transfer};
 
 use super::{
     Machine,
-    chain::{batch, batches, chain, child, network, network_with, time, transfer},
+    chain::{batch, batches, chain, child, spec, spec_with, time, transfer},
     host,
 };
 use crate::{
@@ -25,7 +25,7 @@ fn found(height: u64, index: u32) -> Search {
 
 #[test]
 fn a_transfer_is_found_at_its_index_unless_left_out_or_abandoned() {
-    let genesis = network().genesis_header();
+    let genesis = spec().genesis_header();
     let block = child(&genesis, 1, batches(1, 30, 100), &[0, 50]);
     let abandoned = child(&genesis, 2, batches(2, 1, 1), &[]);
     let wanted = [(1, 1), (1, 50), (1, 2999), (1, 3000), (2, 0)].map(|(at, n)| transfer(at, n));
@@ -59,7 +59,7 @@ fn a_table_that_was_lost_is_done_without_and_built_again() {
 fn an_id_used_twice_is_found_by_its_expiry() {
     let early = Transfer { expires_at: time(1), ..transfer(1, 0) };
     let late = Transfer { expires_at: time(3), ..early };
-    let first = child(&network().genesis_header(), 1, vec![batch([early])], &[]);
+    let first = child(&spec().genesis_header(), 1, vec![batch([early])], &[]);
     let second = child(first.header(), 2, vec![batch([late])], &[]);
     let third = child(second.header(), 3, vec![], &[]);
     Machine::new().run(async |store| {
@@ -88,7 +88,7 @@ fn a_table_names_the_entry_of_every_transfer_and_rarely_any_other() {
 #[test]
 fn a_page_that_overflows_says_that_it_cannot_tell() {
     let crowd = batch([transfer(1, 0); 1000]);
-    let block = child(&network().genesis_header(), 1, vec![crowd; 2], &[]);
+    let block = child(&spec().genesis_header(), 1, vec![crowd; 2], &[]);
     let pages = build(&block, 0);
     let probe = Key::new(0).probe(&transfer(1, 0), pages.len());
     assert_eq!(probe.entries(&pages[probe.page]), None);
@@ -123,8 +123,7 @@ fn check_absences(is_committed: &[bool], pruned_below: u64) {
         store.find_all(&wanted).await
     });
     for (transfer, answer) in wanted.iter().zip(answers) {
-        let times =
-            transfer.expires_at.minus(network().rules().lifetime_max())..=transfer.expires_at;
+        let times = transfer.expires_at.minus(spec().rules().lifetime_max())..=transfer.expires_at;
         let could_hold = |height: u64| times.contains(&time(height));
         // A missing block's time is known only to lie between those of its kept neighbours.
         let is_near = |height: u64| (height.saturating_sub(1)..=height + 1).any(could_hold);
@@ -155,7 +154,7 @@ fn a_search_copies_nothing_for_each_transfer_and_block() {
     let allocated_bytes = |blocks: u64| {
         let wanted: Vec<_> = (0..TRANSFERS).map(|serial| transfer(blocks, serial)).collect();
         Machine::new().boot(async |context| {
-            let spec = network_with(60_000);
+            let spec = spec_with(60_000);
             let store = Store::open(context.child("store"), host(&context), spec).await;
             store.keep(&chain(blocks, 1, 10)).await;
             let mut search = pin!(store.find_group(&wanted));
@@ -180,7 +179,7 @@ fn slow_searches_take_at_most_a_fifth_of_the_time() {
     const SEARCH: Duration = Duration::from_millis(200);
     Machine::new().boot(async |context| {
         let host = Host::new(context.child("host"), Workers::Simulated(Arc::new(|_| SEARCH)));
-        let store = Store::open(context.child("store"), host.clone(), network()).await;
+        let store = Store::open(context.child("store"), host.clone(), spec()).await;
         store.keep(&chain(1, 1, 10)).await;
         assert_eq!(store.find(&transfer(1, 0)).await, found(1, 0));
         let first_answered = host.clock();

@@ -21,11 +21,11 @@ fn evidence_of_votes() {
         ];
         let (valid, mut rng) = (valid.map(|one| one.encode().to_vec()), testbed.context());
         fuzz("evidence of votes", &valid, |bytes| {
-            let evidence = Evidence::decode(&testbed.network, bytes.to_vec().into());
+            let evidence = Evidence::decode(&testbed.spec, bytes.to_vec().into());
             let Some(evidence) = evidence else { return false };
             if is_one_in(256, bytes) {
                 let was_signed = valid.iter().any(|valid| valid == bytes);
-                assert_eq!(evidence.is_genuine(&testbed.network, &mut rng), was_signed);
+                assert_eq!(evidence.is_genuine(&testbed.spec, &mut rng), was_signed);
             }
             evidence.signers().count() > 0
         });

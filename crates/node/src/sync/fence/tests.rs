@@ -24,7 +24,7 @@ impl Testbed {
         let config = variable::Config {
             partition: Journal::PARTITION.into(),
             compression: None,
-            codec_config: self.network.vote_verifier().certificate_codec_config(),
+            codec_config: self.spec.vote_verifier().certificate_codec_config(),
             page_cache: Journal::page_cache(),
             write_buffer: NonZeroUsize::new(1 << 16).unwrap(),
         };
@@ -36,7 +36,7 @@ impl Testbed {
     }
 
     async fn journal(&self) -> Journal {
-        Journal::inspect(self.context(), &self.host, &self.network, ME).await
+        Journal::inspect(self.context(), &self.host, &self.spec, ME).await
     }
 
     /// View 10 is finalized, and this node has voted for everything since, up to view 12.
@@ -58,7 +58,7 @@ impl Testbed {
         let peers = self.peers_of(ME, true, move |peer, _| {
             ready(script.get()[peer.index() - 1].clone().map(Response::VoteReport))
         });
-        let witness = Witness::new(self.network.clone(), &journal);
+        let witness = Witness::new(self.spec.clone(), &journal);
         let running = Running { host: self.host.clone(), said, may_begin, witness, floor };
         let Running { host, may_begin, witness, floor, .. } = running.clone();
         self.host.spawn("fence", async move {
@@ -108,7 +108,7 @@ fn remembers(bed: &Testbed, view: u64) -> Option<VoteReport> {
 #[test]
 fn only_genuine_signatures_raise_a_floor_or_have_a_journal_removed() {
     Testbed::run(4, 3, async |bed| {
-        let (history, other) = (bed.history(), bed.other_network());
+        let (history, other) = (bed.history(), bed.other_spec());
         let notarized =
             |bed: &Testbed, by, view| Artifact::Notarization(bed.notarization(by, view));
         let nullify = |view| Artifact::Nullify(bed.nullify(0, view));
@@ -194,7 +194,7 @@ fn a_journal_that_this_engine_did_not_write_counts_as_empty() {
         let mut gapped = bed.history();
         gapped.retain(|artifact| artifact.view().get() != 11);
         let borrowed = vec![Artifact::Nullify(bed.nullify(1, 1))];
-        for artifacts in [gapped, borrowed, bed.other_network().history()] {
+        for artifacts in [gapped, borrowed, bed.other_spec().history()] {
             bed.write_journal(&artifacts).await;
             assert!(bed.journal().await.evidence.is_empty());
         }
@@ -207,7 +207,7 @@ fn a_journal_that_lost_its_last_file_is_noticed_though_no_peer_heard_that_vote()
         let disk = bed.context();
         let reached = shows(&[Artifact::Notarization(bed.notarization(WITH_ME, 11))]);
         for (signer, loses_file, floor) in
-            [(&bed, false, 0), (&bed.other_network(), true, 0), (&bed, true, 13)]
+            [(&bed, false, 0), (&bed.other_spec(), true, 0), (&bed, true, 13)]
         {
             disk.remove(Journal::PARTITION, None).await.ok();
             bed.write_journal(&bed.history()).await;
@@ -262,7 +262,7 @@ fn no_flipped_bit_loses_a_vote_unnoticed() {
 fn a_witness_shows_each_asker_its_own_latest_signatures() {
     Testbed::run(4, 3, async |bed| {
         bed.write_journal(&bed.history()).await;
-        let witness = Witness::new(bed.network.clone(), &bed.journal().await);
+        let witness = Witness::new(bed.spec.clone(), &bed.journal().await);
         witness.observe(&Activity::Nullify(bed.nullify(1, 13)));
         witness.observe(&Activity::Nullify(bed.nullify(1, 12)));
         witness.observe(&Activity::Nullify(bed.nullify(2, 99)));
@@ -281,7 +281,7 @@ fn a_witness_shows_each_asker_its_own_latest_signatures() {
 #[test]
 fn a_witness_that_lost_its_journal_says_so_until_it_has_passed_its_floor() {
     Testbed::run(4, 3, async |bed| {
-        let witness = Witness::new(bed.network.clone(), &bed.journal().await);
+        let witness = Witness::new(bed.spec.clone(), &bed.journal().await);
         witness.saw(&(&bed.finalization(41, block_in(41))).into());
         assert!(witness.report(PeerId(1)).has_lost_votes);
         witness.set_lost_up_to(42);
@@ -295,7 +295,7 @@ fn a_witness_that_lost_its_journal_says_so_until_it_has_passed_its_floor() {
 fn a_starting_node_learns_the_highest_genuine_tip() {
     Testbed::run(4, 3, async |bed| {
         let tip = |bed: &Testbed, view| Some((&bed.finalization(view, block_in(view))).into());
-        let tips = [tip(&bed, 40), tip(&bed.other_network(), 90), tip(&bed, 30), None];
+        let tips = [tip(&bed, 40), tip(&bed.other_spec(), 90), tip(&bed, 30), None];
         bed.write_journal(&bed.history()).await;
         let said = tips.map(|tip| Some(VoteReport { tip, ..VoteReport::default() }));
         let fence = bed.start_fence(said, true).await;

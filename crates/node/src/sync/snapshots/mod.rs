@@ -42,10 +42,10 @@ impl Snapshots {
     pub async fn open(
         context: impl Runtime,
         host: Host,
-        network: Arc<ChainSpec>,
+        spec: Arc<ChainSpec>,
         genesis_keys: GenesisKeys,
     ) -> Self {
-        let restorer = Restorer { host: host.clone(), spec: network.clone(), genesis_keys };
+        let restorer = Restorer { host: host.clone(), spec: spec.clone(), genesis_keys };
         let disk = disk::partition(context, file::PARTITION).into();
         let (kept, writing) = Default::default();
         let snapshots = Self { host, restorer, disk, kept, writing };
@@ -58,7 +58,7 @@ impl Snapshots {
                 }
             };
             match snapshots.or_stop("open a snapshot", opening).await {
-                Some(snapshot) if snapshot.finality().verify(&network).is_ok() => {
+                Some(snapshot) if snapshot.finality().verify(&spec).is_ok() => {
                     kept.lock().insert(height, Arc::new(snapshot));
                 }
                 _ => snapshots.discard(height).await,

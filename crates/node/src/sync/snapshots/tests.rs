@@ -31,13 +31,13 @@ impl Testbed {
             height: Height(height + 3),
             view: height + 3,
             carried: *state.summary(),
-            ..self.network.genesis_header()
+            ..self.spec.genesis_header()
         };
         (state, self.finality(header))
     }
 
     async fn snapshots(&self) -> Snapshots {
-        Snapshots::open(self.context(), self.host.clone(), self.network.clone(), keys()).await
+        Snapshots::open(self.context(), self.host.clone(), self.spec.clone(), keys()).await
     }
 
     async fn save(&self, heights: &[u64]) -> Snapshots {
@@ -54,7 +54,7 @@ impl Testbed {
     }
 
     async fn fetch(&self, peers: &Peers, above: u64) -> Option<u64> {
-        let (host, spec) = (self.host.clone(), self.network.clone());
+        let (host, spec) = (self.host.clone(), self.spec.clone());
         let restorer = Restorer { host, spec, genesis_keys: keys() };
         restorer.fetch(peers, Height(above), |_| ()).await.map(checked_height)
     }
@@ -135,7 +135,7 @@ fn only_a_snapshot_above_the_given_height_is_fetched() {
 fn liars_neither_spoil_a_fetch_nor_hold_it_up() {
     Testbed::run(10, 3, async |bed| {
         let (_, never_served) = bed.settled(90);
-        let (_, forged) = bed.other_network().settled(99);
+        let (_, forged) = bed.other_spec().settled(99);
         let peers =
             bed.serving(&bed.save(&[20]).await, move |peer, response| match (peer.0, response) {
                 (1..=3, Response::Offers(mut offers)) => {
