@@ -25,7 +25,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 
 | Recovery | |
 |---|---|
-| [vote-fence.md](vote-fence.md) | Keeping a validator that lost its disk from voting twice |
+| [vote-fence.md](vote-fence.md) | Keeping a validator that lost its disk from voting twice, and what a model check of that found |
 | [second-chain.md](second-chain.md) | Keeping a ledger from starting again when too many disks are lost |
 | [fresh-reads.md](fresh-reads.md) | Refusing stale reads without trusting a clock |
 | [lease.md](lease.md) | Refusing submissions while behind or cut off, and not while leaders stall |
