@@ -130,10 +130,15 @@ impl Hedging {
         }
     }
 
-    /// The request brought a certificate for a transfer that no other node had.
-    pub fn on_certified(&mut self, request: &Request, now: Duration) {
-        self.certified = self.certified.max(Some(request.sent_at));
-        self.delivers_until[request.node] = now + self.timing.hedge_delay;
+    /// A transfer that another node had too may have been ordered from that earlier copy. Its
+    /// certificate then shows only that the chain is moving, which counts if nothing else shows that.
+    pub fn on_certified(&mut self, request: &Request, is_only_copy: bool, now: Duration) {
+        if is_only_copy {
+            self.delivers_until[request.node] = now + self.timing.hedge_delay;
+        }
+        if is_only_copy || !self.delivers_besides(request.node, now) {
+            self.certified = self.certified.max(Some(request.sent_at));
+        }
     }
 
     /// Whether a node other than `node` has lately brought certificates.

@@ -118,12 +118,10 @@ impl<T: Ticket> Submitter<T> {
                 self.on_refusals(now, id, &refusals);
             }
             Answer::Certified { rows, positions, certificate } => {
-                // A transfer that another node took may have been ordered from that earlier copy.
                 let transfer = |&row: &Row| self.pending.get(request.key(row)?);
-                if kind == Kind::Submit
-                    && rows.iter().filter_map(transfer).any(Pending::has_one_copy)
-                {
-                    self.hedging.on_certified(request, now.elapsed);
+                if kind == Kind::Submit {
+                    let is_only_copy = rows.iter().filter_map(transfer).any(Pending::has_one_copy);
+                    self.hedging.on_certified(request, is_only_copy, now.elapsed);
                 }
                 self.endpoints.on_proof(node, request.sent_at);
                 self.backlog.on_certified(rows.len());

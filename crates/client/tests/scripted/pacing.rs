@@ -90,6 +90,18 @@ fn a_third_of_the_nodes_are_soon_left_and_are_taken_back_once_they_work() {
 }
 
 #[test]
+fn the_last_payments_before_a_lull_do_not_take_turns_to_leave_their_censors() {
+    let mut model = Model::new(&[Censor(1); 31], 1, 31_000);
+    model.run(400, 20);
+    for node in (0..31).filter(|&node| model.submitted.iter().all(|row| row.1 != node)) {
+        model.gateways[node] = Fifo;
+    }
+    let worst = model.drain().into_iter().max().unwrap();
+    // The first is hedged on a guess. Its certificate shows the other seven that the chain is moving.
+    assert!(worst <= 3000, "waited {worst} ms");
+}
+
+#[test]
 fn a_stalled_chain_does_not_multiply_the_traffic() {
     // One request is hedged in each 1.25 s. At the higher rate the queues fill, and probes go too.
     for (rate, copies_max) in [(100, 8), (2000, 1000)] {
