@@ -51,7 +51,8 @@ pub struct OwnBatch {
 
 /// A transfer that has left the queue.
 pub(super) struct Outgoing {
-    /// Only transfers of one class share a batch.
+    /// How often it has been retried, and whether its address is in debt. Only transfers that agree
+    /// in both share a batch.
     pub class: (u8, bool),
     pub serial: u64,
     pub signed: SignedTransfer,
@@ -195,17 +196,29 @@ impl Lane {
         self.unnamed.iter().any(|sent| sent.own.batch.digest() == digest)
     }
 
-    /// Forgets the batches that the block names, and returns what it left out of them. A leader may
-    /// leave out what it likes, so each is judged by the block's own `reserve`, if that is known.
-    pub fn take_named(&mut self, block: &Block, reserve: Option<&Reserve>) -> Vec<Returned> {
+    /// The batches to send again, if blocks keep passing over the oldest. Nodes that were down or cut
+    /// off when it was sent never got it, and no leader names a batch that a quorum lacks.
+    pub fn find_stale(&mut self, block: &Block) -> Vec<Arc<Batch>> {
         let oldest = self.unnamed.iter().find(|it| !it.is_stale).map(|it| it.own.batch.digest());
         let is_stalled = oldest.is_some_and(|it| block.parts().all(|(entry, _)| entry.batch != it));
         self.stalled_blocks = if is_stalled { self.stalled_blocks + 1 } else { 0 };
-        if self.stalled_blocks == STALE_AFTER_BLOCKS {
-            self.unnamed.iter_mut().for_each(|sent| sent.is_stale = true);
-            self.stalled_blocks = 0;
+        if self.stalled_blocks < STALE_AFTER_BLOCKS {
+            return Vec::new();
         }
+        self.stalled_blocks = 0;
+        let mut stale = Vec::new();
+        for Sent { own, is_stale, .. } in &mut self.unnamed {
+            let is_named = block.parts().any(|(entry, _)| entry.batch == own.batch.digest());
+            if !std::mem::replace(is_stale, true) && !is_named {
+                stale.push(own.batch.clone());
+            }
+        }
+        stale
+    }
 
+    /// Forgets the batches that the block names, and returns what it left out of them. A leader may
+    /// leave out what it likes, so each is judged by the block's own `reserve`, if that is known.
+    pub fn take_named(&mut self, block: &Block, reserve: Option<&Reserve>) -> Vec<Returned> {
         let mut omitted = Vec::new();
         (self.ordered, self.ordered_own) = (block.header().transfers.into(), 0);
         for (entry, batch) in block.parts() {

@@ -24,8 +24,8 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use tollway_protocol::{
-    AccountId, Amount, Block, Code, Height, Rules, SignedTransfer, Timestamp, Transfer, TransferId,
-    stream::Row,
+    AccountId, Amount, Batch, Block, Code, Height, Rules, SignedTransfer, Timestamp, Transfer,
+    TransferId, stream::Row,
 };
 
 use self::{
@@ -50,6 +50,8 @@ pub enum Notice<R> {
     /// The gateway carries it no further. It has expired, its id is in the ledger, or there is no
     /// room for it to wait for its sender to be paid. History says what becomes of it.
     Released { submitter: R, row: Row, signed: SignedTransfer },
+    /// Send every node this batch once more.
+    Resend(Arc<Batch>),
 }
 
 pub struct Ordered<R> {
@@ -107,8 +109,8 @@ impl<R: Clone> Mempool<R> {
         }
     }
 
-    /// Refuses the rows that could not be accepted even if they are signed, or their signatures could
-    /// be made to cost work again and again. Gives the submission back if that decides all of it.
+    /// Refuses the rows that could not be accepted even if they are signed. Otherwise a client could
+    /// have the same signatures checked for ever. Gives the submission back if that decides all of it.
     pub fn submit(
         &mut self,
         mut submission: Submission<R>,
@@ -227,8 +229,8 @@ impl<R: Clone> Mempool<R> {
                 continue;
             }
             self.lane.hold(source);
-            // A mostly refused batch holds the rest of it back. That rest is under half of it, and
-            // goes again only with other retries, so nobody's copies can delay it for long.
+            // A batch that is mostly refused also delays the payable transfers in it. Those are under
+            // half of it, and are next batched only with other retries, so junk cannot follow them.
             let class = (retries, self.waste.is_in_debt(source));
             outgoing.push(Outgoing { class, serial, signed, source });
         }
@@ -257,6 +259,7 @@ impl<R: Clone> Mempool<R> {
             let reserve = previous.as_ref().map(|tip| &tip.reserve);
             let reserve = reserve.filter(|it| it.height() == block.height() && it.is_exact());
             self.end_ordered(block, &mut notify);
+            self.lane.find_stale(block).into_iter().for_each(|it| notify(Notice::Resend(it)));
             self.lane.take_named(block, reserve).into_iter().for_each(|it| self.take_back(it));
             self.accepted_before_block = self.accepted;
             self.end_expired(block.header().time, &mut notify);
@@ -371,7 +374,7 @@ impl<R: Clone> Mempool<R> {
     ) -> Result<(), Code> {
         let time = BlockTimes::at(tip, now).judging_time(signed.transfer.expires_at);
         self.judge(tip, &signed.transfer, time, fits_alone)?;
-        // Another transfer holds the id here. They may never be ordered, so this is no duplicate.
+        // Another transfer with this id is pending. It may never be ordered, so this is no duplicate.
         self.pending.get(key_of(signed)).map_or(Ok(()), |_| Err(Code::IdPending))
     }
 

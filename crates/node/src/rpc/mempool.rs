@@ -205,6 +205,7 @@ impl Task {
                     let commit = commit.as_ref().expect("only a block orders transfers");
                     task.send_certificates(commit, entry, transfers, committed_at);
                 }
+                mempool::Notice::Resend(batch) => task.node.send(batch),
                 mempool::Notice::Released { submitter, row, signed } => {
                     let _ = submitter.notices.unbounded_send(Notice::Over(row, signed));
                 }

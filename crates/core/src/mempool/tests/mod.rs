@@ -186,6 +186,16 @@ fn transfers_whose_money_was_moved_away_cannot_fill_the_gateway() {
 }
 
 #[test]
+fn a_batch_that_three_blocks_pass_over_is_sent_once_more_for_the_nodes_that_missed_it() {
+    let (mut network, _) = Network::with_payment(10, POOL_AGE_BLOCKS);
+    let resent = [(); 8].map(|()| {
+        network.run_elsewhere(&[]);
+        network.resent
+    });
+    assert_eq!(resent, [0, 0, 1, 1, 1, 1, 1, 1]);
+}
+
+#[test]
 fn a_batch_that_no_block_names_goes_again_only_once_it_is_dropped_even_by_a_fast_clock() {
     let (mut network, _) = Network::with_payment(10, POOL_AGE_BLOCKS + 4);
     network.now.0 += 8 * BLOCK_MS;

@@ -39,6 +39,8 @@ pub struct Network {
     pub spread: usize,
     pub ordered: Vec<Row>,
     pub released: Vec<Row>,
+    /// Batches sent a second time.
+    pub resent: usize,
 }
 
 impl Network {
@@ -56,6 +58,7 @@ impl Network {
             spread: 0,
             ordered: Vec::new(),
             released: Vec::new(),
+            resent: 0,
         };
         network.publish();
         network
@@ -220,6 +223,7 @@ impl Network {
                         self.ordered.extend(transfers.iter().map(|it| it.row))
                     }
                     Notice::Released { row, .. } => self.released.push(row),
+                    Notice::Resend(_) => self.resent += 1,
                 });
             }
         }
