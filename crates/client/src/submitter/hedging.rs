@@ -25,6 +25,8 @@ pub(super) struct Request {
     keys: Vec<Option<Key>>,
     /// Whether it is the first request of all its transfers.
     pub is_fresh: bool,
+    /// Whether it looks up an answer that its node claimed to have.
+    pub is_referred: bool,
     /// Whether the backlog's budget paid for it.
     pub is_backlog: bool,
     pub sent_at: Duration,
@@ -63,6 +65,7 @@ impl Request {
             size: keys.len(),
             keys: keys.iter().copied().map(Some).collect(),
             is_fresh: transfers().all(Pending::is_fresh),
+            is_referred: transfers().any(|it| it.is_referred),
             is_backlog: false,
             sent_at: now,
             deadline: transfers().map(|it| it.order.deadline).min().expect("it has a transfer"),
@@ -184,6 +187,7 @@ impl Hedging {
         }
         let has_evidence = match request.state {
             State::Unheard => is_look_up || self.heard > sent_at,
+            State::Accepted if request.is_referred => true,
             State::Accepted if is_look_up && age < 2 * hedge_delay => return None,
             State::Accepted => is_look_up,
             // Its own certificate may be in the next block.

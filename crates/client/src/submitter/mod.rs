@@ -132,7 +132,7 @@ impl<T: Ticket> Submitter<T> {
                 }
             }
             Answer::Expired { rows, absence } => {
-                let denial = absence.map(|absence| Denial::Absent { validator: absence.validator });
+                let denial = Denial::Absent { validator: absence.map(|it| it.validator) };
                 let keys: Vec<_> = rows.into_iter().filter_map(|row| request.take(row)).collect();
                 for key in keys {
                     if let (Kind::Submit, Some(transfer)) = (kind, self.pending.get_mut(key)) {
@@ -156,7 +156,8 @@ impl<T: Ticket> Submitter<T> {
         let is_submission = request.kind == Kind::Submit;
         let fault = match end {
             End::Finished => {
-                (is_submission && request.keys().next().is_some()).then_some(Fault::Slow)
+                let owes_answers = is_submission || request.is_referred;
+                (owes_answers && request.keys().next().is_some()).then_some(Fault::Slow)
             }
             End::Refused { code: Code::Overloaded, .. } => None,
             _ => Some(Fault::Down),
@@ -293,7 +294,7 @@ impl<T: Ticket> Submitter<T> {
                 transfer.note_refusal(code);
             }
             if code == Code::BadSignature {
-                self.on_denial(now, id, key, Some(Denial::Forged));
+                self.on_denial(now, id, key, Denial::Forged);
             } else if transfer.leave(id) {
                 transfer.is_referred =
                     kind == Kind::Submit && matches!(code, Code::Duplicate | Code::Expired);
@@ -307,12 +308,12 @@ impl<T: Ticket> Submitter<T> {
         }
     }
 
-    /// A node says that a transfer can never be ordered. With no `denial`, its word does not count.
-    fn on_denial(&mut self, now: Now, id: RequestId, key: Key, denial: Option<Denial>) {
+    /// A node says that a transfer can never be ordered.
+    fn on_denial(&mut self, now: Now, id: RequestId, key: Key, denial: Denial) {
         let Some(transfer) = self.pending.get_mut(key) else { return };
         let (node, faults) = (self.requests[&id].node, self.spec.faults());
-        let is_progress = denial.is_some() && !transfer.is_denied_by(node);
-        match denial.and_then(|denial| transfer.note_denial(node, denial, faults)) {
+        let is_progress = !transfer.is_denied_by(node);
+        match transfer.note_denial(node, denial, faults) {
             Some(outcome) => self.conclude(key, outcome),
             None if !transfer.leave(id) => {}
             None if is_progress => self.ready.push(key),
@@ -322,16 +323,21 @@ impl<T: Ticket> Submitter<T> {
 
     fn retry_later(&mut self, now: Now, key: Key, hint: Duration, waits_for_room: bool) {
         let Some(transfer) = self.pending.get_mut(key) else { return };
-        let backoff = self.timing.backoff(transfer.failures, &mut self.rng);
+        let mut backoff = self.timing.backoff(transfer.failures, &mut self.rng);
         transfer.failures = transfer.failures.saturating_add(1);
         let (unsigned, deadline) = (&transfer.signed.transfer, transfer.order.deadline);
+        let life = unsigned.expires_at.since(now.clock);
+        // Once it has expired the question is what became of it, and its refusals do not bear on that.
+        if now.clock <= unsigned.expires_at && life <= backoff {
+            (backoff, transfer.failures) = (life + TICK, 0);
+        }
         if waits_for_room && unsigned.expires_at >= Backlog::expiry_min(now, self.timing) {
             self.backlog.add(
                 key,
                 unsigned,
                 now.elapsed + backoff.min(self.timing.interval).max(hint),
             );
-            if deadline < now.elapsed + unsigned.expires_at.since(now.clock) {
+            if deadline < now.elapsed + life {
                 self.timers.insert((deadline, key));
             }
         } else {

@@ -30,9 +30,10 @@ pub(super) struct Pending<T> {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Denial {
     Forged,
-    /// Counted by who signed it, since a node can pass on another's.
+    /// Counted by who signed it, since a node can pass on another's. A follower signs nothing, so
+    /// its word only shows that others must be asked.
     Absent {
-        validator: u16,
+        validator: Option<u16>,
     },
 }
 
@@ -122,6 +123,7 @@ impl<T> Pending<T> {
         if denial == Denial::Forged {
             return (agreeing.len() > faults).then_some(Outcome::Refused(Code::BadSignature));
         }
+        agreeing.retain(|&known| known != Denial::Absent { validator: None });
         agreeing.sort_unstable();
         agreeing.dedup();
         (agreeing.len() > faults).then_some(Outcome::Expired { last_refusal: self.last_refusal })

@@ -3,6 +3,7 @@
 mod attempts;
 mod chain;
 mod delivery;
+mod expiry;
 mod model;
 mod pacing;
 mod reads;

@@ -26,6 +26,8 @@ pub enum Gateway {
     Refuse(Code, u32),
     /// Takes the first row of each request, and refuses the rest with this hint.
     TakeOne(Code, u32),
+    /// Calls all but the first row duplicates, and ends each look-up unanswered after so many ms.
+    Refer(usize),
 }
 
 /// A transfer in a queue: its client, request and row.
@@ -50,6 +52,8 @@ pub struct Model {
     /// By node and flow.
     queues: Vec<Vec<VecDeque<(Timestamp, Queued)>>>,
     next_block: Vec<Queued>,
+    /// When each look-up ends, with its client.
+    look_ups: VecDeque<(usize, usize, RequestId)>,
     /// The submitter checks no proof, so one serves for all.
     proof: (Position, Arc<Certificate>),
 }
@@ -76,6 +80,7 @@ impl Model {
             clients: (0..clients).map(client).collect(),
             queues: vec![vec![VecDeque::new(); 2 * clients as usize]; gateways.len()],
             next_block: vec![],
+            look_ups: VecDeque::new(),
             proof: (position, chain.certificate(position).into()),
         }
     }
@@ -137,9 +142,18 @@ impl Model {
     }
 
     fn poll(&mut self, now: Now, client: usize) {
+        while let Some((_, client, id)) = self.look_ups.pop_front_if(|it| it.0 <= self.now_ms) {
+            self.clients[client].on_end(now, id, End::Finished);
+        }
         self.clients[client].poll(now);
         for action in Vec::from_iter(self.clients[client].actions()) {
             match action {
+                Action::Send { id, node, kind: Kind::LookUp, .. }
+                    if let Gateway::Refer(ms) = self.gateways[node] =>
+                {
+                    self.clients[client].on_answer(now, id, Answer::Refused(Vec::new()));
+                    self.look_ups.push_back((self.now_ms + ms, client, id));
+                }
                 Action::Send { id, node, transfers, .. } => {
                     self.serve(now, client, id, node, &transfers)
                 }
@@ -178,6 +192,7 @@ impl Model {
                 Gateway::Censor(victims) if number.is_multiple_of(victims) => {}
                 Gateway::Refuse(code, hint) => refuse(code, hint),
                 Gateway::TakeOne(code, hint) if row > 0 => refuse(code, hint),
+                Gateway::Refer(_) if row > 0 => refuse(Code::Duplicate, 0),
                 _ if ahead >= self.capacity / self.gateways.len() => refuse(Code::Overloaded, 500),
                 _ => queue.insert(ahead, (rank, (client, id, row))),
             }

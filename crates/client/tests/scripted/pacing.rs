@@ -134,3 +134,12 @@ fn a_liar_that_takes_one_row_of_each_request_does_not_hold_up_the_rest() {
     });
     assert!(late.iter().all(|&late| late <= 25), "{late:?} in 1,000 took over 1 s");
 }
+
+#[test]
+fn a_liar_that_calls_transfers_duplicates_and_then_finds_none_is_avoided() {
+    let mut model = Model::new(&[Refer(2400), Fifo, Fifo, Fifo], 1, 8000);
+    model.run(40_000, 2000);
+    let waits = &model.drain()[16_000..];
+    let late = waits.iter().filter(|&&wait| wait > 2500).count() * 1000 / waits.len();
+    assert!(late <= 25, "{late} in 1,000 took over 2.5 s");
+}
