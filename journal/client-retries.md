@@ -48,6 +48,31 @@ alone cannot raise. The wait counts from when the backlog held nothing older. A 
 In the model of `tests/scripted/model.rs`, with fair gateways, no transfer of 324,000 was ordered twice. With two censors among seven real validators
 at 10,000/s, the victim's p99 was 2,093 ms before and 2,145 ms after, and its worst wait 2,933 and 2,483 ms (one run each).
 
+### The first request of an overload
+
+In seed 100419 one bulk client got 0.80 of its share. Two idle nodes had each accepted 96 of its transfers, six blocks' worth
+of its share there. Nothing in the backlog was older, so their wait counted from the start, while that of its other requests did not.
+Both were hedged, which opened two breakers, and the copies put the address in debt at the gateways.
+
+| Option | Share | Verdict |
+|---|---|---|
+| Do not shorten a debtor's turns | 0.92 | Run only to confirm the cause. It would drop a defence. |
+| Give twice the others' wait since sending | 1.00 | A censor behind a backlog costs 21.2 s in place of 11.6 s. |
+| Give that wait and a little more, four ways | 0.91-1.00 | The censor costs 13.7-17.6 s, and transfers that are only queued are hedged. |
+| Give that wait and a hedge delay, but only while the request itself gets certificates | 1.00 | Chosen. |
+
+### A node that claims to have the answer
+
+A liar that answered `duplicate`, and then ended the look-up unanswered, was never blamed: 237 transfers in 1,000 took over 2.5 s
+in the model. Blaming it when the look-up ends left 70. Such a look-up is now also hedged after one hedge delay and not two, which
+brings it within the test's 25.
+
+## How soon an expiry is known
+
+In 4 of 5,000 seeds, all with a follower and 2 s blocks, a client had no outcome 10 s after a transfer expired. It first slept out
+the backoff of its last refusal, up to 8 s. Then it asked the follower, whose absence is unsigned, and slept as long again. Now a
+backoff ends at the expiry and starts again from its shortest, and a follower's answer sends the client to another node at once.
+
 ## How a backlog drains
 
 **The problem.** Offered 270,000/s for 12 s, the worst wait was 17 s, where first in, first out would give about 8 s. Every

@@ -37,6 +37,8 @@ pub(super) struct Request {
     /// When its turn came. A node serves the earliest expiry first, so while the backlog holds
     /// older transfers, a request that was accepted rightly waits for them.
     due_at: Duration,
+    /// Until when its last certificate shows that its node is working through it.
+    served_until: Duration,
     pub state: State,
 }
 
@@ -72,6 +74,7 @@ impl Request {
             expires_at: transfers()
                 .fold(Timestamp(0), |last, it| last.max(it.signed.transfer.expires_at)),
             due_at: now,
+            served_until: now,
             state: State::Unheard,
         }
     }
@@ -110,6 +113,8 @@ pub(super) struct Hedging {
     delivers_until: Vec<Duration>,
     /// How long requests have lately waited at more such nodes than can be faulty.
     queue_wait: Duration,
+    /// How long they are waiting now, counted from when they were sent and not from their turn.
+    queue_age: Duration,
     /// When a request may next be hedged without evidence.
     guess_at: Duration,
 }
@@ -122,6 +127,7 @@ impl Hedging {
             certified: None,
             delivers_until: vec![Duration::ZERO; nodes],
             queue_wait: Duration::ZERO,
+            queue_age: Duration::ZERO,
             guess_at: Duration::ZERO,
         }
     }
@@ -135,7 +141,8 @@ impl Hedging {
 
     /// A transfer that another node had too may have been ordered from that earlier copy. Its
     /// certificate then shows only that the chain is moving, which counts if nothing else shows that.
-    pub fn on_certified(&mut self, request: &Request, is_only_copy: bool, now: Duration) {
+    pub fn on_certified(&mut self, request: &mut Request, is_only_copy: bool, now: Duration) {
+        request.served_until = now + self.timing.hedge_delay - self.timing.interval;
         if is_only_copy {
             self.delivers_until[request.node] = now + self.timing.hedge_delay;
         }
@@ -157,16 +164,19 @@ impl Hedging {
         now: Duration,
     ) {
         let mut waits = vec![Duration::ZERO; self.delivers_until.len()];
+        let mut ages = waits.clone();
         for request in requests.filter(|it| it.kind == Kind::Submit && it.state != State::Hedged) {
             if oldest_in_backlog.is_some_and(|oldest| oldest < request.expires_at) {
                 request.due_at = now;
             }
             if !request.is_empty() && now < self.delivers_until[request.node] {
                 waits[request.node] = waits[request.node].max(now - request.due_at);
+                ages[request.node] = ages[request.node].max(now - request.sent_at);
             }
         }
         let faulty_max = waits.len() / 3;
         let wait = *waits.select_nth_unstable_by(faulty_max, |a, b| b.cmp(a)).1;
+        self.queue_age = *ages.select_nth_unstable_by(faulty_max, |a, b| b.cmp(a)).1;
         // It falls slowly, because the nodes' queues do not all empty in the same block.
         self.queue_wait = wait.max(self.queue_wait.saturating_sub(TICK));
     }
@@ -182,7 +192,10 @@ impl Hedging {
         // Under overload an honest node serves light senders first, so being overtaken shows nothing.
         let is_queued = now < self.delivers_until[request.node]
             && now - request.due_at < hedge_delay.max(2 * self.queue_wait);
-        if age < hedge_delay || is_queued {
+        // An idle node accepts many blocks' worth as an overload begins. That is older than all of the
+        // backlog, so its turn comes at once, but it waits as long as later requests do elsewhere.
+        let is_served = now < request.served_until && age < self.queue_age + hedge_delay;
+        if age < hedge_delay || is_queued || is_served {
             return None;
         }
         let has_evidence = match request.state {

@@ -5,6 +5,7 @@ mod chain;
 mod delivery;
 mod expiry;
 mod model;
+mod onset;
 mod pacing;
 mod reads;
 mod server;
