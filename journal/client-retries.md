@@ -201,6 +201,9 @@ lie. That would cost a validator a signature for junk, so they are not.
   all be lying. Only the last one has to be.
 - Only a transfer on its first trip could show that a request was overtaken. What matters is that it has no other
   copy, which is also true of one that has only been refused.
+- That rule left a client with no evidence at all once it had gone quiet: its stuck payments were hedged one at a time, 1.25 s apart. Under `bury` the last payment of a run waited
+  5.35 s, and in the model eight took 10.2 s. Counting every certificate brought that to 2.5 s, but two censors under overload then cost 12.8 s, against about 10. So a copy's
+  certificate counts only while no other node is delivering, which keeps both.
 
 ## Python
 

@@ -41,8 +41,15 @@ gateway gave 12,781, 16.7 s against 16.4 s, and 4.3 s, at a load of 38 against 2
 
 So admitting by expiry is worth a quarter of the worst wait, and a deeper queue gains nothing. The head start was not settled by these runs.
 
+On 16 machines of 8 cores, at full scale, the worst wait was 1.07 or 1.08 times first in, first out in all four runs, and the light client's p99 was 941 to 997 ms
+([performance.md](../docs/performance.md#overload)). That is far above the 0.71 s here. The cores there are full: a block took a mean of 158 to 172 ms from its time to its commit, and
+the budget that one node reported was 115,000 where blocks held about 93,000. We did not find out how much each of those costs.
+
 ## What failed
 
+- **Sending a batch only once.** The old gateway sent a transfer again three blocks after it seemed to have left the lane. We dropped that as a second way back, and waited until every
+  pool had dropped the batch, after 18 blocks. But nodes that were down or cut off never get a batch, and a client's retry only finds it pending. Three seeds in 5,000 broke P6, and
+  on separate machines a transfer was ordered 9.3 s after its partition had healed. Now the same batch goes once more after three blocks, which costs no room in the lane.
 - **Taking whatever the other lanes leave at this moment.** Their batches are large and in transit, so just after a block every gateway
   saw free room and took it. With four validators the light client's p99 was 1.14 s, in spikes of 1.5 s. With the last block counted too it was 0.70 s
   twice, though on a quieter machine.

@@ -41,7 +41,8 @@ waits. A follower, or a validator with a stalled disk, does.
   store has it, and the check of lag went by the tip. The two had been set in one breath, and now a task lay between them.
 - The first stream left out the blocks below a snapshot, since they never enter the tree. A gateway that skipped ahead then kept their
   transfers pending, and gave too low a `spendable`. The plan `power-cut-1098` caught it.
-- We expected pure machines to be shorter. At first every part grew, by 9% in all: each machine needs its events, its actions and a driver.
+- **We expected pure machines to be shorter, and they are not.** Each needs its events, its actions and a driver, and then gets the table tests that it makes possible.
+  Every part grew. A second pass over each, by a fresh reader, removed under 800 lines, and closing the attacks on the new queue put much of that back. SIZES
 
 ## What it cost
 
