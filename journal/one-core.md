@@ -70,3 +70,15 @@ same code in both, but the client is not. Every run is here, and every audit was
 - On a busy Xeon with IFMA, with 3 million accounts and no burn, both held 400,000/s for 6 s. **There the new code was slower,** in two
   runs each: p99s of 635 and 615 ms against 597 and 597 ms, and 10.1 and 8.9 µs a transfer against 8.7 and 8.4 µs.
   The machine grew quieter as they went, and the new code ran first in each pair.
+
+The same comparison was made at `89839a6`, after the gateway's pacing and defences had changed. Both limits held again, the second narrowly.
+
+| | `c3df57c` | `89839a6` | Change in the median |
+|---|---|---|---|
+| p99 at 90,000/s, ms | 597, 578, 578 | 590, 575, 577 | -0.2% |
+| Highest rate held with no burn, thousands a second, in steps of 11 | 256, 267, 267 | 245, 267, 256 | -4.1% |
+| Committed of 400,000/s, thousands a second | 223, 251, 253 | 245, 255, 244 | -2.4% |
+| p99 in that overload, s | 12.6, 10.6, 10.6 | 7.1, 6.8, 6.8 | -36% |
+| p99 with 50 ms blocks, ms | 88, 87, 86 | 85, 85, 85 | -2% |
+
+Nothing above 267,000/s was tried, so the old code's highest rate may be higher than it shows.
