@@ -11,7 +11,10 @@ use tollway_protocol::{Amount, ChainSpec, Code, SignedTransfer, Timestamp, strea
 
 use super::{
     BlockTimes,
-    limits::{SIGNATURE_BATCH_MAX, SIGNATURE_BATCH_WORTH_A_CORE, UNVERIFIED_TRANSFERS_MAX},
+    limits::{
+        QUEUED_TRANSFERS_MAX, SIGNATURE_BATCH_MAX, SIGNATURE_BATCH_WORTH_A_CORE,
+        UNVERIFIED_TRANSFERS_MAX,
+    },
     queue::{FairQueue, Flow},
     waste::Waste,
 };
@@ -102,7 +105,12 @@ pub struct Checked<R>(Check<R>);
 
 impl<R> Checks<R> {
     pub fn new(cores: usize) -> Self {
-        Self { queue: FairQueue::new(), cores, running: [0; 2], unverified: HashMap::default() }
+        Self {
+            queue: FairQueue::new(QUEUED_TRANSFERS_MAX),
+            cores,
+            running: [0; 2],
+            unverified: HashMap::default(),
+        }
     }
 
     pub fn unverified(&self, caller: Caller) -> u64 {
@@ -113,8 +121,11 @@ impl<R> Checks<R> {
     /// yet, so a connection's submissions are checked in the order of arrival.
     pub fn push(&mut self, mut submission: Submission<R>) -> Option<Submission<R>> {
         let (flow, size) = (Flow::new(submission.caller, None), submission.undecided.len() as u64);
-        if size > 0 && !self.queue.has_room(flow, Timestamp(0), size - 1, UNVERIFIED_TRANSFERS_MAX)
-        {
+        // Earlier connections keep their larger shares, so an address can exceed the depth. Its
+        // shares then shrink in proportion, or they would add up until none of its clients got in.
+        let held = self.queue.address_size(flow).max(UNVERIFIED_TRANSFERS_MAX);
+        let depth = UNVERIFIED_TRANSFERS_MAX.pow(2) / held;
+        if size > 0 && !self.queue.has_room(flow, Timestamp(0), size - 1, depth) {
             submission.refuse_all(Limit::SignatureChecks);
         }
         if submission.undecided.is_empty() {

@@ -43,7 +43,7 @@ pub const BATCHES_A_BUDGET_MIN: u64 = 16;
 pub const PARKED_TRANSFERS_MAX: usize = 1 << 14;
 
 /// The depth of the queue of transfers that a second caller has submitted too. Each is visited after
-/// every block.
+/// every block, so the queue never holds more than twice this.
 pub const REPEATS_MAX: u64 = 1 << 14;
 
 /// Addresses whose debts are remembered.

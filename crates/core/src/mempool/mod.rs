@@ -97,8 +97,8 @@ impl<R: Clone> Mempool<R> {
             tip: None,
             checks: Checks::new(cores),
             pending: Pending::new(),
-            queue: FairQueue::new(),
-            repeats: FairQueue::new(),
+            queue: FairQueue::new(QUEUED_TRANSFERS_MAX),
+            repeats: FairQueue::new(2 * REPEATS_MAX),
             lane: Lane::new(rules.block_interval(), validators),
             parked: Vec::new(),
             waste: Waste::default(),
@@ -331,7 +331,7 @@ impl<R: Clone> Mempool<R> {
 
     /// Puts each repeated transfer in its repeater's flow, once for each time that it is queued.
     fn queue_repeats(&mut self) {
-        let mut repeats = std::mem::replace(&mut self.repeats, FairQueue::new());
+        let mut repeats = std::mem::replace(&mut self.repeats, FairQueue::new(2 * REPEATS_MAX));
         while let Some(mut repeat) = repeats.pop(|_| i64::from(u32::MAX)) {
             let Repeat { key, caller, queued_for } = repeat;
             let Some(&Entry { signed, stage, retries, .. }) = self.pending.get(key) else {

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use foldhash::HashMap;
 use tollway_protocol::{AccountId, Timestamp};
 
-use super::limits::{EXPIRY_STEP_MS, QUANTUM_TRANSFERS, QUEUED_TRANSFERS_MAX};
+use super::limits::{EXPIRY_STEP_MS, QUANTUM_TRANSFERS};
 use crate::{Caller, Source};
 
 /// The path from the root of the tree to one flow.
@@ -24,7 +24,11 @@ impl Flow {
     }
 }
 
-pub struct FairQueue<T>(Node<T>);
+pub struct FairQueue<T> {
+    root: Node<T>,
+    /// In transfers, however many flows there are. An address gets no more of it than it leaves free.
+    capacity: u64,
+}
 
 struct Node<T> {
     /// The transfers queued at or below this node.
@@ -40,13 +44,18 @@ struct Node<T> {
 }
 
 impl<T> FairQueue<T> {
-    pub fn new() -> Self {
-        Self(Node::new())
+    pub fn new(capacity: u64) -> Self {
+        Self { root: Node::new(), capacity }
     }
 
     /// In transfers.
     pub fn size(&self) -> u64 {
-        self.0.size
+        self.root.size
+    }
+
+    /// The transfers of all flows at the address of `flow`.
+    pub fn address_size(&self, flow: Flow) -> u64 {
+        self.root.children.get(&flow.0[0]).map_or(0, |address| address.size)
     }
 
     /// Whether a queue of this `depth` admits a transfer, after `extra` more of its flow.
@@ -55,13 +64,12 @@ impl<T> FairQueue<T> {
     /// Transfers that expire later than this one count for a quarter, since it is served before them.
     /// So a full flow still admits older transfers, and a backlog drains oldest first.
     pub fn has_room(&self, flow: Flow, expires_at: Timestamp, extra: u64, depth: u64) -> bool {
-        let root = &self.0;
-        if root.size + extra < depth.min(QUEUED_TRANSFERS_MAX / 2) {
+        let root = &self.root;
+        if root.size + extra < depth.min(self.capacity / 2) {
             return true;
         }
         // Every new flow gets a share, so shares alone bound nothing.
-        let address_size = root.children.get(&flow.0[0]).map_or(0, |address| address.size);
-        if address_size >= QUEUED_TRANSFERS_MAX.saturating_sub(root.size) {
+        if self.address_size(flow) >= self.capacity.saturating_sub(root.size) {
             return false;
         }
         let (mut node, mut share) = (root, depth);
@@ -81,7 +89,7 @@ impl<T> FairQueue<T> {
     /// Adds an item that stands for `size` transfers, whether or not there is room.
     pub fn push(&mut self, flow: Flow, expires_at: Timestamp, size: u64, item: T) {
         assert!(size > 0, "a node with an item would look empty");
-        let mut node = &mut self.0;
+        let mut node = &mut self.root;
         for key in flow.0 {
             node.size += size;
             node = node.children.entry(key).or_insert_with(|| {
@@ -97,7 +105,7 @@ impl<T> FairQueue<T> {
 
     /// The next item. `quantum` gives the length of each address's turn: with 0 it is passed over.
     pub fn pop(&mut self, quantum: impl Fn(Source) -> i64) -> Option<T> {
-        self.0.pop(&|address| quantum(Source(address))).map(|(_, item)| item)
+        self.root.pop(&|address| quantum(Source(address))).map(|(_, item)| item)
     }
 }
 

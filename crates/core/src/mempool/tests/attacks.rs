@@ -130,3 +130,32 @@ fn a_connections_requests_are_checked_in_order_whatever_their_expiries() {
     let refusals = network.accept(checked).into_iter().map(|it| it.verdict.refused[0].1);
     assert!(refusals.eq([Code::BadSignature, Code::ExpiryTooNear]));
 }
+
+/// Each new connection gets an equal part, and the earlier ones keep their larger parts.
+#[test]
+fn connections_that_each_take_their_share_of_the_checks_do_not_shut_a_till_out() {
+    let mut network = Network::new(1);
+    let (fare, forged) = (network.payment(PAYER, 1, 2), [network.forgery(); 512]);
+    let mut queued = 0;
+    for port in 2..2000 {
+        for rows in [512, 64, 8, 1].map(|size| &forged[..size]) {
+            while network.submit(Caller { port, ..TILL }, rows).is_none() {
+                queued += rows.len();
+            }
+        }
+    }
+    assert!(network.submit(TILL, &[fare]).is_none(), "refused, with {queued} forgeries queued");
+}
+
+#[test]
+fn one_transfer_submitted_again_and_again_does_not_cost_work_after_every_block() {
+    let (mut network, signed) = Network::with_payment(90, 100);
+    network.run_elsewhere(&[network.payment(PAYER, 2, 90)]);
+    for (source, port) in (2..6).flat_map(|it| (0..8000).map(move |port| (Source(it), port))) {
+        let caller = Caller { source, port };
+        while network.submit(caller, &[signed]).unwrap().verdict.refused.is_empty() {}
+    }
+    network.run();
+    let repeats = network.gateways[0].repeats.size();
+    assert!(repeats <= 2 * limits::REPEATS_MAX, "{repeats}");
+}

@@ -30,7 +30,7 @@ fn a_flow_that_fills_the_queue_leaves_every_other_its_share_of_room_and_of_turns
         &[((1, 1, 0), 1000, 32), ((1, 2, 0), 500, 64), ((1, 1, 7), 250, 32), ((2, 1, 7), 500, 128)],
     ];
     for case in cases {
-        let mut queue = FairQueue::new();
+        let mut queue = FairQueue::new(limits::QUEUED_TRANSFERS_MAX);
         let room: Vec<_> = case.iter().map(|it| fill(&mut queue, it.0, 0)).collect();
         let served: Vec<_> =
             (0..256).flat_map(|_| queue.pop(|_| limits::QUANTUM_TRANSFERS)).collect();
@@ -43,7 +43,7 @@ fn a_flow_that_fills_the_queue_leaves_every_other_its_share_of_room_and_of_turns
 
 #[test]
 fn an_address_gains_no_turns_by_connecting_again_and_takes_no_room_from_another() {
-    let mut queue = FairQueue::new();
+    let mut queue = FairQueue::new(limits::QUEUED_TRANSFERS_MAX);
     assert_eq!(fill(&mut queue, (2, 0, 0), 0), 1000);
     (0..u16::MAX)
         .for_each(|port| (0..9).for_each(|sender| _ = fill(&mut queue, (1, port, sender), 0)));
@@ -79,7 +79,7 @@ fn transfers_that_await_their_signature_check_take_up_room() {
 
 #[test]
 fn a_full_flow_admits_older_transfers_within_a_bound_and_no_newer_one() {
-    let mut queue = FairQueue::new();
+    let mut queue = FairQueue::new(limits::QUEUED_TRANSFERS_MAX);
     let room = [50_000, 60_000, 40_000, 45_000].map(|at| fill(&mut queue, (1, 1, 0), at));
     assert_eq!(room, [1000, 0, 750, 0]);
     (0..40).rev().for_each(|second| _ = fill(&mut queue, (1, 1, 0), 1000 * second));
