@@ -8,8 +8,8 @@ use std::time::Duration;
 /// one address can put half as many ahead of another's.
 pub const MEMPOOL_REQUESTS_QUEUED: usize = 4096;
 
-/// Transfers that requests look up after each block, since the gateway does not hold them.
-pub const WATCHED_TRANSFERS_MAX: usize = 1 << 19;
+/// Transfers that were submitted while already pending. Their requests look them up after each block.
+pub const WATCHED_TRANSFERS_MAX: usize = 1 << 18;
 
 /// The least that hints to retry average, however short the blocks.
 pub const RETRY_HINT_MIN: Duration = Duration::from_millis(100);
@@ -76,8 +76,8 @@ pub const BODIES_BYTES_MAX: usize = 256 << 20;
 pub const WAITING_REQUESTS_MAX: usize = 1 << 17;
 pub const WAITING_TRANSFERS_MAX: usize = 1 << 21;
 
-/// Transfers in look-ups. The other half of the watched are for those that were submitted twice.
-pub const LOOKED_UP_TRANSFERS_MAX: usize = WATCHED_TRANSFERS_MAX / 2;
+/// Transfers in look-ups.
+pub const LOOKED_UP_TRANSFERS_MAX: usize = 1 << 18;
 
 /// Reads being answered.
 pub const READS_MAX: usize = 4096;

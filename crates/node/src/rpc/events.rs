@@ -8,8 +8,6 @@ use std::{
 
 use commonware_macros::select;
 use futures::{StreamExt, channel::mpsc};
-use tokio::sync::OwnedSemaphorePermit;
-use tollway_core::Limit;
 use tollway_protocol::{
     Code, Height, SignedTransfer,
     stream::{Event, Refusal, Row},
@@ -18,6 +16,7 @@ use tollway_protocol::{
 use super::{
     Rejection,
     lookup::{Asked, Lookup, Outcome},
+    quota::Permit,
     tips,
 };
 use crate::{Node, Tip};
@@ -40,7 +39,7 @@ pub struct Events {
     /// The other rows. The request looks them up itself after each block, so that they cost the
     /// write path nothing.
     watched: Vec<Asked>,
-    watched_permit: Option<OwnedSemaphorePermit>,
+    watched_permit: Option<Permit>,
     /// Silence about a row says "not ordered" in a look-up, and only "accepted" in a submission.
     is_look_up: bool,
     /// The last block after which all of `watched` were looked up.
@@ -76,9 +75,7 @@ impl Events {
         tips::current(node).map_err(|code| rejections.retry(code))?;
         let no_notices = mpsc::unbounded().1;
         let mut events = Self { is_look_up: true, ..Self::new(lookup.clone(), no_notices, wait) };
-        if events.watch((0..).zip(transfers).collect()).is_err() {
-            return Err(rejections.overloaded(Limit::WatchedTransfers));
-        }
+        events.watched = (0..).zip(transfers).collect();
         events.look().await;
         if !events.watched.is_empty() {
             let is_fresh = tips::executed(node).await.is_ok();
@@ -101,16 +98,8 @@ impl Events {
         self.ready.push_front(first);
     }
 
-    /// Gives the rows back if they would exceed [`Limit::WatchedTransfers`].
-    pub(super) fn watch(&mut self, rows: Vec<Asked>) -> Result<(), Vec<Row>> {
-        if rows.is_empty() {
-            return Ok(());
-        }
-        let Some(permit) = self.lookup.permit_to_watch(rows.len()) else {
-            return Err(rows.into_iter().map(|(row, _)| row).collect());
-        };
+    pub(super) fn watch(&mut self, rows: Vec<Asked>, permit: Permit) {
         (self.watched, self.watched_permit) = (rows, Some(permit));
-        Ok(())
     }
 
     /// The next event, or `None` once every row has had its own or the wait is over.

@@ -18,15 +18,17 @@ use super::{
     events::Events,
     lookup::Lookup,
     mempool::{MempoolHandle, Submitter},
+    quota::Quota,
     rejection::{Rejection, Rejections},
 };
-use crate::Node;
+use crate::{Node, limits::WATCHED_TRANSFERS_MAX};
 
 pub struct Intake {
     node: Arc<Node>,
     mempool: MempoolHandle,
     lookup: Arc<Lookup>,
     rejections: Rejections,
+    watched: Quota,
     /// In the order of [`Code::ALL`].
     refused: Vec<Counter>,
 }
@@ -42,7 +44,8 @@ impl Intake {
         let refused = node.host.metric("gateway_refused", "Transfers refused, by reason", refused);
         let by_code = |code: &Code| refused.get_or_create(&[("code", code.name())]).clone();
         let refused = Code::ALL.iter().map(by_code).collect();
-        Self { node, mempool, lookup, rejections, refused }
+        let watched = Quota::new(Limit::WatchedTransfers, WATCHED_TRANSFERS_MAX);
+        Self { node, mempool, lookup, rejections, watched, refused }
     }
 
     pub async fn submit(
@@ -74,9 +77,14 @@ impl Intake {
         self.node.stages.observe("intake", self.node.host.since(arrived_at));
 
         let mut events = Events::new(self.lookup.clone(), inbox, wait);
-        if let Err(rows) = events.watch(repeated) {
-            refused.extend(rows.into_iter().map(|row| (row, Code::Overloaded)));
-            limit = limit.or(Some(Limit::WatchedTransfers));
+        if !repeated.is_empty() {
+            match self.watched.take(caller.source, repeated.len()) {
+                Ok(permit) => events.watch(repeated, permit),
+                Err(reached) => {
+                    refused.extend(repeated.into_iter().map(|(row, _)| (row, Code::Overloaded)));
+                    limit = limit.or(Some(reached));
+                }
+            }
         }
         for code in [Code::Overloaded, Code::NotReady] {
             if refused.len() == transfers.len() && refused.iter().all(|it| it.1 == code) {

@@ -3,7 +3,6 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use prometheus_client::metrics::counter::Counter;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tollway_core::mempool::check_each;
 use tollway_ledger::State;
 use tollway_protocol::{
@@ -12,7 +11,7 @@ use tollway_protocol::{
 };
 
 use super::{History, ReadLimiter, Rejections};
-use crate::{Node, limits::WATCHED_TRANSFERS_MAX, store::Search};
+use crate::{Node, store::Search};
 
 /// A transfer, and its row in the request.
 pub type Asked = (Row, SignedTransfer);
@@ -22,8 +21,6 @@ pub struct Lookup {
     pub rejections: Rejections,
     history: Arc<History>,
     limiter: ReadLimiter,
-    /// One for each transfer that a request looks up again after every block.
-    watch_permits: Arc<Semaphore>,
     expired: Counter,
 }
 
@@ -63,12 +60,7 @@ impl Lookup {
         let node = history.node.clone();
         let help = "Transfers reported to have expired unordered";
         let expired = node.host.metric("gateway_expired", help, Counter::default());
-        let watch_permits = Arc::new(Semaphore::new(WATCHED_TRANSFERS_MAX));
-        Self { node, rejections, history, limiter, watch_permits, expired }
-    }
-
-    pub fn permit_to_watch(&self, transfers: usize) -> Option<OwnedSemaphorePermit> {
-        self.watch_permits.clone().try_acquire_many_owned(transfers as u32).ok()
+        Self { node, rejections, history, limiter, expired }
     }
 
     pub async fn run(&self, rows: &[Asked]) -> Outcome {

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use reqwest::{Certificate, Version};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -5,9 +7,12 @@ use tokio::{
 };
 use tollway_node::{
     limits::LOOKED_UP_TRANSFERS_MAX,
-    rpc::http::{self, Tls},
+    rpc::{
+        Caller, Source,
+        http::{self, Tls},
+    },
 };
-use tollway_protocol::{Code, limits::SUBMISSION_TRANSFERS_MAX};
+use tollway_protocol::{Code, limits::SUBMISSION_TRANSFERS_MAX, stream::Event};
 
 use crate::served::{Served, problem, serve, unsigned};
 
@@ -83,5 +88,29 @@ fn a_client_that_waits_for_too_much_is_refused_more_and_can_still_pay() {
 
         waiting.pop();
         assert!(served.with_retries(request()).await.status().is_success());
+    });
+}
+
+#[test]
+fn an_address_that_repeats_too_much_keeps_no_other_from_its_certificates() {
+    serve(async |served| {
+        let submit = async |source, transfers| {
+            let caller = Caller { source: Source(source), port: 1 };
+            served.gateway.submit(caller, transfers, Duration::from_secs(60)).await
+        };
+        // The short requests take whatever the long ones leave.
+        let short = (0..39).rev().map(|step| 1 << (step / 3));
+        let mut unread = Vec::new();
+        for length in [SUBMISSION_TRANSFERS_MAX; 128].into_iter().chain(short) {
+            let signed = served.sign(unsigned(1, 2, 5));
+            unread.push(submit(1, vec![signed]).await);
+            unread.push(submit(1, vec![signed; length]).await);
+        }
+        assert!(served.gateway.node.host.metrics_text().contains("watched_transfers"));
+
+        let fare = served.sign(unsigned(3, 4, 5));
+        let mut events = submit(2, vec![fare; 2]).await.unwrap();
+        assert_eq!(events.next().await, Some(Event::Refused(Vec::new())));
+        served.proved(&served.look_up(&[fare]).await, 0, &fare);
     });
 }
