@@ -102,9 +102,23 @@ These were dropped on paper:
 
 The price of 4: late in an interval, a burst at one gateway of 16 gets a sixteenth of the next block, where it got a quarter. That gateway sees exactly what it would see in the attack.
 
+### A second round
+
+Another attacker beat those defences in three ways. The tests are in `attacks.rs`, and for 12 in `crates/node/tests/api/connections.rs`.
+
+| | Attack | What closed it |
+|---|---|---|
+| 10 | Attack 6 again. The nth connection gets 1/n of the depth and the earlier ones keep theirs, so 2,000 queued 262,151 forgeries. That is all that an address may have, and its till was refused | An address that holds x times the depth gets shares of 1/x the size. Other addresses keep theirs |
+| 11 | One parked transfer, repeated from four addresses: 342,436 repeats were visited after every block, for 160 ms in a test build | Each fair queue has its own capacity. For repeats it is twice the depth, where it was 32 times |
+| 12 | One address took every permit to watch a transfer, and all look-ups and repeats were refused. On real nodes none of 30 fares, submitted first by the attacker, got a certificate | Watched repeats have a quota by address. Look-ups already had one, and no longer share a bound with them |
+
+Two were dropped on paper. For 10, taking the excess off the depth leaves shares of one transfer. For 11, remembering a caller once for each transfer
+bounds nothing, since connections and parked transfers are both free.
+
 ## Still open
 
 - Room in a flow is counted by walking up to 470 steps of expiry, for each row that comes to a full queue.
+- The price of 11: an attacker needs only 16,384 repeats to have its own address refused more, and about 15 addresses to have everyone refused.
 - Attack 8 remains at one fee for a request, and a till at an attacker's address waits for up to one round of its requests: see [threats.md](../docs/threats.md).
 
 
