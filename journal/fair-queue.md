@@ -104,7 +104,7 @@ The price of 4: late in an interval, a burst at one gateway of 16 gets a sixteen
 
 ### A second round
 
-Another attacker beat those defences in three ways. The tests are in `attacks.rs`, and for 12 in `crates/node/tests/api/connections.rs`.
+Another attacker beat those defences in four ways, of which 13 is still open. The tests are in `attacks.rs`, and for 12 in `crates/node/tests/api/connections.rs`.
 
 | | Attack | What closed it |
 |---|---|---|
@@ -112,12 +112,17 @@ Another attacker beat those defences in three ways. The tests are in `attacks.rs
 | 11 | One parked transfer, repeated from four addresses: 342,436 repeats were visited after every block, for 160 ms in a test build | Each fair queue has its own capacity. For repeats it is twice the depth, where it was 32 times |
 | 12 | One address took every permit to watch a transfer, and all look-ups and repeats were refused. On real nodes none of 30 fares, submitted first by the attacker, got a certificate | Watched repeats have a quota by address. Look-ups already had one, and no longer share a bound with them |
 
+12 was the worst, and the old gateway had it too. With the quota all 30 fares were certified, at a p99 of 457 ms. The other two harmed no till on real nodes: 10 did not
+reach the refusal there, and 11 cost 0.17 cores against 0.03. Their fixes were run only against the tests.
+
 Two were dropped on paper. For 10, taking the excess off the depth leaves shares of one transfer. For 11, remembering a caller once for each transfer
 bounds nothing, since connections and parked transfers are both free.
 
 ## Still open
 
 - Room in a flow is counted by walking up to 470 steps of expiry, for each row that comes to a full queue.
+- Attack 13: an address is charged for the transfers that it holds in the lane, but the window is charged at least 236 for a batch among four validators. So 36 copies a block,
+  sent one at a time, left 52,032 of 120,000 free in a table test. Charging a refused batch's whole cost to its addresses has not been tried.
 - The price of 11: an attacker needs only 16,384 repeats to have its own address refused more, and about 15 addresses to have everyone refused.
 - Attack 8 remains at one fee for a request, and a till at an attacker's address waits for up to one round of its requests: see [threats.md](../docs/threats.md).
 
