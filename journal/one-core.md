@@ -42,7 +42,9 @@ waits. A follower, or a validator with a stalled disk, does.
 - The first stream left out the blocks below a snapshot, since they never enter the tree. A gateway that skipped ahead then kept their
   transfers pending, and gave too low a `spendable`. The plan `power-cut-1098` caught it.
 - **We expected pure machines to be shorter, and they are not.** Each needs its events, its actions and a driver, and then gets the table tests that it makes possible.
-  Every part grew. A second pass over each, by a fresh reader, removed under 800 lines, and closing the attacks on the new queue put much of that back. SIZES
+  Every part grew. A second pass over each, by a fresh reader, removed under 800 lines, and closing the attacks on the new queue put much of that back.
+  `node` and `client` had 25,047 lines of Rust at `c3df57c`. With `core` they have 27,252 at `7df48c3`: 1,100 more outside tests, and 1,100 more in them. Constants outside tests fell from 283 to 255.
+  Moving code to other crates, or writing it more densely, would have met the aim of fewer lines in name only.
 
 ## What it cost
 
