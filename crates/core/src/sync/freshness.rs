@@ -165,6 +165,28 @@ mod tests {
     }
 
     #[test]
+    fn a_reads_bound_is_the_lowest_height_that_a_whole_quorum_has_not_gone_beyond() {
+        const HIGH: u64 = u64::MAX;
+        // The heights that validators say they have voted at, the bound, and whether it is tight.
+        let cases: [(&str, &[u64], Option<u64>, bool); 7] = [
+            ("no answer", &[], None, false),
+            ("one short of a quorum", &[7, 7], None, false),
+            ("a quorum", &[7, 7, 7], Some(7), true),
+            ("a vote is going round", &[8, 7, 7], Some(8), true),
+            ("a low liar and a straggler", &[9, 0, 3], Some(9), false),
+            ("a high liar", &[7, HIGH, 7], Some(HIGH), false),
+            ("a high liar, outvoted", &[7, HIGH, 7, 8], Some(8), true),
+        ];
+        for (case, heights, bound, is_tight) in cases {
+            let mut round = ReadRound::new(3, 1);
+            for &voted in heights {
+                round.record(Progress { voted: Height(voted), committed: Height(0) });
+            }
+            assert_eq!((round.bound(), round.is_tight()), (bound.map(Height), is_tight), "{case}");
+        }
+    }
+
+    #[test]
     fn the_voted_height_is_known_only_once_recovered_and_never_goes_down() {
         let mut voted = VotedHeight::default();
         voted.raise(Height(9));

@@ -1,4 +1,4 @@
-use tollway_protocol::{Height, Signature, SignedTransfer};
+use tollway_protocol::{AccountId, Height, Payee, Signature, SignedTransfer, Transfer};
 
 use super::*;
 use crate::chain::{
@@ -112,6 +112,27 @@ fn one_transfer_that_no_block_may_have_makes_a_block_invalid() {
     }
 }
 
+/// Account 0 collects the fees, so it is the one that a leader would most like to pay from.
+#[test]
+fn a_forgery_makes_a_block_invalid_whichever_account_it_is_from() {
+    for (from, to) in [(0, 1), (1, 2), (2, 0)] {
+        let vote_on = |sign: fn(&Node, Transfer) -> SignedTransfer| {
+            let mut node = Node::new(3);
+            let (from, to) = (AccountId(from), Payee::Account(AccountId(to)));
+            let transfer = sign(&node, Transfer { from, to, ..node.payment(1, 2).transfer });
+            let genesis = node.chain.get(node.top()).unwrap().valid.clone();
+            let block = node.child(node.top(), VIEW, &[transfer]).block;
+            vote(&mut node, &genesis, &block, block.compact().clone(), ON_TIME)
+        };
+        assert_eq!(vote_on(Node::sign), "fetch batches judge insert: valid", "from {from}");
+        assert_eq!(
+            vote_on(|node, transfer| SignedTransfer { transfer, ..node.payment(2, 2) }),
+            "fetch batches judge: invalid Transfer(BadSignature)",
+            "from {from}"
+        );
+    }
+}
+
 #[test]
 fn a_clock_or_a_root_of_this_nodes_own_never_makes_a_block_invalid() {
     type Alter = fn(&mut CompactBlock);
@@ -146,6 +167,18 @@ fn a_block_is_judged_on_its_own_ancestors_once_they_are_here() {
         let verdict = vote(&mut voter, &parent, &block, block.compact().clone(), Timestamp(1000));
         assert_eq!(verdict, expected);
     }
+}
+
+/// A block enters the tree when this node votes for it, which is before a quorum has.
+#[test]
+fn a_parent_that_is_in_the_tree_is_waited_for_until_it_is_notarized() {
+    let (mut leader, mut voter) = (Node::new(3), Node::new(3));
+    let parent = leader.child(leader.top(), 1, &[]);
+    let hash = leader.notarize(&parent);
+    let block = leader.child(hash, VIEW, &[]).block;
+    voter.apply(Event::Insert(parent.clone(), None));
+    let verdict = vote(&mut voter, &parent, &block, block.compact().clone(), Timestamp(1000));
+    assert_eq!(verdict, "fetch parent batches judge insert: valid");
 }
 
 #[test]

@@ -54,6 +54,21 @@ fn an_address_gains_no_turns_by_connecting_again_and_takes_no_room_from_another(
 }
 
 #[test]
+fn an_address_in_debt_gets_half_as_much_of_the_lane_as_one_that_is_not() {
+    let other = Caller { source: Source(2), ..TILL };
+    let mut network = Network::new(1);
+    network.budget = 480;
+    assert_eq!(network.offer(0, TILL, &[network.forgery()]), [(0, Code::BadSignature)]);
+    for (caller, riders) in [(TILL, 1000..1400), (other, 2000..2400)] {
+        assert_eq!(network.offer(0, caller, &network.fares(riders)), []);
+    }
+    network.wait_for_block();
+    let spread = network.pool.iter().flat_map(|(_, batch)| batch.transfers());
+    let debtors = spread.filter(|signed| signed.transfer.from.0 < 2000).count();
+    assert_eq!((debtors, network.spread - debtors), (200, 400));
+}
+
+#[test]
 fn behind_a_queue_of_riders_a_sender_gets_room_once_it_is_hot_and_one_that_pays_each_block_none() {
     let mut network = Network::new(1);
     network.budget = 100;

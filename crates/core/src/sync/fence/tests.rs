@@ -93,6 +93,36 @@ fn a_journal_is_kept_unless_it_lacks_a_signature_above_its_last_finalization() {
     }
 }
 
+/// The engine may still sign in the view after the last finalization, so a vote lost there counts.
+#[test]
+fn a_journal_that_lacks_a_vote_in_the_first_open_view_is_old() {
+    for kind in [Notarize, Nullify, Finalize] {
+        let events = [theirs(Finalize, 10), ours(vote(kind, 11)), reports(1)[0], reports(2)[0]];
+        let floor_with = |journal: &[Signed]| floor(&mut fence(journal), &events);
+        assert_eq!(floor_with(&[certificate(Finalize, 10), vote(kind, 11)]), Some((0, false)));
+        assert_eq!(floor_with(&[certificate(Finalize, 10)]), Some((12, true)), "{kind:?}");
+    }
+}
+
+#[test]
+fn a_journal_has_a_gap_if_it_lacks_the_certificate_that_one_of_its_votes_needed() {
+    let cases: [(&str, &[Signed], bool); 9] = [
+        ("no vote", &[], false),
+        ("below the finalization", &[vote(Notarize, 5)], false),
+        ("in the first open view", &[vote(Notarize, 11), vote(Nullify, 11)], false),
+        ("after a skipped view", &[certificate(Nullify, 11), vote(Notarize, 12)], false),
+        ("to notarize, with no way into the view", &[vote(Notarize, 12)], true),
+        ("to nullify, with no way into the view", &[vote(Nullify, 12)], true),
+        ("to finalize what is notarized", &[certificate(Notarize, 12), vote(Finalize, 12)], false),
+        ("to finalize what is not", &[certificate(Notarize, 11), vote(Finalize, 12)], true),
+        ("one of two", &[certificate(Nullify, 11), vote(Nullify, 12), vote(Nullify, 13)], true),
+    ];
+    for (case, signed, expected) in cases {
+        let journal = signed.iter().copied().chain([certificate(Finalize, 10)]);
+        assert_eq!(VoteLog(journal.collect()).has_gap(), expected, "{case}");
+    }
+}
+
 #[test]
 fn silent_nodes_get_longer_while_the_chain_is_stopped() {
     let [
