@@ -110,6 +110,18 @@ impl Reserve {
         time: Timestamp,
         spent_earlier: Amount,
     ) -> Result<Amount, Code> {
+        transfer.worst_case_debit(&self.rules)?;
+        self.preview(transfer, time, spent_earlier)
+    }
+
+    /// What [`Self::judge`] says if the key of a new account is sound. It does no cryptography, so
+    /// no choice of transfer makes it slow.
+    pub fn preview(
+        &self,
+        transfer: &Transfer,
+        time: Timestamp,
+        spent_earlier: Amount,
+    ) -> Result<Amount, Code> {
         let mut facts = self.facts(transfer);
         facts.reserved = facts.reserved.saturating_add(spent_earlier);
         self.decide(time, transfer, &facts)
@@ -155,9 +167,9 @@ impl Reserve {
         self.decide(time, transfer, &facts).map(|_| earlier.add(transfer))
     }
 
-    /// What the chain up to the parent says about `transfer`.
+    /// What the chain up to the parent says about `transfer`, if a new account's key is sound.
     fn facts(&self, transfer: &Transfer) -> Facts {
-        let debit = transfer.worst_case_debit(&self.rules);
+        let debit = transfer.debit_if_key_is_sound(&self.rules);
         let balance = self.base.balance(transfer.from).unwrap_or_default();
         let committed = self.live.find_below(transfer.from, transfer.id, self.lowest_ancestor());
         let mut facts = self.at_base(debit, balance, committed);

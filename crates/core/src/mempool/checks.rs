@@ -190,8 +190,10 @@ impl<R> Check<R> {
             submission.sift(
                 |Candidate { signed: SignedTransfer { transfer, .. }, debit, .. }| {
                     let time = times.judging_time(transfer.expires_at);
-                    *debit = tip.reserve.judge(transfer, time, Amount::ZERO)?;
-                    times.check_margin(transfer.expires_at)
+                    *debit = tip.reserve.preview(transfer, time, Amount::ZERO)?;
+                    times.check_margin(transfer.expires_at)?;
+                    // This checks a new account's key, which is slow, so it comes last.
+                    transfer.worst_case_debit(spec.rules()).map(drop)
                 },
             );
         }

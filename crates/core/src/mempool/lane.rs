@@ -238,7 +238,7 @@ impl Lane {
         let spent = spent_in(block, omitted.iter().map(|(signed, _)| signed.transfer.from));
         let judge = |(signed, source): (SignedTransfer, _)| {
             let (time, spent) = (block.header().time, spent[&signed.transfer.from]);
-            let refusal = reserve.and_then(|it| it.judge(&signed.transfer, time, spent).err());
+            let refusal = reserve.and_then(|it| it.preview(&signed.transfer, time, spent).err());
             Returned { signed, source, refusal }
         };
         omitted.into_iter().map(judge).collect()

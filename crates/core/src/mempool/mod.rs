@@ -10,6 +10,9 @@
 //! The machine judges only by the last tip that [`Mempool::update`] gave it, which comes together
 //! with the block that led to it. So a debit counts exactly once: here, or in the tip's reserve.
 //! `R` is the caller's handle on a request. Every accepted transfer ends with one [`Notice`] to it.
+//!
+//! One task calls the machine for every client, so the machine does no cryptography. Signatures and
+//! the keys of new accounts are checked once, in a [`Check`], which runs on another thread.
 
 mod checks;
 mod lag;
@@ -221,7 +224,7 @@ impl<R: Clone> Mempool<R> {
             // A block since its acceptance may have spent its sender's money.
             let is_unpayable = serial < self.accepted_before_block && tip.reserve.is_exact() && {
                 let others = Amount(self.pending.under_way(key.0).debits.0 - debit.0);
-                let verdict = tip.reserve.judge(&signed.transfer, times.next_min, others);
+                let verdict = tip.reserve.preview(&signed.transfer, times.next_min, others);
                 matches!(verdict, Err(Code::InsufficientReserve | Code::Duplicate))
             };
             if is_unpayable || signed.transfer.expires_at < times.spreading_min {
@@ -359,7 +362,7 @@ impl<R: Clone> Mempool<R> {
         let under_way = self.pending.under_way(transfer.from);
         let is_allowed = self.waste.allows(transfer.from, under_way.transfers);
         if !fits_alone || !is_allowed || under_way.transfers > 0 {
-            tip.reserve.judge(transfer, time, under_way.debits)?;
+            tip.reserve.preview(transfer, time, under_way.debits)?;
         }
         is_allowed.then_some(()).ok_or(Code::SenderThrottled)
     }

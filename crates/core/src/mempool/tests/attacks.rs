@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use tollway_protocol::{Payee, PublicKey};
+
 use super::{network::STEPS_A_BLOCK, *};
 
 const ATTACKER: Caller = Caller { source: Source(666), port: 1 };
@@ -107,6 +109,32 @@ fn no_signature_is_checked_for_a_transfer_that_a_pending_one_rules_out() {
     let rows = [network.payment(PAYER, 2, 11), network.payment(PAYER, 1, 2)];
     let refused = network.submit(ATTACKER, &rows).unwrap().verdict.refused;
     assert_eq!(refused, [(0, Code::InsufficientReserve), (1, Code::IdPending)]);
+}
+
+/// Only a look at the key gives `WeakKey`, so that code shows where the curve arithmetic was done.
+#[test]
+fn a_new_accounts_key_is_checked_on_another_thread_and_only_if_the_opening_can_be_paid() {
+    let mut network = Network::new(1);
+    assert_eq!(network.offer(0, TILL, &[network.payment(BANK, 1, 2)]), []);
+    let opening = |from, amount| {
+        let transfer = Transfer {
+            to: Payee::New(PublicKey([0; 32])),
+            amount: Amount(amount),
+            fee_limit: network.node.spec.rules().opening_fee,
+            ..network.payment(from, 2, 2).transfer
+        };
+        SignedTransfer { transfer, signature: Signature([0; 64]) }
+    };
+    // The bank has a transfer under way, so its rows are judged as they are submitted.
+    let [unpayable, payable, from_idle_sender] =
+        [opening(BANK, 1 << 62), opening(BANK, 1), opening(PAYER, 1 << 62)];
+
+    let refused = network.submit(ATTACKER, &[unpayable]).unwrap().verdict.refused;
+    assert_eq!(refused, [(0, Code::InsufficientReserve)]);
+    assert!(network.submit(ATTACKER, &[payable, from_idle_sender]).is_none());
+    let checked = network.check();
+    let refused = network.accept(checked).remove(0).verdict.refused;
+    assert_eq!(refused, [(0, Code::WeakKey), (1, Code::InsufficientReserve)]);
 }
 
 #[test]
