@@ -29,6 +29,14 @@ pub const PEER_SILENCE: Duration = Duration::from_secs(3);
 /// How long one peer has to answer a request for data.
 pub const FETCH_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// A request is remembered for at least this long, so that a late answer is not charged. A peer
+/// starts on a request within [`FETCH_TIMEOUT`] or drops it, and the rest is for a full link.
+pub const UNANSWERED_MEMORY: Duration = Duration::from_secs(30);
+
+/// The longest answer that holds no blocks, state or long proof. A vote report has six votes or
+/// certificates, and the proof of block 1 is at most [`super::FIRST_BLOCK_BYTES_MAX`].
+pub const ROUTINE_ANSWER_BYTES_MAX: usize = 16 << 10;
+
 /// The delay before a further peer is asked grows by one step for every so many that are outstanding.
 pub const FETCH_PEERS_A_STEP: usize = 4;
 

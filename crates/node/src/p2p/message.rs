@@ -5,9 +5,11 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tollway_core::sync::Progress;
-use tollway_protocol::{CompactBlock, Finality, Finalization, Hash, Header, Height};
+use tollway_protocol::{
+    CompactBlock, Finality, Finalization, Hash, Header, Height, stream::FRAME_BYTES_MAX,
+};
 
-use crate::limits::FETCH_BATCHES_MAX;
+use crate::limits::{self, FETCH_BATCHES_MAX};
 
 /// A request or its response, with the number that pairs them.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -44,17 +46,21 @@ pub enum Request {
 }
 
 impl Request {
-    /// Whether it asks for blocks or state. Such an answer is not charged to its sender, since this
-    /// node asks only for what it lacks. Other requests go to every peer repeatedly, so their
-    /// answers count against its rate limit.
-    pub(super) fn is_for_bulk(&self) -> bool {
-        matches!(
-            self,
+    /// No honest answer is longer. Routine questions go to every peer again and again, so a liar
+    /// must not be free to answer each with megabytes.
+    pub(super) fn answer_bytes_max(&self) -> usize {
+        match self {
             Self::CompactBlock(_)
-                | Self::Batches { .. }
-                | Self::Headers { .. }
-                | Self::Snapshot(SnapshotRequest::Chunk { .. })
-        )
+            | Self::Batches { .. }
+            | Self::Headers { .. }
+            | Self::Snapshot(SnapshotRequest::Chunk { .. }) => limits::MESSAGE_BYTES_MAX,
+            // Any proof that a node gives fits in a client's frame.
+            Self::Snapshot(SnapshotRequest::Offers) => limits::SNAPSHOTS_KEPT * FRAME_BYTES_MAX,
+            Self::Compare(_) => FRAME_BYTES_MAX,
+            Self::VoteReport | Self::Progress | Self::FirstBlock | Self::Kept { .. } => {
+                limits::ROUTINE_ANSWER_BYTES_MAX
+            }
+        }
     }
 }
 

@@ -4,9 +4,9 @@ mod inbound;
 mod link;
 mod message;
 mod rate_limit;
+mod unanswered;
 
 use std::{
-    collections::HashMap,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -22,7 +22,10 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
 use tollway_protocol::{Timestamp, decode, encode};
 
-use self::inbound::Inbound;
+use self::{
+    inbound::Inbound,
+    unanswered::{Asked, Unanswered},
+};
 pub use self::{
     link::{Channel, Directory, Inbox, Link, Outbox, PeerId, To, bridge},
     message::{Numbered, Request, Response, SnapshotRequest, VoteReport},
@@ -44,7 +47,7 @@ struct Shared {
     last_heard_ms: Arc<[AtomicU64]>,
     /// When each peer last kept a fetch waiting.
     stalled_at: Mutex<Vec<Option<Timestamp>>>,
-    asked: Mutex<HashMap<(PeerId, u64), oneshot::Sender<Bytes>>>,
+    unanswered: Mutex<Unanswered>,
     sent: Counter,
 }
 
@@ -74,7 +77,7 @@ impl Peers {
             inboxes,
             stalled_at: Mutex::new(vec![None; last_heard_ms.len()]),
             last_heard_ms,
-            asked: Mutex::default(),
+            unanswered: Mutex::new(Unanswered::new(host.clock())),
             sent: host.metric("sent_bytes", "Bytes addressed to peers", Counter::default()),
         }));
         host.spawn("responses", peers.clone().take_responses());
@@ -159,14 +162,14 @@ impl Peers {
     pub async fn ask(&self, peer: PeerId, request: Request, limit: Duration) -> Option<Response> {
         // Random, so that an answer to a request sent before a restart is not taken for fresh.
         let number = self.0.host.random();
-        let (answer, response) = oneshot::channel();
-        self.0.asked.lock().insert((peer, number), answer);
+        let (asker, response) = oneshot::channel();
+        let (at, answer_bytes_max) = (self.0.host.clock(), request.answer_bytes_max());
+        let asked = Asked { at, answer_bytes_max, asker: Some(asker) };
+        self.0.unanswered.lock().insert((peer, number), asked);
         // The caller may stop waiting at any point.
-        scopeguard::defer!(drop(self.0.asked.lock().remove(&(peer, number))));
-        let is_free = request.is_for_bulk();
+        scopeguard::defer!(self.0.unanswered.lock().stop_waiting((peer, number)));
         self.send(To::One(peer), Channel::Requests, encode(&Numbered { number, body: request }));
         let bytes = self.0.host.timeout(limit, response).await?.ok()?;
-        (is_free || self.charge(peer, bytes.len())).then_some(())?;
         Some(decode(&bytes).unwrap_or(Response::Nothing))
     }
 
@@ -214,15 +217,18 @@ impl Peers {
         length
     }
 
+    /// A peer is charged only for what it was not asked for: an answer to no request, a second
+    /// answer, or one longer than any honest answer to its request.
     async fn take_responses(self) {
         let mut inbox = self.take_inbox(Channel::Responses);
         while let Some((peer, bytes)) = inbox.next().await {
-            let asker = bytes.first_chunk().and_then(|number| {
-                self.0.asked.lock().remove(&(peer, u64::from_le_bytes(*number)))
-            });
-            match asker {
-                Some(asker) => drop(asker.send(bytes.slice(size_of::<u64>()..))),
-                None => drop(self.charge(peer, bytes.len())),
+            let number = bytes.first_chunk().copied().map(u64::from_le_bytes);
+            let asked = number.and_then(|number| self.0.unanswered.lock().take((peer, number)));
+            let is_free = asked.as_ref().is_some_and(|asked| bytes.len() <= asked.answer_bytes_max);
+            if (is_free || self.charge(peer, bytes.len()))
+                && let Some(asker) = asked.and_then(|asked| asked.asker)
+            {
+                let _ = asker.send(bytes.slice(size_of::<u64>()..));
             }
         }
     }
@@ -231,6 +237,9 @@ impl Peers {
 #[cfg(test)]
 mod tests {
     use std::future::ready;
+
+    use futures::{FutureExt, future::join_all};
+    use tollway_protocol::Hash;
 
     use super::*;
     use crate::testbed::Testbed;
@@ -249,6 +258,37 @@ mod tests {
             }
             assert!(ask(1).await.is_none());
             assert!(matches!(ask(2).await, Some(Response::Nothing)));
+        });
+    }
+
+    /// A liar can make this node ask an honest peer for much, and give each request up at once.
+    #[test]
+    fn answers_that_come_after_their_asker_gave_up_are_not_charged() {
+        Testbed::run(100, 3, async |testbed| {
+            let batches = Response::Batches(vec![vec![0; limits::FETCH_BYTES].into()]);
+            let host = testbed.host.clone();
+            let peers = testbed.peers(move |_, _| {
+                let (pause, batches) = (host.sleep(limits::FETCH_TIMEOUT), batches.clone());
+                pause.map(|()| Some(batches))
+            });
+            let request = Request::Batches { block: Hash::ZERO, wanted: Vec::new() };
+            let ask = |wait| peers.ask(PeerId(1), request.clone(), wait);
+            for _ in 0..2 * limits::UNASKED_BURST_BYTES / limits::FETCH_BYTES {
+                assert!(ask(limits::FETCH_TIMEOUT).now_or_never().is_none(), "it is dropped");
+                assert!(ask(Duration::from_millis(1)).await.is_none(), "it times out");
+            }
+            assert!(ask(2 * limits::FETCH_TIMEOUT).await.is_some(), "the peer was disconnected");
+        });
+    }
+
+    /// Clients' reads decide how often this node asks.
+    #[test]
+    fn short_answers_to_routine_questions_are_not_charged_however_many() {
+        Testbed::run(100, 3, async |testbed| {
+            let peers = testbed.peers(|_, _| ready(Some(Response::Nothing)));
+            let ask = |_| peers.ask(PeerId(1), Request::Progress, limits::FETCH_TIMEOUT);
+            let count = 2 * limits::UNASKED_BURST_BYTES / limits::MESSAGE_COST_BYTES;
+            assert!(join_all((0..count).map(ask)).await.iter().all(Option::is_some));
         });
     }
 

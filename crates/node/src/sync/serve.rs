@@ -1,7 +1,7 @@
 //! Answers peers' requests. Each peer has its own queue and its own share of the link, so that a
 //! few peers cannot use up either.
 
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, time::SystemTime};
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -10,9 +10,12 @@ use tollway_protocol::{Hash, Height, Timestamp, decode};
 
 use super::{BlockSource, Freshness, Snapshots, Witness};
 use crate::{
-    limits,
+    Host, limits,
     p2p::{Channel, Numbered, PeerId, RateLimit, Request, Response, VoteReport},
 };
+
+/// One peer's requests, each with the time at which it arrived.
+type Queue = mpsc::Receiver<(SystemTime, Numbered<Request>)>;
 
 #[derive(Clone)]
 pub struct Server {
@@ -47,20 +50,22 @@ impl Server {
                 Request::Progress => {
                     freshness.answer().map_or(Response::Nothing, Response::Progress)
                 }
-                body => match queues[peer.index()].try_send(Numbered { number, body }) {
-                    Ok(()) => continue,
-                    Err(_) => Response::Nothing,
-                },
+                body => {
+                    match queues[peer.index()].try_send((host.clock(), Numbered { number, body })) {
+                        Ok(()) => continue,
+                        Err(_) => Response::Nothing,
+                    }
+                }
             };
             peers.respond(peer, number, response);
         }
     }
 
-    async fn serve_peer(self, peer: PeerId, mut requests: mpsc::Receiver<Numbered<Request>>) {
+    async fn serve_peer(self, peer: PeerId, mut requests: Queue) {
         let BlockSource { host, peers, .. } = &self.source;
         let (total, burst) = (limits::SERVED_BYTES_A_SECOND, limits::MESSAGE_BYTES_MAX);
         let rate = RateLimit::new(host.clone(), total, peers.validators().count(), burst);
-        while let Some(Numbered { number, body }) = requests.recv().await {
+        while let Some(Numbered { number, body }) = next_awaited(host, &mut requests).await {
             let work = self.work_for(&body);
             let response = self.answer(peer, body).await.unwrap_or(Response::Nothing);
             let bytes = peers.respond(peer, number, response).max(work);
@@ -151,5 +156,35 @@ impl Server {
             headers.push(header);
         }
         Response::Headers(headers)
+    }
+}
+
+/// Skips the requests whose askers must have given up. Answers to those would keep newer requests
+/// waiting, and could come so late that the asker had forgotten asking, and charged for them.
+async fn next_awaited(host: &Host, requests: &mut Queue) -> Option<Numbered<Request>> {
+    loop {
+        let (arrived_at, request) = requests.recv().await?;
+        if host.since(arrived_at) < limits::FETCH_TIMEOUT {
+            return Some(request);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn a_request_that_has_waited_for_longer_than_any_asker_does_is_not_answered() {
+        Testbed::run(4, 3, async |Testbed { host, .. }| {
+            let (queue, mut requests) = mpsc::channel(2);
+            for number in 0..2 {
+                let request = Numbered { number, body: Request::FirstBlock };
+                queue.try_send((host.clock(), request)).unwrap();
+                host.sleep(limits::FETCH_TIMEOUT / 2).await;
+            }
+            assert_eq!(next_awaited(&host, &mut requests).await.unwrap().number, 1);
+        });
     }
 }
