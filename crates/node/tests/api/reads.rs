@@ -180,6 +180,14 @@ fn all_balances_come_from_one_state() {
 }
 
 #[test]
+fn the_openapi_document_has_the_licence_of_the_code() {
+    serve(async |served| {
+        let document: Value = served.read("/v1/openapi.json").await;
+        assert_eq!(document["info"]["license"]["identifier"], env!("CARGO_PKG_LICENSE"));
+    });
+}
+
+#[test]
 fn the_openapi_document_defines_every_schema_that_it_names() {
     serve(async |served| {
         let document: Value = served.read("/v1/openapi.json").await;

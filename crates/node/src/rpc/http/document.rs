@@ -7,7 +7,8 @@ use utoipa::OpenApi;
 #[derive(OpenApi)]
 #[openapi(info(
     title = "Tollway",
-    description = "Submit signed transfers, wait for their commit certificates, and read the ledger."
+    description = "Submit signed transfers, wait for their commit certificates, and read the ledger.",
+    license(name = "MIT OR Apache-2.0", identifier = "MIT OR Apache-2.0")
 ))]
 pub(super) struct Document;
 
