@@ -3,7 +3,7 @@
 use std::{future::pending, sync::Arc};
 
 use commonware_macros::select;
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{FutureExt, Stream, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use rayon::prelude::*;
 use tokio::sync::mpsc;
 use tollway_core::{
@@ -25,7 +25,7 @@ pub async fn run(lanes: Lanes, mut updates: mpsc::Receiver<Update>) {
     let Lanes { host, peers, metrics, machine, executor, .. } = &*lanes;
     let [mut batches, mut reports, mut proposals] =
         [Channel::Batches, Channel::Reports, Channel::Proposals]
-            .map(|channel| peers.take_inbox(channel).chain(futures::stream::pending()));
+            .map(|channel| peers.take_inbox(channel));
     let (mut checks, mut judging) = (Jobs::new(), Jobs::new());
     let (mut newest, mut entered, mut judged) = (Timestamp(0), 0, Height::GENESIS);
     loop {
@@ -79,13 +79,13 @@ pub async fn run(lanes: Lanes, mut updates: mpsc::Receiver<Update>) {
                     judging.push(judge(lanes.clone(), tip).boxed());
                 }
             },
-            message = proposals.select_next_some() => {
+            message = one_of(&mut proposals) => {
                 machine.update(|machine| machine.on_proposal(message.0, &message.1));
             },
-            message = reports.select_next_some() => {
+            message = one_of(&mut reports) => {
                 machine.update(|machine| machine.on_report(message.0, &message.1));
             },
-            message = batches.select_next_some() => {
+            message = one_of(&mut batches) => {
                 let (lane, bytes) = (message.0, message.1.len());
                 if !lanes.update(|machine, now| machine.on_batch(lane, message.1, now)) {
                     metrics.event("batch_refused");
@@ -100,9 +100,11 @@ pub async fn run(lanes: Lanes, mut updates: mpsc::Receiver<Update>) {
     }
 }
 
-async fn one_of(jobs: &mut Jobs) {
-    if jobs.next().await.is_none() {
-        pending().await
+/// Never returns if there are no jobs, or if the inbox has ended because the node is stopping.
+async fn one_of<T>(items: &mut (impl Stream<Item = T> + Unpin)) -> T {
+    match items.next().await {
+        Some(item) => item,
+        None => pending().await,
     }
 }
 

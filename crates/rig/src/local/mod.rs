@@ -8,7 +8,7 @@ mod program;
 use std::{
     fs,
     path::{Path, PathBuf},
-    process::Command,
+    process::{Command, ExitStatus},
     time::{Duration, Instant},
 };
 
@@ -188,6 +188,24 @@ impl LocalNetwork {
     /// Crashes the node, if it is started, and waits until it is gone.
     pub fn kill(&mut self, node: usize) {
         self.nodes[node].process = None;
+    }
+
+    /// Sends the node SIGTERM, and waits until it is gone.
+    pub async fn terminate(&mut self, node: usize) -> Result<ExitStatus> {
+        self.process(node)?.terminate()?;
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            if let Some(exit) = self.process(node)?.exit()? {
+                self.nodes[node].process = None;
+                return Ok(exit);
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "node {node} does not stop:\n{}",
+                self.log_tail(node)
+            );
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     pub fn pause(&self, node: usize) -> Result<()> {

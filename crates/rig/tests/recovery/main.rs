@@ -11,5 +11,6 @@ mod keys;
 mod reads;
 mod restarts;
 mod second_chain;
+mod stops;
 mod traffic;
 mod trial;
