@@ -1,4 +1,8 @@
-use std::{fs, net::TcpListener, process::Command};
+use std::{
+    fs,
+    net::{Ipv4Addr, TcpListener},
+    process::Command,
+};
 
 use tempfile::tempdir;
 use tollway_node::process::{self, Config, Folder, Options, TlsFiles};
@@ -68,6 +72,23 @@ fn a_port_that_is_taken_is_reported_with_its_setting() {
     let config = Config::read(&network.folder().node_path(0)).unwrap();
     let _taken = TcpListener::bind(config.api.listen).unwrap();
     fail(root.path(), NODE, "`api.listen`");
+}
+
+#[test]
+fn a_peer_port_that_is_taken_is_reported_with_its_setting() {
+    let root = tempdir().unwrap();
+    let network = network(root.path(), "");
+    let dir = network.folder().node_path(0);
+    let mut config = Config::read(&dir).unwrap();
+    let taken = TcpListener::bind(config.listen).unwrap();
+    fail(root.path(), NODE, "`listen`");
+    drop(taken);
+
+    // The node's own API takes the port after the node has found it free, as any program might.
+    config.listen.set_ip(Ipv4Addr::LOCALHOST.into());
+    config.api.listen = (Ipv4Addr::UNSPECIFIED, config.listen.port()).into();
+    config.write(&dir).unwrap();
+    fail(root.path(), NODE, "`listen`");
 }
 
 #[tokio::test]

@@ -34,8 +34,8 @@ pub fn start() {
 /// A node with one task dead would look alive. It is safe to crash, so it does.
 pub fn exit_on_panic() {
     std::panic::set_hook(Box::new(|panic| {
-        if let Some(failure) = vote_journal_failure(panic) {
-            tracing::error!("the node stops: {failure}. Is the disk full or failing?");
+        if let Some(failure) = failure_of_machine(panic) {
+            tracing::error!("the node stops: {failure}");
             std::process::exit(FAILED);
         }
         tracing::error!(backtrace = %Backtrace::capture(), "the node stops: {panic}");
@@ -43,9 +43,15 @@ pub fn exit_on_panic() {
     }));
 }
 
-/// A panic is the engine's only way to report that a vote could not be saved. The vote is not sent,
-/// so this is the disk's fault and no bug.
-fn vote_journal_failure<'a>(panic: &'a PanicHookInfo) -> Option<&'a str> {
-    let is_engine = panic.location()?.file().contains("commonware-consensus");
-    panic.payload_as_str().filter(|message| is_engine && message.contains(" journal: Runtime("))
+/// A panic is the engine's only way to report that a vote could not be saved, and the transport's
+/// that its port is taken. The vote is not sent, so neither is a bug.
+fn failure_of_machine(panic: &PanicHookInfo) -> Option<String> {
+    let (file, message) = (panic.location()?.file(), panic.payload_as_str()?);
+    if file.contains("commonware-consensus") && message.contains(" journal: Runtime(") {
+        Some(format!("{message}. Is the disk full or failing?"))
+    } else if file.contains("commonware-p2p") && message.contains("failed to bind listener") {
+        Some("cannot listen for peers. Is the port of `listen` in node.toml in use?".into())
+    } else {
+        None
+    }
 }
