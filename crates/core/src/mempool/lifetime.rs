@@ -44,10 +44,11 @@ impl BlockTimes {
         expires_at.clamp(self.committed, self.next)
     }
 
-    /// Whether the clock is more than the longest lifetime past the committed block. Then either
-    /// the clock is so fast that every transfer is refused, or no block has ordered any for that long.
+    /// Whether the clock is so far past the committed block that an ordinary transfer is refused: one
+    /// signed at the next block's time, with the clients' default of half the longest lifetime. Then
+    /// either the clock is fast, or no block has committed for about that long.
     pub fn is_clock_far_ahead(&self, rules: &Rules) -> bool {
-        self.next.since(self.committed) > rules.lifetime_max()
+        self.check_margin(self.next_min.plus(rules.lifetime_max() / 2)).is_err()
     }
 
     pub fn check_margin(&self, expires_at: Timestamp) -> Result<(), Code> {
@@ -73,9 +74,10 @@ mod tests {
     }
 
     #[test]
-    fn a_clock_is_far_ahead_once_it_is_a_whole_lifetime_past_the_committed_block() {
+    fn a_clock_is_far_ahead_once_a_transfer_of_the_default_lifetime_would_be_refused() {
         let rules = Rules::default();
-        for (now, expected) in [(0, false), (15_000, false), (70_000, false), (70_001, true)] {
+        let cases = [(0, false), (15_000, false), (39_500, false), (39_501, true), (70_001, true)];
+        for (now, expected) in cases {
             let times = BlockTimes::new(&rules, COMMITTED, Timestamp(now));
             assert_eq!(times.is_clock_far_ahead(&rules), expected, "at {now}");
         }

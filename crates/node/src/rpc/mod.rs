@@ -53,7 +53,7 @@ impl Gateway {
         let (host, node) = (node.host.clone(), Arc::new(node));
         let history = Arc::new(History::new(node.clone()));
         let limiter = ReadLimiter::new(host.clone());
-        let rejections = Rejections::new(&host, node.spec.rules());
+        let rejections = Rejections::new(node.clone());
         let lookup = Lookup::new(history.clone(), limiter.clone(), rejections.clone());
         let (lookup, mempool) = (Arc::new(lookup), MempoolHandle::start(node.clone()));
         let intake = Intake::new(node.clone(), mempool.clone(), lookup.clone(), rejections.clone());
@@ -159,8 +159,11 @@ impl Gateway {
             return self.hinted(Err(Code::NotReady));
         }
         let tip = self.hinted(tips::executed(&self.node).await)?;
-        if BlockTimes::at(&tip, self.node.host.now()).is_clock_far_ahead(self.node.spec.rules()) {
-            return self.hinted(Err(Code::NotReady));
+        let now = self.node.host.now();
+        if BlockTimes::at(&tip, now).is_clock_far_ahead(self.node.spec.rules()) {
+            let seconds = now.since(tip.ordered.time).as_secs();
+            let detail = format!("this node's clock is {seconds} s past its last block");
+            return self.hinted(Err(Rejection::because(Code::NotReady, detail)));
         }
         Ok(self.status())
     }

@@ -1,10 +1,15 @@
 //! Why a request was refused as a whole, and when to ask again.
 
+use std::sync::Arc;
+
 use prometheus_client::metrics::{counter::Counter, family::Family};
 use tollway_core::Limit;
-use tollway_protocol::{Code, Rules, SignedTransfer, limits::SUBMISSION_TRANSFERS_MAX};
+use tollway_protocol::{Code, SignedTransfer, limits::SUBMISSION_TRANSFERS_MAX};
 
-use crate::{Host, limits::RETRY_HINT_MIN};
+use crate::{Node, limits::RETRY_HINT_MIN};
+
+const HALTED: &str =
+    "this node has halted, because it met a conflicting chain. It needs its operator";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{code}")]
@@ -30,31 +35,34 @@ impl From<Code> for Rejection {
 /// Adds retry hints to rejections, and counts the limits that were hit.
 #[derive(Clone)]
 pub struct Rejections {
-    host: Host,
+    node: Arc<Node>,
     mean_hint_ms: u64,
     overloaded: Family<[(&'static str, &'static str); 1], Counter>,
 }
 
 impl Rejections {
-    pub fn new(host: &Host, rules: &Rules) -> Self {
+    pub fn new(node: Arc<Node>) -> Self {
         let help =
             "Requests refused as overloaded, in whole or in part, by the limit that they hit";
         Self {
-            host: host.clone(),
-            mean_hint_ms: rules.block_interval().max(RETRY_HINT_MIN).as_millis() as u64,
-            overloaded: host.metric("gateway_overloaded", help, Family::default()),
+            mean_hint_ms: node.spec.rules().block_interval().max(RETRY_HINT_MIN).as_millis() as u64,
+            overloaded: node.host.metric("gateway_overloaded", help, Family::default()),
+            node,
         }
     }
 
     /// Queues and reserves change once a block. Hints are spread evenly over one block's time, so
     /// that refused clients do not all return together.
     pub fn hint_ms(&self) -> u32 {
-        (self.mean_hint_ms / 2 + self.host.random() % self.mean_hint_ms) as u32
+        (self.mean_hint_ms / 2 + self.node.host.random() % self.mean_hint_ms) as u32
     }
 
-    /// The rejection with a hint, if asking again can help.
+    /// The rejection with a hint, if asking again can help. A halted node also says that it is one.
     pub fn retry(&self, rejection: impl Into<Rejection>) -> Rejection {
-        let rejection = rejection.into();
+        let mut rejection = rejection.into();
+        if rejection.code == Code::NotReady && self.node.is_halted() {
+            rejection.detail = Some(HALTED.into());
+        }
         let retry_after_ms = if rejection.code.is_retryable() { self.hint_ms() } else { 0 };
         Rejection { retry_after_ms, ..rejection }
     }

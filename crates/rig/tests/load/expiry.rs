@@ -111,6 +111,35 @@ async fn a_node_whose_clock_is_fast_does_not_call_a_live_transfer_expired() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_clock_makes_it_refuse_ordinary_transfers_is_not_ready() {
+    const FAST: usize = 3;
+    let mut site = launch().await;
+    let folder = site.network.folder().node_path(FAST);
+    Disturbance { clock_ahead_ms: 40_000, ..Disturbance::default() }.write(&folder).unwrap();
+    site.network.kill(FAST);
+    site.network.set_command(FAST, env!("CARGO_BIN_EXE_tollway-rig"), &["node"]);
+    site.network.start(FAST).unwrap();
+
+    let (payer, network) = (Payer::new(&site), &site.network);
+    let node = &payer.client.nodes()[FAST];
+    let refuses = async || {
+        let ordinary = payer.client.new_transfer(SENDER, Payee::Account(AccountId(0)), Amount(1));
+        let refusals = offer(node, vec![payer.signer(SENDER)(ordinary)]).await;
+        matches!(refusals.as_deref(), Some([(Code::ExpiryTooNear, _)]))
+    };
+    network.until("it refuses a transfer of the default lifetime", refuses).await.unwrap();
+    let blames_clock = async || {
+        let answer = network.probe(FAST).request("/v1/ready").send().await.unwrap();
+        assert_eq!(answer.status(), 503);
+        answer.text().await.unwrap().contains("clock")
+    };
+    network.until("it says why it is not ready", blames_clock).await.unwrap();
+
+    Disturbance::default().write(&folder).unwrap();
+    network.until("it is ready again", async || node.ready().await.is_ok()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_sender_whose_transfers_expired_in_an_outage_is_served_after_it() {
     const TRANSFERS: usize = 500;
     let site = launch().await;

@@ -321,6 +321,11 @@ impl Nodes {
         ensure!(!self.calls_absent(node).await?, "node {node} says that a transfer was not made");
         let answer = self.post(node, "/v1/transfers", self.sign(PAYEE)?).await?;
         ensure!(answer.contains("not_ready"), "node {node} answers a submission with {answer}");
+        ensure!(answer.contains("halted"), "node {node} does not say why it refuses: {answer}");
+        for path in ["/v1/ready", "/v1/accounts/1"] {
+            let answer = probe.request(path).send().await?.text().await?;
+            ensure!(answer.contains("halted"), "node {node} answers {path} with {answer}");
+        }
         Ok(())
     }
 
