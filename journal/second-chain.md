@@ -22,6 +22,10 @@ The count of q - 1 still takes only validators, so the fence's proof is as it wa
 - *A word to the running process, kept in memory.* Chosen. It goes through a file that the node creates and the command
   renames, since a socket's path may have only 108 bytes and the API has no login.
 
+The command at first failed unless it had renamed the file, with one message for three causes. But a quorum begins the chain, so up to a
+third of the operators got that failure at every launch, and so, by a race, did a test. Now the node says why it no longer asks, by holding a lock on
+an empty file. A plain file would not do: one left by a killed process would tell an operator that the new process had been told.
+
 The obvious way to wait, by staying in the hearing, would make each validator that is told late look wiped. One liar
 among the first three could then help to form a certificate, fall silent, and leave the fourth fenced for ever. So a
 validator first proves that it has no votes to forget, and waits after that.

@@ -235,7 +235,12 @@ impl Node {
 
     /// Whether this is a validator that knows of no block, and has no consent to make the first.
     pub fn waits_to_begin(&self) -> bool {
-        self.validator.is_some() && !self.may_begin.get() && self.finalized.view() == 0
+        self.validator.is_some() && !self.may_begin.get() && !self.knows_a_block()
+    }
+
+    /// Whether the node has seen proof that some block is committed.
+    pub fn knows_a_block(&self) -> bool {
+        self.finalized.view() > 0
     }
 
     /// Lets the validator begin from genesis, unless some node proves that the chain has begun.

@@ -16,7 +16,7 @@ use clap::Args;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tollway_node::process::{
-    Address, Config, Folder, Peer, consent_to_begin, read_json, secret_file,
+    Address, BeginOutcome, Config, Folder, Peer, consent_to_begin, read_json, secret_file,
 };
 use tollway_protocol::{Amount, ChainSpec, Hash, PublicKey, Validator, ValidatorSecret};
 
@@ -87,6 +87,7 @@ pub struct BeginOptions {
 #[derive(Serialize)]
 pub struct Consent {
     dir: PathBuf,
+    outcome: BeginOutcome,
 }
 
 /// What operators compare, by some other channel, before they start.
@@ -157,8 +158,7 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
 }
 
 pub fn begin(options: &BeginOptions) -> Result<Consent> {
-    consent_to_begin(&options.dir)?;
-    Ok(Consent { dir: options.dir.clone() })
+    Ok(Consent { dir: options.dir.clone(), outcome: consent_to_begin(&options.dir)? })
 }
 
 fn read_accounts(path: &Path) -> Result<Accounts> {
@@ -205,12 +205,22 @@ impl fmt::Display for Card {
 
 impl fmt::Display for Consent {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            formatter,
-            "The validator in {} may begin from genesis, until it is next restarted.\n\
-             The chain begins once more than two thirds may, unless a node shows that it has begun.",
-            self.dir.display()
-        )
+        let dir = self.dir.display();
+        match self.outcome {
+            BeginOutcome::Told => write!(
+                formatter,
+                "The validator in {dir} may begin from genesis, until it is next restarted.\n\
+                 The chain begins once more than two thirds may, unless a node shows that it has begun."
+            ),
+            BeginOutcome::ToldAlready => write!(
+                formatter,
+                "The validator in {dir} was told already, and waits for the others. Nothing changed."
+            ),
+            BeginOutcome::ChainHasBegun => write!(
+                formatter,
+                "The chain has begun, and the validator in {dir} joins it by itself. Nothing changed."
+            ),
+        }
     }
 }
 

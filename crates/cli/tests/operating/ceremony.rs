@@ -10,7 +10,7 @@ use tollway_rig::{
     probe::Probe,
 };
 
-use crate::program::{eventually, fail, succeed, tollway};
+use crate::program::{eventually, fail, network, succeed, tollway};
 
 const GENESIS: &str = "genesis --dir public --name trial --accounts accounts.csv --burn-us 0 \
     --block-interval-ms 100 0/card.json 1/card.json 2/card.json 3/card.json";
@@ -117,7 +117,7 @@ async fn operators_who_share_no_secret_run_a_network_that_certifies_a_payment() 
     operators.begin(0..3);
     assert_eq!(operators.pay().await, Amount(400));
     operators.all_vote().await;
-    fail(operators.root.path(), "begin --dir 3", "is waiting to begin");
+    assert_eq!(succeed(operators.root.path(), "begin --dir 3")["outcome"], "chain_has_begun");
 
     operators.nodes.clear();
     operators.start();
@@ -140,6 +140,42 @@ async fn no_restart_begins_a_real_network_again() {
         operators.start();
         operators.all_wait_to_begin().await;
     }
+}
+
+#[tokio::test]
+async fn begin_says_which_state_it_found_the_node_in() {
+    let mut operators = Operators::join();
+    let root = operators.root.path().to_owned();
+    let begin = |operator| succeed(&root, &format!("begin --dir {operator}"))["outcome"].take();
+    fail(&root, "begin --dir 0", "no node is running");
+
+    operators.start();
+    operators.all_wait_to_begin().await;
+    assert_eq!([begin(0), begin(0)], ["told", "told_already"]);
+
+    // What a killed node has left in its folder does not speak for it, nor for the next process.
+    operators.nodes.clear();
+    fail(&root, "begin --dir 0", "no node is running");
+    fail(&root, "begin --dir 1", "no node is running");
+    operators.start();
+    operators.all_wait_to_begin().await;
+    assert_eq!([0, 1, 2].map(begin), ["told"; 3]);
+
+    operators.pay().await;
+    operators.all_vote().await;
+    assert_eq!([begin(0), begin(3)], ["chain_has_begun"; 2]);
+}
+
+#[test]
+fn begin_is_refused_for_a_follower_and_for_a_test_network() {
+    let operators = Operators::join();
+    let root = operators.root.path();
+    succeed(root, "keygen --dir follower --address example.org:9000");
+    succeed(root, "join --dir follower --network public");
+    fail(root, "begin --dir follower", "is a follower");
+
+    network(root, "");
+    fail(root, "begin --dir network/node-0", "test network");
 }
 
 #[test]

@@ -25,7 +25,7 @@ use commonware_runtime::{Runner, Spawner, Supervisor, tokio as runtime};
 use tollway_protocol::ValidatorSecret;
 
 pub use address::Address;
-pub use begin::consent_to_begin;
+pub use begin::{BeginOutcome, consent_to_begin};
 pub use config::{Api, Config, Follower, History, Peer, Retention, TlsFiles};
 pub use folder::{Cluster, ClusterNode, Folder, read_json};
 pub use os::StopSignals;
@@ -71,7 +71,7 @@ pub fn run(
     let data = dir.join("data");
     let _lock = os::lock_folder(&data)?;
     begin::forget(&data)?;
-    // The transport binds its own port, and can only panic if that fails.
+    // The transport binds its own port, and tries only once. So wait here until the port is free.
     drop(os::bind(config.listen, "listen")?);
     let api = os::bind(config.api.listen, "api.listen")?;
     api.set_nonblocking(true)?;
@@ -101,7 +101,9 @@ pub fn run(
             let link = wrap_link(link, &host, &setup);
             let network = setup.spec.id();
             let node = crate::start(context.child("node"), host.clone(), link, setup).await;
-            host.spawn("begin", begin::ask(node.clone(), data.clone()));
+            if node.validator.is_some() && !config.test_network {
+                host.spawn("begin", begin::ask(node.clone(), data.clone()));
+            }
             host.collect(metrics::NetworkMetrics(node.clone()));
             let statements = config.history.statements.then(|| data.join("statements"));
             let router = wrap_router(router(node.clone(), statements), &node);
