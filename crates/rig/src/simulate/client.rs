@@ -39,7 +39,8 @@ struct Waiter {
 /// How a transfer has been offered so far.
 struct Offers {
     ticket: Ticket,
-    /// When its wait began to count: see [`Payment::offered_at`].
+    offered_at: Moment,
+    /// When its wait began to count: see [`Payment::excused`].
     since: Moment,
     has_reached_honest_node: bool,
 }
@@ -131,7 +132,10 @@ impl Driver {
     fn submit(&mut self, waiters: Vec<Waiter>) {
         let (Now { elapsed, clock }, since) = (self.now(), self.world.moment());
         for &Waiter { ticket, signed, .. } in &waiters {
-            self.offers.insert(signed, Offers { ticket, since, has_reached_honest_node: false });
+            self.offers.insert(
+                signed,
+                Offers { ticket, offered_at: since, since, has_reached_honest_node: false },
+            );
         }
         self.world.undecided.update(|undecided| *undecided += waiters.len());
         let life = waiters.iter().map(|it| it.signed.transfer.expires_at.since(clock)).max();
@@ -151,7 +155,8 @@ impl Driver {
             Action::Cancel(id) => self.requests.remove(&id).iter().for_each(AbortHandle::abort),
             Action::Done { ticket: Waiter { ticket, signed, payment }, outcome, .. } => {
                 let certified_at = outcome.position().map(|_| self.world.moment());
-                _ = payment.send(Payment { offered_at: self.offers[&signed].since, certified_at });
+                let Offers { offered_at, since, .. } = self.offers[&signed];
+                _ = payment.send(Payment { offered_at, excused: since - offered_at, certified_at });
                 self.note(ticket, outcome);
                 self.world.undecided.update(|undecided| *undecided -= 1);
             }

@@ -60,7 +60,8 @@ pub struct Simulate {
     #[arg(long)]
     plan: Option<PathBuf>,
     /// In place of faults, have f validators lie in a calm network with 20 ms round trips, and fail
-    /// if a commit gap or a funded transfer's wait passes 5 s.
+    /// if a commit gap or a funded transfer's wait passes 5 s. Each lying gateway that a client tries
+    /// excuses up to 2 s of a wait, and the whole wait is printed too.
     #[arg(long, conflicts_with = "plan")]
     waiting: bool,
     /// Draw overload for every seed, and not for one in twenty, and print how clients were served.
@@ -117,7 +118,8 @@ impl Simulate {
                     let lies: Vec<_> = plan_of(*seed).lies.iter().map(Lie::to_string).collect();
                     println!("seed {seed} ({}): {waits}", lies.join(","));
                 }
-                if let Some(service) = service.as_ref().filter(|_| self.overload) {
+                if let Some(service) = service.as_ref().filter(|_| self.overload || fixed.is_some())
+                {
                     println!("seed {seed} (overload): {service}");
                 }
                 failures.iter().for_each(|failure| println!("seed {seed}: {failure}"));

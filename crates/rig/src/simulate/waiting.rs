@@ -24,7 +24,7 @@ use crate::{
     lies::{Lie, Lie::*, Part},
 };
 
-/// The longest commit gap, and the longest wait of a funded transfer.
+/// The longest commit gap, and the longest wait of a funded transfer, less [`Payment::excused`].
 pub const WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// The lies of the first seeds. Each later seed draws its own.
@@ -39,6 +39,8 @@ pub const ATTACKS: &[&[Lie]] = &[
     &[SlowQuorum, SlowProposal, BareQuorum, CrumbFlood],
     &[Scatter, CrumbFlood],
     &[SlowQuorum, SlowAnswers, BareQuorum],
+    &[SlowQuorum, SlowAnswers, BareQuorum, CrumbFlood],
+    &[Scatter, CrumbFlood, SlowAnswers],
 ];
 
 const VALIDATORS: usize = 31;
@@ -156,9 +158,11 @@ pub struct Timings {
 
 #[derive(Clone, Copy)]
 pub struct Payment {
-    /// When it was first offered to an honest node. A lying one may drop it, for as long as its
-    /// client takes to try another. If the client takes too long, the excess is counted as waiting.
+    /// When it was handed to its client.
     pub offered_at: Moment,
+    /// The microseconds that it lost at lying gateways before it reached an honest one, up to a
+    /// limit for each. The verdict does not count them.
+    pub excused: Moment,
     pub certified_at: Option<Moment>,
 }
 
@@ -166,8 +170,9 @@ pub struct Payment {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Waits {
     pub commit_gap: Duration,
-    /// Of the payments that were certified.
+    /// Of the payments that were certified: the whole wait, and the wait that the verdict counts.
     pub payment: Duration,
+    pub payment_less_excused: Duration,
     pub payments: usize,
     pub uncertified: usize,
 }
@@ -181,11 +186,16 @@ impl Timings {
             let nexts = commits[1..].iter().chain([&end]);
             commits.iter().zip(nexts).map(|(&commit, &next)| next.saturating_sub(commit.max(start)))
         });
-        let payments: Vec<_> = self.payments.iter().filter(|it| it.offered_at >= start).collect();
-        let wait = |it: &&Payment| Some(it.certified_at?.saturating_sub(it.offered_at));
+        let is_judged = |payment: &&Payment| payment.offered_at + payment.excused >= start;
+        let payments: Vec<_> = self.payments.iter().filter(is_judged).collect();
+        let longest_wait = |since: fn(&Payment) -> Moment| {
+            let wait = |paid: &&Payment| Some(paid.certified_at?.saturating_sub(since(paid)));
+            Duration::from_micros(payments.iter().filter_map(wait).max().unwrap_or(0))
+        };
         Some(Waits {
             commit_gap: Duration::from_micros(gaps.max()?),
-            payment: Duration::from_micros(payments.iter().filter_map(wait).max().unwrap_or(0)),
+            payment: longest_wait(|payment| payment.offered_at),
+            payment_less_excused: longest_wait(|payment| payment.offered_at + payment.excused),
             payments: payments.len(),
             uncertified: payments.iter().filter(|it| it.certified_at.is_none()).count(),
         })
@@ -194,16 +204,18 @@ impl Timings {
 
 impl Waits {
     pub fn are_within(&self, bound: Duration) -> bool {
-        self.commit_gap.max(self.payment) <= bound && self.payments > 0 && self.uncertified == 0
+        let longest = self.commit_gap.max(self.payment_less_excused);
+        longest <= bound && self.payments > 0 && self.uncertified == 0
     }
 }
 
 impl fmt::Display for Waits {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { commit_gap, payment, payments, uncertified } = self;
+        let Self { commit_gap, payment, payment_less_excused, payments, uncertified } = self;
         write!(
             formatter,
-            "longest commit gap {commit_gap:.2?}, longest wait {payment:.2?}, \
+            "longest commit gap {commit_gap:.2?}, longest wait {payment:.2?} \
+             ({payment_less_excused:.2?} without the time excused at lying gateways), \
              {uncertified} of {payments} payments never certified"
         )
     }
@@ -220,6 +232,7 @@ mod tests {
         let moments = |seconds: &&[u64]| seconds.iter().map(|second| second * SECOND).collect();
         let payment = |&(offered, certified): &(u64, Option<u64>)| Payment {
             offered_at: offered * SECOND,
+            excused: 0,
             certified_at: certified.map(|second| second * SECOND),
         };
         let timings = Timings {
@@ -242,6 +255,16 @@ mod tests {
         assert!(!holds(&[steady, steady], &[paid, (6, None)], 17), "no certificate");
         assert!(!holds(&[steady, &[]], &[paid], 17), "a node that never commits");
         assert!(!holds(&[steady, steady], &[], 17), "no payment");
+    }
+
+    #[test]
+    fn the_whole_wait_is_printed_though_the_verdict_excuses_part_of_it() {
+        let payment =
+            Payment { offered_at: SECOND, excused: 8 * SECOND, certified_at: Some(11 * SECOND) };
+        let commits = [(0, (1..12).map(|second| second * SECOND).collect())].into();
+        let timings = Timings { commits, payments: vec![payment], bulk: Vec::new() };
+        let waits = timings.waits(12 * SECOND).unwrap();
+        assert!(waits.to_string().contains("longest wait 10.00s (2.00s without"), "{waits}");
     }
 
     #[test]
