@@ -55,10 +55,23 @@ fn every_written_plan_passes_and_is_shown_to_reach_its_situation() {
     }
 }
 
+/// Each was drawn by a seed that once failed, and says why. It may no longer reach that situation,
+/// but it is a hard schedule all the same. To add one, save what `--print-plans` prints for its seed.
+#[test]
+fn every_plan_that_once_failed_passes() {
+    let files = files_in("tests/past-failures");
+    assert!(!files.is_empty());
+    let tally = simulate(files.iter().map(|(path, _)| Plan::read(path).unwrap()), None, |_| {});
+    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+}
+
 #[test]
 fn f_liars_hold_up_no_commit_and_no_payment_for_five_seconds() {
     let plans = (0..ATTACKS.len() as u64).map(|seed| Attack::default().plan(seed));
     let tally = simulate(plans, None, |outcome| {
+        if let Some(waits) = outcome.waits {
+            println!("{:?}: {waits}", ATTACKS[outcome.seed as usize]);
+        }
         for lie in ATTACKS[outcome.seed as usize] {
             let was_told = outcome.events.contains_key(&format!("lie: {lie}"));
             assert!(was_told, "seed {}: no {lie}, and {:?}", outcome.seed, outcome.failures);
