@@ -48,6 +48,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [checker.md](checker.md) | Judging a recorded history by the promises alone |
 | [simulation.md](simulation.md) | The real node on simulated machines, one schedule of faults for each seed |
 | [waiting.md](waiting.md) | A bound on commit gaps and waits under attack, and what it must assume |
+| [changed-tests.md](changed-tests.md) | Every test that was deleted or made easier to pass, and whether it is back |
 | [liars.md](liars.md) | Lying validators, and fuzzing |
 | [load-tool.md](load-tool.md) | A load that stays out of its own figures |
 | [seed-13.md](seed-13.md) | Repeating an old failure on the code of its time |

@@ -100,6 +100,8 @@ without it, perhaps because the later fallback reports cover the same case.
 The other 13 plans were of the simulation's own mistakes. One written plan covers the five of the fault budget, by a rare path. The eight of slow
 clients and observers are gone with nothing in their place: those clients no longer exist, and a slow observer raises false alarms, which show.
 
+Deleting the 26 was a mistake, and [they are back](changed-tests.md). A plan that no longer reaches its own bug can still catch another.
+
 The tests made by hand in `tests.rs` and `lost_disks.rs` also passed with six other sets of seeds, so they do not hold by luck.
 
 ## Wrong guesses
