@@ -27,6 +27,8 @@ const BLOCKS_IN_FLIGHT: usize = 4;
 const TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
+const LAST_RESORT: &str = "If its chain cannot go on, stop it and use `tollway export-state`";
+
 #[derive(Args)]
 pub struct Options {
     /// The node's API.
@@ -52,6 +54,7 @@ pub struct Exported {
 #[tokio::main]
 pub async fn run(options: Options) -> Result<Exported> {
     let node = Node::trusted(&options.node).await?;
+    ensure!(!node.status().await?.conflicting_chain, "the node has halted. {LAST_RESORT}");
     let result = export(&node, &options).await;
     let code = result.as_ref().err().and_then(|error| error.downcast_ref::<Error>()?.code());
     ensure!(
@@ -69,7 +72,9 @@ pub async fn run(options: Options) -> Result<Exported> {
 }
 
 async fn export(node: &Node, Options { out, from, .. }: &Options) -> Result<Exported> {
-    let (state, balances) = with_retries(|| node.balances()).await?;
+    let balances = with_retries(|| node.balances()).await;
+    let (state, balances) =
+        balances.with_context(|| format!("the node gives no balances. {LAST_RESORT}"))?;
     ensure!(*from <= state.height.0 + 1, "the node has only executed up to block {}", state.height);
 
     fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
@@ -162,13 +167,13 @@ where
 }
 
 /// A CSV file that gets its name only once it is whole.
-struct Table {
+pub struct Table {
     path: PathBuf,
-    rows: BufWriter<File>,
+    pub rows: BufWriter<File>,
 }
 
 impl Table {
-    fn create(folder: &Path, name: &str, header: &str) -> Result<Self> {
+    pub fn create(folder: &Path, name: &str, header: &str) -> Result<Self> {
         let path = folder.join(name);
         let file = File::create(path.with_added_extension("partial"));
         let file = file.with_context(|| format!("cannot write {}", path.display()))?;
@@ -177,7 +182,7 @@ impl Table {
         Ok(Self { path, rows })
     }
 
-    fn finish(mut self) -> Result<()> {
+    pub fn finish(mut self) -> Result<()> {
         self.rows.flush()?;
         Ok(fs::rename(self.path.with_added_extension("partial"), &self.path)?)
     }

@@ -5,6 +5,7 @@ mod demo;
 mod devnet;
 mod exit;
 mod export;
+mod export_state;
 mod output;
 mod payments;
 mod setup;
@@ -60,6 +61,8 @@ enum Command {
     Begin(ceremony::BeginOptions),
     /// Write a node's blocks, transfers and balances as CSV files.
     Export(export::Options),
+    /// Write a stopped node's accounts, with their keys and proof, for a new genesis.
+    ExportState(export_state::Options),
     /// Calibrate the burn, and show the time asked for beside the time measured.
     Burn(burn::Options),
     /// Print a script that completes these commands in a shell.
@@ -78,6 +81,7 @@ impl Command {
             Self::Node(options) => process::run(&options, |link, _, _| link, |router, _| router),
             Self::Begin(options) => output.print(&ceremony::begin(&options)?),
             Self::Export(options) => output.print(&export::run(options)?),
+            Self::ExportState(options) => output.print(&export_state::run(options)?),
             Self::Burn(options) => output.print(&burn::run(&options)?),
             Self::Completions { shell } => {
                 let mut command = Arguments::command();

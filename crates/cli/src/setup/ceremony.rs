@@ -20,7 +20,7 @@ use tollway_node::process::{
 };
 use tollway_protocol::{Amount, ChainSpec, Hash, PublicKey, Validator, ValidatorSecret};
 
-use super::{Accounts, found, is_vacant, node_folder, rules::RuleOptions};
+use super::{Accounts, found, is_vacant, node_folder, rules::RuleOptions, write_json};
 use crate::output::progress;
 
 const CARD_FILE: &str = "card.json";
@@ -178,11 +178,6 @@ fn read_accounts(path: &Path) -> Result<Accounts> {
         bail!("the key of account {account} is not safe to use");
     }
     Ok(Accounts { keys: keys.into_flattened().into(), balances })
-}
-
-fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    fs::write(path, serde_json::to_string_pretty(value)? + "\n")
-        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 impl Agreement {

@@ -10,6 +10,7 @@ use std::{fs, io::ErrorKind, path::Path};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
+use serde::Serialize;
 use tollway_ledger::State;
 use tollway_node::process::Folder;
 use tollway_protocol::{
@@ -49,6 +50,11 @@ fn found(
 fn supply(balances: &[Amount]) -> Result<Amount> {
     let supply = balances.iter().copied().try_fold(Amount::ZERO, Amount::checked_add);
     supply.context("the supply overflows: the balances add up to more than 64 bits hold")
+}
+
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    fs::write(path, serde_json::to_string_pretty(value)? + "\n")
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Whether there is nothing at `folder` to lose.

@@ -7,6 +7,7 @@ mod export;
 mod gaps;
 mod history;
 mod init;
+mod last_resort;
 mod node;
 mod payments;
 mod program;

@@ -6,6 +6,7 @@ mod address;
 mod begin;
 mod config;
 mod folder;
+pub mod last_state;
 mod logs;
 mod metrics;
 mod os;

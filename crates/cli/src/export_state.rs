@@ -1,0 +1,126 @@
+//! `tollway export-state`: a stopped node's accounts, in the form that `tollway genesis` reads.
+
+use std::{fmt, fs, io::Write, path::PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use serde::Serialize;
+use tollway_node::process::last_state::{self, LastState};
+use tollway_protocol::{AccountId, Finality, Hash, Height, StateSummary, api::Hex};
+
+use crate::{
+    export::Table,
+    output::progress,
+    setup::{is_vacant, write_json},
+};
+
+#[derive(Args)]
+pub struct Options {
+    /// The node's folder. The node must be stopped.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The folder for accounts.csv and proof.json.
+    #[arg(long)]
+    out: PathBuf,
+    /// The last block to include [default: the last whose root is committed]
+    #[arg(long, value_name = "HEIGHT")]
+    through: Option<u64>,
+}
+
+/// `proof.json`.
+#[derive(Serialize)]
+struct Proof {
+    network: Hash,
+    /// What the accounts hash to.
+    state: StateSummary,
+    /// Proves the block that carries `state`. Null if no committed block does.
+    carrier: Option<Hex<Finality>>,
+    /// Proves the last block included.
+    block: Option<Hex<Finality>>,
+}
+
+#[derive(Serialize)]
+pub struct Exported {
+    out: PathBuf,
+    accounts: u32,
+    height: Height,
+    state_root: Hash,
+    settled_height: Height,
+    /// The later blocks that `--through` can include.
+    left_out: Vec<LeftOut>,
+    /// The highest block that the node knows to be committed.
+    committed_height: Height,
+}
+
+#[derive(Serialize)]
+struct LeftOut {
+    height: Height,
+    transfers: u32,
+}
+
+pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
+    ensure!(is_vacant(&out)?, "{} is not empty", out.display());
+    let LastState { spec, state, carrier, block, settled_height, later_blocks, committed_height } =
+        last_state::read(&dir, through.map(Height))?;
+
+    fs::create_dir_all(&out).with_context(|| format!("cannot create {}", out.display()))?;
+    let mut accounts = Table::create(&out, "accounts.csv", "key,balance")?;
+    let bar = progress("writing accounts", state.accounts().into());
+    for account in bar.wrap_iter(0..state.accounts()).map(AccountId) {
+        let row = state.key(account)?.zip(state.balance(account));
+        let (key, balance) = row.expect("every account has a key and a balance");
+        writeln!(accounts.rows, "{key},{balance}")?;
+    }
+    let (carrier, block) = (carrier.map(Hex), block.map(Hex));
+    let proof = Proof { network: spec.id(), state: *state.summary(), carrier, block };
+    write_json(&out.join("proof.json"), &proof)?;
+    accounts.finish()?;
+
+    let left_out =
+        later_blocks.into_iter().map(|(height, transfers)| LeftOut { height, transfers });
+    Ok(Exported {
+        out,
+        accounts: state.accounts(),
+        height: state.height(),
+        state_root: state.summary().root(),
+        settled_height,
+        left_out: left_out.collect(),
+        committed_height,
+    })
+}
+
+impl fmt::Display for Exported {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { out, accounts, height, state_root, committed_height, .. } = self;
+        let out = out.display();
+        writeln!(
+            formatter,
+            "Wrote {accounts} accounts to {out}, as they were after block {height}."
+        )?;
+        let standing = if *height <= self.settled_height {
+            "is committed"
+        } else {
+            "is in no committed block: compare it with other operators'"
+        };
+        writeln!(formatter, "Their root, {state_root}, {standing}.")?;
+        let held = self.left_out.last().map_or(*height, |block| block.height);
+        if held > *height {
+            let transfers: u64 = self.left_out.iter().map(|block| u64::from(block.transfers)).sum();
+            writeln!(
+                formatter,
+                "Left out: blocks {} to {held}, with {transfers} certified transfers. To include \
+                 them, add --through {held}.",
+                height.next()
+            )?;
+        }
+        if *committed_height > held {
+            writeln!(
+                formatter,
+                "Left out: blocks {} to {committed_height}, which are committed, but of which this \
+                 node lacks the first or its proof. Try another node.",
+                held.next()
+            )?;
+        }
+        write!(formatter, "This node knows of no block above {committed_height}. Another may.")
+    }
+}

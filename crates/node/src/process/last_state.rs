@@ -1,0 +1,123 @@
+//! The last state in a stopped node's data folder, for a chain that cannot go on.
+//!
+//! It needs no quorum and no secret key. The disk is not believed: the snapshot is checked against its
+//! root, each block against a finalization, and each state against any root that is committed for it.
+
+use std::{collections::VecDeque, num::NonZeroUsize, path::Path, sync::Arc, thread};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use commonware_runtime::{Runner, Supervisor, tokio as runtime};
+use tollway_core::chain::unsigned;
+use tollway_ledger::{GenesisKeys, State};
+use tollway_protocol::{Amount, ChainSpec, Finality, Height};
+
+use super::{Config, Folder, os};
+use crate::{Host, Pools, Priority, Workers, store::Store, sync::Snapshots};
+
+pub struct LastState {
+    pub spec: Arc<ChainSpec>,
+    pub state: State,
+    /// The block that carries the state's root. Genesis has none, nor has a state that is not settled.
+    pub carrier: Option<Finality>,
+    /// The block that the state comes after, if the node has it.
+    pub block: Option<Finality>,
+    /// The highest state whose root the node can show to be committed.
+    pub settled_height: Height,
+    /// The later blocks that the node could execute, each with its number of transfers.
+    pub later_blocks: Vec<(Height, u32)>,
+    /// The highest block that the node knows to be committed, whether or not it can execute it.
+    pub committed_height: Height,
+}
+
+/// The state after the block `through`, or else the last settled one.
+pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
+    let folder = Folder::new(dir.join(Config::read(dir)?.network));
+    let spec = Arc::new(folder.spec()?);
+    let keys = folder.account_keys(spec.genesis())?;
+    let data = dir.join("data");
+    ensure!(data.is_dir(), "{} is not there", data.display());
+    let _lock = os::lock_folder(&data).context("the node has to be stopped first")?;
+    let threads = thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let workers = Workers::Pools(Arc::new(Pools::start(threads)?));
+    let runtime = runtime::Config::new().with_storage_directory(&data);
+    runtime::Runner::new(runtime).start(async |context| {
+        let host = Host::new(context.child("host"), workers);
+        let read = async {
+            let store = Store::open(context.child("store"), host.clone(), spec.clone()).await;
+            let snapshots = context.child("snapshots");
+            let snapshots = Snapshots::open(snapshots, host.clone(), spec.clone(), keys.clone());
+            let start = match snapshots.await.load().await {
+                Some((state, carrier)) => (state, Some(carrier)),
+                None => (genesis(&folder, &spec, keys)?, None),
+            };
+            replay(&host, spec, &store, start, through).await
+        };
+        tokio::select! {
+            reason = host.failure() => Err(anyhow!(reason)),
+            result = read => result,
+        }
+    })
+}
+
+fn genesis(folder: &Folder, spec: &ChainSpec, keys: GenesisKeys) -> Result<State> {
+    let bytes = folder.account_balances(spec.genesis())?;
+    let balances = bytes.as_chunks().0.iter().map(|bytes| Amount(u64::from_le_bytes(*bytes)));
+    let state = State::genesis(&Vec::from_iter(balances), keys);
+    ensure!(*state.summary() == spec.genesis().state, "the first balances are not genesis's");
+    Ok(state)
+}
+
+/// Executes blocks on a settled state, up to the first that is missing, damaged or without a proof.
+async fn replay(
+    host: &Host,
+    spec: Arc<ChainSpec>,
+    store: &Store,
+    mut settled: (State, Option<Finality>),
+    through: Option<Height>,
+) -> Result<LastState> {
+    let proof = async |height| store.finality(height).await.filter(|it| it.verify(&spec).is_ok());
+    let (rules, first_height) = (*spec.rules(), settled.0.height());
+    let mut state = settled.0.clone();
+    let mut wanted = (through == Some(first_height)).then(|| settled.clone());
+    let (mut unsettled, mut executed) = (VecDeque::new(), Vec::new());
+    while let Some(block) = store.block_at(state.height().next()).await
+        && let Some(finality) = proof(block.height()).await
+    {
+        let (height, header) = (block.height(), block.header().clone());
+        ensure!(finality.header == header, "block {height} is not the one that is committed");
+        let execute = move || state.execute(&rules, &unsigned(&block));
+        let after = host.compute(Priority::Background, execute).await;
+        state = after.with_context(|| format!("cannot execute block {height}"))?;
+        executed.push((height, header.transfers));
+        unsettled.push_back(state.clone());
+        if through == Some(height) {
+            wanted = Some((state.clone(), None));
+        }
+        if let Some(carried) = unsettled.pop_front_if(|it| it.height() == header.carried.height) {
+            ensure!(*carried.summary() == header.carried, "block {height} carries another root");
+            settled = (carried, Some(finality));
+            if through == Some(header.carried.height) {
+                wanted = Some(settled.clone());
+            }
+        }
+    }
+    let (settled_height, last_height) = (settled.0.height(), state.height());
+    let stored = store.history().map(|kept| *kept.end());
+    let committed_height = stored.max(settled.1.as_ref().map(|carrier| carrier.header.height));
+    let (state, carrier) = match through {
+        None => settled,
+        Some(_) => wanted.with_context(|| {
+            format!("this node has the states after blocks {first_height} to {last_height} only")
+        })?,
+    };
+    executed.retain(|&(height, _)| height > state.height());
+    Ok(LastState {
+        block: proof(state.height()).await,
+        committed_height: committed_height.unwrap_or_default(),
+        later_blocks: executed,
+        settled_height,
+        carrier,
+        state,
+        spec,
+    })
+}
