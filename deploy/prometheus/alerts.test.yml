@@ -97,6 +97,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'tollway_abandoned_chain_proofs_total{instance="well"}', values: 3+0x20 }
+      - { series: 'tollway_abandoned_chain_proofs_total{instance="ill"}', values: 0+0x15 2+2x4 }
+    alert_rule_test:
+      - alertname: AbandonedChain
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: ticket }
+            exp_annotations: { summary: "A peer shows blocks of a chain that the operators gave up." }
+
+  - interval: 1m
+    input_series:
       - { series: 'tollway_disk_free_bytes{instance="well"}', values: 90000000000+0x20 }
       - { series: 'tollway_disk_free_bytes{instance="ill"}', values: 40000000000-1200000000x20 }
     alert_rule_test:

@@ -56,6 +56,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The node has met a chain that conflicts with its own, and has halted." }
 
+      - alert: AbandonedChain
+        expr: increase(tollway_abandoned_chain_proofs_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "A peer shows blocks of a chain that the operators gave up." }
+
       - alert: DiskFilling
         expr: predict_linear(tollway_disk_free_bytes[10m], 1800) < 0 or tollway_disk_free_bytes < 2e9
         for: 3m

@@ -29,5 +29,8 @@ pub use metrics::Stages;
 pub use node::{Node, Setup, start};
 pub use pools::Pools;
 pub use sync::Journal;
-pub use tollway_core::chain::{Commit, Tip};
+pub use tollway_core::{
+    chain::{Commit, Tip},
+    sync::Choice,
+};
 pub use watch::Watch;

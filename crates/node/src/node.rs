@@ -7,7 +7,7 @@ use tokio::sync::mpsc;
 use tollway_core::{
     chain::{Chain, SyncStatus, Tip, Update},
     mempool::Load,
-    sync::{CatchUp, Join},
+    sync::{CatchUp, Choice, Join},
 };
 use tollway_ledger::{DamagedKey, GenesisKeys, LiveIds, State};
 use tollway_protocol::{Batch, ChainSpec, Height, SecretKey, ValidatorSecret, api};
@@ -24,8 +24,8 @@ use crate::{
     p2p::{Link, Peers},
     store::Store,
     sync::{
-        BlockSource, Conflicts, Finalizations, Freshness, Joiner, Journal, Position, Retention,
-        Server, Snapshots, Syncer, Upkeep, Witness,
+        BlockSource, Conflicts, Finalizations, Freshness, Joiner, Journal, Position, Resumer,
+        Retention, Server, Snapshots, Syncer, Upkeep, Witness, stop_if_abandoned,
     },
 };
 
@@ -44,6 +44,8 @@ pub struct Setup {
     pub snapshot_interval: u64,
     /// Whether a validator may begin from genesis without [`Node::consent_to_begin`].
     pub may_begin: bool,
+    /// The chain that the operators chose, if two have ever met.
+    pub choice: Option<Choice>,
 }
 
 #[derive(Clone)]
@@ -85,6 +87,9 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     let keys = setup.genesis_keys.clone();
     let snapshots =
         Snapshots::open(context.child("snapshots"), host.clone(), spec.clone(), keys).await;
+    if let Some(choice) = setup.choice {
+        stop_if_abandoned(choice, &host, &store, &snapshots).await;
+    }
     let journal = Journal::inspect(context.child("inspect"), &host, &spec, me).await;
 
     let live_ids = Arc::new(LiveIds::default());
@@ -101,7 +106,8 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     );
     let fetcher = Fetcher::new(&lanes);
     let folder = |name| disk::partition(context.child("conflicts"), name);
-    let conflicts = Conflicts::start(folder, &host, &spec, &peers, &store, &chain).await;
+    let conflicts =
+        Conflicts::start(folder, &host, &spec, &peers, &store, &chain, setup.choice).await;
     let latest = conflicts.finalized.clone();
     let finalized = Finalizations { latest, lanes: lanes.clone(), conflicts: conflicts.clone() };
     let committed = {
@@ -162,7 +168,15 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         metrics: metrics.clone(),
         position: Position::default(),
     };
-    let server = Server { source: source.clone(), snapshots: snapshots.clone() };
+    let resumer = Resumer {
+        source: source.clone(),
+        finalized: finalized.clone(),
+        witness: witness.clone(),
+        signer: signer.clone(),
+        vote: Watch::default(),
+    };
+    let server =
+        Server { source: source.clone(), snapshots: snapshots.clone(), resumer: resumer.clone() };
     let upkeep = Upkeep { source: source.clone(), snapshots, retention: node.retention.clone() };
     host.spawn("serve", server.run(witness.clone(), freshness.clone()));
     host.spawn("freshness", freshness.clone().run(node.chain.clone()));
@@ -182,7 +196,8 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         move |floor, certificates| consensus.start_engine(engine, signer, floor, certificates)
     });
     let (may_begin, stage) = (node.may_begin.clone(), node.join.clone());
-    let joiner = Joiner { source, finalized, freshness, witness, journal, may_begin, stage };
+    let joiner =
+        Joiner { source, finalized, freshness, witness, journal, resumer, may_begin, stage };
     host.spawn("join", joiner.run(context, start_engine));
     host.spawn("show_voting", node.clone().show_voting(metrics));
     node
@@ -238,9 +253,14 @@ impl Node {
         self.validator.is_some() && !self.may_begin.get() && !self.knows_a_block()
     }
 
-    /// Whether the node has seen proof that some block is committed.
+    /// Whether the node has seen proof that some block is committed, or its operator has chosen one.
     pub fn knows_a_block(&self) -> bool {
-        self.finalized.view() > 0
+        self.finalized.view() > 0 || self.finalized.conflicts.choice.is_some()
+    }
+
+    /// Whether the operator has chosen a chain, and no block is known to follow the chosen one.
+    fn waits_for_choice(&self) -> bool {
+        self.finalized.conflicts.choice.is_some_and(|choice| self.finalized.view() < choice.view())
     }
 
     /// Lets the validator begin from genesis, unless some node proves that the chain has begun.
@@ -265,6 +285,7 @@ impl Node {
         let (history, load, voting) = (self.store.history(), self.load(), self.is_voting());
         let activity = match chain.status().clone() {
             _ if self.is_halted() => "halted".into(),
+            _ if self.waits_for_choice() => "waiting for a quorum to sign the same `choice`".into(),
             _ if self.waits_to_begin() => {
                 "waiting for `tollway begin`, or to hear of a block".into()
             }

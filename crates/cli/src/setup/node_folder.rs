@@ -31,6 +31,7 @@ pub fn config(
         test_network: false,
         api: Api { listen: api, tls: None },
         history: History::default(),
+        choice: None,
         validators,
         followers: Vec::new(),
     }

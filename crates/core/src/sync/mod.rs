@@ -4,6 +4,7 @@
 //! Nothing here checks a signature. The node does that first, and passes in views and heights.
 
 mod catch_up;
+mod choice;
 mod conflict;
 mod fence;
 mod freshness;
@@ -14,6 +15,7 @@ mod votes;
 
 pub use self::{
     catch_up::{CatchUp, is_snapshot_due},
+    choice::Choice,
     conflict::Conflict,
     fence::{BLANK_VIEWS, Fence, FenceAction, FenceEvent, PeerStatus},
     freshness::{Lease, Progress, ReadRound, VotedHeight},

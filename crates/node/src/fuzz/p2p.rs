@@ -65,6 +65,7 @@ fn requests() {
         Request::VoteReport,
         Request::Progress,
         Request::FirstBlock,
+        Request::Choice,
         Request::Compare(Box::new(Samples::new().finality)),
         Request::Kept { from: Height(3) },
         Request::Snapshot(SnapshotRequest::Offers),
@@ -82,6 +83,7 @@ fn responses() {
         Response::CompactBlock(block.compact().clone()),
         Response::Batches(vec![bytes.clone(), Bytes::new()]),
         Response::Headers(vec![(block.header().clone(), tip.clone())]),
+        Response::Choice { finalization: tip.clone(), vote: Some(bytes.clone()) },
         Response::VoteReport(VoteReport {
             tip,
             evidence: vec![bytes.clone()],

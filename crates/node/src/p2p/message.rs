@@ -43,6 +43,8 @@ pub enum Request {
     Kept {
         from: Height,
     },
+    /// What the peer has that takes a node past the operators' choice of a chain.
+    Choice,
 }
 
 impl Request {
@@ -57,9 +59,11 @@ impl Request {
             // Any proof that a node gives fits in a client's frame.
             Self::Snapshot(SnapshotRequest::Offers) => limits::SNAPSHOTS_KEPT * FRAME_BYTES_MAX,
             Self::Compare(_) => FRAME_BYTES_MAX,
-            Self::VoteReport | Self::Progress | Self::FirstBlock | Self::Kept { .. } => {
-                limits::ROUTINE_ANSWER_BYTES_MAX
-            }
+            Self::VoteReport
+            | Self::Progress
+            | Self::FirstBlock
+            | Self::Kept { .. }
+            | Self::Choice => limits::ROUTINE_ANSWER_BYTES_MAX,
         }
     }
 }
@@ -81,6 +85,11 @@ pub enum Response {
     Compared(Box<Finality>),
     /// The first and last height of each unbroken run, ascending.
     Kept(Vec<(Height, Height)>),
+    /// The latest finalization that the peer trusts, and its vote for the block after the chosen one.
+    Choice {
+        finalization: Option<Finalization>,
+        vote: Option<Bytes>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -16,7 +16,7 @@ use serde::{Deserialize, Deserializer, de::Error};
 use tollway_protocol::{ChainSpec, Height, PublicKey};
 
 use super::Address;
-use crate::limits;
+use crate::{Choice, limits};
 
 /// Paths are relative to the node's folder.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -31,6 +31,7 @@ pub struct Config {
     pub api: Api,
     #[serde(default)]
     pub history: History,
+    pub choice: Option<Choice>,
     pub validators: Vec<Peer>,
     #[serde(default)]
     pub followers: Vec<Follower>,
@@ -175,6 +176,12 @@ impl fmt::Display for Config {
             }
             None => r#"# tls = { certificate = "api-chain.pem", key = "api-key.pem" }"#.into(),
         };
+        let choice = match self.choice {
+            Some(Choice { number, height, hash }) => {
+                format!("choice = {{ number = {number}, height = {height}, hash = \"{hash}\" }}")
+            }
+            None => r#"# choice = { number = 1, height = 1234, hash = "9f86…" }"#.into(),
+        };
         let validators = self.validators.iter().map(|Peer { identity, address }| {
             format!("[[validators]]\nidentity = \"{identity}\"\naddress = \"{address}\"\n\n")
         });
@@ -190,6 +197,7 @@ impl fmt::Display for Config {
             listen = self.listen,
             threads = threads,
             test_network = self.test_network,
+            choice = choice,
             api = self.api.listen,
             tls = tls,
             retention = self.history.retention,

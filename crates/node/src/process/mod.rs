@@ -156,6 +156,7 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
         snapshot_interval: (snapshot_interval.as_millis() as u64)
             .div_ceil(spec.rules().block_interval_ms),
         may_begin: config.test_network,
+        choice: config.choice,
         spec,
     })
 }

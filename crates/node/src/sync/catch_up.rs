@@ -217,6 +217,8 @@ impl Syncer {
         if self.source.conflicts.is_halted() {
             return false;
         }
+        // A snapshot from before a choice of one chain would be fetched only to be refused.
+        let above = self.source.conflicts.choice.map_or(above, |choice| above.max(choice.height));
         let (restorer, peers) = (&self.snapshots.restorer, &self.source.peers);
         let fetched = restorer.fetch(peers, above, |progress| self.note(progress)).await;
         let Some((state, carrier)) = fetched else { return false };

@@ -2,14 +2,15 @@
 //!
 //! No rule can tell which chain is right. The node keeps its blocks and serves them, but signs,
 //! commits and accepts nothing more, and gives no balances, until its operator removes the evidence.
+//! Once the operators have made a [`Choice`], proofs of the other chain are only reported.
 
-use std::{slice, sync::Arc};
+use std::{collections::BTreeSet, slice, sync::Arc};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use prometheus_client::metrics::gauge::Gauge;
-use tollway_core::sync::Conflict;
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use tollway_core::sync::{Choice, Conflict};
 use tollway_protocol::{
-    ChainSpec, EngineFinalization, Finality, Finalization, Header, Height, decode, encode,
+    ChainSpec, EngineFinalization, Finality, Finalization, Hash, Header, Height, decode, encode,
 };
 
 use crate::{
@@ -43,6 +44,10 @@ pub struct Conflicts {
     pub first_block: Watch<Option<Finality>>,
     /// Set once the node has halted, to a height at or above which the chains differ.
     halted: Watch<Option<Height>>,
+    pub choice: Option<Choice>,
+    abandoned_proofs: Counter,
+    /// The peers that have shown a genuine proof of a chain that was given up.
+    reported: Watch<BTreeSet<PeerId>>,
 }
 
 impl Conflicts {
@@ -54,7 +59,9 @@ impl Conflicts {
         peers: &Peers,
         store: &Store,
         chain: &ChainHandle,
+        choice: Option<Choice>,
     ) -> Self {
+        let abandoned = "Proofs that peers showed of a chain that the operators gave up";
         let help = "1 if it has met another chain, and halted";
         let this = Self {
             host: host.clone(),
@@ -67,6 +74,9 @@ impl Conflicts {
             evidence: folder(PARTITION).into(),
             first_block: Watch::default(),
             halted: Watch::default(),
+            choice,
+            abandoned_proofs: host.metric("abandoned_chain_proofs", abandoned, Counter::default()),
+            reported: Watch::default(),
         };
         let disk = folder(FIRST_BLOCK_PARTITION);
         let saved = match read_small(&*disk, FIRST_BLOCK_NAME, limits::FIRST_BLOCK_BYTES_MAX).await
@@ -75,6 +85,8 @@ impl Conflicts {
             Err(error) => stop(host, "read the proof of the first block", error).await,
         };
         match saved {
+            // It may be the other chain's, and after a choice nobody begins from genesis.
+            _ if choice.is_some() => {}
             Some(proof) => this.first_block.set(Some(proof)),
             None => host.spawn("keep_first_block", this.clone().keep_first_block(disk)),
         }
@@ -98,6 +110,16 @@ impl Conflicts {
         self.halted.until(Option::is_some).await;
     }
 
+    /// Whether a finalization of `block` in `view` may be acted on.
+    pub fn trusts(&self, view: u64, block: Hash) -> bool {
+        self.choice.is_none_or(|choice| choice.trusts(view, block))
+    }
+
+    fn trusts_proof(&self, proof: &Finality) -> bool {
+        let finalized = proof.descendants.last().unwrap_or(&proof.header);
+        self.trusts(finalized.view, finalized.hash())
+    }
+
     /// Whether proven headers, consecutive and the highest first, may be on this node's chain. If
     /// they cannot be, the node halts. Call it before anything is taken from them.
     pub async fn fits_own_chain(&self, ancestry: &[(Header, Option<Finalization>)]) -> bool {
@@ -107,6 +129,9 @@ impl Conflicts {
     /// Whether a snapshot that the proven `carrier` commits to may be of this node's chain. The
     /// blocks between are not fetched, so peers are asked for theirs at this node's own height.
     pub async fn may_skip_to(&self, carrier: &Finality) -> bool {
+        if !self.trusts_proof(carrier) {
+            return false;
+        }
         if let Some(ours) = self.own_finality(Height(u64::MAX)).await {
             let compare = |peer| self.compare_with(peer, &ours);
             let mut unheard: FuturesUnordered<_> = self.peers.others().map(compare).collect();
@@ -124,7 +149,7 @@ impl Conflicts {
     /// Checks a peer's block, and returns this node's at or below that height.
     pub async fn answer_comparison(&self, peer: PeerId, theirs: Finality) -> Option<Finality> {
         let height = theirs.header.height;
-        if !self.check_shown(theirs).await {
+        if !self.check_shown(peer, theirs).await {
             self.peers.block(peer, "a false proof of a conflicting block");
             return None;
         }
@@ -169,19 +194,40 @@ impl Conflicts {
         let request = Request::Compare(Box::new(ours.clone()));
         let answer = self.peers.ask(peer, request, limits::COMPARISON_INTERVAL).await;
         if let Some(Response::Compared(theirs)) = answer {
-            self.check_shown(*theirs).await;
+            self.check_shown(peer, *theirs).await;
         }
     }
 
-    /// Halts if a block that a peer shows is finalized and conflicts. False if the proof is forged,
-    /// which is checked only for a block that would conflict.
-    async fn check_shown(&self, theirs: Finality) -> bool {
+    /// Halts if a block that a peer shows is finalized and conflicts, unless the operators have
+    /// settled that conflict. False if the proof is forged, which is checked only for a block that
+    /// would conflict.
+    async fn check_shown(&self, peer: PeerId, theirs: Finality) -> bool {
         let conflict = self.find(&[(theirs.header.clone(), None)]).await;
         let Some(conflict) = conflict.filter(|_| !self.is_halted()) else { return true };
-        let spec = self.spec.clone();
-        let verify = move || theirs.verify(&spec).is_ok().then_some(theirs);
-        let proof = self.host.compute(Priority::Intake, verify).await;
+        if !self.trusts_proof(&theirs) {
+            return self.report_abandoned(peer, theirs).await;
+        }
+        let proof = self.verified(theirs).await;
         proof.map(|proof| self.report(Conflict { proof: Some(proof), ..conflict })).is_some()
+    }
+
+    /// False if the proof is forged. Only a peer's first is verified and logged: it may have
+    /// millions, and showing them is no offence that it could be disconnected for.
+    async fn report_abandoned(&self, peer: PeerId, proof: Finality) -> bool {
+        if !self.reported.read(|reported| reported.contains(&peer)) {
+            let Some(Finality { header, .. }) = self.verified(proof).await else { return false };
+            let (height, hash) = (header.height, header.hash());
+            tracing::warn!(%peer, %height, %hash, "ignoring a peer's proof of the abandoned chain");
+            self.reported.update(|reported| reported.insert(peer));
+        }
+        self.abandoned_proofs.inc();
+        true
+    }
+
+    async fn verified(&self, proof: Finality) -> Option<Finality> {
+        let spec = self.spec.clone();
+        let verify = move || proof.verify(&spec).is_ok().then_some(proof);
+        self.host.compute(Priority::Intake, verify).await
     }
 
     /// For the next block of a current node this compares just its parent, and reads no disk.
@@ -295,10 +341,11 @@ fn is_first(spec: &ChainSpec, proof: &Finality) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::future::ready;
+    use std::{future::ready, num::NonZeroU8};
 
     use futures::FutureExt;
     use tollway_core::chain::ValidBlock;
+    use tollway_protocol::Timestamp;
 
     use super::*;
     use crate::{
@@ -323,6 +370,37 @@ mod tests {
         }
     }
 
+    /// An empty node has no block to tell the chains apart by.
+    #[test]
+    fn after_a_choice_an_empty_node_takes_no_snapshot_from_before_it() {
+        Testbed::run(4, 3, async |bed| {
+            let choice = Choice { number: NonZeroU8::MIN, height: Height(10), hash: Hash::ZERO };
+            let store = Store::open(bed.context(), bed.host.clone(), bed.spec.clone()).await;
+            let (peers, chain) = (bed.peers(|_, _| ready(None)), bed.chain());
+            let folder = |name| partition(bed.context(), name);
+            let conflicts = Conflicts::start(
+                folder,
+                &bed.host,
+                &bed.spec,
+                &peers,
+                &store,
+                &chain,
+                Some(choice),
+            );
+            let conflicts = conflicts.await;
+            let carrier = |view| {
+                bed.finality(Header {
+                    height: Height(50),
+                    view,
+                    time: Timestamp(1),
+                    ..bed.spec.genesis_header()
+                })
+            };
+            assert!(!conflicts.may_skip_to(&carrier(60)).await);
+            assert!(conflicts.may_skip_to(&carrier(choice.view() + 60)).await);
+        });
+    }
+
     /// Every peer shows the conflict at once. The first answer halts the node, so the others are
     /// dealt with sooner than it, and it is the one that [`Conflicts::may_skip_to`] drops.
     #[test]
@@ -339,7 +417,8 @@ mod tests {
                 });
                 let folder =
                     |name| Box::new(Slow(bed.host.clone(), partition(bed.context(), name))) as _;
-                Conflicts::start(folder, &bed.host, &bed.spec, &peers, &store, &bed.chain()).await
+                Conflicts::start(folder, &bed.host, &bed.spec, &peers, &store, &bed.chain(), None)
+                    .await
             };
             assert!(!start(Some(theirs)).await.may_skip_to(&ours).await);
             bed.host.sleep(limits::COMPARISON_INTERVAL / 2).await;

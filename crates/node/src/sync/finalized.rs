@@ -14,9 +14,13 @@ pub struct Finalizations {
 }
 
 impl Finalizations {
-    /// Takes note of a finalization that has been verified. A halted node takes none.
+    /// Takes note of a finalization that has been verified. A halted node takes none, and no node
+    /// takes one that may be of a chain that its operator has given up.
     pub fn learn(&self, finalization: &EngineFinalization) {
         let view = finalization.view().get();
+        if !self.conflicts.trusts(view, finalization.proposal.payload.into()) {
+            return;
+        }
         self.lanes.enter(view + 1);
         self.latest.update(|latest| {
             if view_of(latest) < view && !self.conflicts.is_halted() {

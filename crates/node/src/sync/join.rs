@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt, future::join_all};
 use tollway_core::sync::Join;
 use tollway_protocol::{EngineFinalization, Finalization, VoteScheme};
 
-use super::{BlockSource, Finalizations, Freshness, Journal, Witness, fence};
+use super::{BlockSource, Finalizations, Freshness, Journal, Resumer, Witness, fence};
 use crate::{
     Priority, Runtime, Watch,
     p2p::{Channel, Inbox},
@@ -23,6 +23,7 @@ pub struct Joiner {
     pub freshness: Freshness,
     pub witness: Witness,
     pub journal: Journal,
+    pub resumer: Resumer,
     pub may_begin: Watch<bool>,
     pub stage: Watch<Join>,
 }
@@ -31,13 +32,20 @@ impl Joiner {
     /// `start_engine` is given the finalization to start from. A follower has none, and only ever
     /// listens. A conflicting chain ends both.
     pub async fn run(
-        self,
+        mut self,
         context: impl Runtime,
         start_engine: Option<impl FnOnce(Option<EngineFinalization>, Inbox) -> Handle<()>>,
     ) {
         let BlockSource { host, peers, conflicts, .. } = &self.source;
+        if let Some(choice) = conflicts.choice {
+            // The vote that passes a choice is cast outside the engine, so no journal has it.
+            self.journal.close_views_up_to(choice.view());
+        }
         let mut certificates = peers.take_inbox(Channel::Certificates);
         let ready = async {
+            if let Some(choice) = conflicts.choice {
+                self.resumer.pass(choice).await;
+            }
             let Some(start_engine) = start_engine else {
                 self.finalized.changed(0).await;
                 self.stage.set(Join::Following);

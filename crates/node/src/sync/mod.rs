@@ -2,6 +2,7 @@
 //! `docs/recovery.md` has the arguments.
 
 mod catch_up;
+mod choice;
 mod conflict;
 pub mod fence;
 mod finalized;
@@ -14,6 +15,7 @@ mod source;
 mod upkeep;
 
 pub use catch_up::{Position, Syncer};
+pub use choice::{Resumer, stop_if_abandoned};
 pub use conflict::Conflicts;
 pub use fence::{Journal, Witness};
 pub use finalized::Finalizations;

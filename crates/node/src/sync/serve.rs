@@ -8,7 +8,7 @@ use futures::StreamExt;
 use tokio::sync::mpsc;
 use tollway_protocol::{Hash, Height, Timestamp, decode};
 
-use super::{BlockSource, Freshness, Snapshots, Witness};
+use super::{BlockSource, Freshness, Resumer, Snapshots, Witness};
 use crate::{
     Host, limits,
     p2p::{Channel, Numbered, PeerId, RateLimit, Request, Response, VoteReport},
@@ -21,6 +21,7 @@ type Queue = mpsc::Receiver<(SystemTime, Numbered<Request>)>;
 pub struct Server {
     pub source: BlockSource,
     pub snapshots: Snapshots,
+    pub resumer: Resumer,
 }
 
 impl Server {
@@ -106,6 +107,7 @@ impl Server {
                 conflicts.first_block.get().map(Box::new).map(Response::Compared)
             }
             Request::Kept { from } => Some(self.kept(from)),
+            Request::Choice => Some(self.resumer.answer()),
             Request::VoteReport | Request::Progress => None,
         }
     }

@@ -103,7 +103,9 @@ impl BlockSource {
     /// Some committed headers at or below `top`, for when no child is known to prove them.
     pub async fn finalized_headers(&self, top: Height) -> Option<Ancestry> {
         let lowest = top.minus(limits::FETCH_HEADERS_MAX.into());
-        self.fetch_headers(top, Anchor::Finalized(lowest..=top)).await
+        let ancestry = self.fetch_headers(top, Anchor::Finalized(lowest..=top)).await?;
+        let (finalized, _) = &ancestry[0];
+        self.conflicts.trusts(finalized.view, finalized.hash()).then_some(ancestry)
     }
 
     async fn fetch_headers(&self, top: Height, anchor: Anchor) -> Option<Ancestry> {

@@ -118,6 +118,7 @@ fn setup(rules: Rules, validators: u16) -> Setup {
         first_height: tollway_protocol::Height(1),
         snapshot_interval: 32,
         may_begin: true,
+        choice: None,
     }
 }
 

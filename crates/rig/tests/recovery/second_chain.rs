@@ -7,10 +7,11 @@ use reqwest::StatusCode;
 use serde_json::Value;
 use tempfile::TempDir;
 use tollway_client::{Client, Outcome};
+use tollway_node::{Choice, process::Config};
 use tollway_protocol::{AccountId, Amount, Hash, Height, Payee, SignedTransfer, encode, stream};
 use tollway_rig::{
     funding::Funding,
-    local::{LocalNetwork, Setup, TIMEOUT},
+    local::{LocalNetwork, Process, Setup, TIMEOUT},
 };
 
 use crate::trial::files_under;
@@ -23,6 +24,8 @@ const PAYEE: AccountId = AccountId(2);
 
 /// What a validator says of itself while it may not vote because it has lost votes.
 const FENCED: &str = "in which it may have voted";
+
+const ABANDONED_PROOFS: &str = "tollway_abandoned_chain_proofs_total";
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_follower_keeps_wiped_validators_from_beginning_again() -> Result<()> {
@@ -148,6 +151,107 @@ async fn a_validator_that_resumes_among_another_chain_halts() -> Result<()> {
     nodes.end()
 }
 
+/// The chain given up is the longer, so its proofs have later views and greater heights.
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_choice_the_other_chain_is_reported_and_halts_only_the_node_that_has_it()
+-> Result<()> {
+    let mut nodes = Nodes::begin("--snapshot-interval 500ms").await?;
+    nodes.grow(3, 150).await?;
+    let abandoned = nodes.set_aside(3).await?;
+    nodes.wipe(0..3)?;
+    nodes.start_and_reach(0..3, Height(2)).await?;
+    nodes.pay(PAYEE, 2).await?;
+    nodes.network.start(3)?;
+    let choice = nodes.choose_once_halted(1, 0..3).await?;
+    ensure!(choice.height.0 < abandoned.len() as u64);
+
+    // Validator 3 has not heard of the choice, and shows its chain to all from the start.
+    nodes.network.start_all()?;
+    nodes.pay(PAYEE, 1).await?;
+    for node in 0..3 {
+        let shown = async || nodes.network.probe(node).count(ABANDONED_PROOFS).await;
+        nodes.network.until("it is reported", async || shown().await.is_ok_and(|n| n > 0)).await?;
+        ensure!(nodes.network.log(node).contains("proof of the abandoned chain"));
+    }
+    nodes.halts(3).await?;
+    nodes.has_paid(0..3, 3).await?;
+
+    // As from a backup: it is not halted when it starts, and offers its finalizations and votes.
+    nodes.network.kill(3);
+    fs::remove_dir_all(nodes.network.data_path(3).join("conflict"))?;
+    (0..3).for_each(|node| nodes.network.kill(node));
+    nodes.network.start_all()?;
+    nodes.halts(3).await?;
+    nodes.pay(PAYEE, 1).await?;
+    nodes.has_paid(0..3, 4).await?;
+
+    nodes.network.kill(3);
+    nodes.configure(3, choice)?;
+    nodes.refuses_to_start(3).await?;
+    nodes.wipe(3..4)?;
+    nodes.network.start(3)?;
+    nodes.network.wait_for(3, |status| status.voting).await?;
+    nodes.network.kill(0);
+    nodes.pay(PAYEE, 1).await?;
+    nodes.has_paid(1..4, 5).await?;
+    ensure!(nodes.network.probe(3).block(choice.height).await?.hash == choice.hash);
+    nodes.end()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_fork_after_a_choice_halts_every_node_until_the_next_choice() -> Result<()> {
+    let mut nodes = Nodes::begin("--followers 1 --snapshot-interval 1h").await?;
+    nodes.wipe(VALIDATORS)?;
+    nodes.network.kill(FOLLOWER);
+    nodes.start_and_reach(VALIDATORS, Height(2)).await?;
+    nodes.network.start(FOLLOWER)?;
+    let first = nodes.choose_once_halted(1, VALIDATORS).await?;
+    nodes.wipe(FOLLOWER..FOLLOWER + 1)?;
+    nodes.configure(FOLLOWER, first)?;
+    nodes.start_and_reach(0..FOLLOWER + 1, first.height.plus(10)).await?;
+
+    let copies = nodes.back_up_validators()?;
+    nodes.grow(FOLLOWER, 15).await?;
+    let own = nodes.set_aside(FOLLOWER).await?;
+    nodes.restore_validators(copies)?;
+    nodes.start_and_reach(VALIDATORS, Height(own.len() as u64 + 5)).await?;
+    nodes.network.start(FOLLOWER)?;
+    nodes.choose_once_halted(2, VALIDATORS).await?;
+    nodes.network.start_all()?;
+    nodes.halts(FOLLOWER).await?;
+    nodes.pay(PAYEE, 1).await?;
+    nodes.has_paid(VALIDATORS, 1).await?;
+    nodes.end()
+}
+
+/// With k = 0, in which the block after the choice carries its own root.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_choice_drops_no_block_and_brings_a_validator_that_is_behind_up_to_it() -> Result<()> {
+    let mut nodes = Nodes::begin_with(0, "").await?;
+    nodes.network.kill(0);
+    nodes.grow(1, 10).await?;
+    nodes.network.kill(3);
+    let earlier = nodes.choice_of_last_block(1, 1..3).await?;
+    nodes.network.start(3)?;
+    nodes.network.wait_for(1, |status| status.ordered_height > earlier.height.plus(15)).await?;
+    nodes.network.kill(1);
+    nodes.configure(1, earlier)?;
+    nodes.refuses_to_start(1).await?;
+
+    // With validator 1 away, no quorum forms without validator 0, which lacks the last blocks.
+    let choice = nodes.choice_of_last_block(1, 2..4).await?;
+    for node in [0, 2, 3] {
+        nodes.network.kill(node);
+        nodes.configure(node, choice)?;
+    }
+    for node in [0, 2, 3] {
+        nodes.network.start(node)?;
+    }
+    nodes.pay(PAYEE, 1).await?;
+    nodes.has_paid(2..4, 2).await?;
+    nodes.end()
+}
+
 struct Nodes {
     network: LocalNetwork,
     client: Client,
@@ -157,10 +261,14 @@ struct Nodes {
 impl Nodes {
     /// A network that has paid [`PAYEE`], and gone on for some blocks.
     async fn begin(init_arguments: &str) -> Result<Self> {
+        Self::begin_with(Setup::default().k, init_arguments).await
+    }
+
+    async fn begin_with(k: u64, init_arguments: &str) -> Result<Self> {
         let root = tempfile::Builder::new().prefix("tollway-").disable_cleanup(true).tempdir()?;
         println!("logs and data are in {}", root.path().display());
         let init_arguments = init_arguments.split_whitespace().map(String::from).collect();
-        let setup = Setup { block_interval_ms: 100, init_arguments, ..Setup::default() };
+        let setup = Setup { k, block_interval_ms: 100, init_arguments, ..Setup::default() };
         let funding = Funding::uniform(50, 1_000_000).with(PAYEE.0, 1, 0);
         let network = LocalNetwork::launch(root.path(), &setup, &funding).await?;
         let folder = network.folder();
@@ -304,6 +412,66 @@ impl Nodes {
         self.network.kill(node);
         self.network.start(0)?;
         self.halts(0).await
+    }
+
+    /// Follows the guide, up to starting the nodes again: `chosen` are those whose chain goes on.
+    async fn choose_once_halted(&mut self, number: u8, chosen: Range<usize>) -> Result<Choice> {
+        let started: Vec<_> = self.network.started().collect();
+        for &node in &started {
+            self.halts(node).await?;
+        }
+        let choice = self.choice_of_last_block(number, chosen.clone()).await?;
+        started.into_iter().for_each(|node| self.network.kill(node));
+        for node in chosen {
+            fs::remove_dir_all(self.network.data_path(node).join("conflict"))?;
+            self.configure(node, choice)?;
+        }
+        Ok(choice)
+    }
+
+    /// Names the highest block of any of these nodes, once they have all stood still for long enough
+    /// to have it on disk.
+    async fn choice_of_last_block(&self, number: u8, nodes: Range<usize>) -> Result<Choice> {
+        let mut seen = None;
+        let (height, node) = loop {
+            let mut highest = (Height::GENESIS, nodes.start);
+            for node in nodes.clone() {
+                highest = highest.max((self.height(node).await?, node));
+            }
+            if seen.replace(highest) == Some(highest) {
+                break highest;
+            }
+            tokio::time::sleep(Duration::from_secs(2)).await;
+        };
+        let hash = self.network.probe(node).block(height).await?.hash;
+        Ok(Choice { number: number.try_into()?, height, hash })
+    }
+
+    fn configure(&self, node: usize, choice: Choice) -> Result<()> {
+        let folder = self.network.folder().node_path(node);
+        Config { choice: Some(choice), ..Config::read(&folder)? }.write(&folder)
+    }
+
+    async fn refuses_to_start(&self, node: usize) -> Result<()> {
+        let log = self.root.path().join("refusal.log");
+        let process = Process::spawn(self.network.command(node), &log)?;
+        let has_ended = async || process.exit().is_ok_and(|exit| exit.is_some());
+        self.network.until("the node refuses to start", has_ended).await?;
+        ensure!(fs::read_to_string(log)?.contains("`choice` gives up block"));
+        Ok(())
+    }
+
+    /// Waits until each node gives [`PAYEE`] the balance of so many payments. A halted one gives none.
+    async fn has_paid(&self, nodes: Range<usize>, payments: u64) -> Result<()> {
+        let (path, balance) = (format!("/v1/accounts/{PAYEE}"), (500 * payments).to_string());
+        for node in nodes {
+            let has_balance = async || {
+                let account = self.network.probe(node).json::<Value>(&path).await;
+                account.is_ok_and(|account| account["balance"] == balance)
+            };
+            self.network.until(&format!("node {node} has the payments"), has_balance).await?;
+        }
+        Ok(())
     }
 
     async fn halts(&self, node: usize) -> Result<()> {

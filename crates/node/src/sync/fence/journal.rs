@@ -13,7 +13,7 @@ use commonware_consensus::{Viewable, types::Participant};
 use commonware_cryptography::certificate::Verifier;
 use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
 use commonware_storage::journal::{self, segmented::variable};
-use tollway_core::sync::VoteLog;
+use tollway_core::sync::{Kind, Signed, VoteLog};
 use tollway_protocol::{ChainSpec, Hash};
 
 use super::evidence::{Artifact, Evidence, participant};
@@ -92,6 +92,14 @@ impl Journal {
         let mut hashes: Vec<Hash> = open.map(|proposal| proposal.payload.into()).collect();
         hashes.dedup();
         hashes
+    }
+
+    /// Notes that the engine will start from a finalization in `view` or later, so that no vote up to
+    /// there counts as lost. An empty journal stays empty: it may have lost later votes too.
+    pub fn close_views_up_to(&mut self, view: u64) {
+        if !self.votes.0.is_empty() {
+            self.votes.0.insert(Signed { view, kind: Kind::Finalize, is_certificate: true });
+        }
     }
 
     /// Copies each vote that is put in `sent`, unless a later one comes first.

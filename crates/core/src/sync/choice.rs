@@ -1,0 +1,83 @@
+//! The operators' choice of one chain, after two have met.
+//!
+//! The same keys signed both chains, so the other one's proofs stay valid for ever. Views tell them
+//! apart: the chosen chain goes on in a view far above any that either chain can have reached. What
+//! is finalized from that view up came after the choice, and what is below it proves nothing new.
+
+use std::num::NonZeroU8;
+
+use tollway_protocol::{ChainSpec, Hash, Header, Height, StateSummary};
+
+/// More views than a chain with the shortest block interval uses in 300 years.
+const VIEWS_BETWEEN_CHOICES: u64 = 1 << 40;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Choice {
+    /// 1 for the first choice in a network's life, 2 for the next, and so on.
+    pub number: NonZeroU8,
+    /// The height and hash of the last block of the chosen chain.
+    pub height: Height,
+    pub hash: Hash,
+}
+
+impl Choice {
+    /// The view in which the chain goes on.
+    pub fn view(&self) -> u64 {
+        u64::from(self.number.get()) * VIEWS_BETWEEN_CHOICES
+    }
+
+    /// Whether a finalization of `block` in `view` may be acted on. The chosen block's ancestors do
+    /// not pass, since their own finalizations look like the other chain's. Their hashes prove them.
+    pub fn trusts(&self, view: u64, block: Hash) -> bool {
+        view >= self.view() || block == self.hash
+    }
+
+    /// Whether this committed block is, by its height alone, one that the choice gives up.
+    pub fn abandons(&self, header: &Header) -> bool {
+        header.height >= self.height && !self.trusts(header.view, header.hash())
+    }
+
+    /// The empty block with which the chain goes on. It has no leader: every validator makes the same
+    /// one, so signing it again after a restart is safe.
+    pub fn next_header(&self, spec: &ChainSpec, chosen: &Header, carried: StateSummary) -> Header {
+        let height = self.height.next();
+        assert_eq!((chosen.height, chosen.hash()), (self.height, self.hash));
+        assert_eq!(carried.height, spec.rules().carried_height(height));
+        Header {
+            height,
+            view: self.view(),
+            parent: self.hash,
+            time: chosen.time.plus(spec.rules().block_interval()),
+            carried,
+            ..spec.genesis_header()
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::chain::tests::Node;
+
+    #[test]
+    fn only_the_chosen_block_and_what_follows_the_latest_choice_are_trusted() {
+        let genesis = Node::new(0).spec.genesis_header();
+        let header = |height, view| Header { height: Height(height), view, ..genesis.clone() };
+        let chosen = header(10, 20);
+        let number = NonZeroU8::new(2).unwrap();
+        let choice = Choice { number, height: chosen.height, hash: chosen.hash() };
+        for (case, header, is_trusted, is_abandoned) in [
+            ("the chosen block", chosen, true, false),
+            ("a lower block, of either chain", header(9, 19), false, false),
+            ("a rival", header(10, 21), false, true),
+            ("a longer chain", header(9000, 9000), false, true),
+            ("after an earlier choice", header(11, VIEWS_BETWEEN_CHOICES + 5), false, true),
+            ("the next block", header(11, choice.view()), true, false),
+            ("a later block, even of a new fork", header(12, choice.view() + 7), true, false),
+        ] {
+            assert_eq!(choice.trusts(header.view, header.hash()), is_trusted, "{case}");
+            assert_eq!(choice.abandons(&header), is_abandoned, "{case}");
+        }
+    }
+}
