@@ -27,6 +27,8 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 |---|---|
 | [vote-fence.md](vote-fence.md) | Keeping a validator that lost its disk from voting twice, and what a model check of that found |
 | [second-chain.md](second-chain.md) | Keeping a ledger from starting again when too many disks are lost |
+| [choosing-a-chain.md](choosing-a-chain.md) | Why naming a block cannot end a fork, and a leap in views can |
+| [last-resort.md](last-resort.md) | A new genesis from one stopped node's disk |
 | [fresh-reads.md](fresh-reads.md) | Refusing stale reads without trusting a clock |
 | [lease.md](lease.md) | Refusing submissions while behind or cut off, and not while leaders stall |
 | [snapshots.md](snapshots.md) | Which state to save, and whose to fetch |

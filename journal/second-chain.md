@@ -66,5 +66,4 @@ comparison, the one dropped, was the only one that would ever write.
 positions were certified twice, and the follower panicked. After: none, and every node refused balances. With the follower
 stopped too, a test network began again as it should, and all five nodes had halted soon after its return.
 
-**Not done.** There is no command to go on from a follower's last block once the validators' votes are gone for good, and
-`tollway export` needs a quorum. Such a network needs a new genesis, made from the follower's blocks.
+**The ways out** came later: [choosing-a-chain.md](choosing-a-chain.md) and [last-resort.md](last-resort.md).
