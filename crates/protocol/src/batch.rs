@@ -47,6 +47,15 @@ impl Batch {
         Ok(Self { bytes, transfers, tree })
     }
 
+    /// The batch without the transfers at `slots`, which ascend. `None` if nothing is left.
+    pub fn without(&self, slots: &[usize]) -> Option<Self> {
+        let mut slots = slots.iter().peekable();
+        let is_kept = |(slot, _): &(usize, _)| slots.next_if_eq(&slot).is_none();
+        let kept = self.transfers.iter().copied().enumerate().filter(is_kept);
+        let kept: Vec<_> = kept.map(|(_, signed)| signed).collect();
+        (!kept.is_empty()).then(|| Self::new(&kept))
+    }
+
     pub fn digest(&self) -> Hash {
         self.tree.root()
     }

@@ -1,12 +1,12 @@
-//! A block: a header, and entries that name batches and say what of each is left out.
+//! A block: a header, entries that name its batches, and the lanes' tips.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Batch, Finality, Hash, Height, Inclusion, Malformed, Rules, SignedTransfer, StateSummary,
-    Timestamp, encode, limits::BLOCK_OMISSIONS_FREE, merkle::Tree,
+    Batch, Finality, Hash, Height, Inclusion, LaneTip, Malformed, SignedTransfer, StateSummary,
+    Timestamp, encode, merkle::Tree,
 };
 
 /// What validators vote on.
@@ -20,6 +20,9 @@ pub struct Header {
     pub transfers: u32,
     pub entries: u32,
     pub entries_root: Hash,
+    /// How many lanes' tips the block lists, and their Merkle root.
+    pub lanes: u16,
+    pub lanes_root: Hash,
     /// The state k blocks earlier.
     pub carried: StateSummary,
 }
@@ -30,26 +33,25 @@ impl Header {
     }
 }
 
-/// One batch's part in a block.
+/// One batch of a block: the transfers that were admitted from one batch of a lane.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Entry {
+    /// The number of the validator whose lane carried them.
+    pub lane: u16,
     pub batch: Hash,
-    /// The transfers in the batch, those left out included.
     pub length: u16,
-    /// The index in the block of the first transfer that is not left out.
+    /// The index in the block of the batch's first transfer.
     pub first_index: u32,
-    /// The slots in the batch of the transfers left out, ascending. They are not in the ledger.
-    pub omitted: Vec<u16>,
 }
 
 impl Entry {
-    /// The entries for `batches`, in order, each with the slots to leave out of it.
-    pub fn list<'a>(batches: impl IntoIterator<Item = (&'a Batch, Vec<u16>)>) -> Vec<Self> {
+    /// The entries for `batches`, in order, each with its lane.
+    pub fn list<'a>(batches: impl IntoIterator<Item = (u16, &'a Batch)>) -> Vec<Self> {
         let mut first_index = 0;
-        let entry = |(batch, omitted): (&Batch, Vec<u16>)| {
+        let entry = |(lane, batch): (u16, &Batch)| {
             let length = batch.transfers().len() as u16;
-            let entry = Self { batch: batch.digest(), length, first_index, omitted };
-            first_index += entry.transfers();
+            let entry = Self { lane, batch: batch.digest(), length, first_index };
+            first_index += u32::from(length);
             entry
         };
         batches.into_iter().map(entry).collect()
@@ -59,73 +61,36 @@ impl Entry {
         Tree::new(Hash::of_each(&entries.iter().map(encode).collect::<Vec<_>>()))
     }
 
-    /// How many transfers the entry puts in the ledger.
-    pub fn transfers(&self) -> u32 {
-        u32::from(self.length).saturating_sub(self.omitted.len() as u32)
-    }
-
-    /// The index in the block of the transfer at `slot` in the batch, unless it is left out.
+    /// The index in the block of the transfer at `slot` in the batch, if it has one.
     pub fn index_of(&self, slot: u16) -> Option<u32> {
-        let omitted_before = self.omitted.binary_search(&slot).err()?;
-        let kept_before = u32::from(slot).checked_sub(omitted_before as u32)?;
-        self.first_index.checked_add(kept_before).filter(|_| slot < self.length)
-    }
-
-    /// The slots in the batch of the transfers that are in the ledger.
-    pub fn slots(&self) -> impl Iterator<Item = u16> + '_ {
-        (0..self.length).filter(|slot| self.omitted.binary_search(slot).is_err())
-    }
-
-    /// The transfers of `batch`, which must be the one named, that are in the ledger.
-    pub fn kept<'a>(&'a self, batch: &'a Batch) -> impl Iterator<Item = &'a SignedTransfer> {
-        self.slots().map(|slot| &batch.transfers()[usize::from(slot)])
-    }
-
-    fn is_well_formed(&self) -> bool {
-        self.length > 0
-            && self.omitted.is_sorted_by(|earlier, later| earlier < later)
-            && self.omitted.last().is_none_or(|&last| last < self.length)
+        self.first_index.checked_add(slot.into()).filter(|_| slot < self.length)
     }
 }
 
-/// A block without its batches: all that its leader has to send.
+/// A block without its batches.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CompactBlock {
     pub header: Header,
     pub entries: Vec<Entry>,
+    /// How far each validator's lane has been taken, by this block and its ancestors. Genesis lists none.
+    pub lanes: Vec<LaneTip>,
 }
 
 impl CompactBlock {
-    /// Whether the entries are the ones that the header commits to.
+    /// Whether the entries and the lanes are the ones that the header commits to.
     pub fn is_whole(&self) -> bool {
+        self.matches(&Entry::tree(&self.entries))
+    }
+
+    pub fn lane(&self, validator: usize) -> LaneTip {
+        self.lanes.get(validator).copied().unwrap_or_default()
+    }
+
+    fn matches(&self, entries: &Tree) -> bool {
         self.entries.len() == self.header.entries as usize
-            && Entry::tree(&self.entries).root() == self.header.entries_root
-    }
-
-    /// Whether the entries count up to the header's total, within the network's limits. What is
-    /// left out counts towards the limit, since every node carries it.
-    pub fn is_well_formed(&self, rules: &Rules) -> bool {
-        let (mut ordered, mut carried) = (0_u64, 0_u64);
-        for entry in &self.entries {
-            if !entry.is_well_formed() || u64::from(entry.first_index) != ordered {
-                return false;
-            }
-            ordered += u64::from(entry.transfers());
-            carried += u64::from(entry.length);
-        }
-        ordered == u64::from(self.header.transfers)
-            && carried <= u64::from(rules.block_transfers_max)
-            && self.entries.len() <= rules.block_batches_max as usize
-    }
-
-    /// How many transfers every node carries for this block, though they are not in the ledger.
-    pub fn omissions(&self) -> u64 {
-        self.entries.iter().map(|entry| entry.omitted.len() as u64).sum()
-    }
-
-    /// What is left out pays no fee, so beyond an allowance it is at most half of what is carried.
-    pub fn is_paid_for(&self) -> bool {
-        self.omissions() <= u64::from(self.header.transfers) + u64::from(BLOCK_OMISSIONS_FREE)
+            && entries.root() == self.header.entries_root
+            && self.lanes.len() == self.header.lanes as usize
+            && LaneTip::root(&self.lanes) == self.header.lanes_root
     }
 }
 
@@ -141,19 +106,44 @@ pub struct Block {
 impl Block {
     /// Joins a compact block to its batches, checking that the header commits to every byte.
     pub fn new(compact: CompactBlock, batches: Vec<Arc<Batch>>) -> Result<Self, Malformed> {
-        let CompactBlock { header, entries } = &compact;
-        let tree = Entry::tree(entries);
+        let tree = Entry::tree(&compact.entries);
         let names = |(entry, batch): (&Entry, &Arc<Batch>)| {
             entry.batch == batch.digest() && usize::from(entry.length) == batch.transfers().len()
         };
-        let is_whole = tree.root() == header.entries_root
-            && entries.len() == header.entries as usize
-            && entries.len() == batches.len()
-            && entries.iter().zip(&batches).all(names);
+        let is_whole = compact.matches(&tree)
+            && compact.entries.len() == batches.len()
+            && compact.entries.iter().zip(&batches).all(names);
         if !is_whole {
             return Err(Malformed("block"));
         }
-        Ok(Self { hash: header.hash(), compact, batches, tree })
+        Ok(Self { hash: compact.header.hash(), compact, batches, tree })
+    }
+
+    /// The child of `parent` that holds `batches`, each with its lane, and leaves the lanes at `lanes`.
+    pub fn seal(
+        parent: &Header,
+        view: u64,
+        time: Timestamp,
+        carried: StateSummary,
+        batches: Vec<(u16, Arc<Batch>)>,
+        lanes: Vec<LaneTip>,
+    ) -> Self {
+        let entries = Entry::list(batches.iter().map(|(lane, batch)| (*lane, &**batch)));
+        let tree = Entry::tree(&entries);
+        let header = Header {
+            height: parent.height.next(),
+            view,
+            parent: parent.hash(),
+            time,
+            transfers: entries.iter().map(|entry| u32::from(entry.length)).sum(),
+            entries: entries.len() as u32,
+            entries_root: tree.root(),
+            lanes: lanes.len() as u16,
+            lanes_root: LaneTip::root(&lanes),
+            carried,
+        };
+        let batches = batches.into_iter().map(|(_, batch)| batch).collect();
+        Self { hash: header.hash(), compact: CompactBlock { header, entries, lanes }, batches, tree }
     }
 
     pub fn hash(&self) -> Hash {
@@ -183,15 +173,15 @@ impl Block {
 
     /// The transfers that the block puts in the ledger, by index.
     pub fn transfers(&self) -> impl Iterator<Item = &SignedTransfer> {
-        self.parts().flat_map(|(entry, batch)| entry.kept(batch))
+        self.batches.iter().flat_map(|batch| batch.transfers())
     }
 
     /// The number of the entry that holds the transfer at `index`, and its slot in that batch.
     pub fn locate(&self, index: u32) -> Option<(usize, u16)> {
         let entries = &self.compact.entries;
         let number = entries.partition_point(|entry| entry.first_index <= index).checked_sub(1)?;
-        let entry = &entries[number];
-        Some((number, entry.slots().nth((index - entry.first_index) as usize)?))
+        let slot = u16::try_from(index - entries[number].first_index).ok()?;
+        (slot < entries[number].length).then_some((number, slot))
     }
 
     /// Proves the transfers at `slots`, which ascend, in the batch of entry `number`.

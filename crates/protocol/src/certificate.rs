@@ -13,12 +13,12 @@ pub enum ProofError {
     Headers,
     #[error("the Merkle path does not lead to the root")]
     Path,
-    #[error("the transfer was left out of the block")]
-    Omitted,
     #[error("the proof is of another state")]
     State,
     #[error("the statement is not signed by the validator that it names")]
     Signer,
+    #[error("an honest validator could have signed both")]
+    NoConflict,
 }
 
 /// A quorum's *finalize* votes for one block, in the consensus engine's encoding.
@@ -82,7 +82,7 @@ impl Inclusion {
             return Err(ProofError::Path);
         }
         let position = |&slot| {
-            let index = self.entry.index_of(slot).ok_or(ProofError::Omitted)?;
+            let index = self.entry.index_of(slot).ok_or(ProofError::Path)?;
             Ok(Position { height: header.height, index })
         };
         self.slots.iter().map(position).collect()

@@ -13,7 +13,7 @@ use commonware_parallel::Sequential;
 use commonware_utils::ordered::BiMap;
 
 use crate::{
-    Finalization, Genesis, GenesisError, Hash, Header, Height, ProofError, Rules, Timestamp,
+    Finalization, Genesis, GenesisError, Hash, Header, Height, ProofError, PublicKey, Rules, Timestamp,
     Validator, ValidatorSecret,
 };
 
@@ -72,6 +72,12 @@ impl ChainSpec {
         &self.genesis.validators
     }
 
+    /// The number in genesis of the validator with this identity.
+    pub fn validator_number(&self, identity: &PublicKey) -> Option<u16> {
+        let number = self.validators().iter().position(|known| known.identity == *identity)?;
+        Some(number as u16)
+    }
+
     /// f: how many validators may be faulty at once.
     pub fn faults(&self) -> usize {
         (self.validators().len() - 1) / 3
@@ -92,6 +98,8 @@ impl ChainSpec {
             transfers: 0,
             entries: 0,
             entries_root: Hash::ZERO,
+            lanes: 0,
+            lanes_root: Hash::ZERO,
             carried: self.genesis.state,
         }
     }

@@ -2,8 +2,10 @@
 //!
 //! [`Rules`]: crate::Rules
 
+use std::time::Duration;
+
 /// The version of everything signed, hashed or sent. Genesis carries it, and so the network's id.
-pub const PROTOCOL_VERSION: u16 = 1;
+pub const PROTOCOL_VERSION: u16 = 2;
 
 /// The shortest encoding of a signed transfer: a payment to an existing account.
 pub const TRANSFER_BYTES_MIN: usize = 113;
@@ -23,8 +25,10 @@ pub const BLOCK_TRANSFERS_MAX: u32 = 1_000_000;
 /// The ceiling on [`Rules::block_batches_max`](crate::Rules::block_batches_max).
 pub const BLOCK_BATCHES_MAX: u32 = 16_384;
 
-/// How many more transfers a block may leave out than it orders.
-pub const BLOCK_OMISSIONS_FREE: u32 = 1024;
+/// A batch lives for this many block intervals, and for no less time than it does among blocks of
+/// half a second: the network is no faster where blocks are.
+pub const BATCH_LIFETIME_INTERVALS: u32 = 8;
+pub const BATCH_LIFETIME_MIN: Duration = Duration::from_secs(4);
 
 /// The ceiling on [`Rules::k`](crate::Rules::k).
 pub const K_MAX: u64 = 32;

@@ -5,9 +5,12 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Height};
+use crate::{
+    Amount, Height, Timestamp,
+    limits::{BATCH_LIFETIME_INTERVALS, BATCH_LIFETIME_MIN},
+};
 
-/// Every number that a block's validity depends on.
+/// Every number that all nodes must agree on.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -28,6 +31,22 @@ pub struct Rules {
     pub burn_rounds: u64,
     pub block_transfers_max: u32,
     pub block_batches_max: u32,
+    /// A block size that every validator must be able to execute. Validators that claim to be slower
+    /// cannot make leaders keep below it.
+    #[serde(default = "default_floor")]
+    pub block_transfers_floor: u32,
+    /// The most that all lanes together carry in one block interval. Each has an equal part as its
+    /// window. The default is what a link of 1 Gbit/s sends to 99 peers in half a second, times 100.
+    #[serde(default = "default_windows")]
+    pub lanes_transfers_max: u32,
+}
+
+fn default_floor() -> u32 {
+    Rules::default().block_transfers_floor
+}
+
+fn default_windows() -> u32 {
+    Rules::default().lanes_transfers_max
 }
 
 impl Default for Rules {
@@ -42,7 +61,9 @@ impl Default for Rules {
             burn_us: 0,
             burn_rounds: 0,
             block_transfers_max: 400_000,
-            block_batches_max: 8192,
+            block_batches_max: 12_800,
+            block_transfers_floor: 75_000,
+            lanes_transfers_max: 480_000,
         }
     }
 }
@@ -60,6 +81,15 @@ impl Rules {
 
     pub fn block_interval(&self) -> Duration {
         Duration::from_millis(self.block_interval_ms)
+    }
+
+    pub fn batch_lifetime(&self) -> Duration {
+        (self.block_interval() * BATCH_LIFETIME_INTERVALS).max(BATCH_LIFETIME_MIN)
+    }
+
+    /// Whether a child of a block of this `time` may take a batch of this `birth`.
+    pub fn is_batch_live(&self, birth: Timestamp, time: Timestamp) -> bool {
+        (birth..birth.plus(self.batch_lifetime())).contains(&time)
     }
 
     pub fn clock_tolerance(&self) -> Duration {
