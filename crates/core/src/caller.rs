@@ -2,6 +2,8 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use crate::PeerId;
+
 /// Where a request came from, as far as the sender cannot cheaply change it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Source(pub u64);
@@ -11,6 +13,17 @@ pub struct Source(pub u64);
 pub struct Caller {
     pub source: Source,
     pub port: u16,
+}
+
+impl Source {
+    /// All nodes that forward transfers, together. No address maps to it.
+    pub const FORWARDERS: Self = Self(u64::MAX);
+}
+
+impl Caller {
+    pub fn forwarder(node: PeerId) -> Self {
+        Self { source: Source::FORWARDERS, port: node.0 }
+    }
 }
 
 impl From<SocketAddr> for Caller {

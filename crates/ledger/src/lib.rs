@@ -1,7 +1,6 @@
 //! The rules of the ledger, with no I/O, no clock and no async.
 //!
 //! - [`Reserve`] says which transfers a block may hold. The rule itself is in `admission.rs`.
-//! - [`Draft`] applies that rule to a block that grows by one batch at a time.
 //! - [`Summary`] and [`LiveIds`] are what the rule needs to know of earlier blocks.
 //! - [`State`] is the balances after a block, and [`State::execute`] gives the next.
 //! - [`throttle`] says how large a block the executors can keep up with.
@@ -10,7 +9,6 @@
 
 mod admission;
 pub mod burn;
-mod draft;
 mod limits;
 mod live_ids;
 mod reserve;
@@ -19,7 +17,6 @@ mod summary;
 pub mod throttle;
 mod tree;
 
-pub use draft::{Draft, Lookup};
 pub use live_ids::{LiveIds, Ordered};
 pub use reserve::{Admission, Reserve};
 pub use state::{

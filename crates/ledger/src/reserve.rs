@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, fmt, sync::Arc};
 
 use rayon::prelude::*;
-use tollway_protocol::{AccountId, Amount, Code, Height, Rules, Timestamp, Transfer};
+use tollway_protocol::{AccountId, Amount, Code, Height, Payee, Rules, Timestamp, Transfer};
 
 use crate::{
     LiveIds, Ordered, State, Summary,
@@ -127,14 +127,13 @@ impl Reserve {
         self.decide(time, transfer, &facts)
     }
 
-    /// Judges each transfer as if those admitted before it were in the block. A proposer leaves out
-    /// the refused, and a voter demands that there are none.
+    /// Judges each transfer as if those admitted before it were in the block. A block leaves out the
+    /// refused.
     pub fn admit(&self, time: Timestamp, transfers: &[&Transfer]) -> Admission {
         // The lookups are the slow part, and need no order. Apart from the rest, they are spread
         // evenly even when one sender fills the block.
         let tasks = transfers.par_chunks(TASK_ITEMS_MIN).with_min_len(2);
-        let all_facts: Vec<Vec<Facts>> =
-            tasks.map(|task| self.all_facts(task, Transfer::worst_case_debit)).collect();
+        let all_facts: Vec<Vec<Facts>> = tasks.map(|task| self.all_facts(time, task)).collect();
 
         let (shards, refused) = by_sender(transfers, |earlier, indexes| {
             let mut refused = Vec::new();
@@ -156,7 +155,7 @@ impl Reserve {
     }
 
     /// Judges a transfer after the `earlier` ones of its block, and adds it to them if it passes.
-    pub(crate) fn admit_next(
+    fn admit_next(
         &self,
         time: Timestamp,
         transfer: &Transfer,
@@ -180,22 +179,26 @@ impl Reserve {
     }
 
     /// [`Self::facts`] of each transfer, in half the time: one kind of lookup after another.
-    pub(crate) fn all_facts(
-        &self,
-        transfers: &[&Transfer],
-        debit: impl Fn(&Transfer, &Rules) -> Result<Amount, Code>,
-    ) -> Vec<Facts> {
+    ///
+    /// Checking a new account's key takes as long as a signature, so it is skipped for a transfer that
+    /// is refused anyway. Otherwise junk, which is free to send, would be slow to judge.
+    fn all_facts(&self, time: Timestamp, transfers: &[&Transfer]) -> Vec<Facts> {
         let senders: Vec<AccountId> = transfers.iter().map(|transfer| transfer.from).collect();
         let balances = self.base.each_balance(&senders).into_iter();
         let found = balances.zip(self.live.find_each(transfers, self.lowest_ancestor()));
         let at_base = |((balance, committed), transfer): (_, &&Transfer)| {
-            self.at_base(debit(transfer, &self.rules), balance, committed)
+            self.at_base(transfer.debit_if_key_is_sound(&self.rules), balance, committed)
         };
         let mut all_facts: Vec<Facts> = found.zip(transfers).map(at_base).collect();
         for ancestor in self.ancestors.iter() {
             let is_above_base = self.is_above_base(ancestor);
             for (facts, transfer) in all_facts.iter_mut().zip(transfers) {
                 facts.include(ancestor.shard(transfer.from), transfer, is_above_base);
+            }
+        }
+        for (facts, transfer) in all_facts.iter_mut().zip(transfers) {
+            if matches!(transfer.to, Payee::New(_)) && self.decide(time, transfer, facts).is_ok() {
+                facts.debit = transfer.worst_case_debit(&self.rules);
             }
         }
         all_facts
@@ -216,12 +219,7 @@ impl Reserve {
         }
     }
 
-    pub(crate) fn decide(
-        &self,
-        time: Timestamp,
-        transfer: &Transfer,
-        facts: &Facts,
-    ) -> Result<Amount, Code> {
+    fn decide(&self, time: Timestamp, transfer: &Transfer, facts: &Facts) -> Result<Amount, Code> {
         // Asked after the lookup, so that a commit in between cannot hide an id unnoticed.
         if !self.live.remembers(time) {
             return Err(Code::NotReady);
@@ -242,7 +240,7 @@ impl Reserve {
 
 impl Facts {
     /// Takes in what one more block says about `transfer`.
-    pub(crate) fn include(&mut self, block: &Shard, transfer: &Transfer, is_above_base: bool) {
+    fn include(&mut self, block: &Shard, transfer: &Transfer, is_above_base: bool) {
         let Some(debits) = block.debits(transfer.from) else { return };
         if is_above_base {
             self.reserved = self.reserved.saturating_add(debits);

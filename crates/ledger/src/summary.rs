@@ -55,15 +55,6 @@ impl Summary {
         self.ids.len() as u32
     }
 
-    /// For a [`Draft`](crate::Draft), whose summary no one else has seen yet.
-    pub(crate) fn extend<'a>(&mut self, transfers: impl Iterator<Item = &'a Transfer>) {
-        let (ids, count) = (Arc::make_mut(&mut self.ids), self.shards.len());
-        for transfer @ &Transfer { from, id, expires_at, .. } in transfers {
-            self.shards[shard_of(from, count)].add(transfer);
-            ids.push(LiveId { from, id, expires_at });
-        }
-    }
-
     pub(crate) fn ids(&self) -> &Arc<Vec<LiveId>> {
         &self.ids
     }

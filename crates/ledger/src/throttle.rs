@@ -36,6 +36,11 @@ const VOTING: Duration = Duration::from_millis(120);
 const SUPPOSED_CORES_MAX: usize = 8;
 const SUPPOSED_OVERHEAD_US: f64 = 2.0;
 
+/// The part of eight cores that a block of the floor's size takes, and what a transfer is taken to cost
+/// beside its burn.
+const FLOOR_LOAD: f64 = 0.675;
+const FLOOR_OVERHEAD_US: f64 = 11.0;
+
 /// One node's estimate of how fast it executes, and checks signatures.
 #[derive(Clone, Debug)]
 pub struct Pace {
@@ -141,10 +146,19 @@ fn execution_time(rules: &Rules) -> Duration {
 
 /// The largest budget that a quorum can meet, or with fewer budgets than that, the smallest known.
 ///
-/// The slowest f cannot lower it, and f liars cannot raise it above every honest budget.
-pub fn agreed(budgets: &[u32], quorum: usize) -> u32 {
-    let mut budgets = budgets.to_vec();
+/// The slowest f cannot lower it, and f liars cannot raise it above every honest budget. But f liars
+/// could have the one slowest honest validator decide it. So it is no less than the floor, or than
+/// the largest budget if that is less.
+pub fn agreed(rules: &Rules, mut budgets: Vec<u32>, quorum: usize) -> u32 {
     budgets.sort_unstable();
-    let budget = budgets.get(budgets.len().saturating_sub(quorum));
-    budget.copied().unwrap_or(BUDGET_TRANSFERS_MIN)
+    let Some(&largest) = budgets.last() else { return BUDGET_TRANSFERS_MIN };
+    let of_quorum = budgets[budgets.len().saturating_sub(quorum)];
+    of_quorum.max(largest.min(rules.block_transfers_floor)).clamp(1, rules.block_transfers_max)
+}
+
+/// A floor for new networks: about two thirds of what eight cores can check and execute.
+pub fn floor(rules: &Rules) -> u32 {
+    let core_us = SUPPOSED_CORES_MAX as f64 * execution_time(rules).as_secs_f64() * 1e6;
+    let transfers = FLOOR_LOAD * core_us / (rules.burn_us as f64 + FLOOR_OVERHEAD_US);
+    (transfers as u32).clamp(1, rules.block_transfers_max)
 }

@@ -34,12 +34,6 @@ impl Executor {
         self.pace.lock().budget(&self.rules, backlog)
     }
 
-    /// The budget if nothing were waiting. Queues are sized by it, since the budget itself dips
-    /// whenever one block ends a little late.
-    pub fn capacity(&self) -> u32 {
-        self.pace.lock().budget(&self.rules, 0)
-    }
-
     /// Notes that this thread has been checking so many signatures since `started`.
     pub fn record_check(&self, signatures: usize, started: SystemTime) {
         self.pace.lock().record_check(signatures, self.host.since(started));

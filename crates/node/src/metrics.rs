@@ -30,11 +30,11 @@ impl Stages {
 pub struct Metrics {
     pub stages: Stages,
     ordered_transfers: Counter,
-    omitted_transfers: Counter,
-    pub rejected_transfers: Counter,
+    pub refused_transfers: Counter,
     pub executed_transfers: Counter,
     pub budget: Gauge,
     pub backlog: Gauge,
+    pub closed_lanes: Gauge,
     pub voting: Gauge,
     pub in_touch: Gauge,
     events: Family<Label, Counter>,
@@ -52,14 +52,14 @@ impl Metrics {
         Self {
             stages: Stages(host.metric("stage_seconds", "Time spent in each stage", stages)),
             ordered_transfers: counter("ordered_transfers", "Transfers in committed blocks"),
-            omitted_transfers: counter("omitted_transfers", "Transfers that blocks left out"),
-            rejected_transfers: counter(
-                "rejected_transfers",
-                "Transfers refused in rejected batches",
+            refused_transfers: counter(
+                "refused_transfers",
+                "Transfers that cuts named and blocks left out",
             ),
             executed_transfers: counter("executed_transfers", "Transfers executed, on any fork"),
             budget: gauge("budget_transfers", "Transfers a block that this node can execute"),
             backlog: gauge("backlog_transfers", "Unordered transfers held, from every gateway"),
+            closed_lanes: gauge("closed_lanes", "Lanes that are closed for having forked"),
             voting: gauge("voting", "Whether this node vouches for new blocks"),
             in_touch: gauge("in_touch", "Whether a quorum has lately answered this node"),
             events: host.metric("events", "Rare events, by kind", Family::default()),
@@ -91,7 +91,6 @@ impl Metrics {
         }
         if let Some(Update { commit: Some(Commit { block, .. }), tip, .. }) = update {
             self.ordered_transfers.inc_by(block.header().transfers.into());
-            self.omitted_transfers.inc_by(block.compact().omissions());
             if tip.is_some() {
                 self.stages.observe("block_time_to_commit", now.since(block.header().time));
             }

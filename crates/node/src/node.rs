@@ -6,16 +6,15 @@ use bytes::Bytes;
 use tokio::sync::mpsc;
 use tollway_core::{
     chain::{Chain, SyncStatus, Tip, Update},
-    mempool::Load,
     sync::{CatchUp, Choice, Join},
 };
 use tollway_ledger::{DamagedKey, GenesisKeys, LiveIds, State};
-use tollway_protocol::{Batch, ChainSpec, Height, SecretKey, ValidatorSecret, api};
+use tollway_protocol::{ChainSpec, Height, SecretKey, ValidatorSecret, api};
 
 use crate::{
     Host, Runtime, Watch,
     chain::ChainHandle,
-    consensus::{Consensus, Proposer, Voter},
+    consensus::{Consensus, Deriver, Proposer, Voter},
     disk,
     executor::Executor,
     lanes::{Fetcher, Lanes},
@@ -62,8 +61,10 @@ pub struct Node {
     pub tip: Watch<Option<Arc<Tip>>>,
     pub stages: Stages,
     chain: ChainHandle,
-    peers: Peers,
-    lanes: Lanes,
+    pub(crate) peers: Peers,
+    pub(crate) lanes: Lanes,
+    /// On a validator: no block that it saw committed before this start is of a later view.
+    pub(crate) earlier_view: Watch<Option<u64>>,
     freshness: Freshness,
     finalized: Finalizations,
     witness: Witness,
@@ -80,7 +81,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     let spec = setup.spec.clone();
     let identity = setup.secret.identity.clone();
     let me = link.directory.peer_with_identity(&identity.public()).expect("a node lists itself");
-    let peers = Peers::start(host.clone(), link, me, spec.validators().len());
+    let peers = Peers::start(host.clone(), link, me, &spec);
     let metrics = Metrics::new(&host);
 
     let store = Store::open(context.child("store"), host.clone(), spec.clone()).await;
@@ -136,6 +137,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         chain: chain.clone(),
         peers: peers.clone(),
         lanes: lanes.clone(),
+        earlier_view: Watch::default(),
         freshness: freshness.clone(),
         finalized: finalized.clone(),
         witness: witness.clone(),
@@ -143,11 +145,20 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         join: Watch::default(),
         is_behind: Watch::default(),
     };
+    let deriver = Deriver::start(
+        host.clone(),
+        spec.clone(),
+        chain.clone(),
+        lanes.clone(),
+        peers.clone(),
+        metrics.clone(),
+    );
     let voter = Voter {
         host: host.clone(),
         spec: spec.clone(),
         chain: chain.clone(),
         lanes,
+        deriver: deriver.clone(),
         fetcher: fetcher.clone(),
         store: store.clone(),
         finalized: finalized.clone(),
@@ -176,7 +187,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         vote: Watch::default(),
     };
     let server =
-        Server { source: source.clone(), snapshots: snapshots.clone(), resumer: resumer.clone() };
+        Server { source: source.clone(), snapshots: snapshots.clone(), resumer: resumer.clone(), deriver };
     let upkeep = Upkeep { source: source.clone(), snapshots, retention: node.retention.clone() };
     host.spawn("serve", server.run(witness.clone(), freshness.clone()));
     host.spawn("freshness", freshness.clone().run(node.chain.clone()));
@@ -185,7 +196,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     host.spawn("backfill", upkeep.backfill());
 
     let consensus = Consensus {
-        proposer: Proposer { voter: voter.clone(), executor },
+        proposer: Proposer { voter: voter.clone(), executor, me },
         voter,
         peers: node.peers.clone(),
         freshness: freshness.clone(),
@@ -196,8 +207,9 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         move |floor, certificates| consensus.start_engine(engine, signer, floor, certificates)
     });
     let (may_begin, stage) = (node.may_begin.clone(), node.join.clone());
+    let earlier_view = node.earlier_view.clone();
     let joiner =
-        Joiner { source, finalized, freshness, witness, journal, resumer, may_begin, stage };
+        Joiner { source, finalized, freshness, witness, journal, resumer, may_begin, stage, earlier_view };
     host.spawn("join", joiner.run(context, start_engine));
     host.spawn("show_voting", node.clone().show_voting(metrics));
     node
@@ -215,17 +227,8 @@ impl Node {
         self.chain.subscribe()
     }
 
-    /// Spreads a batch whose signatures have been checked. It may be left out, or lost.
-    pub fn send(&self, batch: Arc<Batch>) {
-        self.lanes.send(batch);
-    }
-
     pub(crate) fn chain(&self) -> ChainHandle {
         self.chain.clone()
-    }
-
-    pub fn load(&self) -> Load {
-        self.lanes.load()
     }
 
     /// An answer from this height or later is fresh for a read that began before the call.
@@ -282,7 +285,8 @@ impl Node {
         let Self { chain, peers, lanes, .. } = self;
         let chain = chain.snapshot();
         let (executed, settled) = (chain.executed().map(State::height), chain.settled_height());
-        let (history, load, voting) = (self.store.history(), self.load(), self.is_voting());
+        let (history, load, voting) =
+            (self.store.history(), lanes.read(|machine, now| machine.load(now)), self.is_voting());
         let activity = match chain.status().clone() {
             _ if self.is_halted() => "halted".into(),
             _ if self.waits_for_choice() => "waiting for a quorum to sign the same `choice`".into(),
@@ -307,7 +311,7 @@ impl Node {
                 silent_ms: (heard.0 > 0).then(|| now.since(heard).as_millis() as u64),
                 executed_height: executed
                     .filter(|_| peer == peers.me())
-                    .or(lanes.executed_by(peer)),
+                    .or(lanes.read(|machine, _| machine.executed_by(peer))),
             }
         };
         let gaps = self.retention.gaps().into_iter().take(limits::KEPT_RUNS_MAX);

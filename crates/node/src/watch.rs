@@ -66,3 +66,11 @@ impl<T> Watch<T> {
         self.find(|value| holds(value).then_some(())).await;
     }
 }
+
+/// Waits for `work`, or for ever if there is none.
+pub async fn or_never<T>(work: Option<impl Future<Output = T>>) -> T {
+    match work {
+        Some(work) => work.await,
+        None => std::future::pending().await,
+    }
+}

@@ -143,7 +143,12 @@ impl Block {
             carried,
         };
         let batches = batches.into_iter().map(|(_, batch)| batch).collect();
-        Self { hash: header.hash(), compact: CompactBlock { header, entries, lanes }, batches, tree }
+        Self {
+            hash: header.hash(),
+            compact: CompactBlock { header, entries, lanes },
+            batches,
+            tree,
+        }
     }
 
     pub fn hash(&self) -> Hash {

@@ -13,8 +13,8 @@ use commonware_parallel::Sequential;
 use commonware_utils::ordered::BiMap;
 
 use crate::{
-    Finalization, Genesis, GenesisError, Hash, Header, Height, ProofError, PublicKey, Rules, Timestamp,
-    Validator, ValidatorSecret,
+    Finalization, Genesis, GenesisError, Hash, Header, Height, ProofError, PublicKey, Rules,
+    Timestamp, Validator, ValidatorSecret,
 };
 
 /// How the consensus engine signs and checks votes: BLS multisignatures.

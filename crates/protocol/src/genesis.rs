@@ -49,7 +49,8 @@ impl Genesis {
             ("block_transfers_max", block_transfers.contains(&rules.block_transfers_max)),
             (
                 "block_batches_max",
-                (self.validators.len() as u32..=limits::BLOCK_BATCHES_MAX).contains(&rules.block_batches_max),
+                (self.validators.len() as u32..=limits::BLOCK_BATCHES_MAX)
+                    .contains(&rules.block_batches_max),
             ),
             ("validators", (1..=limits::VALIDATORS_MAX).contains(&self.validators.len())),
             ("accounts", (1..=limits::ACCOUNTS_MAX).contains(&self.state.accounts)),

@@ -67,7 +67,8 @@ pub struct SignedBatchHeader {
 impl SignedBatchHeader {
     /// Whether each is signed by the gateway that it names.
     pub fn are_signed<'a>(spec: &ChainSpec, headers: impl IntoIterator<Item = &'a Self>) -> bool {
-        let claim = |signed: &Self| (signed.header.gateway, encode(&signed.header), signed.signature);
+        let claim =
+            |signed: &Self| (signed.header.gateway, encode(&signed.header), signed.signature);
         Verifier::fastest().verify_all(&spec.namespace(PURPOSE), headers.into_iter().map(claim))
     }
 }

@@ -1,6 +1,7 @@
 //! The options that become a network's rules.
 
 use clap::{Args, value_parser};
+use tollway_ledger::throttle;
 use tollway_protocol::{Amount, Rules, limits};
 
 use crate::burn;
@@ -39,11 +40,17 @@ pub struct RuleOptions {
     /// The most transfers in a block [default: as many as the burn allows]
     #[arg(long)]
     block_transfers_max: Option<u32>,
+    /// A block size that every validator must be able to execute [default: two thirds of what 8 cores can]
+    #[arg(long)]
+    block_transfers_floor: Option<u32>,
+    /// The most transfers that all lanes together carry in a block interval. Lower it for slow links.
+    #[arg(long, default_value_t = Rules::default().lanes_transfers_max)]
+    lanes_transfers_max: u32,
 }
 
 impl RuleOptions {
     pub fn rules(&self) -> Rules {
-        Rules {
+        let rules = Rules {
             k: self.k,
             block_interval_ms: self.block_interval_ms,
             clock_tolerance_ms: self.clock_tolerance_ms,
@@ -55,8 +62,11 @@ impl RuleOptions {
             block_transfers_max: self
                 .block_transfers_max
                 .unwrap_or(block_transfers_max(self.block_interval_ms, self.burn_us)),
+            lanes_transfers_max: self.lanes_transfers_max,
             ..Rules::default()
-        }
+        };
+        let floor = self.block_transfers_floor.unwrap_or_else(|| throttle::floor(&rules));
+        Rules { block_transfers_floor: floor, ..rules }
     }
 }
 

@@ -368,6 +368,7 @@ impl Chain {
         let carrier = self.committed.get(self.rules.k as usize).and_then(|it| it.finality.clone());
         Some(Tip {
             ordered: last.header().clone(),
+            block: last.clone(),
             reserve: self.reserve(last.hash()).or_else(cautious)?,
             settled: carrier.map(|carrier| (recent[0].clone(), Finality::clone(&carrier))),
             executed,
@@ -393,9 +394,10 @@ impl ValidBlock {
         Self { summary: Summary::of(block.height(), &unsigned(&block)).into(), block }
     }
 
-    /// The same for a block with no batches, such as genesis.
+    /// The same for a block with no batches and no lanes, such as genesis.
     pub fn empty(header: Header) -> Self {
-        let block = Block::new(CompactBlock { header, entries: Vec::new() }, Vec::new());
+        let block =
+            Block::new(CompactBlock { header, entries: Vec::new(), lanes: Vec::new() }, Vec::new());
         Self::notarized(block.expect("it names no batch").into())
     }
 }

@@ -36,7 +36,8 @@ pub struct Settled {
 
 /// What a current node knows for certain: all that its gateway may answer from.
 pub struct Tip {
-    /// The highest committed block.
+    /// The highest committed block, and its header.
+    pub block: Arc<Block>,
     pub ordered: Header,
     /// For the block after it. While execution lags it is [`Reserve::cautious`].
     pub reserve: Reserve,

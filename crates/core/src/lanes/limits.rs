@@ -4,78 +4,129 @@
 
 use std::time::Duration;
 
-use tollway_protocol::limits::BATCH_TRANSFERS_MAX;
+use tollway_protocol::{Rules, limits::BATCH_TRANSFERS_MAX};
 
-/// The least time between two batches, or two reports to a leader. Each is a message to or from
-/// every validator, so the tick grows with the network, within these bounds.
+/// The least time between two frames. Each is a message to every node, so the tick grows with the
+/// network, within these bounds.
 pub const TICK_A_VALIDATOR: Duration = Duration::from_micros(80);
 pub const TICK_MIN: Duration = Duration::from_millis(2);
 pub const TICK_MAX: Duration = Duration::from_millis(10);
 
-/// While a block is overdue, messages go a tick and the block interval over this apart.
-pub const OVERDUE_DIVISOR: u32 = 16;
+/// For this long before a block is due, frames go every tick.
+pub const FRAME_RUSH: Duration = Duration::from_millis(65);
 
-/// For this long before a block is due, batches are sent every tick.
-pub const BATCH_RUSH: Duration = Duration::from_millis(65);
+/// The longest that a validator holds back news, and the longest that it is silent without any.
+pub const FRAME_PAUSE_MAX: Duration = Duration::from_millis(40);
+pub const HEARTBEAT: Duration = Duration::from_millis(250);
 
-/// How long before a block is due its leader gets the first report, and then one every tick.
-pub const REPORT_LEAD: Duration = Duration::from_millis(150);
-pub const REPORT_RUSH: Duration = Duration::from_millis(25);
+/// The budget and the room in a frame count for this long.
+pub const FRAME_MEMORY: Duration = Duration::from_secs(1);
 
-/// Batches that one validator reports in one view.
-pub const REPORTED_BATCHES_MAX: usize = 16_384;
+/// How long a missing batch has to arrive unasked, and then how often one more peer is asked for it.
+pub const REPAIR_TICK: Duration = Duration::from_millis(20);
 
-/// A proposal or report for a view further than this from ours is dropped.
+/// A request that has had no answer for this long is taken to be lost with its connection.
+pub const REQUEST_LOST: Duration = Duration::from_millis(500);
+
+/// The most transfers in one answer, which keeps it under a megabyte.
+pub const ANSWER_TRANSFERS_MAX: u64 = 7 * BATCH_TRANSFERS_MAX as u64;
+
+/// A cut for a view further than this from ours is dropped.
 pub const VIEWS_AWAY_MAX: u64 = 4;
 
 /// Signatures checked in one go. More gain little, and keep the first waiting.
-pub const CHECK_TOGETHER_TRANSFERS: usize = 1024;
+pub const CHECK_TOGETHER_TRANSFERS: u64 = 1024;
 
-/// A batch waits for others to be checked with for the batching delay over this.
-pub const CHECK_DELAY_DIVISOR: u32 = 8;
+/// A batch waits for others to be checked with for the pause between frames over this.
+pub const CHECK_DELAY_DIVISOR: u32 = 4;
 
-/// What all the validators' gateways together may have unordered. Each has an equal part as its
-/// window, which among 100 is nearly what a link of 1 Gbit/s can send to all in a block's time.
-const WINDOWS_TRANSFERS: u64 = 480_000;
+/// For how many block intervals a lane that has forked stays closed.
+pub const CLOSED_INTERVALS: u32 = 7200;
 
-/// Receiving a batch is as much work as checking this many transfers.
-const BATCH_WORK_MIN: u64 = 16;
+/// Lanes are filled this part of an interval ahead of time, to cover the batches in transit and an
+/// error in the budget. Under overload, every transfer waits that much longer in its lane.
+pub const HEAD_START_INTERVALS: f64 = 0.25;
 
-/// A short batch is charged enough that a lane's share has room for at most this many.
-const LANE_BATCHES_MAX: u64 = 1024;
+/// How many times faster than any honest lane a lane may become ready, or be repaired from one peer.
+pub const CATCH_UP_FACTOR: f64 = 1.1;
 
-/// A batch that this many blocks have passed over is dropped. So a lane can have a node check at
-/// most its share of the pool in vain in this many blocks.
-pub const POOL_AGE_BLOCKS: u64 = 16;
+/// A block takes batches whole, so they must be small beside its budget if it is to be filled.
+pub const BATCHES_A_BUDGET_MIN: u64 = 16;
 
-/// For this many blocks, the pool remembers which batches were ordered.
-pub const POOL_MEMORY_BLOCKS: usize = 8;
+/// All windows together are at most this many of the largest blocks.
+const WINDOWS_BLOCKS_MAX: u64 = 5;
 
-/// How long a lane that sent a forged or malformed batch is ignored.
-pub const LANE_BAN: Duration = Duration::from_secs(30);
+/// The longest batch is the window over this, though never shorter than [`LONGEST_BATCH_MIN`].
+const BATCHES_A_WINDOW: u64 = 32;
+const LONGEST_BATCH_MIN: u64 = 64;
 
-/// What receiving and checking a batch of this many transfers takes, in transfers.
-pub fn batch_work(transfers: usize) -> u64 {
-    BATCH_WORK_MIN.max(transfers as u64)
-}
-
-/// How much each lane may hold, in transfers. Every node works out the same from genesis.
-#[derive(Clone, Copy)]
+/// How much one lane may carry and hold. Every node works out the same from genesis.
+#[derive(Clone, Copy, Debug)]
 pub struct LaneLimits {
-    /// A gateway sends a batch only while its lane holds less than this.
+    pub lanes: u64,
+    pub interval: Duration,
+    /// The most transfers that a lane carries in a block interval.
     pub window: u64,
-    /// A node takes a batch only while the lane's batches cost less than this.
-    pub share: u64,
+    /// The most transfers in one of its batches.
+    pub batch_length: u64,
+    /// The most batches that a node keeps of it. No cut of all lanes can then be too long for a block.
+    pub batches_kept: u64,
 }
 
 impl LaneLimits {
-    pub fn new(validators: usize) -> Self {
-        let window = WINDOWS_TRANSFERS / validators as u64;
-        Self { window, share: 2 * (window + BATCH_TRANSFERS_MAX as u64) }
+    pub fn new(rules: &Rules, validators: usize) -> Self {
+        let lanes = validators as u64;
+        let windows = u64::from(rules.lanes_transfers_max)
+            .min(WINDOWS_BLOCKS_MAX * u64::from(rules.block_transfers_max));
+        let window = (windows / lanes).max(LONGEST_BATCH_MIN);
+        Self {
+            lanes,
+            interval: rules.block_interval(),
+            window,
+            batch_length: (window / BATCHES_A_WINDOW)
+                .clamp(LONGEST_BATCH_MIN, BATCH_TRANSFERS_MAX as u64),
+            batches_kept: u64::from(rules.block_batches_max) / lanes,
+        }
     }
 
-    /// How much of its lane's share a batch of this many transfers takes.
-    pub fn cost(&self, transfers: usize) -> u64 {
-        batch_work(transfers).max((self.share / LANE_BATCHES_MAX).min(BATCH_TRANSFERS_MAX as u64))
+    /// The most transfers that a node keeps of a lane, beyond its committed tip.
+    pub fn transfers_kept(&self) -> u64 {
+        2 * self.window
+    }
+
+    /// The most transfers and batches that a gateway has uncommitted. The rest of what is kept is
+    /// slack for a node that sees each commit later than the gateway does.
+    pub fn transfers_written(&self) -> u64 {
+        self.transfers_kept() * 3 / 4
+    }
+
+    pub fn batches_written(&self) -> u64 {
+        (self.batches_kept * 3).div_ceil(4)
+    }
+
+    /// How many transfers a lane may send at once, after a pause.
+    pub fn burst(&self) -> u64 {
+        2 * self.batch_length
+    }
+
+    /// The most transfers in one answer. A lane that becomes ready as fast as it may gets no further
+    /// ahead of a node than this in a round of repair.
+    pub fn answer_length(&self) -> u64 {
+        (self.window / 4).clamp(self.batch_length, ANSWER_TRANSFERS_MAX)
+    }
+
+    /// How many transfers a lane may send in the longest pause between frames.
+    pub fn paced(&self) -> u64 {
+        ((self.rate() * FRAME_PAUSE_MAX.as_secs_f64()) as u64).max(self.batch_length)
+    }
+
+    /// The least time between two frames that have no full batch.
+    pub fn tick(&self) -> Duration {
+        (TICK_A_VALIDATOR * self.lanes as u32).clamp(TICK_MIN, TICK_MAX)
+    }
+
+    /// Transfers a second, at one window in each interval.
+    pub fn rate(&self) -> f64 {
+        self.window as f64 / self.interval.as_secs_f64()
     }
 }

@@ -1,19 +1,32 @@
 //! Gets every transfer to every node before the block that orders it is proposed.
 //!
-//! Each gateway has a *lane*: the batches that it sends to all. A node queues them for their
-//! signatures to be checked (`arrivals`), keeps them (`pool`) and tells the next leader which it
-//! has (`reports`). The leader picks among those that a quorum has, and its proposal only names
-//! them (`proposals`).
+//! Each validator writes a *lane*: a numbered log of signed batches, which it sends to all. A leader
+//! only says how far its block goes along each lane, and every node derives the block from that *cut*.
 //!
-//! Every time here is read from a clock that never jumps.
+//! | Rule | | In |
+//! |---|---|---|
+//! | Send | Fill the lanes evenly, to little more than one block | `pace`, `writer` |
+//! | Keep | Hold up to two windows of each lane, and check them in order, lanes taking turns | `log`, `check` |
+//! | Repair | Ask for what f + 1 hold, its gateway holds, or a cut names | `repair` |
+//! | Ready | A batch is ready once a quorum holds it, at no more than an honest lane's pace | `claims` |
+//! | Cut | Take ready batches up to the budget, always from the lane that has had least | `cut` |
+//! | Expire | Drop a lane back to its committed tip when its oldest batch has expired | `log`, `writer` |
+//! | Close | Ignore a lane that is proved to have forked | `repair` |
+//!
+//! Every bound is for one lane or one peer, so none can use up another's. Whether a block is valid
+//! depends on none of these rules but expiry. Every `now` is read from a clock that never jumps.
 
-mod arrivals;
+mod check;
+mod claims;
+mod cut;
 pub mod limits;
-mod pool;
-mod proposals;
-mod reports;
+mod log;
+mod message;
+mod pace;
+mod repair;
 #[cfg(test)]
 mod tests;
+mod writer;
 
 use std::{
     collections::BTreeMap,
@@ -21,330 +34,489 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use bytes::Bytes;
-use foldhash::HashSet;
-use tollway_ledger::{Draft, Reserve};
-use tollway_protocol::{Batch, Block, Code, CompactBlock, Hash, Height, Rules, Timestamp, decode};
+use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
+use tollway_ledger::throttle;
+use tollway_protocol::{Batch, Block, ChainSpec, ForkProof, Height, LaneTip, Timestamp};
 
 use self::{
-    arrivals::Arrivals,
-    proposals::Proposals,
-    reports::{Reported, Reports},
+    check::Job,
+    claims::{Claims, Mismatch},
+    limits::*,
+    log::{Log, Slot, Stage},
+    repair::{Exchange, Sought},
 };
 pub use self::{
+    check::{Check, Checked},
+    cut::{Forgery, Named},
     limits::LaneLimits,
-    pool::{Candidates, Pool, Pooled},
-    proposals::Proposal,
-    reports::{AvailabilityReport, HalfDigest, half_digest},
+    message::{Capacity, Claim, Cut, Frame, LaneBatch, Reach, Repair, Salt, ShortNumber},
+    pace::Load,
+    writer::{Ended, Writer},
 };
 use crate::PeerId;
 
 pub struct Config {
-    pub rules: Rules,
+    pub spec: Arc<ChainSpec>,
     pub me: PeerId,
-    /// Every validator, in the order in which they lead from view 0 on.
-    pub leaders: Vec<PeerId>,
-    pub quorum: usize,
-    /// How many lanes there are: one for each node, since a follower has a gateway too.
-    pub lanes: usize,
+    /// Validators and followers.
+    pub nodes: usize,
     /// How many [`Action::Check`]s may be under way at once.
     pub checks_max: usize,
+    /// For salts, and for choosing among peers. No peer may be able to guess it.
+    pub seed: u64,
 }
 
-#[derive(Debug, PartialEq, Eq)]
+pub enum Event {
+    /// The chain's tip has moved. `None` while this node is not current.
+    Tip(Option<ChainTip>),
+    /// The child of the newest block that this node holds is due after this long.
+    BlockDue(Duration),
+    /// The size of block that this node can execute has changed.
+    Budget(u32),
+    /// How many transfers wait for this node's lane. `None` if it cannot be written.
+    Queued(Option<u64>),
+    /// The next batch of this node's lane. Its gateway has checked the transfers.
+    Written(LaneBatch, Arc<Batch>),
+    Frame(PeerId, Frame),
+    Repair(PeerId, Repair),
+    Checked(Checked),
+    /// Get what this leader's cut names before anything else, in place of any earlier cut.
+    Seek {
+        leader: PeerId,
+        cut: Arc<Cut>,
+        parent: Arc<Block>,
+    },
+    /// [`Lanes::wake_at`] has come.
+    Timer,
+}
+
+/// What the lanes need of the chain's tip.
+pub struct ChainTip {
+    /// The last committed block, and how long ago its time was.
+    pub block: Arc<Block>,
+    pub age: Duration,
+    /// The last committed block that is executed, and how many accounts there are after it.
+    pub executed: Height,
+    pub accounts: u32,
+}
+
+#[derive(Debug)]
 pub enum Action {
-    /// Decode these batches and check their signatures, and then call [`Dissemination::on_checked`].
-    Check(Vec<(PeerId, Bytes)>),
-    /// Send `leader` an [`AvailabilityReport`].
-    Report { leader: PeerId, view: u64, batches: Vec<HalfDigest> },
+    /// To every node.
+    Broadcast(Frame),
+    Send(PeerId, Repair),
+    /// Run it on another thread, and bring back [`Event::Checked`].
+    Check(Check),
+    /// This validator's lane has forked. Save the proof, and send it to every node.
+    Closed(PeerId, Box<ForkProof>),
+    /// The peer has sent something that no honest node would.
+    Disconnect(PeerId, &'static str),
 }
 
-/// The result of an [`Action::Check`].
-#[derive(Default)]
-pub struct Checked {
-    /// The action's own list.
-    pub batches: Vec<(PeerId, Bytes)>,
-    pub sound: Vec<(PeerId, Pooled)>,
-    /// Lanes that sent a forged or malformed batch, which an honest gateway never does.
-    pub offenders: Vec<PeerId>,
-}
+/// One node's side of every lane.
+pub struct Lanes {
+    spec: Arc<ChainSpec>,
+    limits: LaneLimits,
+    me: PeerId,
+    rng: ChaCha8Rng,
+    /// By validator.
+    lanes: Vec<Lane>,
+    /// By node.
+    exchanges: Vec<Exchange>,
+    /// What each other validator last said that it can take on, and when.
+    capacities: BTreeMap<PeerId, (Capacity, SystemTime)>,
+    actions: Vec<Action>,
 
-/// One node's side of every lane. Call [`Self::poll`] whenever [`Self::wake_at`] has come.
-pub struct Dissemination {
-    config: Config,
-    view: u64,
+    is_current: bool,
+    /// The last committed block's time, and when that was by this node's clock.
+    time: Timestamp,
+    began_at: SystemTime,
     next_block_at: SystemTime,
-    arrivals: Arrivals,
-    checks: usize,
-    /// When the batches in `arrivals` stop waiting for others to be checked with.
-    check_at: SystemTime,
-    banned_until: BTreeMap<PeerId, SystemTime>,
-    pool: Pool,
-    proposals: Proposals,
-    /// What the others have told this node.
-    reports: Reports,
-    /// What this node has told the leader of `view`, once it has begun to.
-    reported: Option<Reported>,
-    /// The earliest time for the next report.
-    report_at: SystemTime,
-    /// When the next leader may next be sent a report to fall back on.
-    fallback_at: SystemTime,
+    executed: Height,
+    accounts: u32,
+    own_budget: u32,
+    queued: Option<u64>,
+
+    checks_free: usize,
+    /// The lane whose turn it is to have a batch checked.
+    check_turn: usize,
+    /// The transfers that have come since checks last caught up, and when they stop waiting for more.
+    unchecked: u64,
+    check_at: Option<SystemTime>,
+    repair_at: Option<SystemTime>,
+    frame_at: SystemTime,
+    advanced_at: SystemTime,
+    /// What the last frame said, and when it went.
+    last_frame: Option<(News, SystemTime)>,
 }
 
-impl Dissemination {
-    pub fn new(config: Config, now: SystemTime) -> Self {
-        let validators = config.leaders.len();
-        assert!(
-            config.me.index() < config.lanes && validators <= config.lanes,
-            "a lane is missing"
-        );
+struct Lane {
+    log: Log,
+    claims: Claims,
+    is_closed: bool,
+    closed_until: Timestamp,
+    sought: Option<Sought>,
+    /// The last batch that was worth asking for a tick ago, and so is not just on its way.
+    overdue: u64,
+    /// When one more peer may be asked.
+    ask_at: SystemTime,
+}
+
+/// All that makes a frame worth sending: whether the sender's lane has room, and what it holds and
+/// calls ready.
+type News = (Option<bool>, Vec<(LaneTip, u64)>);
+
+/// A validator to which transfers can be forwarded.
+#[derive(Clone, Copy, Debug)]
+pub struct Offer {
+    pub lane: PeerId,
+    pub room: u64,
+    /// The number of the last batch that this node has of that lane.
+    pub end: u64,
+}
+
+/// Changing the machine.
+impl Lanes {
+    pub fn new(Config { spec, me, nodes, checks_max, seed }: Config, now: SystemTime) -> Self {
+        let limits = LaneLimits::new(spec.rules(), spec.validators().len());
+        let lane = |_| Lane {
+            log: Log::new(*spec.rules(), limits),
+            claims: Claims::new(&limits),
+            is_closed: false,
+            closed_until: Timestamp(0),
+            sought: None,
+            overdue: 0,
+            ask_at: now,
+        };
         Self {
-            view: 0,
+            lanes: (0..limits.lanes).map(lane).collect(),
+            exchanges: (0..nodes).map(|_| Exchange::new(&limits, now)).collect(),
+            spec,
+            limits,
+            me,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            capacities: BTreeMap::new(),
+            actions: Vec::new(),
+            is_current: false,
+            time: Timestamp(0),
+            began_at: now,
             next_block_at: now,
-            arrivals: Arrivals::new(LaneLimits::new(validators)),
-            checks: 0,
-            check_at: now,
-            banned_until: BTreeMap::new(),
-            pool: Pool::new(validators),
-            proposals: Proposals::default(),
-            reports: Reports::default(),
-            reported: None,
-            report_at: now,
-            fallback_at: now,
-            config,
+            executed: Height::GENESIS,
+            accounts: 0,
+            own_budget: 0,
+            queued: None,
+            checks_free: checks_max,
+            check_turn: 0,
+            unchecked: 0,
+            check_at: None,
+            repair_at: None,
+            frame_at: now,
+            advanced_at: now,
+            last_frame: None,
         }
     }
 
-    /// Charges a batch to its lane before any work is done on it. Returns whether it was taken.
-    pub fn on_batch(&mut self, lane: PeerId, batch: Bytes, now: SystemTime) -> bool {
-        let cost = self.arrivals.cost_of(lane) + self.pool.cost_of(lane);
-        let is_banned = self.banned_until.get(&lane).is_some_and(|&until| now < until);
-        if cost >= self.pool.limits().share || is_banned {
-            return false;
-        }
-        if self.arrivals.queued() == 0 {
-            // Signatures are cheaper by the thousand. Timers tell no less than a millisecond.
-            let delay = self.batching_delay(limits::BATCH_RUSH, now) / limits::CHECK_DELAY_DIVISOR;
-            self.check_at = now + Duration::from_millis(delay.as_millis() as u64);
-        }
-        self.arrivals.push(lane, batch);
-        true
-    }
-
-    pub fn on_checked(&mut self, Checked { batches, sound, offenders }: Checked, now: SystemTime) {
-        self.checks = self.checks.checked_sub(1).expect("a check was under way");
-        self.arrivals.release(&batches);
-        for lane in offenders {
-            self.banned_until.insert(lane, now + limits::LANE_BAN);
-            self.arrivals.clear(lane);
-        }
-        sound.into_iter().for_each(|(lane, pooled)| self.pool.insert(lane, pooled, now));
-        self.proposals.expand(&self.pool);
-    }
-
-    /// A batch of this node's gateway, which has checked its signatures.
-    pub fn on_own_batch(&mut self, batch: Arc<Batch>, now: SystemTime) {
-        self.pool.insert(self.config.me, Pooled { batch, checked_below: u32::MAX }, now);
-    }
-
-    /// Batches that were fetched for a proposal. If its view fails, the next need not fetch them.
-    pub fn on_fetched(&mut self, batches: &[Arc<Batch>]) {
-        let work_max = self.config.rules.block_transfers_max.into();
-        batches.iter().for_each(|batch| self.pool.keep_fetched(batch.clone(), work_max));
-        self.proposals.expand(&self.pool);
-    }
-
-    /// Looks at one proposal for each view, so that no leader's flood can delay another's.
-    pub fn on_proposal(&mut self, from: PeerId, bytes: &[u8]) {
-        if let Some(view) = Proposal::view_of(bytes)
-            && self.is_near(view)
-            && from == self.leader(view)
-        {
-            self.proposals.insert(view, bytes, &self.config.rules);
-            self.proposals.expand(&self.pool);
-        }
-    }
-
-    /// A validator's reports count only in views near this node's own turn. That bounds the work
-    /// which a liar can put in the way of the others' reports.
-    pub fn on_report(&mut self, from: PeerId, bytes: &[u8]) {
-        if self.is_validator(from)
-            && let Ok(report) = decode::<AvailabilityReport>(bytes)
-            && self.is_near(report.view)
-            && [report.view, report.view + 1]
-                .map(|view| self.leader(view))
-                .contains(&self.config.me)
-        {
-            self.reports.add(from, report);
-        }
-    }
-
-    /// Consensus has reached `view`.
-    pub fn on_view(&mut self, view: u64, now: SystemTime) {
-        if view > self.view {
-            (self.view, self.reported) = (view, None);
-            self.report_at = now + self.next_block_in(now).saturating_sub(limits::REPORT_LEAD);
-            self.fallback_at = self.report_at;
-            self.proposals.forget_below(view.saturating_sub(limits::POOL_AGE_BLOCKS));
-        }
-    }
-
-    /// The child of the newest block that this node holds is due after `delay`.
-    pub fn on_block_due(&mut self, delay: Duration, now: SystemTime) {
-        self.next_block_at = now + delay.min(self.config.rules.block_interval());
-    }
-
-    pub fn on_commit(&mut self, block: &Block) {
-        self.pool.commit(block);
-    }
-
-    /// Keeps a batch out of this node's blocks. Returns in how many lanes it waited.
-    pub fn reject(&mut self, digest: Hash) -> usize {
-        self.pool.reject(digest)
-    }
-
-    /// The batches for [`mostly_refused`] to judge, after the commit of a block made at `time`.
-    pub fn take_passed_over(&mut self, time: SystemTime) -> Vec<Arc<Batch>> {
-        self.pool.take_passed_over(time, self.config.me)
-    }
-
-    /// When [`Self::poll`] next has something to do, unless an event comes first.
-    pub fn wake_at(&self) -> Option<SystemTime> {
-        [self.next_check(), self.next_report(), self.next_fallback()].into_iter().flatten().min()
-    }
-
-    pub fn poll(&mut self, now: SystemTime) -> Vec<Action> {
-        let mut actions = Vec::new();
-        while self.next_check().is_some_and(|at| at <= now) {
-            self.checks += 1;
-            actions
-                .push(Action::Check(self.arrivals.take(limits::CHECK_TOGETHER_TRANSFERS as u64)));
-        }
-        if self.next_fallback().is_some_and(|at| at <= now) {
-            actions.extend(self.report(self.leader(self.view + 1), &mut Reported::default()));
-            self.fallback_at = now + self.config.rules.block_interval();
-        }
-        if self.next_report().is_some_and(|at| at <= now) {
-            let mut reported = self.reported.take().unwrap_or_default();
-            if !self.proposals.has(self.view) {
-                actions.extend(self.report(self.leader(self.view), &mut reported));
+    pub fn apply(&mut self, event: Event, now: SystemTime) -> Vec<Action> {
+        match event {
+            Event::Tip(Some(tip)) => self.follow(tip, now),
+            Event::Tip(None) => self.is_current = false,
+            Event::BlockDue(delay) => self.next_block_at = now + delay.min(self.limits.interval),
+            Event::Budget(budget) => self.own_budget = budget,
+            Event::Queued(queued) => self.queued = queued,
+            Event::Written(batch, checked) => {
+                self.receive(Slot::new(batch.clone(), self.me, Stage::Checked(checked)), now);
+                self.send_frame(Some(batch), now);
             }
-            self.reported = Some(reported);
-            self.report_at = now + self.batching_delay(limits::REPORT_RUSH, now);
+            Event::Frame(from, frame) if self.is_current => self.on_frame(from, frame, now),
+            Event::Repair(from, message) => self.on_repair(from, message, now),
+            Event::Checked(checked) => self.on_checked(checked, now),
+            Event::Seek { leader, cut, parent } => self.seek(leader, &cut, &parent, now),
+            Event::Frame(..) | Event::Timer => {}
         }
-        actions
+        if self.is_current {
+            if self.repair_at.is_some_and(|at| at <= now) {
+                self.repair_tick(now);
+            }
+            while self.next_check_at().is_some_and(|at| at <= now) {
+                self.start_check();
+            }
+            if self.next_frame_at() <= now {
+                self.send_frame(None, now);
+            }
+        }
+        std::mem::take(&mut self.actions)
     }
 
-    pub fn pool(&self) -> &Pool {
-        &self.pool
+    fn follow(&mut self, ChainTip { block, age, executed, accounts }: ChainTip, now: SystemTime) {
+        let time = block.header().time;
+        (self.is_current, self.executed, self.accounts) = (true, executed, accounts);
+        if std::mem::replace(&mut self.time, time) != time {
+            self.began_at = now.checked_sub(age).unwrap_or(now);
+            for (number, lane) in self.lanes.iter_mut().enumerate() {
+                let tip = block.compact().lane(number);
+                if lane.log.commit(tip, time) {
+                    lane.claims.forget_above(tip.number);
+                }
+                lane.is_closed = time < lane.closed_until;
+            }
+        }
+        // Batches may have been waiting for this block, or for an account that it opened.
+        self.check_at = Some(now);
     }
 
-    pub fn proposal(&self, hash: Hash) -> Option<&CompactBlock> {
-        self.proposals.get(hash)
+    fn on_frame(&mut self, from: PeerId, frame: Frame, now: SystemTime) {
+        let Frame { batch, capacity, salt, claims } = frame;
+        if from.index() >= self.lanes.len() || claims.len() != self.lanes.len() {
+            return self.actions.push(Action::Disconnect(from, "a frame that fits no validator"));
+        }
+        self.capacities.insert(from, (capacity, now));
+        if let Some(batch) = batch.filter(|_| !self.lanes[from.index()].is_closed) {
+            self.receive(Slot::new(batch, from, Stage::Unchecked), now);
+        }
+        let (mut mismatches, mut is_lacking) = (0, false);
+        for ((id, lane), claim) in (0..).map(PeerId).zip(&mut self.lanes).zip(claims) {
+            let end = lane.log.end().number;
+            is_lacking |= claim.held.near(end) > end;
+            if let Err(Mismatch) = lane.claims.record(from, claim, salt, &lane.log)
+                && !lane.is_closed
+            {
+                // One of them at random, so that many forks at once are all found.
+                mismatches += 1;
+                if self.rng.random_ratio(1, mismatches) {
+                    self.exchanges[from.index()].disputed = Some(id);
+                }
+            }
+        }
+        if is_lacking || mismatches > 0 {
+            self.repair_at.get_or_insert(now + REPAIR_TICK / 2);
+        }
     }
 
-    /// How many other validators have reported in `view`.
-    pub fn reporters(&self, view: u64) -> usize {
-        self.reports.reporters(view)
+    /// Takes a batch from its own gateway.
+    fn receive(&mut self, slot: Slot, now: SystemTime) {
+        let lane = slot.from;
+        if let Some(slot) = self.append(lane, slot, now) {
+            self.lanes[lane.index()].log.keep_early(slot);
+        }
     }
 
-    /// Whether a quorum has reported every batch that it has had the time to.
-    pub fn is_fully_reported(&self, now: SystemTime) -> bool {
-        self.pool.waiting_since(now - limits::REPORT_LEAD).all(|digest| self.is_available(digest))
+    /// Gives the batch back unless it is the lane's next.
+    fn append(&mut self, id: PeerId, slot: Slot, now: SystemTime) -> Option<Slot> {
+        // Timers tell no less than a millisecond.
+        let delay = (self.frame_pause(now) / CHECK_DELAY_DIVISOR).as_millis() as u64;
+        let lane = &mut self.lanes[id.index()];
+        let is_sought = lane.sought.is_some_and(|sought| slot.tip.number <= sought.number);
+        let length = slot.batch.length();
+        if let Some(slot) = lane.log.append(slot) {
+            return Some(slot);
+        }
+        self.unchecked += length;
+        let is_urgent = is_sought || self.unchecked >= CHECK_TOGETHER_TRANSFERS;
+        let latest = if is_urgent { now } else { now + Duration::from_millis(delay) };
+        self.check_at = Some(self.check_at.map_or(latest, |at| at.min(latest)));
+        None
     }
 
-    /// The size of block that a quorum of this node and the `others` can execute.
-    pub fn budget(&self, view: u64, others: &[PeerId], own: u32) -> u32 {
-        let budget = self.reports.budget(view, others, own, self.config.quorum);
-        budget.min(self.config.rules.block_transfers_max)
+    fn seek(&mut self, leader: PeerId, cut: &Cut, parent: &Block, now: SystemTime) {
+        for (index, (lane, reach)) in self.lanes.iter_mut().zip(&cut.reaches).enumerate() {
+            let number = parent.compact().lane(index).number + u64::from(reach.batches);
+            let sought = Sought { number, salt: cut.salt, tag: reach.tag };
+            (lane.sought, lane.ask_at) = ((reach.batches > 0).then_some(sought), now);
+            lane.log.pin(&[]);
+            lane.claims.presume(leader, number);
+        }
+        (self.check_at, self.repair_at) = (Some(now), Some(now));
     }
 
-    /// Batches that a quorum has and no ancestor has `named`, for a block of `room` transfers.
-    pub fn candidates(&self, room: u64, named: &HashSet<Hash>) -> Candidates {
-        let is_eligible = |digest| !named.contains(&digest) && self.is_available(digest);
-        self.pool.select(room, self.config.rules.block_batches_max as usize, is_eligible)
+    /// Takes one batch from each lane in turn, and first only those that the cut names.
+    fn start_check(&mut self) {
+        let (mut jobs, mut transfers) = (Vec::new(), 0);
+        for is_any_taken in [false, true] {
+            let mut idle_lanes = 0;
+            while idle_lanes < self.lanes.len() && transfers < CHECK_TOGETHER_TRANSFERS {
+                self.check_turn = (self.check_turn + 1) % self.lanes.len();
+                let Lane { log, sought, .. } = &mut self.lanes[self.check_turn];
+                let last = if is_any_taken { u64::MAX } else { sought.map_or(0, |it| it.number) };
+                let next = log.next_unchecked(self.accounts).filter(|slot| slot.tip.number <= last);
+                let Some(&Slot { ref batch, tip, from, .. }) = next else {
+                    idle_lanes += 1;
+                    continue;
+                };
+                (idle_lanes, transfers) = (0, transfers + batch.length());
+                jobs.push(Job {
+                    lane: PeerId(self.check_turn as u16),
+                    tip,
+                    from,
+                    batch: batch.clone(),
+                });
+                log.set_stage(tip.number, Stage::Checking);
+            }
+        }
+        if transfers < CHECK_TOGETHER_TRANSFERS {
+            (self.unchecked, self.check_at) = (0, None);
+        }
+        if !jobs.is_empty() {
+            self.checks_free -= 1;
+            self.actions.push(Action::Check(Check(jobs)));
+        }
     }
 
-    /// How far a validator said it had executed, when this node last led.
+    fn on_checked(&mut self, checked: Checked, now: SystemTime) {
+        self.checks_free += 1;
+        for (Job { lane, tip, from, .. }, stage) in checked.stages {
+            let Lane { log, claims, .. } = &mut self.lanes[lane.index()];
+            // The slot may have been dropped meanwhile, and filled again from another peer.
+            let is_awaited = log.slot(tip.number).is_some_and(|slot| {
+                slot.tip == tip && slot.from == from && matches!(slot.stage, Stage::Checking)
+            });
+            match stage {
+                Some(stage) if is_awaited => log.set_stage(tip.number, stage),
+                Some(_) => {}
+                None => {
+                    self.actions
+                        .push(Action::Disconnect(from, "a batch that its gateway did not sign"));
+                    if is_awaited {
+                        log.truncate(tip.number - 1);
+                        claims.forget_above(tip.number - 1);
+                        self.check_at = Some(now);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Without a batch it goes only if it has news, or as a heartbeat. A follower sends none.
+    fn send_frame(&mut self, batch: Option<LaneBatch>, now: SystemTime) {
+        self.advance_ready(now);
+        self.frame_at = now + self.frame_pause(now);
+        let load = self.load(now);
+        let queued = self.queued.filter(|_| !load.is_closed);
+        let room = queued.map(|queued| load.room_soon().saturating_sub(queued) as u32);
+        let holdings = self.lanes.iter().map(|lane| (lane.log.held(), lane.claims.ready()));
+        let news: News = (room.map(|room| room > 0), holdings.collect());
+        let is_told = |(told, at): &(News, SystemTime)| *told == news && now < *at + HEARTBEAT;
+        if !self.is_validator()
+            || (batch.is_none() && self.last_frame.as_ref().is_some_and(is_told))
+        {
+            return;
+        }
+        let salt = Salt(self.rng.random());
+        let claims = news.1.iter().map(|&(held, ready)| Claim {
+            held: ShortNumber::of(held.number),
+            ready: ShortNumber::of(ready),
+            tag: salt.tag(held.hash),
+        });
+        let capacity = Capacity { budget: self.own_budget, room, executed: self.executed };
+        let frame = Frame { batch, capacity, salt, claims: claims.collect() };
+        self.actions.push(Action::Broadcast(frame));
+        self.last_frame = Some((news, now));
+    }
+
+    fn advance_ready(&mut self, now: SystemTime) {
+        let others = self.spec.quorum() - usize::from(self.is_validator());
+        let elapsed = now.duration_since(std::mem::replace(&mut self.advanced_at, now));
+        let elapsed = elapsed.unwrap_or_default();
+        for lane in self.lanes.iter_mut().filter(|lane| !lane.is_closed) {
+            lane.claims.advance(&lane.log, others, elapsed);
+        }
+    }
+}
+
+/// Reading the machine.
+impl Lanes {
+    /// When [`Event::Timer`] is next needed, unless another event comes first.
+    pub fn wake_at(&self) -> Option<SystemTime> {
+        let times = [Some(self.next_frame_at()), self.next_check_at(), self.repair_at];
+        times.into_iter().flatten().min().filter(|_| self.is_current)
+    }
+
+    pub fn load(&self, now: SystemTime) -> Load {
+        let open = self.lanes.iter().filter(|lane| !lane.is_closed);
+        let all: u64 = open.map(|lane| lane.log.transfers()).sum();
+        let lane = self.lanes.get(self.me.index());
+        let own = lane.filter(|lane| !lane.is_closed).map_or(0, |lane| lane.log.transfers());
+        let elapsed = now.duration_since(self.began_at).unwrap_or_default();
+        Load {
+            limits: self.limits,
+            budget: self.budget(now),
+            own,
+            others: all - own,
+            intervals: elapsed.div_duration_f64(self.limits.interval),
+            next_frame_in: self.frame_at.duration_since(now).unwrap_or_default(),
+            is_closed: lane.is_some_and(|lane| lane.is_closed),
+        }
+    }
+
+    /// The size of block that the validators can keep up with, by those that have lately been heard.
+    pub fn budget(&self, now: SystemTime) -> u64 {
+        let others = self.recent_capacities(now).map(|(_, capacity)| capacity.budget);
+        let mut budgets: Vec<u32> = others.collect();
+        if self.is_validator() || budgets.is_empty() {
+            budgets.push(self.own_budget);
+        }
+        throttle::agreed(self.spec.rules(), budgets, self.spec.quorum()).into()
+    }
+
+    /// The other validators that can write their lanes.
+    pub fn offers(&self, now: SystemTime) -> Vec<Offer> {
+        let offer = |(id, capacity): (PeerId, Capacity)| {
+            let lane = Some(&self.lanes[id.index()]).filter(|lane| !lane.is_closed)?;
+            Some(Offer { lane: id, room: capacity.room?.into(), end: lane.log.end().number })
+        };
+        self.recent_capacities(now).filter_map(offer).collect()
+    }
+
+    /// The lane's batches numbered above `after` that are ready, and not yet committed.
+    pub fn ready_batches(&self, lane: PeerId, after: u64) -> Vec<Arc<Batch>> {
+        let Lane { log, claims, .. } = &self.lanes[lane.index()];
+        log.between(after, claims.ready()).filter_map(Slot::checked).cloned().collect()
+    }
+
+    /// Every batch that is checked and not yet committed.
+    pub fn batches(&self) -> impl Iterator<Item = &Arc<Batch>> {
+        self.lanes.iter().flat_map(|lane| lane.log.between(0, u64::MAX)).filter_map(Slot::checked)
+    }
+
+    /// The validators whose lanes are closed.
+    pub fn closed(&self) -> impl Iterator<Item = PeerId> {
+        (0..).map(PeerId).zip(&self.lanes).filter(|(_, lane)| lane.is_closed).map(|(id, _)| id)
+    }
+
+    /// How far a validator last said that it had executed.
     pub fn executed_by(&self, validator: PeerId) -> Option<Height> {
-        self.reports.executed_by(validator)
+        Some(self.capacities.get(&validator)?.0.executed)
     }
 
     pub fn next_block_in(&self, now: SystemTime) -> Duration {
         self.next_block_at.duration_since(now).unwrap_or_default()
     }
 
-    /// How long to gather before sending. Only what is sent just before a block has to be quick:
-    /// within `rush` of it this is one tick, and until then most of the time to spare. Once the
-    /// block is due, frequent messages would only get in the votes' way.
-    pub fn batching_delay(&self, rush: Duration, now: SystemTime) -> Duration {
-        let tick = limits::TICK_A_VALIDATOR * self.config.leaders.len() as u32;
-        tick.clamp(limits::TICK_MIN, limits::TICK_MAX)
-            + match self.next_block_in(now) {
-                Duration::ZERO => self.config.rules.block_interval() / limits::OVERDUE_DIVISOR,
-                left => left.saturating_sub(rush) * 2 / 3,
-            }
+    fn recent_capacities(&self, now: SystemTime) -> impl Iterator<Item = (PeerId, Capacity)> {
+        let recent = self.capacities.iter().filter(move |(_, (_, at))| now < *at + FRAME_MEMORY);
+        recent.map(|(&validator, &(capacity, _))| (validator, capacity))
     }
 
-    fn next_check(&self) -> Option<SystemTime> {
-        let queued = self.arrivals.queued();
-        let is_full = queued >= limits::CHECK_TOGETHER_TRANSFERS as u64;
-        let at = if is_full { SystemTime::UNIX_EPOCH } else { self.check_at };
-        (queued > 0 && self.checks < self.config.checks_max).then_some(at)
+    /// Only what is said just before a block has to be quick. Once the block is due, frequent frames
+    /// would only get in the votes' way.
+    fn frame_pause(&self, now: SystemTime) -> Duration {
+        let spare = match self.next_block_in(now) {
+            Duration::ZERO => self.limits.interval / 16,
+            left => left.saturating_sub(FRAME_RUSH) * 2 / 3,
+        };
+        (self.limits.tick() + spare).min(FRAME_PAUSE_MAX)
     }
 
-    /// A validator reports its whole pool shortly before the block is due, and then what arrives,
-    /// until it has the proposal.
-    fn next_report(&self) -> Option<SystemTime> {
-        let is_awaited = self.leader(self.view) != self.config.me && !self.proposals.has(self.view);
-        let has_news = self.reported.as_ref().is_none_or(|it| is_awaited && it.lacks(&self.pool));
-        (has_news && self.is_validator(self.config.me)).then_some(self.report_at)
+    /// A gateway with transfers waiting is about to write a batch, and one frame serves for both.
+    fn next_frame_at(&self) -> SystemTime {
+        let is_writing = self.queued.is_some_and(|queued| queued > 0);
+        self.frame_at + if is_writing { TICK_MIN } else { Duration::ZERO }
     }
 
-    /// A view's reports can come after its proposal: on a slow network, or if the last leader showed
-    /// its block to few. So while batches are kept waiting, the next leader gets one to fall back on.
-    fn next_fallback(&self) -> Option<SystemTime> {
-        let overdue_at = self.pool.oldest_arrival()? + self.config.rules.block_interval();
-        self.is_validator(self.config.me).then_some(overdue_at.max(self.fallback_at))
+    fn next_check_at(&self) -> Option<SystemTime> {
+        self.check_at.filter(|_| self.checks_free > 0)
     }
 
-    fn report(&self, leader: PeerId, reported: &mut Reported) -> Option<Action> {
-        let mut batches = || reported.advance(&self.pool, self.config.lanes);
-        (leader != self.config.me).then(|| Action::Report {
-            leader,
-            view: self.view,
-            batches: batches(),
-        })
+    fn is_validator(&self) -> bool {
+        self.me.index() < self.lanes.len()
     }
-
-    fn is_available(&self, digest: Hash) -> bool {
-        self.reports.holders(digest) + 1 >= self.config.quorum
-    }
-
-    fn leader(&self, view: u64) -> PeerId {
-        self.config.leaders[(view % self.config.leaders.len() as u64) as usize]
-    }
-
-    fn is_validator(&self, peer: PeerId) -> bool {
-        peer.index() < self.config.leaders.len()
-    }
-
-    fn is_near(&self, view: u64) -> bool {
-        view.abs_diff(self.view) <= limits::VIEWS_AWAY_MAX
-    }
-}
-
-/// The transfers of `batch` that a block of this `time` would refuse, by ascending index, if they
-/// are more than half of it. Leaders cannot be relied on to name such a batch.
-///
-/// The batch is judged alone. So nodes agree with no message, and no batch can condemn another.
-pub fn mostly_refused(
-    reserve: &Reserve,
-    time: Timestamp,
-    batch: &Batch,
-) -> Option<Vec<(usize, Code)>> {
-    let transfers: Vec<_> = batch.transfers().iter().map(|signed| &signed.transfer).collect();
-    let mut refused = Draft::new(reserve, time).preview(&transfers);
-    refused.retain(|&(_, code)| code != Code::NotReady);
-    (2 * refused.len() > transfers.len()).then_some(refused)
 }

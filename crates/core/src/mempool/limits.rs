@@ -1,5 +1,7 @@
 //! Bounds on what a gateway holds for its clients.
 
+use std::time::Duration;
+
 /// The depth of the queue, in blocks' worth of this gateway's lane. Clients refill it about once a
 /// block, so with less the lane would run dry.
 pub const QUEUE_BLOCKS: u64 = 2;
@@ -26,18 +28,15 @@ pub const SIGNATURE_BATCH_MAX: usize = 512;
 /// Fewer signatures than this wait for the batch being checked, rather than take another core.
 pub const SIGNATURE_BATCH_WORTH_A_CORE: u64 = 128;
 
-/// A lane is filled this part of an interval ahead of time, to cover the batches in transit and an
-/// error in the budget. Under overload, every transfer waits that much longer in the lane.
-pub const HEAD_START_INTERVALS: f64 = 0.25;
+/// How long forwarded transfers have to become ready. That takes three hops, and two pauses between
+/// frames.
+pub const FORWARD_PATIENCE: Duration = Duration::from_millis(250);
 
-/// A gateway may send this many times what the others have seen in its lane, before they see more.
-pub const RAMP_FACTOR: u64 = 3;
+/// The least time between two rounds of forwarding.
+pub const FORWARD_TICK: Duration = Duration::from_millis(4);
 
-/// If this many blocks in a row pass over a lane's oldest batch, the lane is filled as if it were empty.
-pub const STALE_AFTER_BLOCKS: u64 = 3;
-
-/// A block takes batches whole, so they must be small beside its budget if it is to be filled.
-pub const BATCHES_A_BUDGET_MIN: u64 = 16;
+/// Each block forgives one in so many of the transfers that a validator has failed to carry.
+pub const FORWARD_LOSSES_DECAY_BLOCKS: u64 = 64;
 
 /// Transfers that wait for their sender to be paid. Each is judged again after every block.
 pub const PARKED_TRANSFERS_MAX: usize = 1 << 14;
@@ -45,6 +44,9 @@ pub const PARKED_TRANSFERS_MAX: usize = 1 << 14;
 /// The depth of the queue of transfers that a second caller has submitted too. Each is visited after
 /// every block, so the queue never holds more than twice this.
 pub const REPEATS_MAX: u64 = 1 << 14;
+
+/// It takes this many ordered transfers, or about this many blocks, to pay off one that was wasted.
+pub const DEBT_BLOCKS: u64 = 16;
 
 /// Addresses whose debts are remembered.
 pub const DEBTORS_MAX: usize = 1 << 16;

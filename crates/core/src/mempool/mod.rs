@@ -1,8 +1,8 @@
 //! A transfer's life at a gateway, from its submission until it is ordered or has expired.
 //!
 //! ```text
-//! submit -> checks -> accept -> Queued -> cut -> InLane -> a block orders it
-//!                                 ^                 | left out, mostly refused, or never named
+//! submit -> checks -> accept -> Queued -> InLane or Forwarded -> a block orders it
+//!                                 ^                 | refused, expired with its batch, or lost
 //!                                 +---- Parked <----+
 //!                                         +-> it has expired, or its id is taken
 //! ```
@@ -15,6 +15,7 @@
 //! the keys of new accounts are checked once, in a [`Check`], which runs on another thread.
 
 mod checks;
+mod forward;
 mod lag;
 mod lane;
 mod lifetime;
@@ -27,14 +28,18 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use tollway_protocol::{
-    AccountId, Amount, Batch, Block, Code, Height, Rules, SignedTransfer, Timestamp, Transfer,
+    AccountId, Amount, Batch, Block, ChainSpec, Code, Height, SignedTransfer, Timestamp, Transfer,
     TransferId, stream::Row,
 };
 
 use self::{
     checks::{Candidate, Checks},
+    forward::Forwarder,
     lane::{Lane, Outgoing, Returned},
-    limits::{HOT_TRANSFERS_MIN, PARKED_TRANSFERS_MAX, QUEUED_TRANSFERS_MAX, REPEATS_MAX},
+    limits::{
+        FORWARD_PATIENCE, FORWARD_TICK, HOT_TRANSFERS_MIN, PARKED_TRANSFERS_MAX, QUEUE_BLOCKS,
+        QUEUED_TRANSFERS_MAX, REPEATS_MAX,
+    },
     pending::{Entry, Key, Pending, Stage, key_of},
     queue::{FairQueue, Flow},
     waste::Waste,
@@ -42,10 +47,14 @@ use self::{
 pub use self::{
     checks::{Check, Checked, Submission, Verdict, check_each},
     lag::Lag,
-    lane::{Cut, Load, OwnBatch},
+    lane::{Batching, OwnBatch},
     lifetime::BlockTimes,
 };
-use crate::{Caller, Source, chain::Tip};
+use crate::{
+    Caller, PeerId, Source,
+    chain::Tip,
+    lanes::{LaneLimits, Load, Offer, Writer, limits::HEAD_START_INTERVALS},
+};
 
 pub enum Notice<R> {
     /// Entry number `entry` of the block orders these transfers.
@@ -53,8 +62,6 @@ pub enum Notice<R> {
     /// The gateway carries it no further. It has expired, its id is in the ledger, or there is no
     /// room for it to wait for its sender to be paid. History says what becomes of it.
     Released { submitter: R, row: Row, signed: SignedTransfer },
-    /// Send every node this batch once more.
-    Resend(Arc<Batch>),
 }
 
 pub struct Ordered<R> {
@@ -81,7 +88,14 @@ pub struct Mempool<R> {
     queue: FairQueue<(Key, Source)>,
     /// A queue only so that room in it is shared fairly.
     repeats: FairQueue<Repeat>,
-    lane: Lane,
+    /// `None` on a follower, and on a validator until [`Self::open_lane`].
+    lane: Option<Lane>,
+    forwarder: Forwarder,
+    /// When to forward next, while there is more than the lane can take.
+    forward_at: Option<Timestamp>,
+    /// The last committed block that was followed, and how many transfers it ordered for other gateways.
+    height: Option<Height>,
+    ordered_elsewhere: u64,
     /// Oldest first.
     parked: Vec<Key>,
     waste: Waste,
@@ -91,25 +105,42 @@ pub struct Mempool<R> {
     accepted: u64,
     accepted_before_block: u64,
     resubmitted: u64,
+    forwarded: u64,
 }
 
 impl<R: Clone> Mempool<R> {
-    /// Up to `cores` checks run at once.
-    pub fn new(rules: &Rules, validators: usize, cores: usize) -> Self {
+    /// Up to `cores` checks run at once. `seed` is for choosing whom to forward to.
+    pub fn new(cores: usize, seed: u64) -> Self {
         Self {
             tip: None,
             checks: Checks::new(cores),
             pending: Pending::new(),
             queue: FairQueue::new(QUEUED_TRANSFERS_MAX),
             repeats: FairQueue::new(2 * REPEATS_MAX),
-            lane: Lane::new(rules.block_interval(), validators),
+            lane: None,
+            forwarder: Forwarder::new(seed),
+            forward_at: None,
+            height: None,
+            ordered_elsewhere: 0,
             parked: Vec::new(),
             waste: Waste::default(),
             offers: HashMap::default(),
             accepted: 0,
             accepted_before_block: 0,
             resubmitted: 0,
+            forwarded: 0,
         }
+    }
+
+    /// Lets a validator write its lane, once all that it may have signed before this start has expired.
+    /// It then saw no block committed whose view is after `earlier_view`.
+    pub fn open_lane(&mut self, spec: &ChainSpec, me: PeerId, earlier_view: u64) {
+        let limits = LaneLimits::new(spec.rules(), spec.validators().len());
+        let mut lane = Lane::new(Writer::new(*spec.rules(), limits, me, earlier_view));
+        if let Some(tip) = &self.tip {
+            lane.follow(&tip.block);
+        }
+        assert!(self.lane.replace(lane).is_none(), "a lane is opened once");
     }
 
     /// Refuses the rows that could not be accepted even if they are signed. Otherwise a client could
@@ -120,7 +151,7 @@ impl<R: Clone> Mempool<R> {
         load: &Load,
         now: Timestamp,
     ) -> Option<Submission<R>> {
-        let (tip, depth) = (self.tip.clone(), self.lane.queue_depth(load, now));
+        let (tip, depth) = (self.tip.clone(), self.queue_depth(submission.caller, load));
         let Submission { caller, undecided, verdict, .. } = &mut submission;
         let (unverified, mut ahead) = (self.checks.unverified(*caller), HashMap::default());
         undecided.retain(|&Candidate { row, signed, .. }| {
@@ -159,7 +190,7 @@ impl<R: Clone> Mempool<R> {
         now: Timestamp,
     ) -> Vec<Submission<R>> {
         let (mut submissions, checked_by) = self.checks.finish(checked);
-        let (tip, depth) = (self.tip.clone(), self.lane.queue_depth(load, now));
+        let tip = self.tip.clone();
         let heights = |tip: &Tip| (tip.reserve.height(), tip.reserve.base().height());
         let is_same_tip = tip.as_deref().map(heights) == checked_by.as_deref().map(heights);
         for submission in &mut submissions {
@@ -171,7 +202,7 @@ impl<R: Clone> Mempool<R> {
                 continue;
             };
             verdict.bases.extend((!is_same_tip).then(|| tip.reserve.base().clone()));
-            let times = BlockTimes::at(tip, now);
+            let (times, depth) = (BlockTimes::at(tip, now), self.queue_depth(*caller, load));
             for Candidate { row, signed, debit } in undecided.drain(..) {
                 if self.repeat(*caller, row, signed, verdict) {
                     continue;
@@ -203,49 +234,93 @@ impl<R: Clone> Mempool<R> {
         submissions
     }
 
-    /// Takes what is due from the queue. Call it after every event and at [`Self::wake_at`], and bring
-    /// the batches back to [`Self::sent`].
-    pub fn cut(&mut self, load: &Load, now: Timestamp) -> Option<Cut> {
-        let count = self.lane.due(self.tip.as_ref().map_or(0, |_| self.queue.size()), load, now);
-        let tip = self.tip.clone()?;
-        let times = BlockTimes::at(&tip, now);
-        let mut outgoing = Vec::with_capacity(count);
-        while outgoing.len() < count
-            && let Some((key, source)) = self.queue.pop(|source| {
-                let free = load.window_free - outgoing.len() as u64;
-                self.waste.quantum(source) * i64::from(self.lane.may_hold(source, free))
-            })
-        {
-            let Some(&mut Entry { signed, debit, serial, retries, .. }) =
-                self.pending.advance(key, Stage::Queued, Stage::InLane)
-            else {
-                continue;
-            };
-            // A block since its acceptance may have spent its sender's money.
-            let is_unpayable = serial < self.accepted_before_block && tip.reserve.is_exact() && {
-                let others = Amount(self.pending.under_way(key.0).debits.0 - debit.0);
-                let verdict = tip.reserve.preview(&signed.transfer, times.next_min, others);
-                matches!(verdict, Err(Code::InsufficientReserve | Code::Duplicate))
-            };
-            if is_unpayable || signed.transfer.expires_at < times.spreading_min {
-                self.park(key);
-                continue;
-            }
-            self.lane.hold(source);
-            // A batch that is mostly refused also delays the payable transfers in it. Those are under
-            // half of it, and are next batched only with other retries, so junk cannot follow them.
-            let class = (retries, self.waste.is_in_debt(source));
-            outgoing.push(Outgoing { class, serial, signed, source });
+    /// Takes what is due for the lane from the queue. Call it after every event and at
+    /// [`Self::wake_at`], and bring the batches back to [`Self::write`].
+    pub fn batch(&mut self, load: &Load, now: Timestamp) -> Option<Batching> {
+        let mut lane = self.lane.take()?;
+        let count = lane.due(self.tip.as_ref().map_or(0, |_| self.queue.size()), load, now);
+        let places = load.limits.transfers_written().saturating_sub(load.own);
+        let mut outgoing = Vec::new();
+        for free in (places - count + 1..=places).rev() {
+            let may_hold = |source| lane.may_hold(source, free);
+            let Some((serial, next)) = self.dequeue(Stage::InLane, may_hold, now) else { break };
+            lane.hold(next.source);
+            outgoing.push((serial, next));
         }
-        self.lane.cut(outgoing, load)
+        let batching = lane.batch(&in_order_of_acceptance(outgoing), load);
+        self.lane = Some(lane);
+        batching
     }
 
-    pub fn wake_at(&self, now: Timestamp) -> Option<Timestamp> {
-        self.lane.wake_at(now)
+    /// Returns the batches to send.
+    pub fn write(&mut self, mut batches: Vec<OwnBatch>) -> Vec<OwnBatch> {
+        let lane = self.lane.as_mut().expect("only a lane makes batches");
+        for Outgoing { signed, .. } in lane.write(&mut batches) {
+            self.requeue(key_of(&signed), Stage::InLane);
+        }
+        batches
     }
 
-    pub fn sent(&mut self, batches: Vec<OwnBatch>, now: Timestamp) {
-        self.lane.sent(batches, now);
+    /// Queues again the forwarded transfers that are not ready in time. Call it before [`Self::batch`].
+    /// `ready_batches` gives a lane's ready batches after a number.
+    pub fn recall(
+        &mut self,
+        now: Timestamp,
+        ready_batches: impl Fn(PeerId, u64) -> Vec<Arc<Batch>>,
+    ) {
+        for (validator, key) in self.forwarder.take_late(now, ready_batches) {
+            if self.requeue(key, Stage::Forwarded) {
+                self.forwarder.blame(validator);
+            }
+        }
+    }
+
+    /// Takes from the queue what the lane cannot send soon, and says whom to hand it to. What another
+    /// node has forwarded is not forwarded again. Call it after [`Self::batch`].
+    pub fn forward(
+        &mut self,
+        load: &Load,
+        now: Timestamp,
+        offers: impl FnOnce() -> Vec<Offer>,
+    ) -> Vec<(PeerId, Vec<SignedTransfer>)> {
+        let has_lane = self.queued_for_lane(load).is_some();
+        let beyond_lane =
+            self.queue.size().saturating_sub(if has_lane { load.room_soon() } else { 0 });
+        let mut excess =
+            beyond_lane.min(self.queue.size() - self.queue.address_size(Source::FORWARDERS));
+        let next_tick = now.plus(FORWARD_TICK);
+        let is_waiting = self.forward_at.take().filter(|&at| now < at && at <= next_tick);
+        if excess == 0 || self.tip.is_none() || is_waiting.is_some() {
+            self.forward_at = is_waiting;
+            return Vec::new();
+        }
+        self.forward_at = Some(next_tick);
+        let mut handed = Vec::new();
+        for offer in self.forwarder.rank(offers(), has_lane, load, now) {
+            let count = excess.min(offer.room).min(load.limits.batch_length);
+            excess -= count;
+            let is_direct = |source| source != Source::FORWARDERS;
+            let outgoing = (0..count).map_while(|_| self.dequeue(Stage::Forwarded, is_direct, now));
+            let outgoing = in_order_of_acceptance(outgoing.collect());
+            let transfers: Vec<_> = outgoing.into_iter().map(|outgoing| outgoing.signed).collect();
+            if transfers.is_empty() {
+                break;
+            }
+            self.forwarded += transfers.len() as u64;
+            self.forwarder.hand(offer, &transfers, now);
+            handed.push((offer.lane, transfers));
+        }
+        handed
+    }
+
+    /// How many transfers wait for the lane, unless it cannot be written.
+    pub fn queued_for_lane(&self, load: &Load) -> Option<u64> {
+        self.lane.as_ref().filter(|lane| lane.is_open(load)).map(|_| self.queue.size())
+    }
+
+    pub fn wake_at(&self, load: &Load, now: Timestamp) -> Option<Timestamp> {
+        let lane = self.lane.as_ref().and_then(|lane| lane.wake_at(load, now));
+        [lane, self.forward_at, self.forwarder.wake_at()].into_iter().flatten().min()
     }
 
     /// Follows the chain. Each notice is given as soon as it is known, so that certificates can leave
@@ -257,13 +332,14 @@ impl<R: Clone> Mempool<R> {
         now: Timestamp,
         mut notify: impl FnMut(Notice<R>),
     ) {
-        let previous = std::mem::replace(&mut self.tip, tip.clone());
+        self.tip = tip.clone();
         if let Some(block) = block {
-            let reserve = previous.as_ref().map(|tip| &tip.reserve);
-            let reserve = reserve.filter(|it| it.height() == block.height() && it.is_exact());
             self.end_ordered(block, &mut notify);
-            self.lane.find_stale(block).into_iter().for_each(|it| notify(Notice::Resend(it)));
-            self.lane.take_named(block, reserve).into_iter().for_each(|it| self.take_back(it));
+        }
+        let last = block.or(tip.as_ref().map(|tip| &*tip.block));
+        if let Some(block) = last.filter(|block| Some(block.height()) > self.height) {
+            self.height = Some(block.height());
+            self.take_back(block);
             self.accepted_before_block = self.accepted;
             self.end_expired(block.header().time, &mut notify);
             self.offers.retain(|_, offers| {
@@ -273,10 +349,8 @@ impl<R: Clone> Mempool<R> {
         }
         let Some(tip) = tip else { return };
         assert_eq!(tip.reserve.height(), tip.ordered.height.next(), "a debit would count twice");
-        self.lane.enter(&tip, now);
         // A cautious reserve refuses transfers that a block would take, so it blames nobody.
         if tip.reserve.is_exact() && tip.ordered.height != self.waste.settled {
-            self.lane.take_hopeless(&tip).into_iter().for_each(|it| self.take_back(it));
             self.waste.settle(tip.ordered.height);
             self.resubmit(&tip, BlockTimes::at(&tip, now), &mut notify);
             self.queue_repeats();
@@ -300,7 +374,66 @@ impl<R: Clone> Mempool<R> {
             throttled_senders: self.waste.throttled_senders() as u64,
             accepted: self.accepted,
             resubmitted: self.resubmitted,
+            forwarded: self.forwarded,
         }
+    }
+
+    /// How many transfers may wait: for two blocks, what other gateways leave of one, or an equal part
+    /// if that is more. The others are taken at their rate in the last block, head start included.
+    ///
+    /// What is forwarded may wait for only half of its forwarder's patience, or it would be sent twice.
+    fn queue_depth(&self, caller: Caller, load: &Load) -> u64 {
+        if caller.source == Source::FORWARDERS {
+            let patience = FORWARD_PATIENCE.div_duration_f64(load.limits.interval);
+            return (2 * load.room_soon())
+                .max((load.equal_part() as f64 * patience / 2.0).ceil() as u64);
+        }
+        let others = self.ordered_elsewhere as f64 * (1.0 + HEAD_START_INTERVALS);
+        let left = load.budget.saturating_sub(load.others.max(others as u64));
+        QUEUE_BLOCKS * left.max(load.equal_part())
+    }
+
+    /// The next transfer from an address that `may_go`, with its serial. It is then at `stage`.
+    fn dequeue(
+        &mut self,
+        stage: Stage,
+        may_go: impl Fn(Source) -> bool,
+        now: Timestamp,
+    ) -> Option<(u64, Outgoing)> {
+        loop {
+            let quantum = |source| if may_go(source) { self.waste.quantum(source) } else { 0 };
+            let (key, source) = self.queue.pop(quantum)?;
+            let Some(&mut Entry { signed, debit, serial, .. }) =
+                self.pending.advance(key, Stage::Queued, stage)
+            else {
+                continue;
+            };
+            let tip = self.tip.as_ref().expect("nothing leaves the queue without a tip");
+            let times = BlockTimes::at(tip, now);
+            // A block since its acceptance may have spent its sender's money.
+            let is_unpayable = serial < self.accepted_before_block && tip.reserve.is_exact() && {
+                let others = Amount(self.pending.under_way(key.0).debits.0 - debit.0);
+                let verdict = tip.reserve.preview(&signed.transfer, times.next_min, others);
+                matches!(verdict, Err(Code::InsufficientReserve | Code::Duplicate))
+            };
+            if !is_unpayable && signed.transfer.expires_at >= times.spreading_min {
+                return Some((serial, Outgoing { signed, source }));
+            }
+            self.park(key, stage);
+        }
+    }
+
+    /// Puts a transfer back in its caller's flow, if it is at `stage`.
+    fn requeue(&mut self, key: Key, stage: Stage) -> bool {
+        let Some(&mut Entry { signed, caller, .. }) =
+            self.pending.advance(key, stage, Stage::Queued)
+        else {
+            return false;
+        };
+        let (flow, expires_at) = (self.flow(caller, key.0), signed.transfer.expires_at);
+        self.queue.push(flow, expires_at, 1, (key, caller.source));
+        self.resubmitted += 1;
+        true
     }
 
     fn flow(&self, caller: Caller, sender: AccountId) -> Flow {
@@ -384,17 +517,19 @@ impl<R: Clone> Mempool<R> {
     /// Any lane may have carried a transfer. This one's batches come first, since they hold the most.
     fn end_ordered(&mut self, block: &Block, notify: &mut impl FnMut(Notice<R>)) {
         let mut parts: Vec<_> = block.parts().enumerate().collect();
-        parts.sort_by_cached_key(|(_, (entry, _))| !self.lane.holds(entry.batch));
-        for (number, (entry, batch)) in parts {
+        let own = self.lane.as_ref().map(Lane::number);
+        parts.sort_by_key(|(_, (entry, _))| Some(entry.lane) != own);
+        self.ordered_elsewhere = block.header().transfers.into();
+        for (number, (_, batch)) in parts {
             let mut transfers = Vec::new();
-            for index in entry.slots() {
-                let signed = &batch.transfers()[usize::from(index)];
+            for (index, signed) in (0..).zip(batch.transfers()) {
                 if let Some(Entry { caller, submitter, row, .. }) = self.pending.remove(signed) {
                     self.waste.credit(caller.source, signed.transfer.from);
                     transfers.push(Ordered { index, submitter, row });
                 }
             }
             if !transfers.is_empty() {
+                self.ordered_elsewhere -= transfers.len() as u64;
                 notify(Notice::Ordered { entry: number, transfers });
             }
         }
@@ -411,24 +546,31 @@ impl<R: Clone> Mempool<R> {
         }
     }
 
-    /// The one way back from the lane.
-    fn take_back(&mut self, Returned { signed, source, refusal }: Returned) {
-        let is_pending = self.pending.holds(&signed);
-        match refusal {
-            None | Some(Code::NotReady) if is_pending => {}
-            Some(Code::InsufficientReserve | Code::Expired) if is_pending => {
-                self.waste.charge(source, Some(signed.transfer.from));
-            }
+    /// Parks what this gateway has sent on, and `block` shows to have failed.
+    fn take_back(&mut self, block: &Block) {
+        let returned = self.lane.as_mut().map(|lane| lane.follow(block));
+        let Returned { refused, dropped } = returned.unwrap_or_default();
+        for Outgoing { signed, source } in &refused {
             // Anyone can get a copy ordered through another lane, so its sender is not blamed.
-            _ => self.waste.charge(source, None),
+            self.waste.charge(*source, self.pending.holds(signed).then_some(signed.transfer.from));
         }
-        if is_pending {
-            self.park(key_of(&signed));
+        for Outgoing { signed, .. } in refused.iter().chain(&dropped) {
+            if self.pending.holds(signed) {
+                self.park(key_of(signed), Stage::InLane);
+            }
+        }
+        for (validator, key) in self.forwarder.take_due(block.header().time) {
+            if self.park(key, Stage::Forwarded) {
+                self.forwarder.blame(validator);
+            }
         }
     }
 
-    fn park(&mut self, key: Key) {
-        self.parked.extend(self.pending.advance(key, Stage::InLane, Stage::Parked).map(|_| key));
+    /// Whether the transfer was at `stage`.
+    fn park(&mut self, key: Key, stage: Stage) -> bool {
+        let was_there = self.pending.advance(key, stage, Stage::Parked).is_some();
+        self.parked.extend(was_there.then_some(key));
+        was_there
     }
 
     /// Queues again each parked transfer that the next block could take.
@@ -439,16 +581,12 @@ impl<R: Clone> Mempool<R> {
             let Some(entry) = self.pending.get(key).filter(|it| it.stage == Stage::Parked) else {
                 continue;
             };
-            let Entry { signed, caller, .. } = *entry;
+            let signed = entry.signed;
             let expires_at = signed.transfer.expires_at;
             // By a fast clock a live transfer would be left to expire.
             let time = times.judging_time(expires_at).min(times.next_min);
             match self.judge(tip, &signed.transfer, time, false) {
-                Ok(()) if expires_at >= times.spreading_min => {
-                    self.pending.advance(key, Stage::Parked, Stage::Queued);
-                    self.queue.push(self.flow(caller, key.0), expires_at, 1, (key, caller.source));
-                    self.resubmitted += 1;
-                }
+                Ok(()) if expires_at >= times.spreading_min => _ = self.requeue(key, Stage::Parked),
                 verdict if number < surplus || verdict == Err(Code::Duplicate) => {
                     let Entry { submitter, row, .. } =
                         self.pending.remove(&signed).expect("it is parked");
@@ -466,9 +604,16 @@ pub struct Counts {
     pub pending: u64,
     pub queued: u64,
     pub throttled_senders: u64,
-    /// These two are totals.
+    /// These are totals.
     pub accepted: u64,
     pub resubmitted: u64,
+    pub forwarded: u64,
+}
+
+/// A request's rows stay together, so that one proof covers them.
+fn in_order_of_acceptance(mut outgoing: Vec<(u64, Outgoing)>) -> Vec<Outgoing> {
+    outgoing.sort_by_cached_key(|&(serial, _)| serial);
+    outgoing.into_iter().map(|(_, outgoing)| outgoing).collect()
 }
 
 #[cfg(test)]

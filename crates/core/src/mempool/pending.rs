@@ -30,11 +30,13 @@ pub struct Entry<R> {
 pub enum Stage {
     Queued,
     InLane,
+    /// Another validator has been handed it.
+    Forwarded,
     /// It waits to be judged again, and meanwhile does not count against its sender.
     Parked,
 }
 
-/// One sender's transfers that are queued or in the lane.
+/// One sender's transfers that are queued, in the lane or forwarded.
 #[derive(Clone, Copy, Default)]
 pub struct UnderWay {
     pub transfers: u64,
@@ -100,8 +102,10 @@ impl<R> Pending<R> {
             self.senders.subtract(entry);
         }
         entry.stage = to;
+        if to == Stage::Queued {
+            entry.retries = entry.retries.wrapping_add(1);
+        }
         if from == Stage::Parked {
-            entry.retries = entry.retries.saturating_add(1);
             self.senders.add(entry);
         }
         Some(entry)

@@ -53,9 +53,9 @@ impl<T> FairQueue<T> {
         self.root.size
     }
 
-    /// The transfers of all flows at the address of `flow`.
-    pub fn address_size(&self, flow: Flow) -> u64 {
-        self.root.children.get(&flow.0[0]).map_or(0, |address| address.size)
+    /// The transfers of all flows at an address.
+    pub fn address_size(&self, source: Source) -> u64 {
+        self.root.children.get(&source.0).map_or(0, |address| address.size)
     }
 
     /// Whether a queue of this `depth` admits a transfer, after `extra` more of its flow.
@@ -69,7 +69,7 @@ impl<T> FairQueue<T> {
             return true;
         }
         // Every new flow gets a share, so shares alone bound nothing.
-        if self.address_size(flow) >= self.capacity.saturating_sub(root.size) {
+        if self.address_size(Source(flow.0[0])) >= self.capacity.saturating_sub(root.size) {
             return false;
         }
         let (mut node, mut share) = (root, depth);

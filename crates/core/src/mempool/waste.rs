@@ -2,7 +2,7 @@
 //!
 //! The address that brought them goes into debt, which its ordered transfers and time pay off. A
 //! liar can put an address in debt by copying its transfers, so a debtor is slowed and never refused:
-//! its turns are half as long, its transfers are checked and batched apart from others', and all
+//! its turns are half as long, its transfers are checked apart from others', and all
 //! debtors together get half of the cores.
 //!
 //! A sender can also overspend through many gateways at once, from any number of addresses. Nobody
@@ -11,8 +11,10 @@
 use foldhash::HashMap;
 use tollway_protocol::{AccountId, Height};
 
-use super::limits::{DEBTORS_MAX, QUANTUM_TRANSFERS, THROTTLE_BLOCKS, THROTTLE_PAUSE_BLOCKS_MAX};
-use crate::{Source, lanes::limits::POOL_AGE_BLOCKS};
+use super::limits::{
+    DEBT_BLOCKS, DEBTORS_MAX, QUANTUM_TRANSFERS, THROTTLE_BLOCKS, THROTTLE_PAUSE_BLOCKS_MAX,
+};
+use crate::Source;
 
 /// No result depends on the order in which these maps are visited.
 #[derive(Default)]
@@ -54,11 +56,10 @@ impl Waste {
         self.throttles.len()
     }
 
-    /// Notes one wasted transfer, and its sender if that is to blame. It can hold its room in the
-    /// lane for as long as this many ordered transfers would, one after another.
+    /// Notes one wasted transfer, and its sender if that is to blame.
     pub fn charge(&mut self, source: Source, sender: Option<AccountId>) {
         if self.debts.len() < DEBTORS_MAX || self.is_in_debt(source) {
-            *self.debts.entry(source).or_default() += POOL_AGE_BLOCKS;
+            *self.debts.entry(source).or_default() += DEBT_BLOCKS;
         }
         sender.inspect(|&sender| *self.wasted.entry(sender).or_default() += 1);
     }
@@ -79,7 +80,7 @@ impl Waste {
             }
         }
         self.debts.retain(|_, debt| {
-            *debt -= debt.div_ceil(POOL_AGE_BLOCKS);
+            *debt -= debt.div_ceil(DEBT_BLOCKS);
             *debt > 0
         });
         for (sender, (ordered, wasted)) in tallies {

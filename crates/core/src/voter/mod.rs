@@ -1,37 +1,46 @@
-//! Whether to vote for a proposal. [`Ballot::verdict`] holds all of the rules.
+//! From a leader's cut to a block, and whether to vote for it. [`Ballot`] holds all of the rules.
 //!
-//! *Invalid* is only for what every honest node would say at any time. Missing data, an unexecuted
-//! base and a time in the future are waited for. Where waiting does not help, or the fault may be
-//! this node's own, as with a root that differs, the voter abstains.
+//! Every node derives the block for itself, the leader included, so a leader can neither add a bad
+//! transfer nor leave out a good one from what it cuts.
+//!
+//! *Invalid* is only for what every honest node would say of the cut at any time. Missing data, an
+//! unexecuted base and a time in the future are waited for. Where waiting does not help, or the fault
+//! may be this node's own, as with a root that differs, the voter abstains.
 
+mod derive;
 #[cfg(test)]
 mod tests;
 
 use std::{sync::Arc, time::Duration};
 
-use foldhash::HashSet;
-use rayon::prelude::*;
-use tollway_ledger::{Damaged, DamagedKey, Reserve};
-use tollway_protocol::{
-    Block, ChainSpec, Code, CompactBlock, Hash, Header, Rules, Timestamp,
-    limits::BATCH_TRANSFERS_MAX,
+use tollway_ledger::{Damaged, Reserve};
+use tollway_protocol::{Block, ChainSpec, Hash, Header, Timestamp};
+
+pub use self::derive::{Body, derive};
+use crate::{
+    chain::{Chain, ValidBlock},
+    lanes::{Cut, Forgery, Named},
 };
 
-use crate::chain::{Chain, ValidBlock, unsigned};
-
-/// A proposal, and what this node has of it so far.
+/// A cut, and how far this node has got with it.
+#[derive(Clone)]
 pub struct Ballot {
+    pub cut: Arc<Cut>,
+    pub named: Option<Result<Named, Forgery>>,
+    pub derived: Option<Result<ValidBlock, Objection>>,
+}
+
+/// What a leader has asked the engine's votes for.
+#[derive(Clone, Copy)]
+pub struct Proposal {
     pub view: u64,
     pub parent: Hash,
-    /// The longest that a view lasts.
-    pub view_timeout: Duration,
-    pub compact: Option<CompactBlock>,
-    pub block: Option<Arc<Block>>,
-    pub judgement: Option<Result<ValidBlock, Objection>>,
+    pub block: Hash,
 }
 
 pub enum Verdict {
-    Valid,
+    /// The block with this hash is in the tree.
+    Valid(Hash),
     Invalid(Fault),
     Abstain(Doubt),
     /// Get this, and ask again.
@@ -39,29 +48,31 @@ pub enum Verdict {
 }
 
 pub enum Need {
-    /// [`Ballot::compact`].
-    CompactBlock,
-    /// The parent is notarized, and the tree does not know that yet.
+    /// The tree does not have the parent as notarized.
     Parent,
-    /// [`Ballot::block`].
-    Batches(Box<CompactBlock>),
+    /// [`Ballot::named`], for a child of this block.
+    Batches(Arc<Block>),
     /// The state that the block is admitted against, or the one whose root it carries.
     Execution,
-    /// [`Ballot::judgement`], from [`judge`].
-    Judgement(Reserve, Arc<Block>),
-    /// The block's time is this far beyond what the clock allows.
-    Time(Duration),
+    /// [`Ballot::derived`], from [`derive()`] with this reserve and parent.
+    Derivation(Reserve, Arc<Block>, Named),
     /// The block has to be in the tree before it gets a vote.
     Insertion(ValidBlock),
+    /// The block's time is this far beyond what the clock allows.
+    Time(Duration),
 }
 
-/// What makes a block invalid.
+/// What makes a cut invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
     #[error("its {0} is wrong")]
-    Header(&'static str),
-    #[error("it has a transfer that no block may have: {0}")]
-    Transfer(Code),
+    Field(&'static str),
+    #[error("it names a batch that holds a forgery")]
+    Forgery,
+    #[error("it names a batch that has expired, or is not yet born")]
+    Birth,
+    #[error("it names batches that do not follow on from its parent's")]
+    Link,
 }
 
 /// What keeps this node from voting for a block that others may find valid.
@@ -69,16 +80,16 @@ pub enum Fault {
 pub enum Doubt {
     #[error("it carries a root that this node did not compute")]
     Root,
+    #[error("it is not the block that this node derived from its leader's cut")]
+    Digest,
     #[error("its time will not come, by this node's clock, before the view ends")]
     Early,
-    #[error("no peer supplied it in time")]
+    #[error("its leader did not supply its cut in time")]
     Withheld,
     #[error("this node is not current, or the chain has moved on")]
     Stale,
     #[error(transparent)]
     DamagedBalance(#[from] Damaged),
-    #[error(transparent)]
-    DamagedKey(#[from] DamagedKey),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -90,105 +101,87 @@ pub enum Objection {
 }
 
 impl Ballot {
-    /// The first rule that applies decides. Each call starts from the top, so a vote rests on one
-    /// state of the chain, however long the waits before it were.
-    pub fn verdict(&self, chain: &Chain, now: Timestamp) -> Verdict {
+    pub fn new(cut: Arc<Cut>) -> Self {
+        Self { cut, named: None, derived: None }
+    }
+
+    /// Whether the cut makes a valid block. The first rule that applies decides. Each call starts from
+    /// the top, so a verdict rests on one state of the chain, however long the waits before it were.
+    pub fn verdict(&self, spec: &ChainSpec, chain: &Chain) -> Verdict {
         use Verdict::{Abstain, Invalid, Valid, Wait};
+        let Cut { parent: parent_hash, carried, .. } = &*self.cut;
         if !chain.is_current() {
             return Abstain(Doubt::Stale);
         }
-        let Some(compact) = &self.compact else { return Wait(Need::CompactBlock) };
-        let Some(parent) = chain.get(self.parent).filter(|it| it.is_notarized) else {
+        let Some(parent) = chain.get(*parent_hash).filter(|parent| parent.is_notarized) else {
             return Wait(Need::Parent);
         };
-        if let Some(field) = self.wrong_field(chain.rules(), parent.header(), compact) {
-            return Invalid(Fault::Header(field));
+        if let Some(field) = self.wrong_field(spec, parent.header()) {
+            return Invalid(Fault::Field(field));
         }
-        let (hash, Header { time, carried, .. }) = (compact.header.hash(), &compact.header);
-        let early_by = time.since(now.plus(chain.rules().clock_tolerance()));
-        if early_by > self.view_timeout {
-            return Abstain(Doubt::Early);
-        }
-        let Some(block) = &self.block else { return Wait(Need::Batches(compact.clone().into())) };
-        let Some(reserve) = chain.reserve(self.parent) else { return Wait(Need::Execution) };
-        let own_state =
-            [self.parent, hash].iter().find_map(|&it| chain.state_at(it, carried.height));
-        // Before judging: if the states differ, so may the balances that the block is judged by.
-        if own_state.is_some_and(|state| state.summary() != carried) {
+        let named = match &self.named {
+            None => return Wait(Need::Batches(parent.valid.block.clone())),
+            Some(Err(Forgery)) => return Invalid(Fault::Forgery),
+            Some(Ok(named)) => named,
+        };
+        let Some(reserve) = chain.reserve(*parent_hash) else { return Wait(Need::Execution) };
+        // Before deriving: if the states differ, so may the balances that the block is derived from.
+        let is_wrong =
+            |block| chain.state_at(block, carried.height).map(|state| state.summary() != carried);
+        if is_wrong(*parent_hash) == Some(true) {
             return Abstain(Doubt::Root);
         }
-        match self.judgement.clone() {
-            None => Wait(Need::Judgement(reserve, block.clone())),
-            Some(Err(Objection::Invalid(fault))) => Invalid(fault),
-            Some(Err(Objection::Abstain(doubt))) => Abstain(doubt),
-            Some(Ok(_)) if !early_by.is_zero() => Wait(Need::Time(early_by)),
-            Some(Ok(valid)) => match (chain.get(hash), own_state) {
-                (None, _) if chain.can_extend(self.parent) => Wait(Need::Insertion(valid)),
-                (None, _) => Abstain(Doubt::Stale),
-                // With k = 0 a block carries its own root.
-                (Some(_), None) => Wait(Need::Execution),
-                (Some(_), Some(_)) => Valid,
-            },
+        let valid = match self.derived.clone() {
+            None => {
+                return Wait(Need::Derivation(reserve, parent.valid.block.clone(), named.clone()));
+            }
+            Some(Err(Objection::Invalid(fault))) => return Invalid(fault),
+            Some(Err(Objection::Abstain(doubt))) => return Abstain(doubt),
+            Some(Ok(valid)) => valid,
+        };
+        let hash = valid.block.hash();
+        match (chain.get(hash), is_wrong(hash)) {
+            (None, _) if chain.can_extend(*parent_hash) => Wait(Need::Insertion(valid)),
+            (None, _) => Abstain(Doubt::Stale),
+            // With k = 0 a block carries its own root.
+            (Some(_), None) => Wait(Need::Execution),
+            (Some(_), Some(true)) => Abstain(Doubt::Root),
+            (Some(_), Some(false)) => Valid(hash),
         }
     }
 
-    /// All that can be said of a block without its batches.
-    fn wrong_field(
+    /// Whether to vote for `proposal`, in a view that lasts at most `view_timeout`.
+    pub fn vote(
         &self,
-        rules: &Rules,
-        parent: &Header,
-        compact: &CompactBlock,
-    ) -> Option<&'static str> {
-        let CompactBlock { header, entries } = compact;
-        let batches: HashSet<Hash> = entries.iter().map(|entry| entry.batch).collect();
+        spec: &ChainSpec,
+        chain: &Chain,
+        proposal: Proposal,
+        now: Timestamp,
+        view_timeout: Duration,
+    ) -> Verdict {
+        use Verdict::{Abstain, Invalid, Valid, Wait};
+        if (self.cut.view, self.cut.parent) != (proposal.view, proposal.parent) {
+            return Invalid(Fault::Field("view or parent"));
+        }
+        let early_by = self.cut.time.since(now.plus(spec.rules().clock_tolerance()));
+        match self.verdict(spec, chain) {
+            Valid(derived) if derived != proposal.block => Abstain(Doubt::Digest),
+            Valid(_) if early_by > view_timeout => Abstain(Doubt::Early),
+            Valid(_) if !early_by.is_zero() => Wait(Need::Time(early_by)),
+            verdict => verdict,
+        }
+    }
+
+    /// All that can be said of a cut without its batches.
+    fn wrong_field(&self, spec: &ChainSpec, parent: &Header) -> Option<&'static str> {
+        let (rules, Cut { time, carried, reaches, .. }) = (spec.rules(), &*self.cut);
+        let batches: u32 = reaches.iter().map(|reach| u32::from(reach.batches)).sum();
         let checks = [
-            ("view", header.view == self.view),
-            ("parent", header.parent == self.parent),
-            ("height", header.height == parent.height.next()),
-            ("time", header.time >= parent.time.plus(rules.block_interval())),
-            ("carried height", header.carried.height == rules.carried_height(header.height)),
-            ("size or numbering", compact.is_well_formed(rules)),
-            ("list of batches", batches.len() == entries.len()),
-            ("share of omissions", compact.is_paid_for()),
+            ("time", *time >= parent.time.plus(rules.block_interval())),
+            ("carried height", carried.height == rules.carried_height(parent.height.next())),
+            ("number of lanes", reaches.len() == spec.validators().len()),
+            ("number of batches", batches <= rules.block_batches_max),
         ];
         checks.into_iter().find(|(_, holds)| !holds).map(|(field, _)| field)
     }
-}
-
-/// Judges every transfer by the admission rule and its signature. This is the slow part of a vote.
-///
-/// For each batch, the signatures of senders numbered below `checked_below` are known to hold.
-/// Checking stops once `is_wanted` says that the view is over.
-pub fn judge(
-    spec: &ChainSpec,
-    reserve: &Reserve,
-    block: Arc<Block>,
-    checked_below: Vec<u32>,
-    is_wanted: impl Fn() -> bool + Sync,
-) -> Result<ValidBlock, Objection> {
-    assert!(reserve.is_exact() && reserve.height() == block.height(), "the wrong reserve");
-    assert_eq!(checked_below.len(), block.batches().len());
-    let transfers = unsigned(&block);
-    let admission = reserve.admit(block.header().time, &transfers);
-    match admission.refused.first() {
-        Some((_, Code::NotReady)) => return Err(Doubt::Stale.into()),
-        Some(&(index, code)) => {
-            // The leader is blamed only once this node's copy of the balance is shown to be sound.
-            reserve.base().prove(transfers[index].from).map_err(Doubt::from)?;
-            return Err(Fault::Transfer(code).into());
-        }
-        None => {}
-    }
-    let parts = block.parts().zip(checked_below).filter(|&(_, below)| below < u32::MAX);
-    let unchecked = parts.flat_map(|((entry, batch), below)| {
-        entry.kept(batch).filter(move |signed| signed.transfer.from.0 >= below)
-    });
-    let unchecked: Vec<_> = unchecked.collect();
-    unchecked.par_chunks(BATCH_TRANSFERS_MAX).try_for_each(|chunk| {
-        is_wanted().then_some(()).ok_or(Doubt::Stale)?;
-        let are_signed = reserve.base().are_signed(spec, chunk.iter().copied());
-        let are_signed = are_signed.map_err(Doubt::from)?;
-        are_signed.then_some(()).ok_or(Objection::Invalid(Fault::Transfer(Code::BadSignature)))
-    })?;
-    Ok(ValidBlock { block, summary: admission.summary.into() })
 }

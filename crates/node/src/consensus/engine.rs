@@ -17,11 +17,11 @@ use commonware_utils::NonZeroDuration;
 use tokio::sync::oneshot;
 use tollway_core::{
     sync::{BLANK_VIEWS, ShortTimeouts},
-    voter::Objection,
+    voter::{Objection, Proposal},
 };
 use tollway_protocol::{EngineFinalization, VoteScheme};
 
-use super::{Proposer, Voter, transport::channel, vote_filter::VoteFilter};
+use super::{Proposer, Voter, transport::channel, vote_filter::VoteFilter, voter::view_timeout};
 use crate::{
     Runtime, Watch,
     leaders::elector,
@@ -54,7 +54,7 @@ impl Consensus {
         // A leader waits for its block's time inside its view.
         let interval = spec.rules().block_interval();
         let leader_timeout = interval + limits::LEADER_GRACE;
-        let certification_timeout = leader_timeout + limits::VOTING_GRACE;
+        let certification_timeout = view_timeout(spec.rules());
         let timeouts = ShortTimeouts::new(interval, limits::LEADER_GRACE, spec.faults());
         let timeouts = Watch::new(timeouts);
         let filter = VoteFilter::new(self.peers.clone());
@@ -136,7 +136,10 @@ impl Automaton for Consensus {
         let leader = self.peers.directory().peer(&context.leader);
         self.answer("verify", async move {
             (view > BLANK_VIEWS).then_some(())?;
-            match voter.verify(view, leader, parent.into(), payload.into()).await {
+            match voter
+                .verify(Proposal { view, parent: parent.into(), block: payload.into() })
+                .await
+            {
                 Ok(()) => Some(true),
                 Err(objection) => {
                     tracing::warn!(view, ?leader, %objection, "not voting for a proposal");
@@ -165,7 +168,7 @@ impl Relay for Consensus {
     type PublicKey = PublicKey;
     type Plan = Plan<PublicKey>;
 
-    /// A proposal is sent as soon as it is made, and a node that misses one asks for it.
+    /// A cut is sent as soon as it is made, and a node that misses one asks for it.
     fn broadcast(&mut self, _: Digest, _: Plan<PublicKey>) -> Feedback {
         Feedback::Ok
     }

@@ -11,10 +11,11 @@
 //! A node that is not current says yes to nothing. Whatever a quorum finalizes is then committed by
 //! `sync`, on validators and followers alike.
 
+mod deriver;
 mod engine;
 mod proposer;
 mod transport;
 mod vote_filter;
 mod voter;
 
-pub use self::{engine::Consensus, proposer::Proposer, voter::Voter};
+pub use self::{deriver::Deriver, engine::Consensus, proposer::Proposer, voter::Voter};

@@ -1,85 +1,75 @@
-//! Takes a leader's turn: waits for the block's time, makes a block of the batches that wait, and
-//! sends it.
+//! Takes a leader's turn: waits for the block's time, sends a cut, and proposes what it derives from it.
 
 use std::sync::Arc;
 
 use tollway_core::{
-    chain::{Event, ValidBlock},
-    proposer::{Body, Turn, fill},
+    chain::Event,
+    lanes::{Cut, Salt},
+    proposer::Turn,
+    voter::Ballot,
 };
-use tollway_ledger::{Reserve, Summary};
-use tollway_protocol::{Hash, Timestamp};
+use tollway_ledger::Reserve;
+use tollway_protocol::{Block, Hash};
 
 use super::Voter;
-use crate::{
-    Priority,
-    executor::Executor,
-    lanes::{Candidates, Pooled},
-};
+use crate::{Priority, executor::Executor, p2p::PeerId};
 
 #[derive(Clone)]
 pub struct Proposer {
     /// A proposal is also its leader's vote.
     pub voter: Voter,
     pub executor: Executor,
+    pub me: PeerId,
 }
 
 impl Proposer {
     /// Proposes a child of the notarized `parent`. `None` gives up the turn.
     pub async fn propose(&self, view: u64, parent: Hash) -> Option<Hash> {
-        let Voter { host, spec, chain, lanes, metrics, .. } = &self.voter;
-        chain.snapshot().is_current().then_some(())?;
+        let Voter { host, spec, chain, lanes, deriver, metrics, .. } = &self.voter;
+        if !chain.snapshot().is_current() {
+            return None;
+        }
+        lanes.enter(view);
         self.voter.adopt(parent).await;
         let Some(turn) = Turn::take(&chain.snapshot(), view, parent) else {
             metrics.event("turn_given_up");
             return None;
         };
         host.sleep(turn.delay(host.now())).await;
-        let reserve = chain.find(|chain| chain.reserve(parent)).await;
+        let (reserve, parent) = chain
+            .find(|chain| Some((chain.reserve(parent)?, chain.get(parent)?.valid.block.clone())))
+            .await;
 
-        let (started, base) = (host.clock(), reserve.base().clone());
+        let (started, salt) = (host.clock(), Salt(host.random()));
         // An overdue block is made smaller, in case its size is why views are failing.
-        let candidates = lanes.candidates(view, parent, turn.halvings(host.now())).await;
-        let (proposer, time) = (self.clone(), turn.time(host.now()));
-        let fill = move || proposer.fill(&reserve, time, candidates);
-        let (body, summary) = host.compute(Priority::Vote, fill).await;
-
-        // With k = 0 the base is the parent's state, and a block carries its own root.
-        let (body, mut after) = (Arc::new(body), None);
+        let (time, halvings) = (turn.time(host.now()), turn.halvings(host.now()));
+        let reaches = lanes.update(|machine, now| {
+            machine.choose(parent.compact(), machine.budget(now) >> halvings, salt, now)
+        });
+        let mut cut = turn.cut(time, *reserve.base().summary(), salt, reaches);
         if spec.rules().k == 0 {
-            let executed =
-                self.executor.execute(base.clone(), body.clone(), |body| body.unsigned());
-            after = Some(executed.await.inspect_err(|breach| chain.report_damage(breach)).ok()?);
+            cut = self.execute_first(cut, reserve, parent).await?;
         }
-        let carried = *after.as_ref().unwrap_or(&base).summary();
-        let block = Arc::new(turn.seal(time, body.entries.clone(), body.batches.clone(), carried));
-        let valid = ValidBlock { block: block.clone(), summary: summary.into() };
-        chain.apply(Event::Insert(valid, after)).await;
+        deriver.announce(cut);
 
-        // Proposing is a vote, so it needs what a vote does: a current node that has the block.
-        let now = chain.snapshot();
-        (now.is_current() && now.get(block.hash()).is_some()).then_some(())?;
-        lanes.announce(&block);
+        // Proposing is a vote, so it needs what a vote does, apart from the leader's own clock.
+        let verdict = |ballot: &Ballot, chain: &_| ballot.verdict(spec, chain);
+        let hash = deriver.decide(&mut deriver.ballot(view).await, verdict).await.ok()?;
         metrics.stages.observe("propose", host.since(started));
-        Some(block.hash())
+        Some(hash)
     }
 
-    fn fill(&self, reserve: &Reserve, time: Timestamp, candidates: Candidates) -> (Body, Summary) {
-        let Voter { spec, chain, lanes, .. } = &self.voter;
-        let is_sound = |Pooled { batch, checked_below }: &Pooled| {
-            let unchecked =
-                batch.transfers().iter().filter(|t| t.transfer.from.0 >= *checked_below);
-            let are_signed = match *checked_below {
-                u32::MAX => Ok(true),
-                _ => reserve.base().are_signed(spec, unchecked),
-            };
-            match are_signed {
-                Ok(true) => {}
-                Ok(false) => lanes.reject(batch.digest()),
-                Err(damage) => chain.report_damaged_key(damage),
-            }
-            are_signed == Ok(true)
-        };
-        fill(reserve, time, candidates, is_sound)
+    /// With k = 0 a block carries its own root, so it is executed before anyone hears of it.
+    async fn execute_first(&self, cut: Cut, reserve: Reserve, parent: Arc<Block>) -> Option<Cut> {
+        let Voter { host, chain, lanes, deriver, .. } = &self.voter;
+        let named = lanes.named(self.me, Arc::new(cut.clone()), parent.clone()).await.ok()?;
+        let (deriver, before, block) = (deriver.clone(), reserve.base().clone(), parent.clone());
+        let derive = move || deriver.derive(&reserve, &block, cut.time, &named);
+        let body = Arc::new(host.compute(Priority::Vote, derive).await.ok()?);
+        let after = self.executor.execute(before, body.clone(), |body| body.unsigned()).await;
+        let after = after.inspect_err(|breach| chain.report_damage(breach)).ok()?;
+        let cut = Cut { carried: *after.summary(), ..cut };
+        chain.apply(Event::Insert(body.seal(parent.compact(), &cut), Some(after))).await;
+        Some(cut)
     }
 }

@@ -1,23 +1,22 @@
-//! Gets what the voting rules wait for, and saves what this node votes to finalize.
+//! Votes for the block that this node has derived, and saves what this node votes to finalize.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use commonware_macros::select;
 use futures::future::join_all;
 use tollway_core::{
     chain::{Chain, Event, ValidBlock},
-    voter::{self, Ballot, Doubt, Need, Objection, Verdict},
+    voter::{Ballot, Doubt, Objection, Proposal},
 };
-use tollway_ledger::Reserve;
-use tollway_protocol::{Block, ChainSpec, Hash};
+use tollway_protocol::{Block, ChainSpec, Hash, Rules};
 
+use super::Deriver;
 use crate::{
     Host, Priority,
     chain::ChainHandle,
     lanes::{Fetcher, Lanes, Urgency},
     limits,
     metrics::Metrics,
-    p2p::PeerId,
     store::Store,
     sync::Finalizations,
 };
@@ -28,6 +27,7 @@ pub struct Voter {
     pub spec: Arc<ChainSpec>,
     pub chain: ChainHandle,
     pub lanes: Lanes,
+    pub deriver: Deriver,
     pub fetcher: Fetcher,
     pub store: Store,
     pub finalized: Finalizations,
@@ -36,54 +36,20 @@ pub struct Voter {
 
 impl Voter {
     /// Whether to cast the *notarize* vote. The engine drops this when the view ends.
-    pub async fn verify(
-        &self,
-        view: u64,
-        leader: Option<PeerId>,
-        parent: Hash,
-        hash: Hash,
-    ) -> Result<(), Objection> {
-        let Self { host, fetcher, metrics, .. } = self;
-        let view_timeout =
-            self.spec.rules().block_interval() + limits::LEADER_GRACE + limits::VOTING_GRACE;
-        let mut ballot =
-            Ballot { view, parent, view_timeout, compact: None, block: None, judgement: None };
-        let source = Urgency::Proposal { leader };
-        loop {
-            let (chain, started) = (self.chain.snapshot(), host.clock());
-            let need = match ballot.verdict(&chain, host.now()) {
-                Verdict::Valid => return Ok(()),
-                Verdict::Invalid(fault) => return Err(fault.into()),
-                Verdict::Abstain(doubt) => return Err(doubt.into()),
-                Verdict::Wait(need) => need,
-            };
-            match need {
-                Need::CompactBlock => {
-                    let compact = self.retry(|| fetcher.compact(hash, source));
-                    let compact = host.timeout(limits::PROPOSAL_WAIT, compact).await;
-                    let compact = ballot.compact.insert(compact.ok_or(Doubt::Withheld)?);
-                    let age = host.now().since(compact.header.time);
-                    metrics.stages.observe("proposal_arrives", age);
-                }
-                Need::Parent => self.adopt(parent).await,
-                Need::Batches(compact) => {
-                    // For as long as the view lasts: liars can make an honest leader's batches slow to get.
-                    ballot.block =
-                        Some(self.retry(|| fetcher.assemble(*compact.clone(), source)).await);
-                    metrics.stages.observe("assemble", host.since(started));
-                }
-                Need::Execution => {
-                    self.chain.changed(&chain).await;
-                    metrics.stages.observe("await_base", host.since(started));
-                }
-                Need::Judgement(reserve, block) => {
-                    ballot.judgement = Some(self.judge(reserve, block).await);
-                    metrics.stages.observe("judge", host.since(started));
-                }
-                Need::Time(early_by) => host.sleep(early_by).await,
-                Need::Insertion(valid) => self.chain.apply(Event::Insert(valid, None)).await,
-            }
+    pub async fn verify(&self, proposal: Proposal) -> Result<(), Objection> {
+        let Self { host, spec, deriver, .. } = self;
+        if !self.chain.snapshot().is_current() {
+            return Err(Doubt::Stale.into());
         }
+        self.lanes.enter(proposal.view);
+        let cut = host.timeout(limits::PROPOSAL_WAIT, deriver.fetch_cut(proposal.view));
+        cut.await.ok_or(Doubt::Withheld)?;
+        self.adopt(proposal.parent).await;
+        let view_timeout = view_timeout(spec.rules());
+        let vote = |ballot: &Ballot, chain: &Chain| {
+            ballot.vote(spec, chain, proposal, host.now(), view_timeout)
+        };
+        deriver.decide(&mut deriver.ballot(proposal.view).await, vote).await.map(drop)
     }
 
     /// Returns a notarized block once this node may vote to *finalize* it: when it is on disk.
@@ -130,7 +96,7 @@ impl Voter {
     }
 
     async fn fetch_notarized(&self, mut hash: Hash) -> Option<()> {
-        let source = Urgency::Proposal { leader: None };
+        let source = Urgency::Recent;
         let mut missing = Vec::new();
         while self.chain.snapshot().get(hash).is_none() {
             let compact = self.fetcher.compact(hash, source).await?;
@@ -149,32 +115,9 @@ impl Voter {
         }
         Some(())
     }
+}
 
-    async fn judge(&self, reserve: Reserve, block: Arc<Block>) -> Result<ValidBlock, Objection> {
-        let (spec, chain, checked_below) =
-            (self.spec.clone(), self.chain.clone(), self.lanes.checked_below(&block));
-        // Dropped with this future when the view ends, which stops the checking of signatures.
-        let in_view = Arc::new(());
-        let view_lasts = Arc::downgrade(&in_view);
-        let judge = move || {
-            let is_wanted = || view_lasts.strong_count() > 0;
-            let judgement = voter::judge(&spec, &reserve, block, checked_below, is_wanted);
-            match judgement {
-                Err(Objection::Abstain(Doubt::DamagedBalance(it))) => chain.report_damage(it),
-                Err(Objection::Abstain(Doubt::DamagedKey(it))) => chain.report_damaged_key(it),
-                _ => {}
-            }
-            judgement
-        };
-        self.host.compute(Priority::Vote, judge).await
-    }
-
-    async fn retry<T, F: Future<Output = Option<T>>>(&self, attempt: impl Fn() -> F) -> T {
-        loop {
-            if let Some(found) = attempt().await {
-                return found;
-            }
-            self.host.sleep(limits::FETCH_RETRY).await;
-        }
-    }
+/// The longest that a view lasts. A leader waits for its block's time inside its view.
+pub fn view_timeout(rules: &Rules) -> Duration {
+    rules.block_interval() + limits::LEADER_GRACE + limits::VOTING_GRACE
 }

@@ -1,128 +1,88 @@
-//! The task that feeds the lanes' machine its events, and carries out its actions.
+//! The tasks that bring the lanes' machine its events: from peers, from the chain and from the clock.
 
-use std::{future::pending, sync::Arc};
-
+use borsh::BorshDeserialize;
 use commonware_macros::select;
-use futures::{FutureExt, Stream, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use rayon::prelude::*;
+use futures::StreamExt;
 use tokio::sync::mpsc;
 use tollway_core::{
-    chain::{Tip, Update},
-    lanes::{Action, AvailabilityReport, Dissemination, mostly_refused},
+    chain::{Chain, Update},
+    lanes::{ChainTip, Event},
 };
-use tollway_protocol::{Batch, Height, Timestamp, encode};
+use tollway_protocol::{Timestamp, decode};
 
-use super::{Lanes, check::check};
+use super::{Lanes, Shared};
 use crate::{
-    Priority,
-    p2p::{Channel, To},
+    p2p::{Channel, Inbox, PeerId},
+    watch::or_never,
 };
 
-type Jobs = FuturesUnordered<BoxFuture<'static, ()>>;
+impl Lanes {
+    pub(super) fn drive(&self) {
+        let Shared { host, peers, executor, .. } = &*self.0;
+        let [frames, gaps] =
+            [Channel::Frames, Channel::Gaps].map(|channel| peers.take_inbox(channel));
+        host.spawn("lane_frames", self.clone().listen(frames, Event::Frame));
+        host.spawn("lane_gaps", self.clone().listen(gaps, Event::Repair));
+        host.spawn("lane_commits", self.clone().follow_commits(executor.chain.subscribe()));
+        host.spawn("lane_blocks", self.clone().follow_blocks());
+        host.spawn("lane_timer", self.clone().keep_time());
+    }
 
-pub async fn run(lanes: Lanes, mut updates: mpsc::Receiver<Update>) {
-    let lanes = Arc::new(lanes);
-    let Lanes { host, peers, metrics, machine, executor, .. } = &*lanes;
-    let [mut batches, mut reports, mut proposals] =
-        [Channel::Batches, Channel::Reports, Channel::Proposals]
-            .map(|channel| peers.take_inbox(channel));
-    let (mut checks, mut judging) = (Jobs::new(), Jobs::new());
-    let (mut newest, mut entered, mut judged) = (Timestamp(0), 0, Height::GENESIS);
-    loop {
-        // The block comes before the view, whose first report is timed by it.
-        let (chain, view) = (executor.chain.snapshot(), lanes.view.get());
-        let time = chain.entries().map(|entry| entry.header().time).max().unwrap_or_default();
-        if std::mem::replace(&mut newest, time) != time {
-            let delay = time.plus(chain.rules().block_interval()).since(host.now());
-            lanes.update(|machine, now| machine.on_block_due(delay, now));
-        }
-        if std::mem::replace(&mut entered, view) != view {
-            lanes.update(|machine, now| machine.on_view(view, now));
-        }
-
-        let (actions, wake_at) =
-            lanes.update(|machine, now| (machine.poll(now), machine.wake_at()));
-        for action in actions {
-            match action {
-                Action::Check(batches) => checks.push(check(lanes.clone(), batches).boxed()),
-                Action::Report { leader, view, batches } => {
-                    let executed = chain.executed().map(|it| it.height()).unwrap_or_default();
-                    let report =
-                        AvailabilityReport { view, executed, budget: executor.budget(), batches };
-                    peers.send(To::One(leader), Channel::Reports, encode(&report));
-                }
+    async fn listen<M: BorshDeserialize>(self, mut inbox: Inbox, event: fn(PeerId, M) -> Event) {
+        while let Some((peer, bytes)) = inbox.next().await {
+            match decode(&bytes) {
+                Ok(message) => self.apply(event(peer, message)),
+                Err(_) => self.0.peers.block(peer, "a malformed message about the lanes"),
             }
         }
+    }
 
-        // Not held while waiting: it could be the last hold on a state, which is slow to free.
-        drop(chain);
-        let timer = async {
-            let Some(wake_at) = wake_at else { return pending().await };
-            host.sleep(wake_at.duration_since(host.clock()).unwrap_or_default()).await;
-        };
-        // The first branch that is ready wins, so those that peers can flood come last.
-        select! {
-            _ = one_of(&mut checks) => {},
-            _ = one_of(&mut judging) => {},
-            update = updates.recv() => {
-                let Some(Update { commit, tip, .. }) = update else { return };
-                if let Some(commit) = commit {
-                    machine.update(|machine| machine.on_commit(&commit.block));
-                    metrics.backlog.set(machine.read(|machine| machine.pool().waiting()) as i64);
-                }
-                if let Some(tip) = tip
-                    && tip.reserve.is_exact()
-                    && tip.ordered.height != judged
-                    && judging.is_empty()
-                {
-                    judged = tip.ordered.height;
-                    judging.push(judge(lanes.clone(), tip).boxed());
-                }
-            },
-            message = one_of(&mut proposals) => {
-                machine.update(|machine| machine.on_proposal(message.0, &message.1));
-            },
-            message = one_of(&mut reports) => {
-                machine.update(|machine| machine.on_report(message.0, &message.1));
-            },
-            message = one_of(&mut batches) => {
-                let (lane, bytes) = (message.0, message.1.len());
-                if !lanes.update(|machine, now| machine.on_batch(lane, message.1, now)) {
-                    metrics.event("batch_refused");
-                    peers.charge(lane, bytes);
-                }
-            },
-            _ = lanes.view.until(|&current| current != view) => {},
-            _ = executor.chain.until(|chain| chain.entries().any(|it| it.header().time > time)) => {},
-            _ = machine.until(|machine| Dissemination::wake_at(machine) != wake_at) => {},
-            _ = timer => {},
+    async fn follow_commits(self, mut updates: mpsc::Receiver<Update>) {
+        let Shared { host, metrics, .. } = &*self.0;
+        while let Some(Update { tip, .. }) = updates.recv().await {
+            self.apply(Event::Tip(tip.map(|tip| ChainTip {
+                block: tip.block.clone(),
+                age: host.now().since(tip.ordered.time),
+                executed: tip.executed.height(),
+                accounts: tip.executed.accounts(),
+            })));
+            let (load, closed) =
+                self.read(|machine, now| (machine.load(now), machine.closed().count()));
+            metrics.backlog.set((load.own + load.others) as i64);
+            metrics.closed_lanes.set(closed as i64);
         }
     }
-}
 
-/// Never returns if there are no jobs, or if the inbox has ended because the node is stopping.
-async fn one_of<T>(items: &mut (impl Stream<Item = T> + Unpin)) -> T {
-    match items.next().await {
-        Some(item) => item,
-        None => pending().await,
+    /// Blocks that are not committed yet show when the next is due, and how much waits to be executed.
+    async fn follow_blocks(self) {
+        let Shared { host, spec, executor, .. } = &*self.0;
+        let look = |chain: &Chain| {
+            let newest = chain.entries().map(|entry| entry.header().time).max();
+            (newest.unwrap_or_default(), chain.unexecuted().count())
+        };
+        let mut seen: Option<(Timestamp, usize)> = None;
+        loop {
+            let new =
+                executor.chain.find(|chain| Some(look(chain)).filter(|&new| Some(new) != seen));
+            let (newest, unexecuted) = new.await;
+            if seen.replace((newest, unexecuted)).is_none_or(|(earlier, _)| earlier != newest) {
+                let due = newest.plus(spec.rules().block_interval());
+                self.apply(Event::BlockDue(due.since(host.now())));
+            }
+            self.apply(Event::Budget(executor.budget()));
+        }
     }
-}
 
-/// Rejects the batches that the last block passed over, and that the next would mostly refuse.
-async fn judge(lanes: Arc<Lanes>, tip: Arc<Tip>) {
-    let age = lanes.host.now().since(tip.ordered.time);
-    let batches = lanes.update(|machine, now| machine.take_passed_over(now - age));
-    if batches.is_empty() {
-        return;
-    }
-    let time = tip.ordered.time.plus(lanes.spec.rules().block_interval());
-    let judge = move || -> Vec<_> {
-        let judge =
-            |it: &Arc<Batch>| Some((it.digest(), mostly_refused(&tip.reserve, time, it)?.len()));
-        batches.par_iter().filter_map(judge).collect()
-    };
-    for (digest, refused) in lanes.host.compute(Priority::Background, judge).await {
-        let copies = lanes.machine.update(|machine| machine.reject(digest));
-        lanes.metrics.rejected_transfers.inc_by((copies * refused) as u64);
+    async fn keep_time(self) {
+        let Shared { host, wake_at, .. } = &*self.0;
+        loop {
+            let at = wake_at.get();
+            let pause =
+                at.map(|at| host.sleep(at.duration_since(host.clock()).unwrap_or_default()));
+            select! {
+                _ = wake_at.until(|&new| new != at) => {},
+                _ = or_never(pause) => self.apply(Event::Timer),
+            }
+        }
     }
 }

@@ -1,32 +1,27 @@
-//! Puts a block together from whatever has it: the pool, the store, or peers.
+//! Puts a notarized block together from whatever has it: the lanes, the store, or peers.
 
 use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use commonware_macros::select;
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tollway_core::lanes::Dissemination;
-use tollway_protocol::{Batch, Block, CompactBlock, Hash, Header, limits::TRANSFER_BYTES_MAX};
+use tollway_protocol::{Batch, Block, CompactBlock, Hash, limits::TRANSFER_BYTES_MAX};
 
-use super::Lanes;
+use super::{Lanes, Shared};
 use crate::{
-    Leaders, Priority, limits,
-    p2p::{PeerId, Request, Response},
+    Priority, limits,
+    p2p::{Request, Response},
 };
 
 #[derive(Clone)]
-pub struct Fetcher {
-    lanes: Arc<Lanes>,
-    leaders: Leaders,
-}
+pub struct Fetcher(Lanes);
 
-/// Why a block is wanted, which decides how long to wait and whom to ask.
+/// Why a block is wanted, which decides how long to wait for whom.
 #[derive(Clone, Copy)]
 pub enum Urgency {
-    /// It has just been proposed, so its parts are probably on their way.
-    Proposal { leader: Option<PeerId> },
+    /// It has just been notarized, so this node is probably about to derive it.
+    Recent,
     /// It was committed a while ago.
     History,
 }
@@ -34,21 +29,21 @@ pub enum Urgency {
 impl Urgency {
     fn grace(self) -> Duration {
         match self {
-            Self::Proposal { .. } => limits::PROPOSAL_GRACE,
+            Self::Recent => limits::PROPOSAL_GRACE,
             Self::History => Duration::ZERO,
         }
     }
 
     fn requests_at_once(self) -> usize {
         match self {
-            Self::Proposal { .. } => usize::MAX,
+            Self::Recent => usize::MAX,
             Self::History => limits::FETCHES_A_BLOCK,
         }
     }
 
     pub fn hedge_delay(self) -> Duration {
         match self {
-            Self::Proposal { .. } => limits::PROPOSAL_HEDGE_DELAY,
+            Self::Recent => limits::PROPOSAL_HEDGE_DELAY,
             Self::History => limits::HISTORY_HEDGE_DELAY,
         }
     }
@@ -56,23 +51,15 @@ impl Urgency {
 
 impl Fetcher {
     pub fn new(lanes: &Lanes) -> Self {
-        Self { lanes: Arc::new(lanes.clone()), leaders: Leaders::new(&lanes.spec) }
+        Self(lanes.clone())
     }
 
     /// `None` if no peer has it just now.
     pub async fn compact(&self, hash: Hash, urgency: Urgency) -> Option<CompactBlock> {
-        let Lanes { host, peers, machine, .. } = &*self.lanes;
-        let proposed = || machine.find(|machine| machine.proposal(hash).cloned());
+        let Shared { host, peers, .. } = &*self.0.0;
         if let Some(compact) = self.own_compact(hash).await {
             return Some(compact);
         }
-        if let Some(compact) = host.timeout(urgency.grace(), proposed()).await {
-            return Some(compact);
-        }
-        let leader = match urgency {
-            Urgency::Proposal { leader } => leader,
-            Urgency::History => None,
-        };
         let accept = async |response| match response {
             Response::CompactBlock(compact)
                 if compact.header.hash() == hash && compact.is_whole() =>
@@ -81,87 +68,78 @@ impl Fetcher {
             }
             _ => None,
         };
-        let order = leader.into_iter().chain(peers.shuffled()).collect();
-        // What was only late is still nearer than an answer, which takes a round trip.
+        let fetch = async {
+            host.sleep(urgency.grace()).await;
+            let request = || Request::CompactBlock(hash);
+            peers.fetch(peers.shuffled(), request, urgency.hedge_delay(), accept).await
+        };
         select! {
-            compact = proposed() => Some(compact),
-            compact = peers.fetch(order, || Request::CompactBlock(hash), urgency.hedge_delay(), accept) => compact,
+            block = self.derived(hash) => Some(block.compact().clone()),
+            compact = fetch => compact,
         }
     }
 
     /// The compact block, if this node has it anywhere.
     pub async fn own_compact(&self, hash: Hash) -> Option<CompactBlock> {
-        let Lanes { executor, store, machine, .. } = &*self.lanes;
+        let Shared { executor, store, .. } = &*self.0.0;
         let held = executor.chain.snapshot().get(hash).map(|it| it.valid.block.compact().clone());
-        match held.or_else(|| machine.read(|machine| machine.proposal(hash).cloned())) {
+        match held {
             Some(compact) => Some(compact),
             None => store.compact(hash).await,
         }
     }
 
-    /// Each of the batches with these digests, if it waits for a block.
-    pub fn pooled(&self, digests: impl Iterator<Item = Hash>) -> Vec<Option<Bytes>> {
-        let bytes =
-            |machine: &Dissemination, digest| Some(machine.pool().batch(digest)?.bytes().clone());
-        self.lanes.machine.read(|machine| digests.map(|digest| bytes(machine, digest)).collect())
-    }
-
     /// `None` if some batch cannot be had just now, or is not what the compact block says.
     pub async fn assemble(&self, compact: CompactBlock, urgency: Urgency) -> Option<Arc<Block>> {
-        let (Lanes { host, store, machine, .. }, hash) = (&*self.lanes, compact.header.hash());
-        let mut batches = vec![None; compact.entries.len()];
-        let is_whole = |machine: &Dissemination, batches: &mut [_]| {
-            fill_from(machine, &compact, batches).next().is_none()
-        };
-        if !machine.read(|machine| is_whole(machine, &mut batches)) {
-            if let Some(block) = store.block(hash).await {
+        let hash = compact.header.hash();
+        let fetch = async {
+            if let Some(block) = self.0.0.store.block(hash).await {
                 return Some(block);
             }
-            let arrived = machine.until(|machine| is_whole(machine, &mut batches));
-            host.timeout(urgency.grace(), arrived).await;
-        }
-
-        let missing: Vec<_> = machine.read(|it| fill_from(it, &compact, &mut batches).collect());
-        let fetches = stream::iter(requests(&compact, missing.into_iter()))
-            .map(async |wanted| {
-                self.fetch_batches(&compact.header, wanted, urgency).await.ok_or(())
-            })
-            .buffer_unordered(urgency.requests_at_once());
-        let fetched: Vec<Vec<(u32, Arc<Batch>)>> = select! {
-            _ = machine.until(|machine| is_whole(machine, &mut batches)) => Vec::new(),
-            fetched = fetches.try_collect::<Vec<_>>() => fetched.ok()?,
+            // A batch of which nothing was refused is the same in the block as in its lane.
+            let in_lanes: HashMap<Hash, Arc<Batch>> = self.0.read(|machine, _| {
+                machine.batches().map(|batch| (batch.digest(), batch.clone())).collect()
+            });
+            let held = compact.entries.iter().map(|entry| in_lanes.get(&entry.batch).cloned());
+            let mut batches: Vec<_> = held.collect();
+            let missing = (0..batches.len()).filter(|&number| batches[number].is_none());
+            let fetches = stream::iter(requests(&compact, missing))
+                .map(async |wanted| self.fetch_batches(hash, wanted, urgency).await.ok_or(()))
+                .buffer_unordered(urgency.requests_at_once());
+            for (number, batch) in fetches.try_concat().await.ok()? {
+                batches[number as usize] = Some(batch);
+            }
+            Block::new(compact, batches.into_iter().collect::<Option<_>>()?).ok().map(Arc::new)
         };
-        for (number, batch) in fetched.into_iter().flatten() {
-            batches[number as usize] = Some(batch);
-        }
-        Block::new(compact, batches.into_iter().collect::<Option<_>>()?).ok().map(Arc::new)
+        select! { block = self.derived(hash) => Some(block), block = fetch => block }
     }
 
     pub async fn block(&self, hash: Hash, urgency: Urgency) -> Option<Arc<Block>> {
         self.assemble(self.compact(hash, urgency).await?, urgency).await
     }
 
-    /// Lying gateways can see to it that nobody but the leader has all of a proposal's batches. So
-    /// each peer gives what it has, and the leader is asked second: not first, to spare its link
-    /// when any peer will do, and not later, or liars could use up the view by answering slowly.
+    /// The block, once it is in the tree.
+    async fn derived(&self, hash: Hash) -> Arc<Block> {
+        self.0.0.executor.chain.find(|chain| Some(chain.get(hash)?.valid.block.clone())).await
+    }
+
+    /// Each peer gives what it has, and the next is asked for the rest.
     async fn fetch_batches(
         &self,
-        block: &Header,
+        block: Hash,
         wanted: Vec<(u32, Hash)>,
         urgency: Urgency,
     ) -> Option<Vec<(u32, Arc<Batch>)>> {
-        let Lanes { host, peers, metrics, machine, .. } = &*self.lanes;
-        let mut order = peers.shuffled();
-        if let Urgency::Proposal { .. } = urgency {
+        let Shared { host, peers, metrics, .. } = &*self.0.0;
+        if let Urgency::Recent = urgency {
             metrics.event("batches_fetched");
-            order.insert(order.len().min(1), self.leaders.of(block.view));
         }
         let got: HashMap<Hash, Option<Arc<Batch>>> = wanted.iter().map(|it| (it.1, None)).collect();
-        let (hash, got) = (block.hash(), Mutex::new(got));
+        let got = Mutex::new(got);
         let request = || {
             let got = got.lock();
             let missing = wanted.iter().filter(|(_, digest)| got[digest].is_none());
-            Request::Batches { block: hash, wanted: missing.copied().collect() }
+            Request::Batches { block, wanted: missing.map(|&(number, _)| number).collect() }
         };
         let accept = async |response| {
             let Response::Batches(offered) = response else { return None };
@@ -170,27 +148,11 @@ impl Fetcher {
                 host.compute(Priority::Intake, || decoded.map(Arc::new).collect()).await;
             let mut got = got.lock();
             sound.retain(|batch| got.contains_key(&batch.digest()));
-            if let Urgency::Proposal { .. } = urgency {
-                machine.update(|machine| machine.on_fetched(&sound));
-            }
             got.extend(sound.into_iter().map(|batch| (batch.digest(), Some(batch))));
             wanted.iter().map(|(number, digest)| Some((*number, got[digest].clone()?))).collect()
         };
-        peers.fetch(order, request, urgency.hedge_delay(), accept).await
+        peers.fetch(peers.shuffled(), request, urgency.hedge_delay(), accept).await
     }
-}
-
-/// Takes the batches that are missing from the pool, and yields the number of each that it lacks.
-fn fill_from(
-    machine: &Dissemination,
-    compact: &CompactBlock,
-    batches: &mut [Option<Arc<Batch>>],
-) -> impl Iterator<Item = usize> {
-    let missing = batches.iter_mut().enumerate().filter(|(_, batch)| batch.is_none());
-    missing.filter_map(|(number, batch)| {
-        *batch = machine.pool().batch(compact.entries[number].batch).cloned();
-        batch.is_none().then_some(number)
-    })
 }
 
 /// Groups the entries with these numbers so that each group's batches fit one response.

@@ -1,35 +1,30 @@
 //! Runs [`tollway_core::lanes`]. The rest of the node knows the lanes only as [`Lanes`], and gets
-//! blocks through a [`Fetcher`].
+//! blocks that it did not derive through a [`Fetcher`].
 
-mod check;
 mod driver;
 mod fetch;
-#[cfg(test)]
-mod fuzz;
 
 use std::{
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
-pub use tollway_core::lanes::{Candidates, Pooled, Proposal};
-use tollway_core::lanes::{Config, Dissemination, limits::BATCH_RUSH};
-use tollway_core::mempool::Load;
-use tollway_protocol::{Batch, Block, ChainSpec, Hash, Height, encode};
+use tollway_core::lanes::{self, Action, Check, Config, Cut, Event, Forgery, Named, Repair};
+use tollway_protocol::{Block, ChainSpec, encode};
 
 pub use self::fetch::{Fetcher, Urgency};
 use crate::{
-    Host, Watch,
+    Host, Priority, Watch,
     executor::Executor,
-    leaders::Leaders,
-    limits,
     metrics::Metrics,
     p2p::{Channel, PeerId, Peers, To},
     store::Store,
 };
 
 #[derive(Clone)]
-pub struct Lanes {
+pub struct Lanes(Arc<Shared>);
+
+struct Shared {
     host: Host,
     spec: Arc<ChainSpec>,
     peers: Peers,
@@ -38,8 +33,10 @@ pub struct Lanes {
     metrics: Metrics,
     /// The view that consensus is in.
     view: Watch<u64>,
-    /// Shared with the driver, so that a proposal or a vote never queues behind peers' messages.
-    machine: Watch<Dissemination>,
+    /// Whoever has an event applies it, so that a cut never queues behind peers' messages.
+    machine: Watch<lanes::Lanes>,
+    /// The machine's own, apart so that the timer is woken only when it changes.
+    wake_at: Watch<Option<SystemTime>>,
 }
 
 impl Lanes {
@@ -51,117 +48,120 @@ impl Lanes {
         executor: Executor,
         metrics: Metrics,
     ) -> Self {
-        let leaders = Leaders::new(&spec);
         let config = Config {
-            rules: *spec.rules(),
+            spec: spec.clone(),
             me: peers.me(),
-            leaders: (0..spec.validators().len() as u64).map(|view| leaders.of(view)).collect(),
-            quorum: spec.quorum(),
-            lanes: peers.directory().keys().len(),
+            nodes: peers.directory().keys().len(),
             checks_max: host.parallelism(),
+            seed: host.random(),
         };
-        let (machine, view) =
-            (Watch::new(Dissemination::new(config, host.clock())), Watch::default());
-        let lanes = Self { host, spec, peers, store, executor, metrics, view, machine };
-        lanes.host.spawn("lanes", driver::run(lanes.clone(), lanes.executor.chain.subscribe()));
+        let machine = Watch::new(lanes::Lanes::new(config, host.clock()));
+        let (view, wake_at) = Default::default();
+        let shared = Shared { host, spec, peers, store, executor, metrics, view, machine, wake_at };
+        let lanes = Self(Arc::new(shared));
+        lanes.drive();
         lanes
     }
 
-    /// Sends every node a batch whose signatures this one has checked. The caller keeps within
-    /// [`Load::window_free`], or the others may drop it.
-    pub fn send(&self, batch: Arc<Batch>) {
-        self.peers.send(To::All, Channel::Batches, batch.bytes().clone());
-        self.store.stage(&batch);
-        self.update(|machine, now| machine.on_own_batch(batch, now));
+    /// Gives the machine an event, and carries out its actions.
+    pub fn apply(&self, event: Event) {
+        let Shared { store, wake_at, .. } = &*self.0;
+        if let Event::Written(_, batch) = &event {
+            store.stage(batch);
+        }
+        let actions = self.update(|machine, now| {
+            let actions = machine.apply(event, now);
+            if wake_at.get() != machine.wake_at() {
+                wake_at.set(machine.wake_at());
+            }
+            actions
+        });
+        actions.into_iter().for_each(|action| self.carry_out(action));
     }
 
-    pub fn load(&self) -> Load {
-        let (me, budget) = (self.peers.me(), self.executor.capacity().into());
-        self.read(|machine, now| {
-            let (pool, own) = (machine.pool(), machine.pool().waiting_in(me));
-            Load {
-                budget,
-                own,
-                others: pool.waiting() - own,
-                window: pool.limits().window,
-                window_free: pool.room_in(me),
-                batching_delay: machine.batching_delay(BATCH_RUSH, now),
-            }
-        })
+    /// `look` runs under the machine's lock.
+    pub fn read<R>(&self, look: impl FnOnce(&lanes::Lanes, SystemTime) -> R) -> R {
+        self.0.machine.read(|machine| look(machine, self.0.host.clock()))
+    }
+
+    /// The clock is read under the lock, so that the machine never sees it go back.
+    pub fn update<R>(&self, change: impl FnOnce(&mut lanes::Lanes, SystemTime) -> R) -> R {
+        self.0.machine.update(|machine| change(machine, self.0.host.clock()))
+    }
+
+    /// The batches that `leader`'s cut names, however long it takes to get and check them.
+    pub async fn named(
+        &self,
+        leader: PeerId,
+        cut: Arc<Cut>,
+        parent: Arc<Block>,
+    ) -> Result<Named, Forgery> {
+        self.apply(Event::Seek { leader, cut: cut.clone(), parent: parent.clone() });
+        self.0.machine.find(|machine| machine.named(&cut, parent.compact())).await
     }
 
     /// The time until the next block is due, by this node's clock.
     pub fn next_block_in(&self) -> Duration {
-        self.read(Dissemination::next_block_in)
+        self.read(lanes::Lanes::next_block_in)
     }
 
     pub fn view(&self) -> Watch<u64> {
-        self.view.clone()
+        self.0.view.clone()
     }
 
     /// Notes that consensus has reached `view`.
     pub fn enter(&self, view: u64) {
-        if view > self.view.get() {
-            self.view.update(|current| *current = view.max(*current));
+        if view > self.0.view.get() {
+            self.0.view.update(|current| *current = view.max(*current));
         }
     }
 
-    /// The batches for the block of `view`, leaving out those in its ancestors. The block is at
-    /// most the size that a quorum can execute, halved `halvings` times.
-    pub async fn candidates(&self, view: u64, parent: Hash, halvings: u32) -> Candidates {
-        // Committed ancestors count too, since the pool may not have heard of the last commit yet.
-        let chain = self.executor.chain.snapshot();
-        let entries = chain.ancestry(parent).flat_map(|it| &it.valid.block.compact().entries);
-        let named = entries.filter(|it| it.transfers() > 0).map(|it| it.batch).collect();
-
-        let others = self.peers.validators().filter(|&peer| peer != self.peers.me());
-        let awake: Vec<_> = others.filter(|&peer| !self.peers.is_silent(peer)).collect();
-        let hear = |others| self.machine.until(move |machine| machine.reporters(view) >= others);
-        let reports = async {
-            hear(self.spec.quorum() - 1).await;
-            // The first quorum to report may take in f liars, who say that they hold nothing.
-            if !self.read(Dissemination::is_fully_reported) {
-                hear(awake.len()).await;
+    fn carry_out(&self, action: Action) {
+        let Shared { host, peers, metrics, .. } = &*self.0;
+        match action {
+            Action::Broadcast(frame) => peers.send(To::All, Channel::Frames, encode(&frame)),
+            Action::Send(peer, message) => {
+                if let Repair::Request { .. } = message {
+                    metrics.event("lane_repair_asked");
+                }
+                peers.send(To::One(peer), Channel::Gaps, encode(&message));
             }
+            Action::Check(check) => host.spawn("check_batches", self.clone().check(check)),
+            Action::Closed(validator, proof) => {
+                tracing::error!(%validator, "closing a lane: its gateway has signed two versions");
+                metrics.event("lane_closed");
+                peers.send(To::All, Channel::Gaps, encode(&Repair::Fork(proof.clone())));
+                let (host, name) = (host.clone(), format!("fork-of-lane-{validator}"));
+                let save =
+                    async move { host.save_evidence(name, hex::encode(encode(&proof))).await };
+                self.0.host.spawn("save_fork", save);
+            }
+            Action::Disconnect(peer, offence) => peers.block(peer, offence),
+        }
+    }
+
+    async fn check(self, check: Check) {
+        let Shared { host, spec, store, executor, metrics, .. } = &*self.0;
+        // Only a committed state will do: on a fork, the same account can have another key.
+        let keys = executor.chain.find(|chain| chain.executed().cloned()).await;
+        let (queued_at, spec, worker) = (host.clock(), spec.clone(), self.clone());
+        let run = move || {
+            let started = worker.0.host.clock();
+            let checked = check.run(&spec, &keys);
+            let signatures = checked.sound().map(|(_, batch)| batch.transfers().len()).sum();
+            worker.0.executor.record_check(signatures, started);
+            checked
         };
-        self.host.timeout(limits::REPORT_WAIT, reports).await;
-
-        let own_budget = self.executor.budget();
-        self.machine.read(|machine| {
-            let room = machine.budget(view, &awake, own_budget).unbounded_shr(halvings);
-            machine.candidates(room.into(), &named)
-        })
-    }
-
-    /// Keeps a batch out of this node's blocks.
-    pub fn reject(&self, digest: Hash) {
-        self.machine.update(|machine| machine.reject(digest));
-    }
-
-    /// Sends out a block that this node proposes.
-    pub fn announce(&self, block: &Block) {
-        self.peers.send(To::All, Channel::Proposals, encode(&Proposal::from(block.compact())));
-    }
-
-    /// For each of a block's batches, its [`Pooled::checked_below`].
-    pub fn checked_below(&self, block: &Block) -> Vec<u32> {
-        self.machine.read(|machine| {
-            let pooled = block.batches().iter().map(|batch| machine.pool().get(batch.digest()));
-            pooled.map(|pooled| pooled.map_or(0, |pooled| pooled.checked_below)).collect()
-        })
-    }
-
-    /// How far a validator said it had executed, when this node last led.
-    pub fn executed_by(&self, peer: PeerId) -> Option<Height> {
-        self.machine.read(|machine| machine.executed_by(peer))
-    }
-
-    fn read<R>(&self, look: impl FnOnce(&Dissemination, SystemTime) -> R) -> R {
-        self.machine.read(|machine| look(machine, self.host.clock()))
-    }
-
-    /// The clock is read under the lock, so that the machine never sees it go back.
-    fn update<R>(&self, change: impl FnOnce(&mut Dissemination, SystemTime) -> R) -> R {
-        self.machine.update(|machine| change(machine, self.host.clock()))
+        let checked = host.compute(Priority::Intake, run).await;
+        metrics.stages.observe("check_batches", host.since(queued_at));
+        if let Some(damage) = checked.damage {
+            executor.chain.report_damaged_key(damage);
+        }
+        for lane in checked.forgers() {
+            tracing::warn!(%lane, "a lane is blocked until its batch expires: it holds a forgery");
+            metrics.event("lane_forged");
+        }
+        checked.sound().for_each(|(_, batch)| store.stage(batch));
+        self.apply(Event::Checked(checked));
     }
 }

@@ -1,16 +1,13 @@
-//! Bounds on waiting for reports, and on fetching blocks. The lanes' own are in `tollway_core`.
+//! Bounds on fetching cuts and blocks. The lanes' own are in `tollway_core`.
 
 use std::time::Duration;
 
 pub use tollway_core::lanes::limits::VIEWS_AWAY_MAX as PROPOSAL_VIEWS_AWAY_MAX;
 
-/// How long a leader whose block is due waits for the others to report.
-pub const REPORT_WAIT: Duration = Duration::from_millis(100);
-
-/// How long the parts of a proposal get to arrive unasked.
+/// How long a cut gets to arrive unasked, and a notarized block to be derived here.
 pub const PROPOSAL_GRACE: Duration = Duration::from_millis(40);
 
-/// How long a voter tries to get its compact block before it gives up on the view.
+/// How long a voter tries to get the cut before it gives up on the view.
 pub const PROPOSAL_WAIT: Duration = Duration::from_millis(500);
 
 /// How long one peer has to supply something before a second is asked too.
@@ -25,5 +22,5 @@ pub const FETCH_BYTES: usize = 1 << 20;
 pub const FETCH_BATCHES_MAX: usize = 512;
 pub const FETCH_HEADERS_MAX: u16 = 128;
 
-/// Requests under way for one block of history. Those for a proposal are all made at once.
+/// Requests under way for one block of history. Those for a recent block are all made at once.
 pub const FETCHES_A_BLOCK: usize = 6;

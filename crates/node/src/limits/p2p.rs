@@ -2,16 +2,28 @@
 
 use std::time::Duration;
 
+use tollway_protocol::limits::{BATCH_TRANSFERS_MAX, TRANSFER_BYTES_MAX, VALIDATORS_MAX};
+
 /// The longest message between nodes. The largest compact block that any rules allow fits.
 pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
 
 /// The longest vote or certificate. With the most validators, one takes about a tenth of this.
 pub const ENGINE_MESSAGE_BYTES_MAX: usize = 4 << 10;
 
+/// The longest cut, which has eight bytes for each lane. A frame has fewer, and a batch.
+pub const CUT_BYTES_MAX: usize = 512 + 8 * VALIDATORS_MAX;
+pub const FRAME_BYTES_MAX: usize = CUT_BYTES_MAX + BATCH_TRANSFERS_MAX * TRANSFER_BYTES_MAX;
+
+/// What a peer may send on the lanes' channels, in windows for each block interval and in messages for
+/// each tick. An honest one sends at most a window each of its own lane, of answers and of forwarded
+/// transfers, and a message of each kind.
+pub const LANES_WINDOWS_MAX: u64 = 4;
+pub const LANES_MESSAGES_A_TICK_MAX: u64 = 6;
+
 /// Messages that wait for the engine on each of its channels, for each peer.
 pub const VOTES_QUEUED_A_PEER: usize = 64;
 
-/// What peers may send besides batches that fit their lanes and answers that were asked for. It is
+/// What peers may send besides the lanes' messages and answers that were asked for. It is
 /// shared equally among the validators, who may each go over by the burst.
 pub const UNASKED_BYTES_A_SECOND: u32 = 100_000_000;
 pub const UNASKED_BURST_BYTES: usize = 16 << 20;
@@ -19,9 +31,9 @@ pub const UNASKED_BURST_BYTES: usize = 16 << 20;
 /// The least that a message is charged as, since a short one costs a wake-up too.
 pub const MESSAGE_COST_BYTES: usize = 4 << 10;
 
-/// A response this short is sent ahead of bulk data. It carries only heights, and if it were late
-/// its asker would take a busy link for a broken one.
-pub const URGENT_RESPONSE_BYTES_MAX: usize = 32;
+/// A response, or a request to repair a lane, that is this short is sent ahead of bulk data. If it were
+/// late, a busy link would be taken for a broken one.
+pub const URGENT_BYTES_MAX: usize = 48;
 
 /// A peer that has said nothing for this long is asked last. Validators vote on every block.
 pub const PEER_SILENCE: Duration = Duration::from_secs(3);

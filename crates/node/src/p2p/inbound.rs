@@ -9,6 +9,8 @@ use std::{future::ready, sync::Arc, time::SystemTime};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
+use tollway_core::lanes::LaneLimits;
+use tollway_protocol::limits::TRANSFER_BYTES_MAX;
 
 use super::{Channel, Inbox, Outbox, PeerId, RateLimit};
 use crate::{Host, limits};
@@ -23,14 +25,26 @@ pub struct Inbound {
 
 struct Peer {
     rate: RateLimit,
+    lanes_rate: RateLimit,
     blocked_until: Mutex<SystemTime>,
 }
 
 impl Inbound {
-    pub fn new(host: Host, outbox: Arc<dyn Outbox>, peers: usize, validators: usize) -> Self {
+    pub fn new(host: Host, outbox: Arc<dyn Outbox>, peers: usize, lanes: LaneLimits) -> Self {
         let (total, burst) = (limits::UNASKED_BYTES_A_SECOND, limits::UNASKED_BURST_BYTES);
+        let windows =
+            limits::LANES_WINDOWS_MAX as usize * lanes.window as usize * TRANSFER_BYTES_MAX;
+        let messages = limits::LANES_MESSAGES_A_TICK_MAX as usize * limits::MESSAGE_COST_BYTES;
+        let lanes_bytes_a_second = windows as f64 / lanes.interval.as_secs_f64()
+            + messages as f64 / lanes.tick().as_secs_f64();
         let peer = |_| Peer {
-            rate: RateLimit::new(host.clone(), total, validators, burst),
+            rate: RateLimit::new(host.clone(), total, lanes.lanes as usize, burst),
+            lanes_rate: RateLimit::new(
+                host.clone(),
+                lanes_bytes_a_second as u32,
+                1,
+                burst + windows,
+            ),
             blocked_until: Mutex::new(SystemTime::UNIX_EPOCH),
         };
         Self { peers: (0..peers).map(peer).collect(), host, outbox }
@@ -49,11 +63,14 @@ impl Inbound {
 
     /// Counts a message of this length against the peer's rate limit. Returns whether it fitted.
     pub fn charge(&self, peer: PeerId, bytes: usize) -> bool {
+        self.charge_to(&self.peers[peer.index()].rate, peer, bytes)
+    }
+
+    fn charge_to(&self, rate: &RateLimit, peer: PeerId, bytes: usize) -> bool {
         if self.is_blocked(peer) {
             return false;
         }
-        let fits =
-            self.peers[peer.index()].rate.take(bytes.max(limits::MESSAGE_COST_BYTES)).is_ok();
+        let fits = rate.take(bytes.max(limits::MESSAGE_COST_BYTES)).is_ok();
         if !fits {
             self.block(peer, "more messages than an honest node sends");
         }
@@ -77,8 +94,14 @@ impl Inbound {
         if bytes > channel.message_bytes_max() {
             self.block(peer, "a message too long for its channel");
         }
-        // Bulk data has bounds of its own, and its reader charges for what it throws away.
-        !self.is_blocked(peer) && (channel.is_bulk() || self.charge(peer, bytes))
+        match channel {
+            // Their reader charges for those that were not asked for.
+            Channel::Responses => !self.is_blocked(peer),
+            _ if channel.is_for_lanes() => {
+                self.charge_to(&self.peers[peer.index()].lanes_rate, peer, bytes)
+            }
+            _ => self.charge(peer, bytes),
+        }
     }
 
     /// Reads a channel of the engine, which on a follower never runs, into a queue of short
@@ -121,7 +144,12 @@ mod tests {
     /// that are then read, and who was disconnected.
     async fn deliver(bed: &Testbed, channel: Channel, sent: &[(u16, usize)]) -> [Vec<PeerId>; 2] {
         let (blocked, (wire, inbox)) = (Arc::new(Blocked::default()), unbounded());
-        let inbound = Inbound::new(bed.host.clone(), blocked.clone(), 100, 100);
+        let inbound = Inbound::new(
+            bed.host.clone(),
+            blocked.clone(),
+            100,
+            LaneLimits::new(bed.spec.rules(), 100),
+        );
         let mut inbox = inbound.screen(channel, inbox.boxed());
         for &(peer, bytes) in sent {
             wire.unbounded_send((PeerId(peer), Bytes::from(vec![0; bytes]))).unwrap();

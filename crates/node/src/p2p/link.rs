@@ -12,11 +12,7 @@ use commonware_runtime::Quota;
 use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
 pub use tollway_core::PeerId;
-use tollway_core::lanes::AvailabilityReport;
-use tollway_protocol::{
-    ChainSpec, PublicKey,
-    limits::{BATCH_TRANSFERS_MAX, TRANSFER_BYTES_MAX},
-};
+use tollway_protocol::{ChainSpec, PublicKey};
 
 use crate::limits;
 
@@ -36,21 +32,27 @@ pub enum Channel {
     Certificates,
     /// The engine's requests for certificates that it missed, and their answers.
     Repairs,
-    Proposals,
-    Batches,
-    Reports,
+    /// A leader's [`Cut`](tollway_core::lanes::Cut).
+    Cuts,
+    /// Each validator's [`Frame`](tollway_core::lanes::Frame)s.
+    Frames,
+    /// The [`Repair`](tollway_core::lanes::Repair) of gaps in lanes.
+    Gaps,
+    /// Clients' transfers, for the receiver's lane.
+    Forwards,
     Requests,
     Responses,
 }
 
 impl Channel {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Votes,
         Self::Certificates,
         Self::Repairs,
-        Self::Proposals,
-        Self::Batches,
-        Self::Reports,
+        Self::Cuts,
+        Self::Frames,
+        Self::Gaps,
+        Self::Forwards,
         Self::Requests,
         Self::Responses,
     ];
@@ -59,9 +61,9 @@ impl Channel {
     /// It sizes its queues by the burst.
     pub fn quota(self) -> Quota {
         let (per_second, burst) = match self {
-            Self::Votes | Self::Certificates | Self::Repairs | Self::Proposals => (512, 64),
-            Self::Reports => (1024, 64),
-            Self::Batches | Self::Requests | Self::Responses => (4096, 256),
+            Self::Votes | Self::Certificates | Self::Repairs | Self::Cuts => (512, 64),
+            Self::Gaps | Self::Forwards => (1024, 64),
+            Self::Frames | Self::Requests | Self::Responses => (4096, 256),
         };
         let count = |count| NonZeroU32::new(count).expect("no quota is zero");
         Quota::per_second(count(per_second)).allow_burst(count(burst))
@@ -71,21 +73,25 @@ impl Channel {
     pub fn message_bytes_max(self) -> usize {
         match self {
             Self::Votes | Self::Certificates | Self::Repairs => limits::ENGINE_MESSAGE_BYTES_MAX,
-            Self::Batches => BATCH_TRANSFERS_MAX * TRANSFER_BYTES_MAX,
-            Self::Reports => AvailabilityReport::BYTES_MAX,
+            Self::Cuts => limits::CUT_BYTES_MAX,
+            Self::Frames | Self::Forwards => limits::FRAME_BYTES_MAX,
             Self::Requests => limits::REQUEST_BYTES_MAX,
-            Self::Proposals | Self::Responses => limits::MESSAGE_BYTES_MAX,
+            Self::Gaps | Self::Responses => limits::MESSAGE_BYTES_MAX,
         }
     }
 
-    /// Whether it carries transfers and states.
-    pub(super) fn is_bulk(self) -> bool {
-        matches!(self, Self::Batches | Self::Responses)
+    /// Whether it carries transfers that are not ordered yet.
+    pub(super) fn is_for_lanes(self) -> bool {
+        matches!(self, Self::Frames | Self::Gaps | Self::Forwards)
     }
 
     /// Whether a message of this length is sent ahead of bulk data.
     fn is_urgent(self, bytes: usize) -> bool {
-        !self.is_bulk() || (self == Self::Responses && bytes <= limits::URGENT_RESPONSE_BYTES_MAX)
+        match self {
+            Self::Frames | Self::Forwards => false,
+            Self::Gaps | Self::Responses => bytes <= limits::URGENT_BYTES_MAX,
+            Self::Votes | Self::Certificates | Self::Repairs | Self::Cuts | Self::Requests => true,
+        }
     }
 }
 

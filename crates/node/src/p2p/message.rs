@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tollway_core::sync::Progress;
+use tollway_core::{lanes::Cut, sync::Progress};
 use tollway_protocol::{
     CompactBlock, Finality, Finalization, Hash, Header, Height, stream::FRAME_BYTES_MAX,
 };
@@ -21,10 +21,10 @@ pub struct Numbered<T> {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
     CompactBlock(Hash),
-    /// Batches of a block, each by the number of its entry and by its digest, in ascending order.
+    /// Batches of a block, by the numbers of their entries, in ascending order.
     Batches {
         block: Hash,
-        wanted: Vec<(u32, Hash)>,
+        wanted: Vec<u32>,
     },
     /// Committed headers, from `top` downwards.
     Headers {
@@ -45,6 +45,8 @@ pub enum Request {
     },
     /// What the peer has that takes a node past the operators' choice of a chain.
     Choice,
+    /// The peer's own cut, as the leader of this view.
+    Cut(u64),
 }
 
 impl Request {
@@ -63,7 +65,8 @@ impl Request {
             | Self::Progress
             | Self::FirstBlock
             | Self::Kept { .. }
-            | Self::Choice => limits::ROUTINE_ANSWER_BYTES_MAX,
+| Self::Choice
+            | Self::Cut(_) => limits::ROUTINE_ANSWER_BYTES_MAX,
         }
     }
 }
@@ -73,7 +76,7 @@ pub enum Response {
     /// The peer does not have it.
     Nothing,
     CompactBlock(CompactBlock),
-    /// One for each that was wanted, and empty for each that the peer lacks.
+    /// One for each that was wanted.
     Batches(#[borsh(deserialize_with = "few_parts")] Vec<Bytes>),
     Headers(Vec<(Header, Option<Finalization>)>),
     VoteReport(VoteReport),
@@ -90,6 +93,7 @@ pub enum Response {
         finalization: Option<Finalization>,
         vote: Option<Bytes>,
     },
+    Cut(Box<Cut>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

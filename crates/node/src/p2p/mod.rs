@@ -20,7 +20,8 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
-use tollway_protocol::{Timestamp, decode, encode};
+use tollway_core::lanes::LaneLimits;
+use tollway_protocol::{ChainSpec, Timestamp, decode, encode};
 
 use self::{
     inbound::Inbound,
@@ -52,11 +53,17 @@ struct Shared {
 }
 
 impl Peers {
-    pub fn start(host: Host, link: Link, me: PeerId, validators: usize) -> Self {
+    pub fn start(host: Host, link: Link, me: PeerId, spec: &ChainSpec) -> Self {
+        let validators = spec.validators().len();
         let Link { directory, outbox, inboxes } = link;
         let last_heard_ms: Arc<[_]> = directory.keys().iter().map(|_| AtomicU64::new(0)).collect();
         let received = host.metric("received_bytes", "Bytes from peers", <Counter>::default());
-        let inbound = Inbound::new(host.clone(), outbox.clone(), last_heard_ms.len(), validators);
+        let inbound = Inbound::new(
+            host.clone(),
+            outbox.clone(),
+            last_heard_ms.len(),
+            LaneLimits::new(spec.rules(), validators),
+        );
         let screened = Channel::ALL.into_iter().zip(inboxes).map(|(channel, inbox)| {
             let (host, last_heard_ms) = (host.clone(), last_heard_ms.clone());
             let received = received.clone();

@@ -22,9 +22,10 @@ pub struct RateLimit {
 impl RateLimit {
     /// One validator's equal part of `total_bytes_a_second`.
     pub fn new(host: Host, total_bytes_a_second: u32, validators: usize, burst: usize) -> Self {
-        let a_byte = Duration::from_secs(validators as u64) / total_bytes_a_second;
+        let a_byte = (Duration::from_secs(validators as u64) / total_bytes_a_second)
+            .max(Duration::from_nanos(1));
         let burst = NonZeroU32::new(burst as u32).expect("a burst has some bytes");
-        let quota = Quota::with_period(a_byte).expect("a byte takes a nanosecond or more");
+        let quota = Quota::with_period(a_byte).expect("the period is not zero");
         Self { limiter: RateLimiter::direct_with_clock(quota.allow_burst(burst), host), burst }
     }
 

@@ -19,7 +19,7 @@ use super::{
     quota::Permit,
     tips,
 };
-use crate::{Node, Tip};
+use crate::{Node, Tip, watch::or_never};
 
 /// What the write path tells a request about rows that it accepted.
 pub enum Notice {
@@ -168,12 +168,5 @@ impl Events {
             let refusal = |(row, _)| Refusal { row, code: Code::NotReady, retry_after_ms };
             self.announce(Event::Refused(rows.into_iter().map(refusal).collect()));
         }
-    }
-}
-
-pub(super) async fn or_never<T>(work: Option<impl Future<Output = T>>) -> T {
-    match work {
-        Some(work) => work.await,
-        None => std::future::pending().await,
     }
 }

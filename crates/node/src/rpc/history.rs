@@ -20,8 +20,6 @@ pub struct History {
 /// One entry of a committed block, with all that it takes to prove its transfers.
 pub struct Excerpt {
     batch: Arc<Batch>,
-    /// The slots of the transfers that are in the ledger.
-    slots: Vec<u16>,
     /// The entry's proof, with no transfer selected yet.
     blank: Inclusion,
 }
@@ -166,13 +164,13 @@ impl History {
 
 impl Excerpt {
     fn new(batch: Arc<Batch>, blank: Inclusion) -> Self {
-        Self { batch, slots: blank.entry.slots().collect(), blank }
+        Self { batch, blank }
     }
 
     /// The slot and the transfer at `index` in the block, if this entry holds it.
     pub fn at(&self, index: u32) -> Option<(u16, &SignedTransfer)> {
-        let slot = *self.slots.get(index.checked_sub(self.blank.entry.first_index)? as usize)?;
-        Some((slot, &self.batch.transfers()[usize::from(slot)]))
+        let slot = u16::try_from(index.checked_sub(self.blank.entry.first_index)?).ok()?;
+        Some((slot, self.batch.transfers().get(usize::from(slot))?))
     }
 
     /// `slots` ascend.

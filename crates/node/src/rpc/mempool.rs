@@ -7,23 +7,36 @@ use std::{
 
 use commonware_macros::select;
 use futures::{
-    FutureExt, StreamExt, channel::mpsc::UnboundedSender, future::BoxFuture,
+    FutureExt, StreamExt,
+    channel::mpsc::{UnboundedSender, unbounded},
+    future::BoxFuture,
     stream::FuturesUnordered,
 };
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::sync::{mpsc, oneshot};
 use tollway_core::{
-    Limit,
+    Caller, Limit,
     chain::{Commit, Update},
-    mempool::{self, Checked, Mempool, Ordered, OwnBatch, Submission, Verdict},
+    lanes::{self, Lanes},
+    mempool::{
+        self, Checked, Mempool, Ordered, OwnBatch, Submission, Verdict, limits::SIGNATURE_BATCH_MAX,
+    },
 };
-use tollway_protocol::{AccountId, Amount, Height, SignedTransfer, TransferId, stream::Event};
+use tollway_protocol::{
+    AccountId, Amount, Height, SignedTransfer, TransferId, decode, encode, stream::Event,
+};
 
 use super::{
-    events::{Notice, or_never},
+    events::Notice,
+    intake::check_lag,
     quota::{Permit, Quota},
 };
-use crate::{Node, Priority, limits::MEMPOOL_REQUESTS_QUEUED};
+use crate::{
+    Node, Priority,
+    limits::MEMPOOL_REQUESTS_QUEUED,
+    p2p::{Channel, To},
+    watch::or_never,
+};
 
 /// A request that waits for some transfers. Its channels close once none of them is held.
 pub struct Submitter {
@@ -47,7 +60,7 @@ enum Input {
     Update(Update),
     Request(Request),
     Checked(Checked<Arc<Submitter>>),
-    Cut(Vec<OwnBatch>),
+    Batched(Vec<OwnBatch>),
     Timer,
 }
 
@@ -62,11 +75,30 @@ pub struct MempoolHandle {
 impl MempoolHandle {
     pub fn start(node: Arc<Node>) -> Self {
         let (requests, inbox) = mpsc::channel(MEMPOOL_REQUESTS_QUEUED);
-        let (host, updates, task) = (node.host.clone(), node.updates(), Task::new(node));
+        let (host, updates, task) = (node.host.clone(), node.updates(), Task::new(node.clone()));
         let slots = Quota::new(Limit::Intake, MEMPOOL_REQUESTS_QUEUED);
         let handle = Self { requests, slots, pending: task.pending.clone() };
         host.spawn("mempool", Arc::new(task).run(updates, inbox).map(drop));
+        host.spawn("forwarded", handle.clone().take_forwarded(node));
         handle
+    }
+
+    /// Submits what other nodes forward, as a client's. Nobody waits for the verdict.
+    async fn take_forwarded(self, node: Arc<Node>) {
+        let mut inbox = node.peers.take_inbox(Channel::Forwards);
+        while let Some((peer, bytes)) = inbox.next().await {
+            let Ok(transfers) = decode::<Vec<SignedTransfer>>(&bytes) else { continue };
+            if node.validator.is_none() || check_lag(&node).is_err() {
+                continue;
+            }
+            let (verdicts, notices) = (unbounded().0, unbounded().0);
+            let submitter =
+                Arc::new(Submitter { arrived_at: node.host.clock(), verdicts, notices });
+            for part in transfers.chunks(SIGNATURE_BATCH_MAX) {
+                self.submit(Submission::new(Caller::forwarder(peer), submitter.clone(), 0, part))
+                    .await;
+            }
+        }
     }
 
     /// The verdict goes to the submitter.
@@ -115,6 +147,7 @@ struct Task {
     accepted: Counter,
     ordered: Counter,
     resubmitted: Counter,
+    forwarded: Counter,
     pending: Gauge,
     queued: Gauge,
     throttled: Gauge,
@@ -128,7 +161,8 @@ impl Task {
         Self {
             accepted: counter("gateway_accepted", "Transfers accepted"),
             ordered: counter("gateway_ordered", "Accepted transfers seen in a committed block"),
-            resubmitted: counter("gateway_resubmitted", "Omitted or lost transfers queued again"),
+            resubmitted: counter("gateway_resubmitted", "Refused or lost transfers queued again"),
+            forwarded: counter("gateway_forwarded", "Transfers handed to another validator"),
             pending: gauge("gateway_pending", "Accepted transfers neither ordered nor expired"),
             queued: gauge("gateway_queued", "Accepted transfers that wait for room in the lane"),
             throttled: gauge("gateway_throttled_senders", "Senders throttled for unpaid waste"),
@@ -146,8 +180,9 @@ impl Task {
         mut requests: mpsc::Receiver<Request>,
     ) -> Option<()> {
         let (node, host) = (&self.node, &self.node.host);
-        let (rules, validators) = (node.spec.rules(), node.spec.validators().len());
-        let mut mempool = Machine::new(rules, validators, host.parallelism());
+        let mut mempool = Machine::new(host.parallelism(), host.random());
+        let load = || node.lanes.read(Lanes::load);
+        let (mut has_lane, mut is_batching, mut shown_queued) = (false, false, None);
         let mut jobs = FuturesUnordered::<BoxFuture<Input>>::new();
         // It never ends, so that the set is never empty.
         jobs.push(std::future::pending().boxed());
@@ -160,20 +195,26 @@ impl Task {
                 request = requests.recv() => Input::Request(request?),
                 _ = or_never(pause.map(|pause| host.sleep(pause))) => Input::Timer,
             };
+            if !has_lane && let Some(earlier_view) = node.earlier_view.get() {
+                mempool.open_lane(&node.spec, node.peers.me(), earlier_view);
+                has_lane = true;
+            }
             let mut decided = Vec::new();
             match input {
                 Input::Update(update) => mempool = self.follow(mempool, update).await,
                 Input::Request(Request::Submit { submission, .. }) => {
-                    decided.extend(mempool.submit(submission, &node.load(), host.now()));
+                    decided.extend(mempool.submit(submission, &load(), host.now()));
                 }
                 Input::Request(Request::Get(from, id, to)) => _ = to.send(mempool.get(from, id)),
                 Input::Request(Request::Debits(account, ordered, to)) => {
                     _ = to.send(mempool.debits(account, ordered))
                 }
-                Input::Checked(done) => decided = mempool.accept(done, &node.load(), host.now()),
-                Input::Cut(batches) => {
-                    batches.iter().for_each(|own| node.send(own.batch.clone()));
-                    mempool.sent(batches, host.now());
+                Input::Checked(done) => decided = mempool.accept(done, &load(), host.now()),
+                Input::Batched(batches) => {
+                    for OwnBatch { sent, batch, .. } in mempool.write(batches) {
+                        node.lanes.apply(lanes::Event::Written(sent, batch));
+                    }
+                    is_batching = false;
                 }
                 Input::Timer => {}
             }
@@ -184,10 +225,25 @@ impl Task {
                 let work = move || Input::Checked(check.run(&spec, now));
                 jobs.push(host.compute(Priority::Intake, work).boxed());
             }
-            if let Some(cut) = mempool.cut(&node.load(), now) {
-                jobs.push(host.compute(Priority::Vote, || Input::Cut(cut.run())).boxed());
+            mempool.recall(now, |lane, after| {
+                node.lanes.read(|lanes, _| lanes.ready_batches(lane, after))
+            });
+            let load = load();
+            if let Some(batching) = mempool.batch(&load, now) {
+                let node = node.clone();
+                let work = move || Input::Batched(batching.run(&node.spec, &node.identity));
+                jobs.push(host.compute(Priority::Vote, work).boxed());
+                is_batching = true;
             }
-            pause = mempool.wake_at(now).map(|at| at.since(now));
+            for (to, transfers) in mempool.forward(&load, now, || node.lanes.read(Lanes::offers)) {
+                node.peers.send(To::One(to), Channel::Forwards, encode(&transfers));
+            }
+            // The queue looks empty while its batch is being signed, and a frame would not wait for it.
+            let queued = mempool.queued_for_lane(&load);
+            if !is_batching && std::mem::replace(&mut shown_queued, queued) != queued {
+                node.lanes.apply(lanes::Event::Queued(queued));
+            }
+            pause = mempool.wake_at(&load, now).map(|at| at.since(now));
             self.show(&mempool);
             decided.into_iter().for_each(answer);
         }
@@ -205,7 +261,6 @@ impl Task {
                     let commit = commit.as_ref().expect("only a block orders transfers");
                     task.send_certificates(commit, entry, transfers, committed_at);
                 }
-                mempool::Notice::Resend(batch) => task.node.send(batch),
                 mempool::Notice::Released { submitter, row, signed } => {
                     let _ = submitter.notices.unbounded_send(Notice::Over(row, signed));
                 }
@@ -245,6 +300,7 @@ impl Task {
         let counts = mempool.counts();
         self.accepted.inc_by(counts.accepted - self.accepted.get());
         self.resubmitted.inc_by(counts.resubmitted - self.resubmitted.get());
+        self.forwarded.inc_by(counts.forwarded - self.forwarded.get());
         self.pending.set(counts.pending as i64);
         self.queued.set(counts.queued as i64);
         self.throttled.set(counts.throttled_senders as i64);

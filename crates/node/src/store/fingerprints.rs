@@ -104,12 +104,12 @@ impl Probe {
 
 /// The pages of `block`'s table.
 pub fn build(block: &Block, seed: u32) -> Vec<Vec<u8>> {
-    let transfers = block.compact().entries.iter().map(|entry| entry.transfers() as usize).sum();
+    let transfers = block.header().transfers as usize;
     let slots = PAGE_SLOTS.min(transfers * PAGE_SLOTS / PAGE_TRANSFERS + 1);
     let mut pages = vec![vec![0; slots * SLOT_BYTES]; usize::div_ceil(transfers, PAGE_TRANSFERS)];
     let key = Key::new(seed);
-    for (number, (entry, batch)) in (0..).zip(block.parts()) {
-        for signed in entry.kept(batch) {
+    for (number, batch) in (0..).zip(block.batches()) {
+        for signed in batch.transfers() {
             let probe = key.probe(&signed.transfer, pages.len());
             let (page, _) = pages[probe.page].as_chunks_mut();
             let is_free = |&slot: &usize| u32::from_le_bytes(page[slot]) == EMPTY;

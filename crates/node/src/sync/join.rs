@@ -26,6 +26,8 @@ pub struct Joiner {
     pub resumer: Resumer,
     pub may_begin: Watch<bool>,
     pub stage: Watch<Join>,
+    /// Set for a validator before it can be current. It says when its lane may be written.
+    pub earlier_view: Watch<Option<u64>>,
 }
 
 impl Joiner {
@@ -86,12 +88,13 @@ impl Joiner {
                 finalized.learn(&finalization);
             }
         };
-        let floor_view = select! {
-            floor_view = fence::clear(context, journal, witness, host, peers, may_begin) => floor_view,
+        let fence::Cleared { floor_view, earlier_view } = select! {
+            cleared = fence::clear(context, journal, witness, host, peers, may_begin) => cleared,
             never = follow_reports => never,
         };
         witness.finalization_after(0).now_or_never().inspect(|tip| finalized.learn(tip));
 
+        self.earlier_view.set(Some(earlier_view));
         let mut stage = Join::Fenced(floor_view);
         let ordered = loop {
             self.stage.set(stage);

@@ -6,11 +6,14 @@ use std::{ops::RangeInclusive, time::SystemTime};
 use bytes::Bytes;
 use futures::StreamExt;
 use tokio::sync::mpsc;
+use tollway_core::lanes::Cut;
 use tollway_protocol::{Hash, Height, Timestamp, decode};
 
 use super::{BlockSource, Freshness, Resumer, Snapshots, Witness};
 use crate::{
-    Host, limits,
+    Host,
+    consensus::Deriver,
+    limits,
     p2p::{Channel, Numbered, PeerId, RateLimit, Request, Response, VoteReport},
 };
 
@@ -22,6 +25,7 @@ pub struct Server {
     pub source: BlockSource,
     pub snapshots: Snapshots,
     pub resumer: Resumer,
+    pub deriver: Deriver,
 }
 
 impl Server {
@@ -51,6 +55,10 @@ impl Server {
                 Request::Progress => {
                     freshness.answer().map_or(Response::Nothing, Response::Progress)
                 }
+                Request::Cut(view) => match self.deriver.cut(view) {
+                    Some(cut) => Response::Cut(Box::new(Cut::clone(&cut))),
+                    None => Response::Nothing,
+                },
                 body => {
                     match queues[peer.index()].try_send((host.clock(), Numbered { number, body })) {
                         Ok(()) => continue,
@@ -108,41 +116,31 @@ impl Server {
             }
             Request::Kept { from } => Some(self.kept(from)),
             Request::Choice => Some(self.resumer.answer()),
-            Request::VoteReport | Request::Progress => None,
+            Request::VoteReport | Request::Progress | Request::Cut(_) => None,
         }
     }
 
-    async fn batches(
-        &self,
-        peer: PeerId,
-        block: Hash,
-        wanted: Vec<(u32, Hash)>,
-    ) -> Option<Vec<Bytes>> {
-        let BlockSource { peers, fetcher, chain, store, .. } = &self.source;
-        let numbers: Vec<u32> = wanted.iter().map(|&(number, _)| number).collect();
-        numbers.is_sorted_by(|earlier, later| earlier < later).then_some(())?;
-        let fits = |batches: &[Bytes]| {
-            batches.iter().map(Bytes::len).sum::<usize>() <= limits::FETCH_BYTES
-        };
-
-        let mut found = fetcher.pooled(wanted.iter().map(|&(_, digest)| digest));
-        if let Some(block) = chain.snapshot().get(block).map(|entry| entry.valid.block.clone()) {
-            let batch = |&number: &u32| Some(block.batches().get(number as usize)?.bytes().clone());
-            found = numbers.iter().map(batch).collect();
+    async fn batches(&self, peer: PeerId, block: Hash, numbers: Vec<u32>) -> Option<Vec<Bytes>> {
+        let BlockSource { peers, chain, store, .. } = &self.source;
+        if !numbers.is_sorted_by(|earlier, later| earlier < later) {
+            return None;
         }
-        if found.contains(&None)
-            && let Some(stored) = store.batches(block, &numbers).await
-        {
-            // The compact block told the peer the size. Only refusing would let it make this node
-            // read the disk without being charged for the bytes.
-            if fits(&stored) {
-                return Some(stored);
+        let held = chain.snapshot().get(block).map(|entry| entry.valid.block.clone());
+        let batches = match held {
+            Some(block) => {
+                let batch =
+                    |&number: &u32| Some(block.batches().get(number as usize)?.bytes().clone());
+                numbers.iter().map(batch).collect::<Option<Vec<_>>>()?
             }
+            None => store.batches(block, &numbers).await?,
+        };
+        // The compact block told the peer the size. Only refusing would let it make this node read
+        // the disk without being charged for the bytes.
+        if batches.iter().map(Bytes::len).sum::<usize>() > limits::FETCH_BYTES {
             peers.block(peer, "a request for more than an answer holds");
             return None;
         }
-        let batches: Vec<_> = found.into_iter().map(Option::unwrap_or_default).collect();
-        fits(&batches).then_some(batches)
+        Some(batches)
     }
 
     /// The asker moves `from` up as it fills its gaps, and so learns of the runs left out here.

@@ -38,7 +38,7 @@ impl BlockSource {
     /// The header that `target` finalizes.
     pub async fn top(&self, target: &EngineFinalization) -> Result<Ancestry, Missing> {
         let hash = target.proposal.payload.into();
-        let compact = self.fetcher.compact(hash, Urgency::Proposal { leader: None });
+        let compact = self.fetcher.compact(hash, Urgency::Recent);
         let ancestry = vec![(compact.await.ok_or(Missing)?.header, Some(target.into()))];
         self.conflicts.fits_own_chain(&ancestry).await.then_some(ancestry).ok_or(Missing)
     }
@@ -75,7 +75,7 @@ impl BlockSource {
         let ordered = self.chain.snapshot().ordered().map(|header| header.height);
         let lacking = ordered.map(|ordered| top.above(ordered) as usize);
         match lacking {
-            Some(1..=limits::CATCH_UP_BLOCKS_AHEAD) => Urgency::Proposal { leader: None },
+            Some(1..=limits::CATCH_UP_BLOCKS_AHEAD) => Urgency::Recent,
             _ => Urgency::History,
         }
     }

@@ -135,6 +135,13 @@ impl Fence {
         !self.is_journal_whole || self.lost_vote_view.is_some()
     }
 
+    /// No block that this validator saw committed before it started is of a later view. A quorum voted
+    /// to finalize each. So this validator's journal has that vote, or an honest reporter's has the
+    /// notarization.
+    pub fn earlier_view(&self) -> u64 {
+        self.journal.0.last().map_or(0, |signed| signed.view).max(self.certified_view)
+    }
+
     fn decide(&mut self) -> FenceAction {
         let floor_view = self.floor_view();
         if floor_view > 0 || self.may_begin {

@@ -12,7 +12,6 @@ use axum::{
     },
     response::{IntoResponse, Response},
 };
-use borsh::BorshSerialize;
 use futures::stream::iter;
 use tollway_protocol::{
     AccountId, Code, Height,
@@ -84,10 +83,7 @@ fn binary(block: Option<Arc<tollway_protocol::Block>>, permit: Permit) -> Body {
         while bytes.len() < DOWNLOAD_PIECE_BYTES
             && let Some(number) = numbers.next()
         {
-            let (entry, batch) = (&block.compact().entries[number], &block.batches()[number]);
-            for signed in entry.kept(batch) {
-                signed.serialize(&mut bytes).expect("writing to memory cannot fail");
-            }
+            bytes.extend_from_slice(block.batches()[number].bytes());
         }
         (!bytes.is_empty()).then(|| std::mem::take(&mut bytes))
     });

@@ -24,7 +24,8 @@ use crate::{
 /// If nobody knows of a block, it also waits for `may_begin`, or for others to finalize one.
 ///
 /// Returns the lowest view whose finalization this validator's engine may start from, or 0 if
-/// genesis will do. The highest finalization that anyone shows is left with `witness`.
+/// genesis will do, and the fence's [`Fence::earlier_view`]. The highest finalization that anyone shows
+/// is left with `witness`.
 pub async fn clear(
     context: impl Runtime,
     journal: &Journal,
@@ -32,7 +33,7 @@ pub async fn clear(
     host: &Host,
     peers: &Peers,
     may_begin: &Watch<bool>,
-) -> u64 {
+) -> Cleared {
     let (spec, others) = (&witness.spec, Vec::from_iter(peers.others()));
     let fence = Fence::new(spec.quorum(), spec.faults(), &others, journal.votes.clone());
     let mut driver = Driver { fence, host, peers, witness, may_begin };
@@ -50,13 +51,18 @@ pub async fn clear(
                     "signing nothing until the others have finalized this view"
                 );
             }
-            return floor_view;
+            return Cleared { floor_view, earlier_view: driver.fence.earlier_view() };
         }
         select! {
             _ = may_begin.until(|&may_begin| may_begin) => {},
             _ = witness.finalization_after(0) => {},
         }
     }
+}
+
+pub struct Cleared {
+    pub floor_view: u64,
+    pub earlier_view: u64,
 }
 
 struct Driver<'a> {

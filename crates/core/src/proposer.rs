@@ -1,12 +1,13 @@
-//! A leader's turn: whether to take it, when, and with what header.
+//! A leader's turn: whether to take it, when, and with what time.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use tollway_protocol::{
-    Batch, Block, CompactBlock, Entry, Hash, Header, Rules, StateSummary, Timestamp,
+use tollway_protocol::{Hash, Header, Rules, StateSummary, Timestamp};
+
+use crate::{
+    chain::Chain,
+    lanes::{Cut, Reach, Salt},
 };
-
-use crate::chain::Chain;
 
 /// A block that is late by less than the block interval over this counts as on time.
 pub const LATENESS_DIVISOR: u32 = 5;
@@ -52,26 +53,15 @@ impl Turn {
         self.due().max(now.minus(self.rules.block_interval() / LATENESS_DIVISOR))
     }
 
-    pub fn seal(
+    pub fn cut(
         &self,
         time: Timestamp,
-        entries: Vec<Entry>,
-        batches: Vec<Arc<Batch>>,
         carried: StateSummary,
-    ) -> Block {
-        let header = Header {
-            height: self.parent.height.next(),
-            view: self.view,
-            parent: self.parent.hash(),
-            time,
-            transfers: entries.iter().map(Entry::transfers).sum(),
-            entries: entries.len() as u32,
-            entries_root: Entry::tree(&entries).root(),
-            carried,
-        };
+        salt: Salt,
+        reaches: Vec<Reach>,
+    ) -> Cut {
         // Voters check the same, and would give up the view.
-        assert_eq!(carried.height, self.rules.carried_height(header.height));
         assert!(time >= self.due());
-        Block::new(CompactBlock { header, entries }, batches).expect("the entries name the batches")
+        Cut { view: self.view, parent: self.parent.hash(), time, carried, salt, reaches }
     }
 }

@@ -1,0 +1,155 @@
+//! Who holds how much of one lane, and so how much of it is *ready* for a block.
+//!
+//! A batch is ready once this node and a quorum hold it. Even if f of those claims are lies, f + 1
+//! honest validators can then supply it. Nothing is signed: a false claim costs only speed.
+
+use std::time::Duration;
+
+use super::{Claim, LaneLimits, Salt, limits::CATCH_UP_FACTOR, log::Log, pace::Bucket};
+use crate::PeerId;
+
+pub struct Claims {
+    /// By validator. This node's own is never set.
+    by_validator: Vec<Holding>,
+    /// The number of the last ready batch.
+    ready: u64,
+    pace: Bucket,
+}
+
+/// What one validator holds of the lane, by the numbers of batches.
+#[derive(Clone, Copy, Default)]
+struct Holding {
+    /// Its latest claim, of whatever version. Repair goes by this.
+    claimed: u64,
+    /// Its highest claims whose tags matched this node's version.
+    held: u64,
+    ready: u64,
+    /// A claim whose tag cannot be compared until this node has that batch. The lowest is kept: a
+    /// node that is always a little behind would never reach the latest.
+    uncompared: Option<Uncompared>,
+}
+
+#[derive(Clone, Copy)]
+struct Uncompared {
+    held: u64,
+    ready: u64,
+    salt: Salt,
+    tag: [u8; 1],
+}
+
+/// The validator holds another version of the lane, or lies.
+pub struct Mismatch;
+
+impl Holding {
+    fn compare(&mut self, log: &Log) -> Result<(), Mismatch> {
+        let end = log.end().number;
+        let Some(claim) = self.uncompared.take_if(|claim| claim.held <= end) else { return Ok(()) };
+        match log.hash_at(claim.held) {
+            Some(hash) if claim.salt.tag(hash) == claim.tag => {
+                self.held = self.held.max(claim.held);
+                self.ready = self.ready.max(claim.ready);
+                Ok(())
+            }
+            Some(_) => Err(Mismatch),
+            // It is below the committed tip.
+            None => Ok(()),
+        }
+    }
+}
+
+impl Claims {
+    pub fn new(limits: &LaneLimits) -> Self {
+        Self {
+            by_validator: vec![Holding::default(); limits.lanes as usize],
+            ready: 0,
+            pace: Bucket::new(CATCH_UP_FACTOR * limits.rate(), limits.burst()),
+        }
+    }
+
+    pub fn ready(&self) -> u64 {
+        self.ready
+    }
+
+    pub fn record(
+        &mut self,
+        from: PeerId,
+        claim: Claim,
+        salt: Salt,
+        log: &Log,
+    ) -> Result<(), Mismatch> {
+        let holding = &mut self.by_validator[from.index()];
+        let known = log.committed().number;
+        let (held, ready) = (claim.held.near(known), claim.ready.near(known));
+        let earlier = holding.compare(log);
+        holding.claimed = held;
+        if holding.uncompared.is_none_or(|kept| kept.held >= held) {
+            let ready = ready.min(held);
+            holding.uncompared = Some(Uncompared { held, ready, salt, tag: claim.tag });
+        }
+        holding.compare(log).and(earlier)
+    }
+
+    /// A leader has what its cut names, whether or not its frames have said so yet.
+    pub fn presume(&mut self, leader: PeerId, held: u64) {
+        let holding = &mut self.by_validator[leader.index()];
+        holding.claimed = holding.claimed.max(held);
+    }
+
+    /// The log has dropped its batches above `number`, so nothing is known of those that replace them.
+    pub fn forget_above(&mut self, number: u64) {
+        self.ready = self.ready.min(number);
+        for holding in &mut self.by_validator {
+            (holding.held, holding.ready) = (holding.held.min(number), holding.ready.min(number));
+        }
+    }
+
+    /// Moves `ready` towards what this node and so many `others` hold.
+    ///
+    /// It moves only a little faster than an honest lane can grow. Otherwise liars could show a whole
+    /// block's worth to half of the honest validators, and complete its quorum just before the cut.
+    pub fn advance(&mut self, log: &Log, others: usize, elapsed: Duration) {
+        self.pace.refill_over(elapsed);
+        self.ready = self.ready.max(log.committed().number);
+        if self.ready == log.held().number {
+            return;
+        }
+        for holding in &mut self.by_validator {
+            // That validator's next frame will show a mismatch again.
+            let _ = holding.compare(log);
+        }
+        let target = self.reached_by(others, |holding| holding.held).min(log.held().number);
+        let waiting = log.between(self.ready, target);
+        self.ready += waiting.take_while(|slot| self.pace.take(slot.batch.length())).count() as u64;
+    }
+
+    /// The last batch that this node may put in a cut: it is held here, and ready here or for so many
+    /// `others` that one of them is honest.
+    pub fn cuttable(&self, log: &Log, others: usize) -> u64 {
+        self.reached_by(others, |holding| holding.ready).min(log.held().number).max(self.ready)
+    }
+
+    /// The last batch worth asking for: its `gateway` claims it, or so many `others` that one is honest.
+    pub fn worth_repairing(&self, gateway: PeerId, others: usize) -> u64 {
+        self.reached_by(others, |holding| holding.claimed).max(self.claimed_by(gateway))
+    }
+
+    pub fn claimed_by(&self, validator: PeerId) -> u64 {
+        self.by_validator[validator.index()].claimed
+    }
+
+    /// The validators that claim the batch with this number.
+    pub fn holders(&self, number: u64) -> impl Iterator<Item = PeerId> {
+        let holdings = (0..).map(PeerId).zip(&self.by_validator);
+        holdings.filter(move |(_, holding)| holding.claimed >= number).map(|(peer, _)| peer)
+    }
+
+    /// The highest number that so many validators have reached.
+    fn reached_by(&self, validators: usize, number: impl Fn(&Holding) -> u64) -> u64 {
+        let mut numbers: Vec<u64> = self.by_validator.iter().map(number).collect();
+        if validators == 0 {
+            return u64::MAX;
+        }
+        let index = numbers.len() - validators;
+        *numbers.select_nth_unstable(index).1
+    }
+}

@@ -1,0 +1,86 @@
+//! A cut from both ends: how a leader chooses one, and how any node finds the batches that it names.
+
+use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::SystemTime};
+
+use tollway_protocol::{Batch, BatchHeader, CompactBlock};
+
+use super::{
+    Cut, Lanes, Reach, Salt,
+    log::{Slot, Stage},
+};
+
+/// For each lane, the batches that a cut names. Every one has been checked.
+#[derive(Clone, Debug)]
+pub struct Named(pub Vec<Vec<(BatchHeader, Arc<Batch>)>>);
+
+/// The cut names a batch that its gateway signed, and that holds a forgery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Forgery;
+
+impl Lanes {
+    /// How far a child of `parent` goes along each lane, if it is to hold at most `budget` transfers.
+    ///
+    /// The next batch always comes from the lane that has had least, so each gets an equal part of a
+    /// full block, and whatever the others leave. The first is taken whatever its length, so that no
+    /// small budget stops the chain.
+    pub fn choose(
+        &mut self,
+        parent: &CompactBlock,
+        budget: u64,
+        salt: Salt,
+        now: SystemTime,
+    ) -> Vec<Reach> {
+        self.advance_ready(now);
+        let (rules, faults, count) = (self.spec.rules(), self.spec.faults(), self.lanes.len());
+        let mut waiting = Vec::from_iter(self.lanes.iter().enumerate().map(|(number, lane)| {
+            let start = parent.lane(number);
+            let is_usable = !lane.is_closed && lane.log.passes_through(start);
+            let last = if is_usable { lane.claims.cuttable(&lane.log, faults + 1) } else { 0 };
+            let slots = lane.log.between(start.number, last);
+            slots.take_while(|slot| rules.is_batch_live(slot.birth(), parent.header.time))
+        }));
+
+        let first_lane = parent.header.height.next().0 as usize % count;
+        let mut turns: BinaryHeap<_> = (0..count).map(|rank| Reverse((0, rank))).collect();
+        let (mut reaches, mut total) = (vec![Reach::default(); count], 0);
+        while let Some(Reverse((taken, rank))) = turns.pop() {
+            let lane = (first_lane + rank) % count;
+            let Some(slot) = waiting[lane].next() else { continue };
+            let length = slot.batch.length();
+            if total == 0 || total + length <= budget {
+                let batches = reaches[lane].batches + 1;
+                reaches[lane] = Reach { batches, tag: salt.tag(slot.tip.hash) };
+                total += length;
+                turns.push(Reverse((taken + length, rank)));
+            }
+        }
+        reaches
+    }
+
+    /// `None` until all of them are here and checked. [`Event::Seek`](super::Event::Seek) gets them.
+    pub fn named(&self, cut: &Cut, parent: &CompactBlock) -> Option<Result<Named, Forgery>> {
+        let mut runs = Vec::with_capacity(self.lanes.len());
+        for (number, (lane, reach)) in self.lanes.iter().zip(&cut.reaches).enumerate() {
+            let first = parent.lane(number).number;
+            let last = first + u64::from(reach.batches);
+            let is_here = lane.log.hash_at(first).is_some()
+                && lane.log.hash_at(last).is_some_and(|hash| cut.salt.tag(hash) == reach.tag);
+            if reach.batches > 0 && !is_here {
+                return None;
+            }
+            let unchecked = lane.log.between(first, last).find(|slot| slot.checked().is_none());
+            match unchecked.map(|slot| &slot.stage) {
+                None => runs.push(lane.log.between(first, last)),
+                Some(Stage::Failed) => return Some(Err(Forgery)),
+                Some(_) => return None,
+            }
+        }
+        let batches = runs.into_iter().map(|run| {
+            let batch = |slot: &Slot| {
+                (slot.batch.signed.header, slot.checked().expect("none is unchecked").clone())
+            };
+            run.map(batch).collect()
+        });
+        Some(Ok(Named(batches.collect())))
+    }
+}

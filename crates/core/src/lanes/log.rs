@@ -1,0 +1,253 @@
+//! One lane, as far as this node has it: an unbroken run of batches from the lane's committed tip.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use tollway_protocol::{
+    AccountId, Batch, Hash, LaneTip, Rules, SignedBatchHeader, Timestamp,
+    limits::TRANSFER_BYTES_MAX,
+};
+
+use super::{LaneBatch, LaneLimits};
+use crate::PeerId;
+
+pub struct Log {
+    rules: Rules,
+    limits: LaneLimits,
+    /// The lane's tip in the last committed block, and that block's time.
+    committed: LaneTip,
+    time: Timestamp,
+    /// Each follows the one before.
+    slots: VecDeque<Slot>,
+    transfers: u64,
+    /// How many of the first slots are [`Stage::Checked`].
+    checked: usize,
+    /// By number: batches from the gateway that did not follow the last slot when they came. They
+    /// only save asking again, so nothing counts them as received.
+    early: BTreeMap<u64, Slot>,
+    /// By number: the version that a cut names, where this node has met another.
+    pinned: BTreeMap<u64, Hash>,
+}
+
+pub struct Slot {
+    pub batch: LaneBatch,
+    pub tip: LaneTip,
+    /// Who sent it, and so is to blame if it is not what its gateway signed.
+    pub from: PeerId,
+    pub stage: Stage,
+}
+
+#[derive(Clone, Debug)]
+pub enum Stage {
+    Unchecked,
+    Checking,
+    /// Its gateway signed it, and every transfer in it is signed by its sender.
+    Checked(Arc<Batch>),
+    /// It is checked again once this node has executed the opening of this account.
+    UnknownSender(AccountId),
+    /// Its gateway signed it, and it holds a forgery. It blocks its lane until it expires.
+    Failed,
+}
+
+impl Slot {
+    pub fn new(batch: LaneBatch, from: PeerId, stage: Stage) -> Self {
+        Self { tip: batch.signed.header.tip(), batch, from, stage }
+    }
+
+    pub fn birth(&self) -> Timestamp {
+        self.batch.signed.header.birth
+    }
+
+    pub fn checked(&self) -> Option<&Arc<Batch>> {
+        if let Stage::Checked(batch) = &self.stage { Some(batch) } else { None }
+    }
+}
+
+impl Log {
+    pub fn new(rules: Rules, limits: LaneLimits) -> Self {
+        Self {
+            rules,
+            limits,
+            committed: LaneTip::default(),
+            time: Timestamp(0),
+            slots: VecDeque::new(),
+            transfers: 0,
+            checked: 0,
+            early: BTreeMap::new(),
+            pinned: BTreeMap::new(),
+        }
+    }
+
+    pub fn committed(&self) -> LaneTip {
+        self.committed
+    }
+
+    /// The last batch of the checked prefix.
+    pub fn held(&self) -> LaneTip {
+        self.checked.checked_sub(1).map_or(self.committed, |index| self.slots[index].tip)
+    }
+
+    /// The last batch, checked or not.
+    pub fn end(&self) -> LaneTip {
+        self.slots.back().map_or(self.committed, |slot| slot.tip)
+    }
+
+    /// In all slots.
+    pub fn transfers(&self) -> u64 {
+        self.transfers
+    }
+
+    pub fn hash_at(&self, number: u64) -> Option<Hash> {
+        if number == self.committed.number {
+            return Some(self.committed.hash);
+        }
+        Some(self.slot(number)?.tip.hash)
+    }
+
+    pub fn passes_through(&self, tip: LaneTip) -> bool {
+        self.hash_at(tip.number) == Some(tip.hash)
+    }
+
+    pub fn slot(&self, number: u64) -> Option<&Slot> {
+        self.slots.get(self.index_of(number)?)
+    }
+
+    /// The slots numbered above `after`, up to and including `last`.
+    pub fn between(&self, after: u64, last: u64) -> impl Iterator<Item = &Slot> {
+        let count = |number: u64| {
+            number.saturating_sub(self.committed.number).min(self.slots.len() as u64) as usize
+        };
+        self.slots.range(count(after)..count(last.max(after)))
+    }
+
+    /// Whether there is room for a batch of any length.
+    pub fn has_room(&self) -> bool {
+        self.has_room_for(self.limits.batch_length)
+    }
+
+    /// Adds the batch if it is the next, and otherwise gives it back.
+    pub fn append(&mut self, slot: Slot) -> Option<Slot> {
+        if !self.is_next(&slot) {
+            return Some(slot);
+        }
+        self.push(slot);
+        self.take_early();
+        None
+    }
+
+    /// Keeps a batch that may be the next one soon. The later of two with one number stays, since a
+    /// gateway writes a number again only once the first has expired.
+    pub fn keep_early(&mut self, slot: Slot) {
+        let transfers: u64 = self.early.values().map(|early| early.batch.length()).sum();
+        let has_room = transfers + slot.batch.length() <= self.limits.window
+            && (self.early.len() as u64) < self.limits.batches_kept;
+        if has_room && self.is_well_formed(&slot) {
+            self.early.insert(slot.tip.number, slot);
+        }
+    }
+
+    /// Follows the chain to a block of this `time` that leaves the lane at `tip`. Returns whether the
+    /// batches after that tip were dropped: they are of another version, or have expired.
+    pub fn commit(&mut self, tip: LaneTip, time: Timestamp) -> bool {
+        let is_same_version = self.passes_through(tip);
+        let taken = self.between(self.committed.number, tip.number).count();
+        self.slots.drain(..if is_same_version { taken } else { self.slots.len() });
+        let is_expired = |slot: &Slot| slot.birth().plus(self.rules.batch_lifetime()) <= time;
+        let expired = self.slots.iter().position(is_expired);
+        self.slots.truncate(expired.unwrap_or(usize::MAX));
+        self.early.retain(|&number, slot| number > tip.number && !is_expired(slot));
+        (self.committed, self.time) = (tip, time);
+        self.recount();
+        self.take_early();
+        !is_same_version || expired.is_some()
+    }
+
+    /// Drops every batch numbered above `number`.
+    pub fn truncate(&mut self, number: u64) {
+        self.slots.truncate(self.between(self.committed.number, number).count());
+        self.recount();
+        self.take_early();
+    }
+
+    /// Takes only this version from now on, and drops any other. With no headers it takes any again.
+    pub fn pin(&mut self, headers: &[SignedBatchHeader]) {
+        let tips = headers.iter().map(|signed| signed.header.tip());
+        self.pinned = tips.map(|tip| (tip.number, tip.hash)).collect();
+        if let Some(rival) = self.slots.iter().find(|slot| !self.is_wanted(slot.tip)) {
+            self.truncate(rival.tip.number - 1);
+        }
+    }
+
+    /// The next batch to check, if this node's state has so many `accounts`. Checks go in order, and
+    /// none follows a batch that has failed or has to wait.
+    pub fn next_unchecked(&self, accounts: u32) -> Option<&Slot> {
+        let is_under_way = |slot: &&Slot| matches!(slot.stage, Stage::Checking | Stage::Checked(_));
+        let slot = self.slots.range(self.checked..).find(|slot| !is_under_way(slot))?;
+        match slot.stage {
+            Stage::Unchecked => Some(slot),
+            Stage::UnknownSender(sender) if sender.0 < accounts => Some(slot),
+            _ => None,
+        }
+    }
+
+    pub fn set_stage(&mut self, number: u64, stage: Stage) {
+        let index = self.index_of(number).expect("the batch is in the log");
+        self.slots[index].stage = stage;
+        self.extend_checked();
+    }
+
+    fn is_next(&self, slot: &Slot) -> bool {
+        slot.batch.signed.header.previous == self.end()
+            && self.rules.is_batch_live(slot.birth(), self.time)
+            && self.is_well_formed(slot)
+            && self.is_wanted(slot.tip)
+            && self.has_room_for(slot.batch.length())
+    }
+
+    /// Memory is counted by the length in the header, so the bytes must fit that before it is checked.
+    fn is_well_formed(&self, Slot { batch, .. }: &Slot) -> bool {
+        (1..=self.limits.batch_length).contains(&batch.length())
+            && batch.transfers.len() <= batch.length() as usize * TRANSFER_BYTES_MAX
+    }
+
+    fn is_wanted(&self, tip: LaneTip) -> bool {
+        self.pinned.get(&tip.number).is_none_or(|&hash| hash == tip.hash)
+    }
+
+    fn has_room_for(&self, transfers: u64) -> bool {
+        self.transfers + transfers <= self.limits.transfers_kept()
+            && (self.slots.len() as u64) < self.limits.batches_kept
+    }
+
+    fn push(&mut self, slot: Slot) {
+        self.transfers += slot.batch.length();
+        self.slots.push_back(slot);
+        self.extend_checked();
+    }
+
+    fn take_early(&mut self) {
+        while let next = self.end().number + 1
+            && self.early.get(&next).is_some_and(|slot| self.is_next(slot))
+        {
+            let slot = self.early.remove(&next).expect("it was just seen");
+            self.push(slot);
+        }
+    }
+
+    fn recount(&mut self) {
+        self.transfers = self.slots.iter().map(|slot| slot.batch.length()).sum();
+        self.checked = 0;
+        self.extend_checked();
+    }
+
+    fn extend_checked(&mut self) {
+        let unknown = self.slots.range(self.checked..);
+        self.checked += unknown.take_while(|slot| slot.checked().is_some()).count();
+    }
+
+    fn index_of(&self, number: u64) -> Option<usize> {
+        Some(number.checked_sub(self.committed.number + 1)? as usize)
+    }
+}

@@ -1,0 +1,133 @@
+//! What nodes tell one another about the lanes. No message grows faster than the number of validators.
+
+use std::hash::Hasher;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use siphasher::sip::SipHasher13;
+use tollway_protocol::{
+    Batch, ForkProof, Hash, Height, LaneTip, SignedBatchHeader, StateSummary, Timestamp,
+};
+
+/// A batch as it travels. Nothing in it is believed until it is checked.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LaneBatch {
+    pub signed: SignedBatchHeader,
+    /// What [`Batch::decode`] reads.
+    pub transfers: Bytes,
+}
+
+impl LaneBatch {
+    pub fn new(signed: SignedBatchHeader, batch: &Batch) -> Self {
+        Self { signed, transfers: batch.bytes().clone() }
+    }
+
+    pub fn length(&self) -> u64 {
+        self.signed.header.length.into()
+    }
+}
+
+/// From each validator to every node, many times a block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Frame {
+    /// The next of the sender's own lane.
+    pub batch: Option<LaneBatch>,
+    pub capacity: Capacity,
+    pub salt: Salt,
+    /// One for each lane.
+    pub claims: Vec<Claim>,
+}
+
+/// What a validator says that it can take on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Capacity {
+    /// The transfers that it can check and execute in a block interval.
+    pub budget: u32,
+    /// How many forwarded transfers its lane could send at once. `None` if it cannot write its lane.
+    pub room: Option<u32>,
+    /// For operators.
+    pub executed: Height,
+}
+
+/// How much of one lane a validator has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Claim {
+    /// It has checked every batch up to this one.
+    pub held: ShortNumber,
+    /// It has seen a quorum hold every batch up to this one.
+    pub ready: ShortNumber,
+    /// Of the last batch that it holds.
+    pub tag: [u8; 1],
+}
+
+/// The low bits of a batch's number. Nodes that are in step differ by far less than they can count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ShortNumber(pub u16);
+
+impl ShortNumber {
+    pub fn of(number: u64) -> Self {
+        Self(number as u16)
+    }
+
+    /// The number with these low bits that is nearest to `known`.
+    pub fn near(self, known: u64) -> u64 {
+        let difference = self.0.wrapping_sub(known as u16).cast_signed();
+        known.saturating_add_signed(difference.into())
+    }
+}
+
+/// Drawn afresh for each message, so that no gateway can make two batches with the same tag in advance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Salt(pub u64);
+
+impl Salt {
+    /// A few bytes that show which version of a forked lane is meant. Only speed rests on tags: a
+    /// block's header commits to whole hashes.
+    pub fn tag<const BYTES: usize>(self, hash: Hash) -> [u8; BYTES] {
+        let mut hasher = SipHasher13::new_with_keys(self.0, 0);
+        hasher.write(&hash.0);
+        *hasher.finish().to_le_bytes().first_chunk().expect("a tag is at most eight bytes")
+    }
+}
+
+/// A leader's proposal. With the batches that it names, it determines the block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cut {
+    pub view: u64,
+    pub parent: Hash,
+    pub time: Timestamp,
+    pub carried: StateSummary,
+    pub salt: Salt,
+    /// One for each lane.
+    pub reaches: Vec<Reach>,
+}
+
+/// How far a cut goes along one lane.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reach {
+    /// Beyond the lane's tip in the parent block.
+    pub batches: u16,
+    /// Of the last of them, if there are any.
+    pub tag: [u8; 6],
+}
+
+/// Filling the gaps in a lane, and finding out that it has forked.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Repair {
+    /// For the batches that follow the last one that the asker has.
+    Request {
+        lane: u16,
+        after: LaneTip,
+    },
+    /// The first of those batches. There are none if the asker has used up its share for now.
+    Batches {
+        lane: u16,
+        batches: Vec<LaneBatch>,
+    },
+    /// The answer of a node whose lane does not pass through `after`: the headers of all that it holds.
+    Headers {
+        lane: u16,
+        headers: Vec<SignedBatchHeader>,
+    },
+    Fork(Box<ForkProof>),
+}

@@ -1,0 +1,97 @@
+//! How fast lanes are filled.
+//!
+//! A lane is first in, first out, and knows nothing of clients. So the lanes together hold little
+//! more than one block, and a backlog waits in the gateways' fair queues. They are filled evenly over
+//! the interval: a burst after each block would put every later arrival behind a full block.
+
+use std::time::Duration;
+
+use super::{
+    LaneLimits,
+    limits::{BATCHES_A_BUDGET_MIN, HEAD_START_INTERVALS},
+};
+
+/// What the lanes hold at one moment, in transfers.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    pub limits: LaneLimits,
+    /// What a block can take.
+    pub budget: u64,
+    /// What waits in this node's lane, and in all the others.
+    pub own: u64,
+    pub others: u64,
+    /// Block intervals since the time of the last committed block.
+    pub intervals: f64,
+    /// The time until this node's next frame, for which a batch that is not full waits.
+    pub next_frame_in: Duration,
+    /// Whether this node's lane has been proved to fork.
+    pub is_closed: bool,
+}
+
+impl Load {
+    /// How many more transfers this node's lane may hold now: what the lanes together are short of
+    /// the allowance, or what this one is short of its equal part. So lanes that liars have filled
+    /// keep nobody below that part.
+    ///
+    /// A late block takes no more for being late, so the allowance stops growing once the next block
+    /// should have committed.
+    pub fn room(&self) -> u64 {
+        let intervals = HEAD_START_INTERVALS + self.intervals.min(1.0 + HEAD_START_INTERVALS);
+        let allowance = (self.budget as f64 * intervals).ceil() as u64;
+        let most = allowance.saturating_sub(self.others).max(allowance.div_ceil(self.limits.lanes));
+        most.min(self.limits.transfers_written()).saturating_sub(self.own)
+    }
+
+    /// How many the lane can send before the longest pause between frames is over.
+    pub fn room_soon(&self) -> u64 {
+        self.room().min(self.limits.paced())
+    }
+
+    /// One lane's part of a block, if all are full.
+    pub fn equal_part(&self) -> u64 {
+        self.budget.div_ceil(self.limits.lanes)
+    }
+
+    pub fn batch_length_max(&self) -> u64 {
+        (self.budget / BATCHES_A_BUDGET_MIN).clamp(1, self.limits.batch_length)
+    }
+}
+
+/// A token bucket, counted in transfers.
+#[derive(Clone, Copy)]
+pub(super) struct Bucket {
+    rate: f64,
+    burst: f64,
+    tokens: f64,
+}
+
+impl Bucket {
+    /// It gains `rate` tokens a second, and starts full.
+    pub fn new(rate: f64, burst: u64) -> Self {
+        Self { rate, burst: burst as f64, tokens: burst as f64 }
+    }
+
+    pub fn refill(&mut self, elapsed: Duration) {
+        self.refill_over(elapsed);
+        self.tokens = self.tokens.min(self.burst);
+    }
+
+    /// For one who looks only now and then at demand that came all through `elapsed`. Those tokens
+    /// would have been spent as they came, so they do not overflow until the next refill.
+    pub fn refill_over(&mut self, elapsed: Duration) {
+        self.tokens = self.tokens.min(self.burst) + self.rate * elapsed.as_secs_f64();
+    }
+
+    pub fn tokens(&self) -> u64 {
+        self.tokens as u64
+    }
+
+    /// Takes all of `count` tokens, or none.
+    pub fn take(&mut self, count: u64) -> bool {
+        let has_enough = count <= self.tokens();
+        if has_enough {
+            self.tokens -= count as f64;
+        }
+        has_enough
+    }
+}

@@ -1,0 +1,287 @@
+//! Getting the batches that others hold and this node lacks, and finding out that a lane has forked.
+//!
+//! Each peer has at most one request to answer, so one that stalls holds up only that request. An
+//! answer has to follow on from what this node has, so a false one leaves nothing behind.
+
+use std::time::SystemTime;
+
+use rand::RngExt;
+use tollway_protocol::{ChainSpec, ForkProof, LaneTip, SignedBatchHeader, Timestamp};
+
+use super::{
+    Action, Lane, LaneBatch, LaneLimits, Lanes, Repair, Salt,
+    limits::{CATCH_UP_FACTOR, CLOSED_INTERVALS, REPAIR_TICK, REQUEST_LOST},
+    log::{Slot, Stage},
+    pace::Bucket,
+};
+use crate::PeerId;
+
+/// This node's dealings with one other.
+pub(super) struct Exchange {
+    /// The request that the peer has not answered yet.
+    asked: Option<Asked>,
+    /// When an answer of the peer's was last of no use. Those that failed longest ago are asked first.
+    failed_at: SystemTime,
+    /// A lane of which its tag differed from ours, and when it may next be asked about such a one.
+    pub disputed: Option<PeerId>,
+    dispute_at: SystemTime,
+    /// Its share of this node's link.
+    share: Bucket,
+    served_at: SystemTime,
+}
+
+#[derive(Clone, Copy)]
+struct Asked {
+    lane: PeerId,
+    /// How much of the lane the peer then claimed.
+    claimed: u64,
+    at: SystemTime,
+}
+
+/// The last batch that the current cut names in a lane.
+#[derive(Clone, Copy)]
+pub(super) struct Sought {
+    pub number: u64,
+    pub salt: Salt,
+    pub tag: [u8; 6],
+}
+
+impl Exchange {
+    pub fn new(limits: &LaneLimits, now: SystemTime) -> Self {
+        Self {
+            asked: None,
+            failed_at: now,
+            disputed: None,
+            dispute_at: now,
+            share: Bucket::new(CATCH_UP_FACTOR * limits.rate(), limits.transfers_kept()),
+            served_at: now,
+        }
+    }
+
+    fn is_free(&self, now: SystemTime) -> bool {
+        self.asked.is_none_or(|asked| now >= asked.at + REQUEST_LOST)
+    }
+}
+
+impl Sought {
+    fn is(&self, tip: LaneTip) -> bool {
+        tip.number == self.number && self.salt.tag(tip.hash) == self.tag
+    }
+}
+
+impl Lane {
+    /// The batch that the cut names, unless it is here.
+    fn unfound(&self) -> Option<Sought> {
+        let Self { log, sought, .. } = self;
+        sought.filter(|&sought @ Sought { number, .. }| {
+            number > log.committed().number
+                && !log.hash_at(number).is_some_and(|hash| sought.is(LaneTip { number, hash }))
+        })
+    }
+
+    /// The batches to look for holders of: the last that the cut names, and then the next.
+    fn needs(&self) -> impl Iterator<Item = u64> {
+        let next = self.log.end().number + 1;
+        let is_overdue = next <= self.overdue && self.log.has_room();
+        self.unfound().map(|sought| sought.number).into_iter().chain(is_overdue.then_some(next))
+    }
+
+    /// A proof made of one of `headers` and this node's batch in the same place.
+    fn find_fork(&self, spec: &ChainSpec, headers: &[SignedBatchHeader]) -> Option<ForkProof> {
+        let pair = |theirs: &SignedBatchHeader| {
+            let ours = self.log.slot(theirs.header.previous.number.checked_add(1)?)?.batch.signed;
+            (ours.header != theirs.header).then_some(ForkProof([ours, *theirs]))
+        };
+        headers.iter().find_map(pair).filter(|proof| proof.verify(spec).is_ok())
+    }
+}
+
+impl Lanes {
+    /// Runs every [`REPAIR_TICK`] while anyone claims what this node lacks.
+    pub(super) fn repair_tick(&mut self, now: SystemTime) {
+        self.request_missing(now);
+        let mut is_lacking = false;
+        for (gateway, lane) in (0..).map(PeerId).zip(&mut self.lanes) {
+            let worth = lane.claims.worth_repairing(gateway, self.spec.faults() + 1);
+            lane.overdue = if lane.is_closed { 0 } else { worth };
+            is_lacking |= lane.needs().next().is_some();
+        }
+        for peer in (0..self.lanes.len() as u16).map(PeerId) {
+            let exchange = &mut self.exchanges[peer.index()];
+            if exchange.is_free(now)
+                && now >= exchange.dispute_at
+                && let Some(lane) = exchange.disputed.take()
+            {
+                exchange.dispute_at = now + REQUEST_LOST;
+                self.request(peer, lane, now);
+            }
+        }
+        self.repair_at = is_lacking.then(|| now + REPAIR_TICK);
+    }
+
+    /// Asks one more holder for each lane that is short: first those that the cut names, and then
+    /// those that were asked for longest ago.
+    pub(super) fn request_missing(&mut self, now: SystemTime) {
+        let is_due = |(_, lane): &(_, &Lane)| now >= lane.ask_at && lane.needs().next().is_some();
+        let due = (0..).map(PeerId).zip(&self.lanes).filter(is_due);
+        let mut due =
+            Vec::from_iter(due.map(|(id, lane)| (lane.unfound().is_none(), lane.ask_at, id)));
+        due.sort_unstable();
+        for (_, _, id) in due {
+            let Self { lanes, exchanges, rng, me, .. } = self;
+            let lane = &lanes[id.index()];
+            let holder = lane.needs().find_map(|number| {
+                let is_free = |peer: &PeerId| peer != me && exchanges[peer.index()].is_free(now);
+                let free = lane.claims.holders(number).filter(is_free);
+                free.min_by_key(|peer| (exchanges[peer.index()].failed_at, rng.random::<u32>()))
+            });
+            if let Some(holder) = holder {
+                self.lanes[id.index()].ask_at = now + REPAIR_TICK;
+                self.request(holder, id, now);
+            }
+        }
+    }
+
+    fn request(&mut self, peer: PeerId, id: PeerId, now: SystemTime) {
+        let (exchange, lane) = (&mut self.exchanges[peer.index()], &self.lanes[id.index()]);
+        let asked = Asked { lane: id, claimed: lane.claims.claimed_by(peer), at: now };
+        if exchange.asked.replace(asked).is_some() {
+            exchange.failed_at = now;
+        }
+        self.actions
+            .push(Action::Send(peer, Repair::Request { lane: id.0, after: lane.log.end() }));
+    }
+
+    pub(super) fn on_repair(&mut self, from: PeerId, message: Repair, now: SystemTime) {
+        let lane = match message {
+            Repair::Request { lane, after } => return self.serve(from, lane, after, now),
+            Repair::Fork(proof) => return self.on_fork(from, *proof),
+            Repair::Batches { lane, .. } | Repair::Headers { lane, .. } => PeerId(lane),
+        };
+        let asked = self.exchanges[from.index()].asked.take_if(|asked| asked.lane == lane);
+        let is_of_use = match (asked, message) {
+            (Some(asked), Repair::Batches { batches, .. }) => {
+                self.take_batches(from, asked, batches, now)
+            }
+            (Some(_), Repair::Headers { headers, .. }) => self.take_headers(lane, &headers),
+            _ => return,
+        };
+        if is_of_use {
+            self.lanes[lane.index()].ask_at = now;
+        } else {
+            self.exchanges[from.index()].failed_at = now;
+        }
+        // A vote is waiting. Anything else can wait for the next tick.
+        if self.lanes.iter().any(|lane| lane.unfound().is_some()) {
+            self.request_missing(now);
+        }
+    }
+
+    fn serve(&mut self, peer: PeerId, lane: u16, after: LaneTip, now: SystemTime) {
+        let Some(Lane { log, .. }) = self.lanes.get(usize::from(lane)) else { return };
+        let Exchange { share, served_at, .. } = &mut self.exchanges[peer.index()];
+        share.refill(now.duration_since(std::mem::replace(served_at, now)).unwrap_or_default());
+        let answer = if log.passes_through(after) {
+            let mut room = self.limits.answer_length();
+            let fits = |slot: &&Slot| {
+                let length = slot.batch.length();
+                let fits = length <= room && share.take(length + HEADER_TRANSFERS);
+                room = room.saturating_sub(length + HEADER_TRANSFERS);
+                fits
+            };
+            let slots = log.between(after.number, log.held().number).take_while(fits);
+            Repair::Batches { lane, batches: slots.map(|slot| slot.batch.clone()).collect() }
+        } else {
+            let slots =
+                log.between(0, log.held().number).take_while(|_| share.take(HEADER_TRANSFERS));
+            Repair::Headers { lane, headers: slots.map(|slot| slot.batch.signed).collect() }
+        };
+        self.actions.push(Action::Send(peer, answer));
+    }
+
+    /// Returns whether the answer gave as much as a holder that is honest would have: a full answer,
+    /// or all that it claimed. A liar gains nothing by giving a little at a time.
+    fn take_batches(
+        &mut self,
+        from: PeerId,
+        Asked { lane, claimed, .. }: Asked,
+        batches: Vec<LaneBatch>,
+        now: SystemTime,
+    ) -> bool {
+        let mut given = 0;
+        for batch in batches {
+            let slot = Slot::new(batch, from, Stage::Unchecked);
+            let (tip, length) = (slot.tip, slot.batch.length());
+            let log = &self.lanes[lane.index()].log;
+            if !log.passes_through(tip) && self.append(lane, slot, now).is_some() {
+                return false;
+            }
+            given += length + HEADER_TRANSFERS;
+        }
+        let is_full = given + self.limits.batch_length > self.limits.answer_length();
+        given > 0 && (is_full || self.lanes[lane.index()].log.end().number >= claimed)
+    }
+
+    /// Closes the lane if the headers show a fork, and changes to their version if the cut names it.
+    /// Returns whether they did either.
+    fn take_headers(&mut self, id: PeerId, headers: &[SignedBatchHeader]) -> bool {
+        let lane = &self.lanes[id.index()];
+        if headers.len() as u64 > self.limits.batches_kept {
+            return false;
+        }
+        let fork = if lane.is_closed { None } else { lane.find_fork(&self.spec, headers) };
+        let version = lane.unfound().map_or(&[][..], |sought| leading_to(sought, headers));
+        fork.inspect(|&proof| self.close(proof));
+        if !version.is_empty() {
+            let Lane { log, claims, .. } = &mut self.lanes[id.index()];
+            let end = log.end();
+            log.pin(version);
+            if !log.passes_through(end) {
+                claims.forget_above(log.committed().number);
+                return true;
+            }
+        }
+        fork.is_some()
+    }
+
+    fn on_fork(&mut self, from: PeerId, proof: ForkProof) {
+        let lane = self.spec.validator_number(&proof.0[0].header.gateway);
+        let is_known = lane.is_some_and(|lane| self.lanes[usize::from(lane)].is_closed);
+        if is_known || self.closed_until(&proof) <= self.time {
+            return;
+        }
+        match proof.verify(&self.spec) {
+            Ok(_) => self.close(proof),
+            Err(_) => self.actions.push(Action::Disconnect(from, "a false proof of a fork")),
+        }
+    }
+
+    /// `proof` has been verified.
+    fn close(&mut self, proof: ForkProof) {
+        let gateway = self.spec.validator_number(&proof.0[0].header.gateway);
+        let gateway = PeerId(gateway.expect("the proof convicts a validator"));
+        let until = self.closed_until(&proof);
+        let lane = &mut self.lanes[gateway.index()];
+        (lane.is_closed, lane.closed_until) = (true, until);
+        self.actions.push(Action::Closed(gateway, Box::new(proof)));
+    }
+
+    fn closed_until(&self, proof: &ForkProof) -> Timestamp {
+        proof.birth().plus(self.limits.interval * CLOSED_INTERVALS)
+    }
+}
+
+/// A signed header is about as long as this many transfers.
+const HEADER_TRANSFERS: u64 = 2;
+
+/// The headers that end with the `sought` one, as far back as each names the one before.
+fn leading_to(sought: Sought, headers: &[SignedBatchHeader]) -> &[SignedBatchHeader] {
+    let is_last = |signed: &SignedBatchHeader| {
+        signed.header.previous.number == sought.number - 1 && sought.is(signed.header.tip())
+    };
+    let Some(last) = headers.iter().position(is_last) else { return &[] };
+    let is_broken =
+        |[earlier, later]: &[SignedBatchHeader; 2]| later.header.previous != earlier.header.tip();
+    let first = headers[..=last].array_windows().rposition(is_broken).map_or(0, |index| index + 1);
+    &headers[first..=last]
+}

@@ -1,0 +1,206 @@
+//! Derives a block from each view's cut as soon as it comes, on every node.
+//!
+//! It does not wait for the leader's proposal, so leader and voters work at the same time. Nor does it
+//! stop when the view ends: a node that a quorum has outrun still gets the block sooner than by asking.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use commonware_macros::select;
+use futures::StreamExt;
+use tollway_core::{
+    chain::{Chain, Event},
+    lanes::{Cut, Named, limits::VIEWS_AWAY_MAX},
+    voter::{Ballot, Body, Doubt, Need, Objection, Verdict, derive},
+};
+use tollway_ledger::Reserve;
+use tollway_protocol::{Block, ChainSpec, Hash, Timestamp, decode, encode};
+
+use crate::{
+    Host, Leaders, Priority, Watch,
+    chain::ChainHandle,
+    lanes::Lanes,
+    limits,
+    metrics::Metrics,
+    p2p::{Channel, Peers, Request, Response, To},
+};
+
+#[derive(Clone)]
+pub struct Deriver {
+    host: Host,
+    spec: Arc<ChainSpec>,
+    chain: ChainHandle,
+    lanes: Lanes,
+    peers: Peers,
+    metrics: Metrics,
+    leaders: Leaders,
+    /// The first cut from the leader of each view near this node's, so no flood can delay another's.
+    cuts: Watch<BTreeMap<u64, Arc<Cut>>>,
+    /// The last ballot that has come to a verdict.
+    decided: Watch<Option<Ballot>>,
+}
+
+impl Deriver {
+    pub fn start(
+        host: Host,
+        spec: Arc<ChainSpec>,
+        chain: ChainHandle,
+        lanes: Lanes,
+        peers: Peers,
+        metrics: Metrics,
+    ) -> Self {
+        let (leaders, (cuts, decided)) = (Leaders::new(&spec), Default::default());
+        let deriver = Self { host, spec, chain, lanes, peers, metrics, leaders, cuts, decided };
+        deriver.host.spawn("cuts", deriver.clone().listen());
+        deriver.host.spawn("derive", deriver.clone().run());
+        deriver
+    }
+
+    /// Sends out this node's own cut.
+    pub fn announce(&self, cut: Cut) {
+        self.peers.send(To::All, Channel::Cuts, encode(&cut));
+        self.keep(cut);
+    }
+
+    pub fn cut(&self, view: u64) -> Option<Arc<Cut>> {
+        self.cuts.read(|cuts| cuts.get(&view).cloned())
+    }
+
+    /// Returns once the cut of `view` is here. A cut is not signed, so only its leader is asked.
+    pub async fn fetch_cut(&self, view: u64) {
+        let ask = async {
+            loop {
+                self.host.sleep(limits::PROPOSAL_GRACE).await;
+                let answer = self.peers.ask(
+                    self.leaders.of(view),
+                    Request::Cut(view),
+                    limits::PROPOSAL_WAIT,
+                );
+                if let Some(Response::Cut(cut)) = answer.await
+                    && cut.view == view
+                {
+                    return self.keep(*cut);
+                }
+            }
+        };
+        select! { () = self.cuts.until(|cuts| cuts.contains_key(&view)) => {}, () = ask => {} }
+    }
+
+    /// The ballot of `view`, once it has come to a verdict.
+    pub async fn ballot(&self, view: u64) -> Ballot {
+        self.decided.find(|ballot| ballot.as_ref().filter(|it| it.cut.view == view).cloned()).await
+    }
+
+    /// Gets whatever `judge` waits for, until it comes to a verdict.
+    pub async fn decide(
+        &self,
+        ballot: &mut Ballot,
+        judge: impl Fn(&Ballot, &Chain) -> Verdict,
+    ) -> Result<Hash, Objection> {
+        let Self { host, metrics, .. } = self;
+        loop {
+            let (chain, started) = (self.chain.snapshot(), host.clock());
+            let need = match judge(ballot, &chain) {
+                Verdict::Valid(hash) => return Ok(hash),
+                Verdict::Invalid(fault) => return Err(fault.into()),
+                Verdict::Abstain(doubt) => return Err(doubt.into()),
+                Verdict::Wait(need) => need,
+            };
+            let cut = ballot.cut.clone();
+            match need {
+                Need::Parent => self.chain.changed(&chain).await,
+                Need::Batches(parent) => {
+                    // A liar's batches may never come, and the snapshot would keep states in memory.
+                    drop(chain);
+                    ballot.named =
+                        Some(self.lanes.named(self.leaders.of(cut.view), cut, parent).await);
+                    metrics.stages.observe("assemble", host.since(started));
+                }
+                Need::Execution => {
+                    self.chain.changed(&chain).await;
+                    metrics.stages.observe("await_base", host.since(started));
+                }
+                Need::Derivation(reserve, parent, named) => {
+                    let (deriver, time) = (self.clone(), cut.time);
+                    let work = move || {
+                        let body = deriver.derive(&reserve, &parent, time, &named)?;
+                        deriver.metrics.refused_transfers.inc_by(body.refused as u64);
+                        Ok(body.seal(parent.compact(), &cut))
+                    };
+                    ballot.derived = Some(host.compute(Priority::Vote, work).await);
+                    metrics.stages.observe("derive", host.since(started));
+                }
+                Need::Insertion(valid) => self.chain.apply(Event::Insert(valid, None)).await,
+                Need::Time(early_by) => host.sleep(early_by).await,
+            }
+        }
+    }
+
+    /// It takes milliseconds of every core.
+    pub fn derive(
+        &self,
+        reserve: &Reserve,
+        parent: &Block,
+        time: Timestamp,
+        named: &Named,
+    ) -> Result<Body, Objection> {
+        let body = derive(reserve, parent.compact(), time, named);
+        if let Err(Objection::Abstain(Doubt::DamagedBalance(damage))) = &body {
+            self.chain.report_damage(damage);
+        }
+        body
+    }
+
+    async fn listen(self) {
+        let mut inbox = self.peers.take_inbox(Channel::Cuts);
+        while let Some((peer, bytes)) = inbox.next().await {
+            if let Ok(cut) = decode::<Cut>(&bytes)
+                && peer == self.leaders.of(cut.view)
+            {
+                self.keep(cut);
+            }
+        }
+    }
+
+    fn keep(&self, cut: Cut) {
+        let current = self.lanes.view().get();
+        self.cuts.update(|cuts| {
+            cuts.entry(cut.view).or_insert_with(|| Arc::new(cut));
+            cuts.retain(|view, _| view.abs_diff(current) <= VIEWS_AWAY_MAX);
+        });
+    }
+
+    async fn run(self) {
+        let mut cut = self.next_cut(0).await;
+        loop {
+            let view = cut.view;
+            self.metrics.stages.observe("cut_arrives", self.host.now().since(cut.time));
+            let work = async {
+                let mut ballot = Ballot::new(cut);
+                // Whoever votes asks for the verdict again.
+                let _ = self
+                    .decide(&mut ballot, |ballot, chain| ballot.verdict(&self.spec, chain))
+                    .await;
+                self.decided.set(Some(ballot));
+                std::future::pending().await
+            };
+            cut = select! { next = self.next_cut(view) => next, never = work => never };
+        }
+    }
+
+    /// The latest cut after `view` whose own view has begun. So no leader can put its cut in the way
+    /// of an earlier one's.
+    async fn next_cut(&self, view: u64) -> Arc<Cut> {
+        let views = self.lanes.view();
+        loop {
+            let current = views.get();
+            let latest = |cuts: &BTreeMap<u64, Arc<Cut>>| {
+                let (_, cut) = cuts.range(..=current).next_back()?;
+                (cut.view > view).then(|| cut.clone())
+            };
+            select! {
+                cut = self.cuts.find(latest) => return cut,
+                () = views.until(|&new| new != current) => {},
+            }
+        }
+    }
+}
