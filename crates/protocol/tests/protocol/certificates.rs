@@ -1,5 +1,3 @@
-use std::sync::Arc;
-
 use commonware_codec::Encode;
 use commonware_consensus::simplex::types::{Finalize, Notarization, Notarize};
 use commonware_cryptography::bls12381::primitives::group::G1;
@@ -7,44 +5,20 @@ use commonware_math::algebra::Additive;
 use commonware_parallel::Sequential;
 use commonware_utils::non_empty;
 use tollway_protocol::{
-    Absence, AccountId, Amount, Batch, Block, Certificate, ChainSpec, CompactBlock, Entry,
-    Finalization, GenesisError, Hash, Header, Height, Payee, Position, ProofError, PublicKey,
-    ReceiptProof, Signature, SignedTransfer, StateSummary, Timestamp, Transfer, TransferId, decode,
-    encode, limits::BLOCK_OMISSIONS_FREE,
+    Absence, AccountId, Certificate, ChainSpec, Entry, Finalization, GenesisError, Header, Height,
+    Position, ProofError, ReceiptProof, StateSummary, decode, encode,
 };
 
-use crate::committee::Committee;
-
-/// Transfer 13 opens an account. A certificate vouches for bytes, so none needs a real signature.
-fn transfer(number: u8) -> SignedTransfer {
-    let to =
-        if number == 13 { Payee::New(PublicKey([9; 32])) } else { Payee::Account(AccountId(2)) };
-    let (from, amount, fee_limit) = (AccountId(1), Amount(5), Amount(100));
-    let (id, expires_at) = (TransferId([number; 16]), Timestamp(9));
-    let transfer = Transfer { from, to, amount, fee_limit, id, expires_at };
-    SignedTransfer { transfer, signature: Signature([number; 64]) }
-}
-
-/// Block 5: transfers 0 to 2, then 10 to 14 without 11, then 20.
-fn block(spec: &ChainSpec) -> Block {
-    let batch =
-        |numbers: std::ops::Range<u8>| Batch::new(&numbers.map(transfer).collect::<Vec<_>>());
-    let batches = [0..3, 10..15, 20..21].map(batch);
-    let entries = Entry::list(batches.iter().zip([vec![], vec![1], vec![]]));
-    let header = Header {
-        height: Height(5),
-        transfers: 8,
-        entries: 3,
-        entries_root: Entry::tree(&entries).root(),
-        ..spec.genesis_header()
-    };
-    Block::new(CompactBlock { header, entries }, batches.map(Arc::new).into()).unwrap()
-}
+use crate::{
+    blocks::{batch, block, transfer},
+    committee::Committee,
+};
 
 /// For these slots of the second batch.
 fn certificate(committee: &Committee, slots: &[u16]) -> Certificate {
     let block = block(&committee.spec);
-    let transfers = slots.iter().map(|&slot| transfer(10 + slot as u8)).collect();
+    let held = block.batches()[1].transfers();
+    let transfers = slots.iter().map(|&slot| held[usize::from(slot)]).collect();
     let inclusion = block.prove(committee.finality(block.header().clone()), 1, slots.to_vec());
     Certificate { transfers, inclusion }
 }
@@ -54,28 +28,33 @@ fn child(parent: &Header) -> Header {
 }
 
 #[test]
-fn a_certificate_gives_positions_that_skip_what_was_omitted() {
+fn a_certificate_gives_each_transfers_index_in_its_block() {
     let committee = Committee::new(0, 4);
-    let positions = certificate(&committee, &[0, 2, 4]).verify(&committee.spec).unwrap();
+    let certificate = certificate(&committee, &[0, 1, 3]);
+    assert_eq!(certificate.transfers, [10, 12, 14].map(transfer));
+    let positions = certificate.verify(&committee.spec).unwrap();
     assert_eq!(positions, [3, 4, 6].map(|index| Position { height: Height(5), index }));
-    let block = block(&committee.spec);
-    assert_eq!([3, 4, 6].map(|index| block.locate(index).unwrap()), [(1, 0), (1, 2), (1, 4)]);
-    assert_eq!(block.locate(8), None);
 }
 
 #[test]
-fn an_omitted_transfer_has_no_certificate() {
+fn a_transfer_that_its_lane_carried_and_the_block_refused_has_no_certificate() {
     let committee = Committee::new(0, 4);
-    let mut certificate = certificate(&committee, &[1]);
-    assert_eq!(certificate.verify(&committee.spec), Err(ProofError::Omitted));
-    certificate.inclusion.entry.omitted.clear();
-    assert_eq!(certificate.verify(&committee.spec), Err(ProofError::Path));
+    let mut forged = certificate(&committee, &[1]);
+    forged.transfers = vec![transfer(11)];
+    assert_eq!(forged.verify(&committee.spec), Err(ProofError::Path));
+
+    // A true path, to the root that the lane's validator signed.
+    let carried = batch(10..15);
+    forged.inclusion.siblings = carried.tree().prove([1]);
+    assert_eq!(forged.verify(&committee.spec), Err(ProofError::Path));
+    forged.inclusion.entry = Entry { batch: carried.digest(), length: 5, ..forged.inclusion.entry };
+    assert_eq!(forged.verify(&committee.spec), Err(ProofError::Path));
 }
 
 #[test]
 fn no_bit_of_a_certificate_can_be_changed() {
     let committee = Committee::new(0, 4);
-    let bytes = encode(&certificate(&committee, &[0, 3]));
+    let bytes = encode(&certificate(&committee, &[0, 2]));
     let verify = |bytes: &[u8]| decode::<Certificate>(bytes).ok()?.verify(&committee.spec).ok();
     assert!(verify(&bytes).is_some());
     for bit in 0..8 * bytes.len() {
@@ -88,7 +67,7 @@ fn no_bit_of_a_certificate_can_be_changed() {
 #[test]
 fn transfers_cannot_be_added_dropped_or_swapped() {
     let committee = Committee::new(0, 4);
-    let honest = certificate(&committee, &[0, 3]);
+    let honest = certificate(&committee, &[0, 2]);
     for numbers in [&[10, 13, 99][..], &[10], &[13, 10], &[]] {
         let transfers = numbers.iter().copied().map(transfer).collect();
         let changed = Certificate { transfers, ..honest.clone() };
@@ -163,43 +142,13 @@ fn a_receipt_is_proved_only_by_the_state_after_its_own_block() {
         (header.carried.accounts, header.carried.openings) =
             (12, StateSummary::hash_openings(&[5, 7]));
         let (certificate, settlement) =
-            (certificate(&committee, &[0, 3]), committee.finality(header));
+            (certificate(&committee, &[0, 2]), committee.finality(header));
         let receipts = ReceiptProof { certificate, settlement, openings }.verify(spec)?;
         Ok(receipts.iter().map(|receipt| (receipt.fee.0, receipt.opened)).collect::<Vec<_>>())
     };
     assert_eq!(verify(5, vec![5, 7]), Ok(vec![(1, None), (100, Some(AccountId(10)))]));
     assert_eq!(verify(5, vec![5]), Err(ProofError::State));
     assert_eq!(verify(6, vec![5, 7]), Err(ProofError::State));
-}
-
-#[test]
-fn a_compact_block_whose_header_and_entries_disagree_is_refused() {
-    let spec = Committee::new(0, 4).spec;
-    let block = block(&spec);
-    let check = |tamper: fn(&mut CompactBlock)| {
-        let mut compact = block.compact().clone();
-        tamper(&mut compact);
-        let is_sound = compact.is_whole();
-        assert_eq!(Block::new(compact.clone(), block.batches().to_vec()).is_ok(), is_sound);
-        (is_sound, compact.is_well_formed(spec.rules()))
-    };
-    assert_eq!(check(|_| ()), (true, true));
-    assert_eq!(check(|compact| compact.header.transfers += 1), (true, false));
-    assert_eq!(check(|compact| compact.header.entries += 1), (false, true));
-    assert_eq!(check(|compact| compact.header.entries_root = Hash::ZERO), (false, true));
-    assert_eq!(check(|compact| compact.entries[1].first_index += 1), (false, false));
-    assert_eq!(check(|compact| compact.entries[1].omitted = vec![5]), (false, false));
-}
-
-#[test]
-fn a_block_may_leave_out_as_many_as_it_orders_and_an_allowance() {
-    let mut compact = block(&Committee::new(0, 4).spec).compact().clone();
-    compact.entries.truncate(1);
-    let allowed = (compact.header.transfers + BLOCK_OMISSIONS_FREE) as u16;
-    for (omitted, is_paid_for) in [(allowed, true), (allowed + 1, false)] {
-        compact.entries[0].omitted = (0..omitted).collect();
-        assert_eq!(compact.is_paid_for(), is_paid_for);
-    }
 }
 
 #[test]
@@ -226,4 +175,13 @@ fn a_genesis_with_a_borrowed_vote_key_or_a_repeated_validator_is_refused() {
     repeated.validators[3] = honest.validators[0].clone();
     assert_eq!(ChainSpec::new(borrowed).err(), Some(GenesisError::Possession(3)));
     assert_eq!(ChainSpec::new(repeated).err(), Some(GenesisError::SharedKey));
+}
+
+#[test]
+fn a_genesis_whose_blocks_cannot_hold_a_batch_from_every_lane_is_refused() {
+    let mut genesis = Committee::new(0, 4).spec.genesis().clone();
+    for (batches, error) in [(4, None), (3, Some(GenesisError::Range("block_batches_max")))] {
+        genesis.rules.block_batches_max = batches;
+        assert_eq!(ChainSpec::new(genesis.clone()).err(), error);
+    }
 }

@@ -2,8 +2,9 @@
 
 use proptest::prelude::*;
 use tollway_protocol::{
-    AccountId, Amount, Batch, Code, Entry, Hash, Header, Height, Payee, PublicKey, Signature,
-    SignedTransfer, StateSummary, Timestamp, Transfer, TransferId, decode, encode,
+    AccountId, Amount, Batch, BatchHeader, Code, Entry, ForkProof, Hash, Header, Height, LaneTip,
+    Payee, PublicKey, Signature, SignedBatchHeader, SignedTransfer, StateSummary, Timestamp,
+    Transfer, TransferId, decode, encode,
     limits::{BATCH_TRANSFERS_MAX, TRANSFER_BYTES_MAX},
 };
 
@@ -58,19 +59,49 @@ fn a_header_and_a_state_are_hashed_after_their_tags() {
         transfers: 7,
         entries: 8,
         entries_root: Hash([0x22; 32]),
+        lanes: 9,
+        lanes_root: Hash([0x77; 32]),
         carried,
     };
     let start = bytes(&["0400000000000000", "0500000000000000", &"11".repeat(32)]);
     let middle = bytes(&["0600000000000000", "07000000", "08000000", &"22".repeat(32)]);
-    assert_eq!(header.hash(), Hash::of(&[b"tollway/header", &start, &middle, &state]));
+    let lanes = bytes(&["0900", &"77".repeat(32)]);
+    assert_eq!(header.hash(), Hash::of(&[b"tollway/header", &start, &middle, &lanes, &state]));
 }
 
 #[test]
-fn an_entry_counts_what_it_omits() {
-    let entry = Entry { batch: Hash([0x11; 32]), length: 9, first_index: 2, omitted: vec![3, 4] };
+fn an_entry_starts_with_its_lane() {
+    let entry = Entry { lane: 3, batch: Hash([0x11; 32]), length: 9, first_index: 2 };
+    assert_eq!(encode(&entry), bytes(&["0300", &"11".repeat(32), "0900", "02000000"]));
+}
+
+#[test]
+fn tips_are_the_leaves_of_a_merkle_tree() {
+    let tips = [1, 2, 3].map(|number| LaneTip { number, hash: Hash([0x11; 32]) });
+    let [first, second, third] = ["01", "02", "03"]
+        .map(|number| Hash::of(&[&bytes(&[number, "00000000000000", &"11".repeat(32)])]));
+    let pair = Hash::of(&[&first.0, &second.0]);
+    assert_eq!(LaneTip::root(&tips), Hash::of(&[&pair.0, &third.0]));
+}
+
+#[test]
+fn a_batch_header_is_hashed_after_its_tag_and_a_fork_proof_is_two_with_their_signatures() {
+    let header = BatchHeader {
+        gateway: PublicKey([0x11; 32]),
+        previous: LaneTip { number: 2, hash: Hash([0x33; 32]) },
+        birth: Timestamp(4),
+        length: 5,
+        root: Hash([0x66; 32]),
+    };
+    let place = ["11".repeat(32), "0200000000000000".into(), "33".repeat(32)].concat();
+    let fields = [&place, "0400000000000000", "0500", &"66".repeat(32)].concat();
+    let hash = Hash::of(&[b"tollway/batch", &bytes(&[&fields])]);
+    assert_eq!(header.tip(), LaneTip { number: 3, hash });
+
+    let signed = |byte| SignedBatchHeader { header, signature: Signature([byte; 64]) };
     assert_eq!(
-        encode(&entry),
-        bytes(&[&"11".repeat(32), "0900", "02000000", "02000000", "03000400"])
+        encode(&ForkProof([0xaa, 0xbb].map(signed))),
+        bytes(&[&fields, &"aa".repeat(64), &fields, &"bb".repeat(64)])
     );
 }
 

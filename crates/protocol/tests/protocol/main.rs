@@ -1,7 +1,9 @@
 //! The formats and proofs, through the public interface.
 
+mod blocks;
 mod certificates;
 mod committee;
 mod encodings;
+mod lanes;
 mod merkle;
 mod signatures;
