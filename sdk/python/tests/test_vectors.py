@@ -16,6 +16,7 @@ from tollway import (
     Certified,
     ChainSpec,
     Code,
+    ForkProof,
     MalformedError,
     Position,
     ProofError,
@@ -24,7 +25,11 @@ from tollway import (
     SignedTransfer,
     TollwayError,
 )
+from tollway.header import Header
+from tollway.lane import LaneTip, SignedBatchHeader
+from tollway.merkle import root_from
 from tollway.stream import Absent, AnswerReader, Refusal, submission
+from tollway.wire import sha256
 
 VECTORS = json.loads((ROOT / "docs/vectors.json").read_bytes())
 SPEC = ChainSpec(VECTORS["genesis"])
@@ -116,6 +121,27 @@ def test_receipt_proofs_get_the_same_verdict(case: Any) -> None:
         ]
 
     expect(case, verify)
+
+
+def test_a_header_commits_to_the_last_batch_of_each_lane() -> None:
+    lanes, tips = VECTORS["lanes"], []
+    for lane, text in enumerate(lanes["last_batches"]):
+        if text is None:
+            tips.append(LaneTip(0, bytes(32)))
+        else:
+            batch = SignedBatchHeader.decode(bytes.fromhex(text))
+            assert batch.verify(SPEC) == lane
+            tips.append(batch.header.tip())
+    assert [tip.encode().hex() for tip in tips] == lanes["tips"]
+    header = Header.decode(bytes.fromhex(lanes["header"]))
+    leaves = list(enumerate(sha256(tip.encode()) for tip in tips))
+    assert root_from(header.lanes, leaves, []) == header.lanes_root
+
+
+@cases("forks")
+def test_fork_proofs_get_the_same_verdict(case: Any) -> None:
+    proof = ForkProof.decode(bytes.fromhex(case["encoding"]))
+    expect(case, lambda _: proof.verify(SPEC))
 
 
 def test_a_stream_reads_the_same_however_it_is_cut() -> None:

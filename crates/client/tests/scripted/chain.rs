@@ -13,9 +13,9 @@ use commonware_parallel::Sequential;
 use commonware_utils::non_empty;
 use tollway_ledger::State;
 use tollway_protocol::{
-    Absence, AccountId, Amount, BalanceProof, Batch, Block, Certificate, ChainSpec, CompactBlock,
-    EngineFinalization, Entry, Finality, Finalization, Genesis, Hash, Header, Height, Payee,
-    Position, ReceiptProof, Rules, SignedTransfer, Timestamp, Transfer, TransferId,
+    Absence, AccountId, Amount, BalanceProof, Batch, BatchHeader, Block, Certificate, ChainSpec,
+    EngineFinalization, Finality, Finalization, Genesis, Hash, Header, Height, LaneTip, Payee,
+    Position, ReceiptProof, Rules, SecretKey, SignedTransfer, Timestamp, Transfer, TransferId,
     ValidatorSecret, VoteScheme, limits, test_seed::TestSeed,
 };
 
@@ -31,6 +31,8 @@ pub struct Chain {
     /// By height.
     states: Vec<State>,
     positions: HashMap<SignedTransfer, Position>,
+    /// The last batch of each lane, by validator.
+    pub last_batches: Vec<Option<BatchHeader>>,
 }
 
 impl Chain {
@@ -51,7 +53,15 @@ impl Chain {
             state: *state.summary(),
         };
         let spec = Arc::new(ChainSpec::new(genesis).unwrap());
-        Self { spec, secrets, blocks: vec![], states: vec![state], positions: HashMap::new() }
+        let last_batches = vec![None; secrets.len()];
+        Self {
+            spec,
+            secrets,
+            blocks: vec![],
+            states: vec![state],
+            positions: HashMap::new(),
+            last_batches,
+        }
     }
 
     /// A signed payment of 10 to account 99, with a random id.
@@ -67,23 +77,19 @@ impl Chain {
         tip.unwrap_or_else(|| self.spec.genesis_header())
     }
 
-    /// Commits `batches`, leaving out of each the slots beside it.
-    pub fn commit(&mut self, time: Timestamp, batches: Vec<(Vec<SignedTransfer>, Vec<u16>)>) {
-        let (batches, omitted): (Vec<_>, Vec<_>) =
-            batches.into_iter().map(|(rows, omit)| (Arc::new(Batch::new(&rows)), omit)).unzip();
-        let entries = Entry::list(batches.iter().map(Arc::as_ref).zip(omitted));
-        let (parent, state) = (self.tip(), self.states.last().unwrap());
-        let header = Header {
-            height: parent.height.next(),
-            view: parent.view + 100,
-            parent: parent.hash(),
-            time,
-            transfers: entries.iter().map(Entry::transfers).sum(),
-            entries: entries.len() as u32,
-            entries_root: Entry::tree(&entries).root(),
-            carried: *state.summary(),
-        };
-        let block = Block::new(CompactBlock { header: header.clone(), entries }, batches).unwrap();
+    /// Commits `batches`, which the lanes carry in turn, refusing of each the slots beside it.
+    pub fn commit(&mut self, time: Timestamp, batches: Vec<(Vec<SignedTransfer>, Vec<usize>)>) {
+        let parent = self.tip();
+        let mut admitted = Vec::new();
+        for (lane, (rows, refused)) in (0..self.secrets.len() as u16).cycle().zip(batches) {
+            let batch = Batch::new(&rows);
+            self.extend_lane(lane, parent.time, &batch);
+            admitted.extend(batch.without(&refused).map(|rest| (lane, Arc::new(rest))));
+        }
+        let tips = self.last_batches.iter().map(lane_tip).collect();
+        let state = self.states.last().unwrap();
+        let block = Block::seal(&parent, parent.view + 100, time, *state.summary(), admitted, tips);
+        let header = block.header().clone();
         let transfers: Vec<_> = block.transfers().map(|signed| &signed.transfer).collect();
         self.states.push(state.execute(self.spec.rules(), &transfers).unwrap());
         for (index, signed) in (0..).zip(block.transfers()) {
@@ -92,6 +98,17 @@ impl Chain {
         }
         let finalization = self.finalize(&header, 0);
         self.blocks.push((block, Finality { header, descendants: vec![], finalization }));
+    }
+
+    fn extend_lane(&mut self, lane: u16, birth: Timestamp, batch: &Batch) {
+        let (gateway, length) = (self.identity(lane).public(), batch.transfers().len() as u16);
+        let last = &mut self.last_batches[usize::from(lane)];
+        let previous = lane_tip(last);
+        *last = Some(BatchHeader { gateway, previous, birth, length, root: batch.digest() });
+    }
+
+    pub fn identity(&self, validator: u16) -> &SecretKey {
+        &self.secrets[usize::from(validator)].identity
     }
 
     /// Signed by a quorum, starting from validator `first`.
@@ -152,8 +169,7 @@ impl Chain {
     }
 
     pub fn absence(&self, validator: u16, transfers: &[SignedTransfer]) -> Absence {
-        let identity = &self.secrets[usize::from(validator)].identity;
-        Absence::sign(&self.spec, validator, identity, transfers)
+        Absence::sign(&self.spec, validator, self.identity(validator), transfers)
     }
 
     /// Of the balance after block `height`, whose child must be committed.
@@ -173,4 +189,8 @@ impl Chain {
         let openings = openings.map(|(index, _)| index).collect();
         Some(ReceiptProof { certificate, settlement, openings })
     }
+}
+
+fn lane_tip(last_batch: &Option<BatchHeader>) -> LaneTip {
+    last_batch.map(|header| header.tip()).unwrap_or_default()
 }

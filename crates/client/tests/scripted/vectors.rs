@@ -4,8 +4,9 @@
 
 use serde_json::{Value, json};
 use tollway_protocol::{
-    AccountId, Amount, BalanceProof, Certificate, Code, Finalization, Height, Payee, PublicKey,
-    ReceiptProof, SignedTransfer, Timestamp, Transfer, TransferId,
+    AccountId, Amount, BalanceProof, Batch, BatchHeader, Certificate, Code, Finalization,
+    ForkProof, Height, Payee, PublicKey, ReceiptProof, SignedTransfer, Timestamp, Transfer,
+    TransferId,
     api::{self, Hex},
     encode,
     stream::{Event, Refusal, Submission},
@@ -48,7 +49,7 @@ fn vectors() -> Value {
     };
     let rows: Vec<_> = (0..).zip(payees).map(sign).collect();
     let batches = [(&rows[..4], vec![]), (&rows[4..11], vec![1, 3]), (&rows[11..], vec![])];
-    chain.commit(TIME, batches.map(|(rows, omitted)| (rows.to_vec(), omitted)).into());
+    chain.commit(TIME, batches.map(|(rows, refused)| (rows.to_vec(), refused)).into());
     chain.commit(Timestamp(TIME.0 + 100), vec![]);
 
     let transfer = |signed: &SignedTransfer| {
@@ -69,10 +70,12 @@ fn vectors() -> Value {
         "terms": unsigned(&chain, rows[0]),
         "submission": Hex(Submission { network: spec.id(), transfers: rows[1..3].to_vec() }),
         "stream": stream(&chain, &rows),
-        "certificates": certificates(&chain),
+        "certificates": certificates(&chain, &rows),
         "absences": absences(&chain, &rows),
         "balances": balances(&chain),
         "receipts": receipts(&chain),
+        "lanes": lanes(&chain),
+        "forks": forks(&chain, &rows),
     })
 }
 
@@ -114,10 +117,10 @@ fn stream(chain: &Chain, rows: &[SignedTransfer]) -> Value {
     })
 }
 
-fn certificates(chain: &Chain) -> Value {
+fn certificates(chain: &Chain, rows: &[SignedTransfer]) -> Value {
     let of = |entry, slots: &[u16]| chain.certificate_of(Height(1), entry, slots.to_vec());
     let edited = |edit: &dyn Fn(&mut Certificate)| {
-        let mut certificate = of(1, &[0, 4, 5, 6]);
+        let mut certificate = of(1, &[0, 2, 3, 4]);
         edit(&mut certificate);
         certificate
     };
@@ -134,17 +137,24 @@ fn certificates(chain: &Chain) -> Value {
         certificate.inclusion.finality.descendants = vec![child.header.clone()];
         certificate.inclusion.finality.finalization = child.finalization.clone();
     };
+    // The path is a true one, to the root that the lane's validator signed.
+    let of_refused = |certificate: &mut Certificate| {
+        let (carried, inclusion) = (Batch::new(&rows[4..11]), &mut certificate.inclusion);
+        certificate.transfers = vec![carried.transfers()[3]];
+        (inclusion.slots, inclusion.siblings) = (vec![3], carried.tree().prove([3]));
+        (inclusion.entry.batch, inclusion.entry.length) = (carried.digest(), 7);
+    };
     let signers = |bytes: &[u8]| bytes.len() - 48 - 2;
     let cases = [
         ("one transfer", of(0, &[2])),
         ("a whole batch, in the odd entry", of(2, &[0, 1])),
-        ("several, after omissions", edited(&|_| ())),
+        ("several of one batch", edited(&|_| ())),
         (
             "another quorum",
             edited(&|c| c.inclusion.finality.finalization = chain.finalize(header, 3)),
         ),
         ("a finalized child", edited(&through_child)),
-        ("false: left out of the block", of(1, &[3])),
+        ("false: in a lane, but refused by the block", edited(&of_refused)),
         ("false: another amount", edited(&|c| c.transfers[0].transfer.amount.0 += 1)),
         ("false: an unproven extra transfer", edited(&|c| c.transfers.push(c.transfers[0]))),
         (
@@ -155,7 +165,8 @@ fn certificates(chain: &Chain) -> Value {
             }),
         ),
         ("false: a spare sibling", edited(&|c| c.inclusion.siblings.push(header.parent))),
-        ("false: an omission hidden", edited(&|c| c.inclusion.entry.omitted.clear())),
+        ("false: another first index", edited(&|c| c.inclusion.entry.first_index += 1)),
+        ("false: another lane", edited(&|c| c.inclusion.entry.lane += 1)),
         ("false: another height", edited(&|c| c.inclusion.finality.header.height.0 += 1)),
         (
             "false: not that child's parent",
@@ -232,7 +243,7 @@ fn balances(chain: &Chain) -> Value {
 }
 
 fn receipts(chain: &Chain) -> Value {
-    let proof = chain.receipt_proof(chain.certificate_of(Height(1), 1, vec![4, 5])).unwrap();
+    let proof = chain.receipt_proof(chain.certificate_of(Height(1), 1, vec![2, 3])).unwrap();
     let own_block = chain.block(Height(1)).1.clone();
     let cases = [
         ("a payment and an opening", proof.clone()),
@@ -245,5 +256,52 @@ fn receipts(chain: &Chain) -> Value {
     let case = |(name, proof): (&str, ReceiptProof)| {
         case(name, Hex(&proof), proof.verify(&chain.spec).ok())
     };
+    cases.into_iter().map(case).collect()
+}
+
+/// Block 1's tips, and the batch that each ends with. The other lanes are empty.
+fn lanes(chain: &Chain) -> Value {
+    let compact = chain.block(Height(1)).0.compact();
+    let sign = |(lane, header): (u16, &Option<BatchHeader>)| {
+        header.map(|header| Hex(header.sign(&chain.spec, chain.identity(lane))))
+    };
+    json!({
+        "header": Hex(&compact.header),
+        "tips": compact.lanes.iter().map(Hex).collect::<Vec<_>>(),
+        "last_batches": (0..).zip(&chain.last_batches).map(sign).collect::<Vec<_>>(),
+    })
+}
+
+fn forks(chain: &Chain, rows: &[SignedTransfer]) -> Value {
+    let (spec, liar, other) = (&chain.spec, chain.identity(1), chain.identity(2));
+    let batch = |transfers: &[SignedTransfer]| BatchHeader {
+        gateway: liar.public(),
+        previous: chain.block(Height(1)).0.compact().lane(1),
+        birth: TIME,
+        length: transfers.len() as u16,
+        root: Batch::new(transfers).digest(),
+    };
+    let (first, second) = (batch(&rows[5..6]), batch(&rows[7..8]));
+    let against = |rival: BatchHeader, key| [first.sign(spec, liar), rival.sign(spec, key)];
+    let born = |birth| against(BatchHeader { birth: Timestamp(birth), ..second }, liar);
+    let lifetime_ms = spec.rules().batch_lifetime().as_millis() as u64;
+    let stranger = SEED.account_key(AccountId(1));
+    let by_stranger =
+        |header| BatchHeader { gateway: stranger.public(), ..header }.sign(spec, &stranger);
+    let [signed, forged] = against(second, other);
+    let cases = [
+        ("two batches in one place", against(second, liar)),
+        ("born just under a lifetime later", born(TIME.0 + lifetime_ms - 1)),
+        ("born just under a lifetime earlier", born(TIME.0 - lifetime_ms + 1)),
+        ("false: born a lifetime later", born(TIME.0 + lifetime_ms)),
+        ("false: born a lifetime earlier", born(TIME.0 - lifetime_ms)),
+        ("false: one batch twice", against(first, liar)),
+        ("false: the next place", against(BatchHeader { previous: first.tip(), ..second }, liar)),
+        ("false: two lanes", against(BatchHeader { gateway: other.public(), ..second }, other)),
+        ("false: the first is signed by another", [forged, signed]),
+        ("false: the second is signed by another", [signed, forged]),
+        ("false: no such validator", [first, second].map(by_stranger)),
+    ];
+    let case = |(name, pair)| case(name, Hex(ForkProof(pair)), ForkProof(pair).verify(spec).ok());
     cases.into_iter().map(case).collect()
 }

@@ -8,6 +8,7 @@ from .errors import MalformedError, NodeError, ProofError, RefusedError, Tollway
 from .folder import Folder
 from .history import FeedPage, Statement, StatementLine
 from .keys import SecretKey
+from .lane import ForkProof
 from .outcome import Certified, Expired, Outcome, Refused, Unknown
 from .state import BalanceProof, Receipt, ReceiptProof
 from .transfer import NewAccount, SignedTransfer, Transfer
@@ -23,6 +24,7 @@ __all__ = [
     "Expired",
     "FeedPage",
     "Folder",
+    "ForkProof",
     "MalformedError",
     "ChainSpec",
     "NewAccount",

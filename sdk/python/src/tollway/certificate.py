@@ -1,6 +1,5 @@
 """Proof that a transfer is in the ledger, and a validator's word that one never will be."""
 
-from bisect import bisect_left
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from itertools import pairwise
@@ -52,25 +51,20 @@ class Finality(Decodable):
 
 @dataclass(frozen=True, slots=True)
 class Entry(Decodable):
-    """One batch's part in a block."""
+    """One batch of a block: the transfers that were admitted from one batch of a lane."""
 
+    #: The number of the validator whose lane carried them.
+    lane: int
     batch: bytes
     length: int
     first_index: int
-    omitted: tuple[int, ...]
-
-    def index_of(self, slot: int) -> int:
-        omitted_before = bisect_left(self.omitted, slot)
-        if self.omitted[omitted_before : omitted_before + 1] == (slot,):
-            raise ProofError("the transfer was left out of the block")
-        return self.first_index + slot - omitted_before
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        return cls(reader.hash(), reader.u16(), reader.u32(), reader.vector(Reader.u16))
+        return cls(reader.u16(), reader.hash(), reader.u16(), reader.u32())
 
     def encode(self) -> bytes:
-        return self.batch + u16(self.length) + u32(self.first_index) + vector(self.omitted, u16)
+        return u16(self.lane) + self.batch + u16(self.length) + u32(self.first_index)
 
 
 @dataclass(frozen=True, slots=True)
@@ -122,7 +116,7 @@ class Certificate(Decodable):
             or root_from(entry.length, leaves, proof.siblings) != entry.batch
         ):
             raise ProofError("the Merkle path does not lead to the root")
-        return [Position(header.height, entry.index_of(slot)) for slot in proof.slots]
+        return [Position(header.height, entry.first_index + slot) for slot in proof.slots]
 
     @classmethod
     def read(cls, reader: Reader) -> Self:

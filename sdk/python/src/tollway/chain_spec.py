@@ -24,10 +24,18 @@ class Rules:
     burn_rounds: int
     block_transfers_max: int
     block_batches_max: int
+    block_transfers_floor: int
+    lanes_transfers_max: int
+
+    @property
+    def batch_lifetime_ms(self) -> int:
+        intervals = limits.BATCH_LIFETIME_INTERVALS * self.block_interval_ms
+        return max(intervals, limits.BATCH_LIFETIME_MIN_MS)
 
     def encode(self) -> bytes:
-        *wide, transfers_max, batches_max = astuple(self)
-        return b"".join(map(u64, wide)) + u32(transfers_max) + u32(batches_max)
+        *wide, transfers_max, batches_max, transfers_floor, lanes_transfers_max = astuple(self)
+        narrow = transfers_max, batches_max, transfers_floor, lanes_transfers_max
+        return b"".join([*map(u64, wide), *map(u32, narrow)])
 
 
 class ChainSpec:

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import Self
 
-from .wire import Decodable, Reader, sha256, u32, u64
+from .wire import Decodable, Reader, sha256, u16, u32, u64
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,6 +33,8 @@ class Header(Decodable):
     transfers: int
     entries: int
     entries_root: bytes
+    lanes: int
+    lanes_root: bytes
     carried: StateSummary
 
     @classmethod
@@ -45,13 +47,15 @@ class Header(Decodable):
             transfers=reader.u32(),
             entries=reader.u32(),
             entries_root=reader.hash(),
+            lanes=reader.u16(),
+            lanes_root=reader.hash(),
             carried=StateSummary.read(reader),
         )
 
     def encode(self) -> bytes:
         origin = u64(self.height) + u64(self.view) + self.parent + u64(self.time_ms)
         contents = u32(self.transfers) + u32(self.entries) + self.entries_root
-        return origin + contents + self.carried.encode()
+        return origin + contents + u16(self.lanes) + self.lanes_root + self.carried.encode()
 
     def hash(self) -> bytes:
         return sha256(b"tollway/header", self.encode())

@@ -1,6 +1,10 @@
 """Bounds and timings. Times are in seconds, or in block intervals where the name says so."""
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
+
+#: A batch of a lane lives for the longer of these.
+BATCH_LIFETIME_INTERVALS = 8
+BATCH_LIFETIME_MIN_MS = 4000
 
 FRAME_BYTES_MAX = 1 << 20
 JSON_BYTES_MAX = 16 << 20
