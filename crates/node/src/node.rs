@@ -186,8 +186,12 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         signer: signer.clone(),
         vote: Watch::default(),
     };
-    let server =
-        Server { source: source.clone(), snapshots: snapshots.clone(), resumer: resumer.clone(), deriver };
+    let server = Server {
+        source: source.clone(),
+        snapshots: snapshots.clone(),
+        resumer: resumer.clone(),
+        deriver,
+    };
     let upkeep = Upkeep { source: source.clone(), snapshots, retention: node.retention.clone() };
     host.spawn("serve", server.run(witness.clone(), freshness.clone()));
     host.spawn("freshness", freshness.clone().run(node.chain.clone()));
@@ -208,8 +212,17 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     });
     let (may_begin, stage) = (node.may_begin.clone(), node.join.clone());
     let earlier_view = node.earlier_view.clone();
-    let joiner =
-        Joiner { source, finalized, freshness, witness, journal, resumer, may_begin, stage, earlier_view };
+    let joiner = Joiner {
+        source,
+        finalized,
+        freshness,
+        witness,
+        journal,
+        resumer,
+        may_begin,
+        stage,
+        earlier_view,
+    };
     host.spawn("join", joiner.run(context, start_engine));
     host.spawn("show_voting", node.clone().show_voting(metrics));
     node

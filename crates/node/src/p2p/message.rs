@@ -65,7 +65,7 @@ impl Request {
             | Self::Progress
             | Self::FirstBlock
             | Self::Kept { .. }
-| Self::Choice
+            | Self::Choice
             | Self::Cut(_) => limits::ROUTINE_ANSWER_BYTES_MAX,
         }
     }
