@@ -11,11 +11,10 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tollway_node::{
     Host, Setup, Workers,
-    lanes::Proposal,
     p2p::{Channel, Link, Outbox, PeerId, To},
     rpc::Gateway,
 };
-use tollway_protocol::{ValidatorSecret, decode};
+use tollway_protocol::{ValidatorSecret};
 
 use super::{
     disk::Image,
@@ -207,9 +206,6 @@ impl Outbox for Tap {
     fn send(&self, to: To, channel: Channel, bytes: Bytes) {
         let act = match channel {
             Channel::Votes => act_of(bytes.clone()),
-            Channel::Proposals => {
-                decode(&bytes).ok().map(|it: Proposal| Act::Saw(it.header.into()))
-            }
             _ => None,
         };
         if let Some(act) = act.filter(|_| self.process.is_alive()) {
