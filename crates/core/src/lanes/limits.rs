@@ -31,9 +31,6 @@ pub const REQUEST_LOST: Duration = Duration::from_millis(500);
 /// The most transfers in one answer, which keeps it under a megabyte.
 pub const ANSWER_TRANSFERS_MAX: u64 = 7 * BATCH_TRANSFERS_MAX as u64;
 
-/// A cut for a view further than this from ours is dropped.
-pub const VIEWS_AWAY_MAX: u64 = 4;
-
 /// Signatures checked in one go. More gain little, and keep the first waiting.
 pub const CHECK_TOGETHER_TRANSFERS: u64 = 1024;
 

@@ -9,7 +9,7 @@ use commonware_macros::select;
 use futures::StreamExt;
 use tollway_core::{
     chain::{Chain, Event},
-    lanes::{Cut, Named, limits::VIEWS_AWAY_MAX},
+    lanes::{Cut, Named},
     voter::{Ballot, Body, Doubt, Need, Objection, Verdict, derive},
 };
 use tollway_ledger::Reserve;
@@ -165,7 +165,7 @@ impl Deriver {
         let current = self.lanes.view().get();
         self.cuts.update(|cuts| {
             cuts.entry(cut.view).or_insert_with(|| Arc::new(cut));
-            cuts.retain(|view, _| view.abs_diff(current) <= VIEWS_AWAY_MAX);
+            cuts.retain(|view, _| view.abs_diff(current) <= limits::CUT_VIEWS_AWAY_MAX);
         });
     }
 
@@ -187,19 +187,22 @@ impl Deriver {
         }
     }
 
-    /// The latest cut after `view` whose own view has begun. So no leader can put its cut in the way
-    /// of an earlier one's.
+    /// The latest cut after `view` whose view has begun, and whose parent is here. So no leader can put
+    /// its cut in the way of an earlier one's, and a node that is behind derives one block after another.
     async fn next_cut(&self, view: u64) -> Arc<Cut> {
         let views = self.lanes.view();
         loop {
-            let current = views.get();
+            let (current, chain) = (views.get(), self.chain.snapshot());
+            let has_parent =
+                |cut: &&Arc<Cut>| chain.get(cut.parent).is_some_and(|parent| parent.is_notarized);
             let latest = |cuts: &BTreeMap<u64, Arc<Cut>>| {
-                let (_, cut) = cuts.range(..=current).next_back()?;
-                (cut.view > view).then(|| cut.clone())
+                let begun = cuts.range(..=current).map(|(_, cut)| cut).rev();
+                begun.take_while(|cut| cut.view > view).find(has_parent).cloned()
             };
             select! {
                 cut = self.cuts.find(latest) => return cut,
                 () = views.until(|&new| new != current) => {},
+                () = self.chain.changed(&chain) => {},
             }
         }
     }

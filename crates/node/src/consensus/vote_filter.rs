@@ -98,7 +98,7 @@ async fn check(
     while let Some((peer, bytes)) = unchecked.recv().await {
         let Some(vote) = Evidence::leading_vote(bytes.clone()) else { continue };
         let (view, key) = (view.get(), (vote.signed.view, peer, vote.signed.kind));
-        let is_near = |other: u64| other.abs_diff(view) <= limits::PROPOSAL_VIEWS_AWAY_MAX;
+        let is_near = |other: u64| other.abs_diff(view) <= limits::VOTE_VIEWS_AWAY_MAX;
         if is_near(vote.signed.view) && !sound.contains_key(&key) {
             let is_genuine = vote.verify(&host, Priority::Intake, &spec).await;
             sound.retain(|&(other, ..), _| is_near(other));

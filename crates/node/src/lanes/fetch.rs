@@ -56,7 +56,7 @@ impl Fetcher {
 
     /// `None` if no peer has it just now.
     pub async fn compact(&self, hash: Hash, urgency: Urgency) -> Option<CompactBlock> {
-        let Shared { host, peers, .. } = &*self.0.0;
+        let Shared { host, peers, executor, .. } = &*self.0.0;
         if let Some(compact) = self.own_compact(hash).await {
             return Some(compact);
         }
@@ -69,7 +69,9 @@ impl Fetcher {
             _ => None,
         };
         let fetch = async {
-            host.sleep(urgency.grace()).await;
+            if executor.chain.snapshot().is_current() {
+                host.sleep(urgency.grace()).await;
+            }
             let request = || Request::CompactBlock(hash);
             peers.fetch(peers.shuffled(), request, urgency.hedge_delay(), accept).await
         };

@@ -16,6 +16,9 @@ pub const SKIP_GRACE: Duration = Duration::from_millis(100);
 /// How often a validator repeats its vote to give up a view.
 pub const NULLIFY_RETRY: Duration = Duration::from_secs(1);
 
+/// The filter of wrongly signed votes drops those for a view further than this from ours.
+pub const VOTE_VIEWS_AWAY_MAX: u64 = 4;
+
 /// Views below the latest finalized one that the engine still tracks.
 pub const VIEWS_RETAINED: u64 = 8;
 

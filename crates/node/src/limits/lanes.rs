@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-pub use tollway_core::lanes::limits::VIEWS_AWAY_MAX as PROPOSAL_VIEWS_AWAY_MAX;
+/// A cut for a view further than this from ours is dropped.
+pub const CUT_VIEWS_AWAY_MAX: u64 = 16;
 
 /// How long a cut gets to arrive unasked, and a notarized block to be derived here.
 pub const PROPOSAL_GRACE: Duration = Duration::from_millis(40);

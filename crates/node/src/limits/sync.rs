@@ -69,3 +69,7 @@ pub const SERVED_BYTES_A_SECOND: u32 = 200_000_000;
 
 /// The least that a request is charged as, since even a refusal costs a look at the disk.
 pub const REQUEST_COST_BYTES: usize = 16 << 10;
+
+/// A recovering node has caught up once it reaches a block that was the latest this long ago. It has
+/// to fetch every block, which can take longer than the next takes to commit.
+pub const CATCH_UP_TARGET_AGE: Duration = Duration::from_secs(1);

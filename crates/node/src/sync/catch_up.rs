@@ -20,7 +20,7 @@ use tollway_ledger::{GenesisKeys, LiveIds, State};
 use tollway_protocol::{Amount, EngineFinalization, Finality, Finalization, Header, Height};
 
 use super::{BlockSource, Finalizations, Snapshots, source::Missing};
-use crate::{Priority, Watch, chain::ChainHandle, lanes::Urgency, limits, metrics::Metrics};
+use crate::{Host, Priority, Watch, chain::ChainHandle, lanes::Urgency, limits, metrics::Metrics};
 
 pub struct Syncer {
     pub source: BlockSource,
@@ -53,7 +53,10 @@ impl Syncer {
         self.restart_locally().await;
         // Replaying to an old top is wasted if the real one turns out to be far beyond it.
         host.timeout(limits::INFORMED_WAIT, join.until(Join::is_informed)).await;
-        host.spawn("become_current", become_current(chain.clone(), finalized.clone(), join));
+        host.spawn(
+            "become_current",
+            become_current(host.clone(), chain.clone(), finalized.clone(), join),
+        );
         loop {
             let target = select! {
                 evidence = chain.find(|chain| chain.divergence().cloned()) => {
@@ -274,13 +277,18 @@ impl Syncer {
 
 /// A recovering node is current once it knows where the chain is, has committed up to there, and
 /// has checked every root that those blocks carry.
-async fn become_current(chain: ChainHandle, finalized: Finalizations, join: Watch<Join>) {
+async fn become_current(
+    host: Host,
+    chain: ChainHandle,
+    finalized: Finalizations,
+    join: Watch<Join>,
+) {
     chain.apply(Event::Progress("asking peers where the chain is".into())).await;
     join.until(Join::is_informed).await;
     loop {
         let view = finalized.view();
         select! {
-            _ = finalized.changed(view) => {},
+            _ = host.sleep(limits::CATCH_UP_TARGET_AGE) => {},
             _ = chain.until(|chain| chain.has_reached(view)) => {
                 chain.apply(Event::CaughtUp(view)).await;
                 tracing::info!(view, "caught up");

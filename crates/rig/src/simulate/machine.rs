@@ -14,7 +14,7 @@ use tollway_node::{
     p2p::{Channel, Link, Outbox, PeerId, To},
     rpc::Gateway,
 };
-use tollway_protocol::{ValidatorSecret};
+use tollway_protocol::ValidatorSecret;
 
 use super::{
     disk::Image,
