@@ -118,6 +118,30 @@ reach the refusal there, and 11 cost 0.17 cores against 0.03. Their fixes were r
 Two were dropped on paper. For 10, taking the excess off the depth leaves shares of one transfer. For 11, remembering a caller once for each transfer
 bounds nothing, since connections and parked transfers are both free.
 
+## Room that one sender takes from the others
+
+**Problem.** With `simulate --overload --seeds 7500050`, a client with 40 senders had a worst wait of 21.1 blocks, where oldest first would have given 16.7. The verdict allows 4 more.
+
+A trace of every request showed that the 13 longest waits were all of one sender, at one gateway. The client had happened to send much of that sender's backlog there. A flow could take
+whatever room the others left, so that sender's flow grew to 29 transfers. But it got only an equal part of the turns, a few transfers a block, so they waited 10 blocks in a
+queue that is meant to be two deep. Room that others leave says nothing of the turns that they leave: a flow that is refilled as it is served holds little, and uses every turn.
+
+The lane's pacing had no part in it. With all of a connection's hot senders in one flow, and the same lane, the wait was 17.3.
+
+| Who is admitted | Blocks beyond oldest first, in that seed | In 96 seeds of its plan: mean; worst |
+|---|---|---|
+| Anyone below the depth. Then an equal part, or what the others leave | 4.4 | 2.2; just over 4 |
+| The same, with turns of one transfer | 3.5 | |
+| Anyone below the depth. Then an equal part | 1.4 | 2.0; 3.7 |
+| Always an equal part | 0.7 | 1.4; 2.8 |
+| **Anyone below half the depth. Then an equal part** | 1.1 | 1.4; 2.2 |
+
+One flow for all hot senders would let one of them starve another. With always an equal part, many light clients would get a bulk client refused by a queue that is almost empty.
+Half the depth is what the next block takes, whoever brought it. Blocks stayed as full: 97% or more in that plan. With one bulk client beside 60 light payments a block, the least of 16 seeds
+was 97% before and after, and with one hot sender 91% and 92%. It has not been measured on separate machines.
+
+Our first guess was the client, whose backlog keeps hot senders and riders apart. The trace showed that it had resent those transfers in their turn.
+
 ## Still open
 
 - Room in a flow is counted by walking up to 470 steps of expiry, for each row that comes to a full queue.

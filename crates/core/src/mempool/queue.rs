@@ -60,12 +60,14 @@ impl<T> FairQueue<T> {
 
     /// Whether a queue of this `depth` admits a transfer, after `extra` more of its flow.
     ///
-    /// At each level a flow's share is an equal part, or what the others leave if that is more.
+    /// A queue that is under half full admits anyone. Beyond that a flow's share is an equal part at
+    /// each level, as its turns are. With more room than turns, it would fall behind the other flows.
+    ///
     /// Transfers that expire later than this one count for a quarter, since it is served before them.
     /// So a full flow still admits older transfers, and a backlog drains oldest first.
     pub fn has_room(&self, flow: Flow, expires_at: Timestamp, extra: u64, depth: u64) -> bool {
         let root = &self.root;
-        if root.size + extra < depth.min(self.capacity / 2) {
+        if root.size + extra < depth.min(self.capacity) / 2 {
             return true;
         }
         // Every new flow gets a share, so shares alone bound nothing.
@@ -75,9 +77,8 @@ impl<T> FairQueue<T> {
         let (mut node, mut share) = (root, depth);
         for key in flow.0 {
             let child = node.children.get(&key);
-            let others = node.size - child.map_or(0, |child| child.size);
             let parts = node.children.len() as u64 + u64::from(child.is_none());
-            share = share.div_ceil(parts).max(share.saturating_sub(others));
+            share = share.div_ceil(parts);
             let Some(child) = child else { return extra < share };
             node = child;
         }

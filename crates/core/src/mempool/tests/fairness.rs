@@ -41,6 +41,18 @@ fn a_flow_that_fills_the_queue_leaves_every_other_its_share_of_room_and_of_turns
     }
 }
 
+/// It would get no more turns than they do, so its transfers would wait there while newer ones passed.
+#[test]
+fn in_a_busy_queue_a_sender_does_not_take_the_room_that_other_senders_leave() {
+    // What another address has queued, and the room for a tenth sender beside nine with one each.
+    for (elsewhere, expected) in [(0, 491), (400, 91), (500, 50), (1000, 50)] {
+        let mut queue = FairQueue::new(limits::QUEUED_TRANSFERS_MAX);
+        let others = std::iter::repeat_n((2, 1, 0), elsewhere).chain((1..10).map(|n| (1, 1, n)));
+        others.for_each(|path| queue.push(flow(path), Timestamp(0), 1, path));
+        assert_eq!(fill(&mut queue, (1, 1, 10), 0), expected, "with {elsewhere} elsewhere");
+    }
+}
+
 #[test]
 fn an_address_gains_no_turns_by_connecting_again_and_takes_no_room_from_another() {
     let mut queue = FairQueue::new(limits::QUEUED_TRANSFERS_MAX);
