@@ -21,6 +21,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [connections.md](connections.md) | Who dials, and how a dead connection is noticed |
 | [stalling-leaders.md](stalling-leaders.md) | Shortening the views that follow a skipped one |
 | [attacks.md](attacks.md) | Giving each peer its own part of everything, and what attackers then found |
+| [attacks-through-honest-nodes.md](attacks-through-honest-nodes.md) | Unsigned openings, late answers and long proofs, with figures before and after |
 | [two-clocks.md](two-clocks.md) | Why timers do not read the time of day |
 
 | Recovery | |

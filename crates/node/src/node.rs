@@ -24,8 +24,8 @@ use crate::{
     p2p::{Link, Peers},
     store::Store,
     sync::{
-        BlockSource, Conflicts, Finalizations, Freshness, Joiner, Journal, Position, Resumer,
-        Retention, Server, Snapshots, Syncer, Upkeep, Witness, stop_if_abandoned,
+        BlockSource, Conflicts, Finalizations, Freshness, Joiner, Journal, Position, Proofs,
+        Resumer, Retention, Server, Snapshots, Syncer, Upkeep, Witness, stop_if_abandoned,
     },
 };
 
@@ -183,6 +183,8 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     host.spawn("sync", syncer.run(node.join.clone()));
     host.spawn("upkeep", upkeep.clone().snapshot_and_prune(interval));
     host.spawn("backfill", upkeep.backfill());
+    let BlockSource { spec, peers, store, chain, .. } = source.clone();
+    host.spawn("proofs", Proofs { host: host.clone(), spec, peers, store }.run(chain));
 
     let consensus = Consensus {
         proposer: Proposer { voter: voter.clone(), executor },

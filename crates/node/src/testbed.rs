@@ -162,7 +162,7 @@ impl Testbed {
 
     pub fn finality(&self, header: Header) -> Finality {
         let finalization = (&self.finalization(header.view, header.hash())).into();
-        Finality { header, descendants: Vec::new(), finalization }
+        Finality { header, descendants: [].into(), finalization }
     }
 }
 

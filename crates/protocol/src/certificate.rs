@@ -1,5 +1,7 @@
 //! Proof that a transfer is in the ledger.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -30,14 +32,15 @@ pub struct Finalization(pub Bytes);
 pub struct Finality {
     pub header: Header,
     /// Where a descendant was finalized instead: the headers from the child up to that one.
-    pub descendants: Vec<Header>,
+    /// They can be many, so all the certificates of a block share them.
+    pub descendants: Arc<[Header]>,
     pub finalization: Finalization,
 }
 
 impl Finality {
     pub fn verify(&self, spec: &ChainSpec) -> Result<&Header, ProofError> {
         let mut hash = self.header.hash();
-        for descendant in &self.descendants {
+        for descendant in self.descendants.iter() {
             if descendant.parent != hash {
                 return Err(ProofError::Headers);
             }

@@ -91,7 +91,7 @@ impl Chain {
             assert_eq!(earlier, None);
         }
         let finalization = self.finalize(&header, 0);
-        self.blocks.push((block, Finality { header, descendants: vec![], finalization }));
+        self.blocks.push((block, Finality { header, descendants: [].into(), finalization }));
     }
 
     /// Signed by a quorum, starting from validator `first`.

@@ -131,7 +131,7 @@ fn certificates(chain: &Chain) -> Value {
     };
     let (header, child) = (&chain.block(Height(1)).1.header, &chain.block(Height(2)).1);
     let through_child = |certificate: &mut Certificate| {
-        certificate.inclusion.finality.descendants = vec![child.header.clone()];
+        certificate.inclusion.finality.descendants = [child.header.clone()].into();
         certificate.inclusion.finality.finalization = child.finalization.clone();
     };
     let signers = |bytes: &[u8]| bytes.len() - 48 - 2;

@@ -120,7 +120,7 @@ impl Node {
     pub fn finalize(&mut self, valid: &ValidBlock) {
         let (header, finalization) =
             (valid.block.header().clone(), Finalization(Default::default()));
-        let finality = Finality { header, descendants: Vec::new(), finalization };
+        let finality = Finality { header, descendants: [].into(), finalization };
         self.chain.live_ids.commit(&valid.summary, finality.header.time);
         self.apply(Event::Finalized(valid.clone(), finality));
     }

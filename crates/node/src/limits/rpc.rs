@@ -79,6 +79,10 @@ pub const WAITING_TRANSFERS_MAX: usize = 1 << 21;
 /// Transfers in look-ups.
 pub const LOOKED_UP_TRANSFERS_MAX: usize = 1 << 18;
 
+/// Rows of a look-up whose certificates are made together, once its client has read the last ones.
+/// Fewer would mean reading the block's list of batches more often.
+pub const CERTIFIED_AT_ONCE_MAX: usize = 256;
+
 /// Reads being answered.
 pub const READS_MAX: usize = 4096;
 

@@ -47,6 +47,10 @@ pub const RETENTION_SLACK: Duration = Duration::from_secs(20);
 pub const BACKFILL_BYTES_A_SECOND: f64 = 40e6;
 pub const BACKFILL_PAUSE: Duration = Duration::from_secs(1);
 
+/// If a block's proof goes through more descendants than this, the node looks for a nearer
+/// finalization. Each adds 236 bytes to every certificate of the block.
+pub const PROOF_DESCENDANTS_TOLERATED: u64 = 8;
+
 /// The runs of kept blocks in one answer to a peer, and the gaps in one status.
 pub const KEPT_RUNS_MAX: usize = 16;
 

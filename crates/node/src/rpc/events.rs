@@ -15,7 +15,7 @@ use tollway_protocol::{
 
 use super::{
     Rejection,
-    lookup::{Asked, Lookup, Outcome},
+    lookup::{Asked, Located, Lookup, Outcome},
     quota::Permit,
     tips,
 };
@@ -34,6 +34,10 @@ pub enum Notice {
 pub struct Events {
     lookup: Arc<Lookup>,
     ready: VecDeque<Event>,
+    /// Rows that were found in the ledger. Their certificates are made only once `ready` is empty.
+    located: VecDeque<Located>,
+    /// Rows that expired unordered. One absence is signed for them all, once `located` is empty.
+    absent: Vec<Asked>,
     /// About the rows that the gateway holds for this request, while there are any.
     notices: Option<mpsc::UnboundedReceiver<Notice>>,
     /// The other rows. The request looks them up itself after each block, so that they cost the
@@ -57,6 +61,8 @@ impl Events {
             deadline: lookup.node.host.clock() + wait,
             lookup,
             ready: VecDeque::new(),
+            located: VecDeque::new(),
+            absent: Vec::new(),
             notices: Some(notices),
             watched: Vec::new(),
             watched_permit: None,
@@ -81,7 +87,8 @@ impl Events {
             let is_fresh = tips::executed(node).await.is_ok();
             events.look().await;
             if !is_fresh || tips::current(node).is_err() {
-                if events.ready.is_empty() {
+                if events.ready.is_empty() && events.located.is_empty() && events.absent.is_empty()
+                {
                     return Err(rejections.retry(Code::NotReady));
                 }
                 let undecided = std::mem::take(&mut events.watched);
@@ -113,24 +120,30 @@ impl Events {
             if let Some(event) = self.ready.pop_front() {
                 return Some(event);
             }
+            if let Some(located) = self.located.front() {
+                let outcome = self.certify(located).await;
+                self.located.pop_front();
+                self.record(outcome);
+                continue;
+            }
+            if !self.absent.is_empty() {
+                return Some(self.lookup.declare_absent(std::mem::take(&mut self.absent)));
+            }
             let Node { host, tip, .. } = &*self.lookup.node;
             let (looked, is_watching) = (self.looked, !self.watched.is_empty());
             if self.notices.is_none() && !is_watching {
                 return None;
             }
             let left = self.deadline.duration_since(host.clock()).unwrap_or_default();
+            // Each row is looked up at least once, however short the wait.
+            let may_look = is_watching && (looked.is_none() || !left.is_zero());
             let is_new = |tip: &Option<Arc<Tip>>| tip.as_ref().map(|it| it.ordered.height) > looked;
             select! {
                 notice = or_never(self.notices.as_mut().map(|inbox| inbox.next())) => match notice {
                     Some(notice) => self.take(notice),
                     None => self.notices = None,
                 },
-                _ = or_never(is_watching.then(|| tip.until(is_new))) => {
-                    self.look().await;
-                    if self.ready.is_empty() && left.is_zero() {
-                        return None;
-                    }
-                },
+                _ = or_never(may_look.then(|| tip.until(is_new))) => self.look().await,
                 _ = async { host.sleep(left).await } => return None,
             }
         }
@@ -151,10 +164,27 @@ impl Events {
     }
 
     async fn look(&mut self) {
-        let Outcome { height, events, unordered, unreadable } =
-            self.lookup.run(&self.watched).await;
+        let (height, outcome) = self.lookup.locate(&self.watched).await;
+        (self.watched, self.looked) = (Vec::new(), height);
+        self.record(outcome);
+    }
+
+    /// A row is unordered after all if another transfer took its id. A look-up then falls silent
+    /// about it, which again only a fresh node may do.
+    async fn certify(&self, located: &Located) -> Outcome {
+        let mut outcome = self.lookup.certify(located).await;
+        let needs_freshness = self.is_look_up && !outcome.unordered.is_empty();
+        if needs_freshness && tips::executed(&self.lookup.node).await.is_err() {
+            outcome.unreadable.append(&mut outcome.unordered);
+        }
+        outcome
+    }
+
+    fn record(&mut self, Outcome { events, located, absent, unordered, unreadable }: Outcome) {
         self.ready.extend(events);
-        (self.watched, self.looked) = (unordered, height);
+        self.located.extend(located);
+        self.absent.extend(absent);
+        self.watched.extend(unordered);
         match self.is_look_up {
             true => self.refuse_as_not_ready(unreadable),
             // The node has accepted them, and a refusal would say that it had not.

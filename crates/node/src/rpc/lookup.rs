@@ -1,17 +1,19 @@
 //! Looks signed transfers up in the committed blocks: each is certified, expired, or undecided.
+//!
+//! It takes two steps, so that a request holds few certificates that its client has not read.
+//! [`Lookup::locate`] finds where in the ledger each row may be, and [`Lookup::certify`] proves a few.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use prometheus_client::metrics::counter::Counter;
 use tollway_core::mempool::check_each;
-use tollway_ledger::State;
 use tollway_protocol::{
     Absence, Code, Height, Position, SignedTransfer,
     stream::{Event, Refusal, Row},
 };
 
 use super::{History, ReadLimiter, Rejections};
-use crate::{Node, store::Search};
+use crate::{Node, limits::CERTIFIED_AT_ONCE_MAX, store::Search};
 
 /// A transfer, and its row in the request.
 pub type Asked = (Row, SignedTransfer);
@@ -21,22 +23,32 @@ pub struct Lookup {
     pub rejections: Rejections,
     history: Arc<History>,
     limiter: ReadLimiter,
+    certificates: Counter,
     expired: Counter,
 }
 
 #[derive(Default)]
 pub struct Outcome {
-    /// The height of the tip that it goes by, if there was one.
-    pub height: Option<Height>,
-    /// For the rows that are decided, any refusals first.
+    /// Refusals, and then certificates.
     pub events: Vec<Event>,
+    /// For [`Lookup::certify`] to decide.
+    pub located: Vec<Located>,
+    /// They expired unordered. One [`Lookup::declare_absent`] covers those of all the steps.
+    pub absent: Vec<Asked>,
     /// In no committed block that this node knows of.
     pub unordered: Vec<Asked>,
     /// A committed block that this node cannot read yet holds them, or may.
     pub unreadable: Vec<Asked>,
 }
 
+/// At most [`CERTIFIED_AT_ONCE_MAX`] rows that one block may hold, by ascending index.
+pub struct Located {
+    height: Height,
+    candidates: Vec<Candidate>,
+}
+
 /// A row whose sender and id are at `index` in a block, perhaps in a different transfer.
+#[derive(Clone, Copy)]
 struct Candidate {
     index: u32,
     asked: Asked,
@@ -60,12 +72,16 @@ impl Lookup {
         let node = history.node.clone();
         let help = "Transfers reported to have expired unordered";
         let expired = node.host.metric("gateway_expired", help, Counter::default());
-        Self { node, rejections, history, limiter, expired }
+        let help = "Certificates made for transfers that were looked up";
+        let certificates =
+            node.host.metric("gateway_looked_up_certificates", help, Counter::default());
+        Self { node, rejections, history, limiter, certificates, expired }
     }
 
-    pub async fn run(&self, rows: &[Asked]) -> Outcome {
+    /// Also returns the height of the tip that it goes by, if there is one.
+    pub async fn locate(&self, rows: &[Asked]) -> (Option<Height>, Outcome) {
         let Some(tip) = self.node.tip.get() else {
-            return Outcome { unreadable: rows.to_vec(), ..Outcome::default() };
+            return (None, Outcome { unreadable: rows.to_vec(), ..Outcome::default() });
         };
         let mut findings = Findings::default();
         let mut expired = Vec::new();
@@ -86,22 +102,35 @@ impl Lookup {
         if !expired.is_empty() {
             self.search(expired, &mut findings).await;
         }
-        for (height, candidates) in std::mem::take(&mut findings.candidates) {
-            self.certify(height, candidates, &mut findings).await;
-        }
+        (Some(tip.ordered.height), self.conclude(findings).await)
+    }
 
+    /// Reads the block, and decides each row by the transfer that has its sender and id there.
+    pub async fn certify(&self, Located { height, candidates }: &Located) -> Outcome {
+        let mut findings = Findings::default();
+        self.compare(*height, candidates, &mut findings).await;
+        self.certificates.inc_by(findings.certified.len() as u64);
+        self.conclude(findings).await
+    }
+
+    async fn conclude(&self, mut findings: Findings) -> Outcome {
         if !findings.absent.is_empty() {
-            self.refuse_unsigned(tip.executed.clone(), &mut findings).await;
+            self.refuse_unsigned(&mut findings).await;
         }
         if self.node.is_halted() {
             // They may be in the conflicting chain, which the operators may choose to keep.
             findings.unordered.append(&mut findings.absent);
         }
-        let Findings { refused, certified, absent, unordered, unreadable, .. } = findings;
+        let Findings { candidates, refused, certified, absent, unordered, unreadable } = findings;
+        let mut located = Vec::new();
+        for (height, mut candidates) in candidates {
+            candidates.sort_by_key(|candidate| candidate.index);
+            let parts = candidates.chunks(CERTIFIED_AT_ONCE_MAX);
+            located.extend(parts.map(|part| Located { height, candidates: part.to_vec() }));
+        }
         let refused = (!refused.is_empty()).then_some(Event::Refused(refused));
-        let expired = (!absent.is_empty()).then(|| self.declare_absent(absent));
-        let events = refused.into_iter().chain(certified).chain(expired).collect();
-        Outcome { height: Some(tip.ordered.height), events, unordered, unreadable }
+        let events = refused.into_iter().chain(certified).collect();
+        Outcome { events, located, absent, unordered, unreadable }
     }
 
     /// Live ids forget what has expired, so only the store can say that a transfer is in no block.
@@ -117,13 +146,7 @@ impl Lookup {
         }
     }
 
-    async fn certify(
-        &self,
-        height: Height,
-        mut candidates: Vec<Candidate>,
-        findings: &mut Findings,
-    ) {
-        candidates.sort_by_key(|it| it.index);
+    async fn compare(&self, height: Height, candidates: &[Candidate], findings: &mut Findings) {
         let indexes: Vec<u32> = candidates.iter().map(|it| it.index).collect();
         let excerpts = match self.history.excerpts(height, &indexes).await {
             Ok(excerpts) => excerpts,
@@ -132,7 +155,7 @@ impl Lookup {
             }
             Err(_) => Vec::new(),
         };
-        let mut candidates = candidates.into_iter().peekable();
+        let mut candidates = candidates.iter().copied().peekable();
         for excerpt in excerpts {
             let (mut rows, mut slots) = (Vec::new(), Vec::new());
             while let Some((slot, found)) = candidates.peek().and_then(|it| excerpt.at(it.index)) {
@@ -165,8 +188,11 @@ impl Lookup {
 
     /// Bytes that their sender never signed may be a miscopy of a payment that was made. They are
     /// in no block, but saying so would invite another payment.
-    async fn refuse_unsigned(&self, keys: State, findings: &mut Findings) {
+    async fn refuse_unsigned(&self, findings: &mut Findings) {
         let absent = std::mem::take(&mut findings.absent);
+        let Some(keys) = self.node.tip.get().map(|tip| tip.executed.clone()) else {
+            return findings.unreadable.extend(absent);
+        };
         let transfers: Vec<_> = absent.iter().map(|&(_, signed)| signed).collect();
         let spec = self.node.spec.clone();
         let check = move || check_each(&spec, &keys, transfers.iter());
@@ -186,7 +212,7 @@ impl Lookup {
         }
     }
 
-    fn declare_absent(&self, mut absent: Vec<Asked>) -> Event {
+    pub fn declare_absent(&self, mut absent: Vec<Asked>) -> Event {
         absent.sort_by_key(|&(row, _)| row);
         self.expired.inc_by(absent.len() as u64);
         let (rows, transfers): (Vec<_>, Vec<_>) = absent.into_iter().unzip();

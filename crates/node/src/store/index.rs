@@ -25,6 +25,8 @@ pub struct Index {
     uncommitted: BTreeSet<(Height, Hash)>,
     /// The heights that have both a commit and its block.
     whole: RangeSet<u64>,
+    /// The heights whose commit has no finalization of its own.
+    bare: RangeSet<u64>,
     /// The highest height ever committed. Neither damage nor pruning lowers it.
     top: Height,
 }
@@ -49,6 +51,7 @@ pub struct Committed {
     pub block: Hash,
     pub time: Timestamp,
     pub transfers: u32,
+    pub has_finalization: bool,
     /// `None` until the writer gets to it.
     pub record: Option<Address>,
 }
@@ -91,9 +94,10 @@ impl Index {
                     self.reconcile(height, block);
                 }
             }
-            Change::Committed { commit, time, transfers } => {
+            Change::Committed { commit, time, transfers, has_finalization } => {
                 self.pin(commit.segment, height);
-                self.commit(height, Committed { block, time, transfers, record: Some(commit) });
+                let record = Some(commit);
+                self.commit(height, Committed { block, time, transfers, has_finalization, record });
             }
             Change::Fingerprinted(table) => {
                 self.pin(table.pages.segment, height);
@@ -130,7 +134,7 @@ impl Index {
         true
     }
 
-    /// Brings `whole` and `uncommitted` in line after a change to this height or block.
+    /// Brings `whole`, `bare` and `uncommitted` in line after a change to this height or block.
     fn reconcile(&mut self, height: Height, block: Hash) {
         let committed = self.committed(height).map(|committed| committed.block);
         if self.blocks.contains_key(&block) && committed != Some(block) {
@@ -139,8 +143,14 @@ impl Index {
             self.uncommitted.remove(&(height, block));
         }
         let only = height.0..height.next().0;
+        if only.is_empty() {
+            return;
+        }
+        match self.committed(height) {
+            Some(Committed { has_finalization: false, .. }) => self.bare.insert(only.clone()),
+            _ => self.bare.remove(only.clone()),
+        }
         match committed {
-            _ if only.is_empty() => {}
             Some(block) if self.blocks.contains_key(&block) => self.whole.insert(only),
             _ => self.whole.remove(only),
         }
@@ -155,6 +165,7 @@ impl Index {
         }
         if below > Height::GENESIS {
             self.whole.remove(0..below.0);
+            self.bare.remove(0..below.0);
         }
         let is_spent = |_: &u32, kept: &mut SegmentInfo| kept.is_sealed && kept.needed_by < below;
         let spent = self.segments.extract_if(.., is_spent).map(|(number, kept)| {
@@ -183,6 +194,10 @@ impl Index {
     pub fn gaps(&self, from: Height) -> Vec<RangeInclusive<Height>> {
         let committed = from.0..self.top.next().0.max(from.0);
         self.whole.gaps(&committed).map(|gap| heights(&gap)).collect()
+    }
+
+    pub fn without_finalization(&self, length_min: u64) -> Vec<RangeInclusive<Height>> {
+        self.bare.iter().filter(|run| run.end - run.start >= length_min).map(heights).collect()
     }
 
     pub fn highest_without_header(&self, within: RangeInclusive<Height>) -> Option<Height> {

@@ -208,6 +208,11 @@ impl Store {
         self.log.state.lock().index.gaps(from)
     }
 
+    /// Each run of at least so many commits in which none has a finalization of its own, ascending.
+    pub fn without_finalization(&self, length_min: u64) -> Vec<RangeInclusive<Height>> {
+        self.log.state.lock().index.without_finalization(length_min)
+    }
+
     /// The highest of these heights that is in a gap and has no commit.
     pub fn highest_without_header(&self, within: RangeInclusive<Height>) -> Option<Height> {
         self.log.state.lock().index.highest_without_header(within)
@@ -266,7 +271,7 @@ impl Store {
             descendants.push(child.header);
             finalization = child.finalization;
         }
-        Some(Finality { header, descendants, finalization: finalization? })
+        Some(Finality { header, descendants: descendants.into(), finalization: finalization? })
     }
 
     pub async fn compact(&self, hash: Hash) -> Option<CompactBlock> {

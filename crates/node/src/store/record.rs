@@ -76,6 +76,7 @@ pub enum Change {
         commit: Address,
         time: Timestamp,
         transfers: u32,
+        has_finalization: bool,
     },
     Fingerprinted(Table),
 }

@@ -47,7 +47,9 @@ impl State {
     pub fn commit(&mut self, block: Hash, commit: Arc<Commit>) {
         let header = &commit.header;
         let (time, transfers) = (header.time, header.transfers);
-        self.index.commit(header.height, Committed { block, time, transfers, record: None });
+        let has_finalization = commit.finalization.is_some();
+        let committed = Committed { block, time, transfers, has_finalization, record: None };
+        self.index.commit(header.height, committed);
         self.unwritten.insert(header.height, commit);
     }
 

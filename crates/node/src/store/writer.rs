@@ -145,7 +145,9 @@ impl Writer {
                 let header = &commit.header;
                 let (time, transfers) = (header.time, header.transfers);
                 let record = group.append.push(Kind::Commit, encode(&*commit));
-                let change = Change::Committed { commit: record, time, transfers };
+                let has_finalization = commit.finalization.is_some();
+                let change =
+                    Change::Committed { commit: record, time, transfers, has_finalization };
                 group.edit(header.height, header.hash(), change);
                 group.commits.push(commit);
             }

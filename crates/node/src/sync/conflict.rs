@@ -139,7 +139,7 @@ impl Conflicts {
                 unheard.next().await;
             }
         }
-        let headers = slice::from_ref(&carrier.header).iter().chain(&carrier.descendants).rev();
+        let headers = slice::from_ref(&carrier.header).iter().chain(&*carrier.descendants).rev();
         let mut finalization = Some(carrier.finalization.clone());
         let ancestry: Vec<_> =
             headers.map(|header| (header.clone(), finalization.take())).collect();
@@ -169,7 +169,7 @@ impl Conflicts {
         // The highest blocks may have been committed by a descendant that is not stored yet.
         for height in (1..height.0).rev().take(limits::STORE_DESCENDANTS_MAX) {
             if let (header, Some(finalization)) = self.store.header(Height(height)).await? {
-                return Some(Finality { header, descendants: Vec::new(), finalization });
+                return Some(Finality { header, descendants: [].into(), finalization });
             }
         }
         None

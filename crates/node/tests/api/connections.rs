@@ -6,7 +6,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
 };
 use tollway_node::{
-    limits::LOOKED_UP_TRANSFERS_MAX,
+    limits::{CERTIFIED_AT_ONCE_MAX, LOOKED_UP_TRANSFERS_MAX},
     rpc::{
         Caller, Source,
         http::{self, Tls},
@@ -112,5 +112,50 @@ fn an_address_that_repeats_too_much_keeps_no_other_from_its_certificates() {
         let mut events = submit(2, vec![fare; 2]).await.unwrap();
         assert_eq!(events.next().await, Some(Event::Refused(Vec::new())));
         served.proved(&served.look_up(&[fare]).await, 0, &fare);
+    });
+}
+
+fn certificates_made(served: &Served) -> usize {
+    let metrics = served.gateway.node.host.metrics_text();
+    let series = "tollway_gateway_looked_up_certificates_total ";
+    metrics.lines().find_map(|line| line.strip_prefix(series)).unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_look_ups_certificates_are_made_only_as_its_client_reads_them() {
+    serve(async |served| {
+        let fare = served.sign(unsigned(1, 2, 5));
+        served.pay(fare).await;
+        let repeats = vec![fare; SUBMISSION_TRANSFERS_MAX];
+        let mut events = served.gateway.look_up(repeats, Duration::ZERO).await.unwrap();
+        assert_eq!(events.next().await, Some(Event::Refused(Vec::new())));
+        assert_eq!(certificates_made(&served), 0);
+
+        let mut certified = Vec::new();
+        while let Some(Event::Certified { rows, .. }) = events.next().await {
+            certified.extend(rows);
+            assert!(certificates_made(&served) < certified.len() + CERTIFIED_AT_ONCE_MAX);
+        }
+        certified.sort_unstable();
+        assert!(certified.into_iter().eq(0..SUBMISSION_TRANSFERS_MAX as u32));
+    });
+}
+
+#[test]
+fn a_json_answer_is_not_held_whole_however_many_certificates_it_has() {
+    serve(async |served| {
+        let fare = served.sign(unsigned(1, 2, 5));
+        let position = served.pay(fare).await;
+        let repeats = vec![fare; SUBMISSION_TRANSFERS_MAX];
+        // In HTTP/2 the client decides how much may be sent ahead of its reading.
+        let builder = reqwest::Client::builder().no_proxy().http2_prior_knowledge();
+        let client = builder.http2_initial_stream_window_size(1 << 16).build().unwrap();
+        let request = served.post_json("/v1/certificates", &repeats).build().unwrap();
+        let response = client.execute(request).await.unwrap().error_for_status().unwrap();
+        served.pay(served.sign(unsigned(3, 4, 5))).await;
+        assert!(certificates_made(&served) < repeats.len() / 2);
+
+        let answer = response.json().await.unwrap();
+        assert!((0..repeats.len()).all(|row| served.proved(&answer, row, &fare) == position));
     });
 }

@@ -49,6 +49,15 @@ fn certificate(committee: &Committee, slots: &[u16]) -> Certificate {
     Certificate { transfers, inclusion }
 }
 
+#[test]
+fn copies_of_a_blocks_proof_share_its_descendants() {
+    let committee = Committee::new(0, 4);
+    let header = block(&committee.spec).header().clone();
+    let mut finality = committee.finality(child(&header));
+    (finality.descendants, finality.header) = ([child(&header)].into(), header);
+    assert_eq!(finality.clone().descendants.as_ptr(), finality.descendants.as_ptr());
+}
+
 fn child(parent: &Header) -> Header {
     Header { height: parent.height.next(), parent: parent.hash(), ..parent.clone() }
 }

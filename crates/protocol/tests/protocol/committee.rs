@@ -48,6 +48,6 @@ impl Committee {
         let votes: Vec<_> = self.secrets[..self.spec.quorum()].iter().flat_map(vote).collect();
         let (keys, votes) = (self.spec.vote_verifier(), non_empty![@votes.iter()]);
         let finalization = EngineFinalization::from_finalizes(keys, votes, &Sequential).unwrap();
-        Finality { header, descendants: Vec::new(), finalization: (&finalization).into() }
+        Finality { header, descendants: [].into(), finalization: (&finalization).into() }
     }
 }

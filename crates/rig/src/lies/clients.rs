@@ -99,7 +99,8 @@ fn spoil_inclusion(liar: &Liar, inclusion: &mut Inclusion) {
         2 => inclusion.slots.iter_mut().for_each(|slot| *slot += 1),
         _ => {
             // A block of its own making, as if the finalized one descended from it.
-            inclusion.finality.descendants.insert(0, header.clone());
+            let descendants = &mut inclusion.finality.descendants;
+            *descendants = [&*header].into_iter().chain(&**descendants).cloned().collect();
             (header.height, header.parent) = (header.height.minus(1), Hash(liar.noise()));
         }
     }

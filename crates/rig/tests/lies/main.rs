@@ -5,6 +5,7 @@ mod joint;
 mod trial;
 
 use anyhow::Result;
+use tollway_node::limits::PROOF_DESCENDANTS_TOLERATED;
 use tollway_protocol::Code;
 use tollway_rig::lies::{Lie, Lie::*};
 
@@ -33,6 +34,7 @@ fn every_lie_is_in_some_test() {
         &HIDDEN_BATCHES,
         &SCARCE_BATCHES,
         &FALSE_RECOVERY,
+        &[BareHeaders],
         &FALSE_ANSWERS,
         &CROWDING,
         &SLOWNESS,
@@ -116,6 +118,19 @@ async fn a_wiped_validator_recovers_among_peers_that_lie_to_it() -> Result<()> {
     trial.until_counted("tollway_settled_height", 40).await?;
     trial.wipe(0).await?;
     trial.until_logged("fetched a snapshot").await?;
+    trial.judge().await
+}
+
+/// The wiped validator asks a random peer for headers, so it is wiped until that is the liar.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_validator_given_headers_without_finalizations_fetches_them() -> Result<()> {
+    let mut trial = Trial::start(4, 1, &[BareHeaders]).await?;
+    trial.until_counted("tollway_settled_height", 3 * PROOF_DESCENDANTS_TOLERATED).await?;
+    let told_before = trial.told(BareHeaders).await;
+    while trial.told(BareHeaders).await == told_before {
+        trial.wipe(0).await?;
+        trial.until_proofs_are_short(0).await?;
+    }
     trial.judge().await
 }
 

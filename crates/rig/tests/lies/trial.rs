@@ -4,7 +4,8 @@ use std::{fs, ops::Range};
 
 use anyhow::{Result, ensure};
 use tempfile::TempDir;
-use tollway_protocol::limits::BLOCK_OMISSIONS_FREE;
+use tollway_node::limits::PROOF_DESCENDANTS_TOLERATED;
+use tollway_protocol::{api, limits::BLOCK_OMISSIONS_FREE};
 use tollway_rig::{
     check::{Heard, Moment, NodeNumber, Promise, check},
     funding::Funding,
@@ -68,11 +69,30 @@ impl Trial {
         self.network.wait_for(node, |status| status.voting).await.map(drop)
     }
 
+    /// How many times the liars have told `lie` between them.
+    pub async fn told(&self, lie: Lie) -> u64 {
+        let series = format!(r#"tollway_lies_total{{lie="{lie}"}}"#);
+        self.counts(self.liars.clone(), &series).await.iter().sum()
+    }
+
     /// Waits until the liars have told `lie` so many times between them.
     pub async fn until_told(&self, lie: Lie, times: u64) -> Result<()> {
-        let series = format!(r#"tollway_lies_total{{lie="{lie}"}}"#);
-        let told = async || self.counts(self.liars.clone(), &series).await.iter().sum::<u64>();
-        self.network.until(&series, async || told().await >= times).await
+        self.network.until(&format!("{lie} is told"), async || self.told(lie).await >= times).await
+    }
+
+    /// Waits until the node proves each of its blocks so far through only a few descendants.
+    pub async fn until_proofs_are_short(&self, node: usize) -> Result<()> {
+        let probe = self.network.probe(node);
+        for height in 1..=probe.status().await?.ordered_height.0 {
+            let is_short = async || match probe.json(&format!("/v1/blocks/{height}")).await {
+                Ok(api::Block { finality: Some(api::Hex(finality)), .. }) => {
+                    finality.descendants.len() as u64 <= PROOF_DESCENDANTS_TOLERATED
+                }
+                _ => false,
+            };
+            self.network.until(&format!("block {height} has a short proof"), is_short).await?;
+        }
+        Ok(())
     }
 
     /// Waits until a metric reaches `count` on some honest validator.

@@ -9,6 +9,7 @@ use axum::{
     middleware::Next,
     response::Response,
 };
+use futures::StreamExt;
 use tollway_core::Limit;
 
 use super::Api;
@@ -77,7 +78,7 @@ pub async fn limit_reads(
 }
 
 /// Charges an answer to its source until the last byte has left, or a client that asks and never
-/// reads could fill the memory. A streamed answer is made only as fast as it is read.
+/// reads could fill the memory.
 pub async fn limit_unsent(
     State(api): State<Api>,
     source: Source,
@@ -86,11 +87,24 @@ pub async fn limit_unsent(
 ) -> Result<Response, Rejection> {
     let (head, body) = next.run(request).await.into_parts();
     let Some(size) = body.size_hint().exact() else {
+        let body = charge_each_piece(body, api.quotas.unsent_bytes.clone(), source);
         return Ok(Response::from_parts(head, body));
     };
     let _permit = api.take(&api.quotas.unsent_bytes, source, size as usize)?;
     let bytes = to_bytes(body, usize::MAX).await.expect("an answer of known size is in memory");
     Ok(Response::from_parts(head, Body::from(Bytes::from_owner(Charged { bytes, _permit }))))
+}
+
+/// A streamed answer is made only as fast as it is read, but each of many can hold one long piece.
+/// Its status has been sent by then, so it is broken off. That tells its client nothing, whereas a
+/// clean end would say that the other rows are pending.
+fn charge_each_piece(body: Body, quota: Quota, source: Source) -> Body {
+    let charge = move |piece: Result<Bytes, axum::Error>| {
+        let bytes = piece?;
+        let _permit = quota.take(source, bytes.len()).map_err(axum::Error::new)?;
+        Ok::<_, axum::Error>(Bytes::from_owner(Charged { bytes, _permit }))
+    };
+    Body::from_stream(body.into_data_stream().map(charge))
 }
 
 struct Charged {
@@ -101,5 +115,27 @@ struct Charged {
 impl AsRef<[u8]> for Charged {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{executor::block_on_stream, stream::repeat};
+
+    use super::*;
+
+    #[test]
+    fn a_stream_is_broken_off_once_its_source_holds_too_many_unsent_bytes() {
+        let quota = Quota::new(Limit::UnsentBytes, 600);
+        let pieces = |source| {
+            let endless = Body::from_stream(repeat(Ok::<_, Infallible>(vec![0; 100])));
+            let body = charge_each_piece(endless, quota.clone(), Source(source));
+            block_on_stream(body.into_data_stream()).take(10)
+        };
+        assert!(pieces(1).all(|piece| piece.is_ok()), "a piece that was sent is not held");
+        let unsent: Vec<_> = pieces(1).map_while(Result::ok).collect();
+        assert_eq!(unsent.len(), 3);
+        assert!(pieces(1).next().unwrap().is_err());
+        assert!(pieces(2).all(|piece| piece.is_ok()));
     }
 }

@@ -1,25 +1,24 @@
 //! Submitting transfers and asking after them, in JSON or in the binary form.
 
-use std::{convert::Infallible, time::Duration};
+use std::time::Duration;
 
 use axum::{
-    Json,
-    body::{Body, Bytes, HttpBody},
+    body::{Body, HttpBody},
     extract::{FromRequest, FromRequestParts, Request, State},
     http::header::CONTENT_TYPE,
-    response::{IntoResponse, Response},
+    response::Response,
 };
-use futures::{StreamExt, stream::unfold};
+use futures::StreamExt;
 use tollway_protocol::{
-    Certificate, Code, Position, SignedTransfer,
-    api::{self, Answer, Hex, Outcome, Problem, Submission, WAIT_DEFAULT_MS, WAIT_MAX_MS, Wait},
+    Code, SignedTransfer,
+    api::{Answer, Submission, WAIT_DEFAULT_MS, WAIT_MAX_MS, Wait},
     decode,
     limits::{SUBMISSION_TRANSFERS_MAX, TRANSFER_BYTES_MAX},
-    stream::{self, Event, Refusal},
+    stream,
 };
 
 use super::{
-    Api, Parameters,
+    Api, Parameters, answer,
     problem::{Problems, malformed},
     quota::caller_of,
 };
@@ -45,7 +44,7 @@ const BINARY_BYTES_MAX: usize = 64 + SUBMISSION_TRANSFERS_MAX * TRANSFER_BYTES_M
 pub(super) async fn submit(State(api): State<Api>, posted: Posted) -> Result<Response, Rejection> {
     let reply = posted.reply(&api, &api.quotas.submitted_transfers)?;
     let events = api.gateway.submit(posted.caller, posted.transfers, posted.wait).await?;
-    Ok(reply.send(&api.gateway, events).await)
+    Ok(reply.send(&api.gateway, events))
 }
 
 /// Find out what became of transfers
@@ -62,7 +61,7 @@ pub(super) async fn certificates(
 ) -> Result<Response, Rejection> {
     let reply = posted.reply(&api, &api.quotas.looked_up_transfers)?;
     let events = api.gateway.look_up(posted.transfers, posted.wait).await?;
-    Ok(reply.send(&api.gateway, events).await)
+    Ok(reply.send(&api.gateway, events))
 }
 
 pub(super) struct Posted {
@@ -75,16 +74,16 @@ pub(super) struct Posted {
 struct Reply {
     /// The transfers again, if the answer is to be JSON, whose certificates repeat them.
     json: Option<Vec<SignedTransfer>>,
-    _permits: [Permit; 2],
+    permits: [Permit; 2],
 }
 
 impl Posted {
     fn reply(&self, api: &Api, transfers: &Quota) -> Result<Reply, Rejection> {
-        let _permits = [
+        let permits = [
             api.take(&api.quotas.waiting_requests, self.caller.source, 1)?,
             api.take(transfers, self.caller.source, self.transfers.len())?,
         ];
-        Ok(Reply { json: (!self.is_binary).then(|| self.transfers.clone()), _permits })
+        Ok(Reply { json: (!self.is_binary).then(|| self.transfers.clone()), permits })
     }
 }
 
@@ -146,57 +145,10 @@ fn parse(bytes: &[u8], is_binary: bool) -> Result<stream::Submission, Rejection>
 }
 
 impl Reply {
-    async fn send(self, gateway: &Gateway, mut events: Events) -> Response {
-        let Some(transfers) = &self.json else {
-            let frames = unfold((events, self), async |(mut events, reply)| {
-                let frame: Bytes = events.next().await?.frame();
-                Some((Ok::<_, Infallible>(frame), (events, reply)))
-            });
-            return ([(CONTENT_TYPE, stream::CONTENT_TYPE)], Body::from_stream(frames))
-                .into_response();
-        };
-        let results = vec![Outcome::Pending; transfers.len()];
-        let mut answer = Answer { results, ..Answer::default() };
-        while let Some(event) = events.next().await {
-            record(gateway, transfers, event, &mut answer);
-        }
-        Json(answer).into_response()
-    }
-}
-
-fn record(gateway: &Gateway, transfers: &[SignedTransfer], event: Event, answer: &mut Answer) {
-    match event {
-        Event::Refused(refusals) => {
-            for Refusal { row, code, retry_after_ms } in refusals {
-                let transfer = &transfers[row as usize].transfer;
-                let same_id = || gateway.node.live_ids.find(transfer.from, transfer.id);
-                let position =
-                    (code == Code::Duplicate).then(same_id).flatten().map(|o| o.position);
-                let problem = Problem::new(code, retry_after_ms);
-                answer.results[row as usize] = Outcome::Refused { problem, position };
-            }
-        }
-        Event::Certified { rows, inclusion } => {
-            let (height, certificate) =
-                (inclusion.finality.header.height, answer.certificates.len());
-            for (&row, &slot) in rows.iter().zip(&inclusion.slots) {
-                let index = inclusion.entry.index_of(slot).expect("only what is ordered is proved");
-                let position = Position { height, index };
-                answer.results[row as usize] = Outcome::Ordered { position, certificate };
-            }
-            let transfers = rows.iter().map(|&row| transfers[row as usize]).collect();
-            answer.certificates.push(Hex(Certificate { transfers, inclusion: *inclusion }));
-        }
-        Event::Expired { rows, absence } => {
-            let number = absence.is_some().then_some(answer.absences.len());
-            for &row in &rows {
-                answer.results[row as usize] = Outcome::Expired { absence: number };
-            }
-            answer.absences.extend(absence.map(|absence| api::Absence {
-                rows,
-                validator: absence.validator,
-                signature: absence.signature,
-            }));
+    fn send(self, gateway: &Gateway, events: Events) -> Response {
+        match self.json {
+            Some(transfers) => answer::json(gateway.node.clone(), transfers, events, self.permits),
+            None => answer::binary(events, self.permits),
         }
     }
 }

@@ -57,8 +57,27 @@ fn a_block_with_no_finalization_is_proved_through_its_descendants() {
     });
     let finality = machine.run(async |store| store.finality(Height(1)).await.unwrap());
     assert_eq!(&finality.header, blocks[0].header());
-    assert_eq!(finality.descendants, [blocks[1].header().clone(), blocks[2].header().clone()]);
+    assert_eq!(*finality.descendants, [blocks[1].header().clone(), blocks[2].header().clone()]);
     assert_eq!(finality.finalization, finalization(&blocks[2]));
+}
+
+#[test]
+fn commits_with_no_finalization_are_known_after_a_restart_until_they_get_one_or_are_pruned() {
+    let (mut machine, blocks) = (Machine::new(), chain(9, 0, 0));
+    machine.run(async |store| {
+        for block in &blocks {
+            store.commit(block.header(), None).await;
+        }
+        store.commit(blocks[3].header(), Some(finalization(&blocks[3]))).await;
+        store.settle().await;
+    });
+    machine.run(async |store| {
+        let runs = [Height(1)..=Height(3), Height(5)..=Height(9)];
+        assert_eq!(store.without_finalization(3), runs);
+        assert_eq!(store.without_finalization(4), runs[1..]);
+        store.prune(Height(6)).await;
+        assert_eq!(store.without_finalization(1), [Height(6)..=Height(9)]);
+    });
 }
 
 #[test]

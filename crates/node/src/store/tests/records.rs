@@ -88,7 +88,8 @@ fn a_record_planted_in_a_batch_is_not_found_when_the_frame_around_it_is_lost() {
         let (_, outer) = write(name, &[(Kind::Batch, Vec::new())]);
         let mut inner = Append::new(SegmentName { salt, ..name }, outer[0].length);
         let commit = inner.push(Kind::Commit, Vec::new());
-        let change = Change::Committed { commit, time: Timestamp(0), transfers: 0 };
+        let change =
+            Change::Committed { commit, time: Timestamp(0), transfers: 0, has_finalization: true };
         inner.push(Kind::Edit, encode(&Edit { height: Height(9), block: Hash::ZERO, change }));
         let (mut bytes, _) = write(name, &[(Kind::Batch, inner.into_parts().concat())]);
         bytes[0] ^= 1;
@@ -101,7 +102,7 @@ fn a_record_planted_in_a_batch_is_not_found_when_the_frame_around_it_is_lost() {
 fn edits(contents: Address, commit: Address) -> [Edit; 3] {
     let change = [
         Change::Stored { contents, segments: vec![NAME] },
-        Change::Committed { commit, time: Timestamp(1000), transfers: 3 },
+        Change::Committed { commit, time: Timestamp(1000), transfers: 3, has_finalization: true },
         Change::Fingerprinted(Table { pages: commit, seed: 1 }),
     ];
     change.map(|change| Edit { height: Height(1), block: Hash::ZERO, change })

@@ -1,0 +1,117 @@
+//! The answer to a `POST`, in either form. Each piece is made only when the client has room for it.
+
+use std::{convert::Infallible, sync::Arc};
+
+use axum::{
+    body::{Body, Bytes},
+    http::header::CONTENT_TYPE,
+    response::{IntoResponse, Response},
+};
+use futures::{StreamExt, stream::unfold};
+use serde::Serialize;
+use tollway_protocol::{
+    Certificate, Code, Position, SignedTransfer,
+    api::{Absence, Hex, Outcome, Problem},
+    stream::{self, Event, Refusal},
+};
+
+use crate::{
+    Node,
+    rpc::{Events, quota::Permit},
+};
+
+/// `permits` are held until the last piece has been made.
+pub fn binary(events: Events, permits: [Permit; 2]) -> Response {
+    let frames = unfold((events, permits), async |(mut events, permits)| {
+        Some((events.next().await?.frame(), (events, permits)))
+    });
+    let body = Body::from_stream(frames.map(Ok::<_, Infallible>));
+    ([(CONTENT_TYPE, stream::CONTENT_TYPE)], body).into_response()
+}
+
+/// An [`Answer`](tollway_protocol::api::Answer). Its certificates are its first field, so that each
+/// can be sent as it is made. Together they can be thousands of times the size of the request.
+pub fn json(
+    node: Arc<Node>,
+    transfers: Vec<SignedTransfer>,
+    events: Events,
+    permits: [Permit; 2],
+) -> Response {
+    let results = vec![Outcome::Pending; transfers.len()];
+    let answer = JsonAnswer { node, transfers, results, absences: Vec::new(), certificates: 0 };
+    let pieces = unfold(Some((answer, events, permits)), async |unfinished| {
+        let (mut answer, mut events, permits) = unfinished?;
+        while let Some(event) = events.next().await {
+            if let Some(piece) = answer.record(event) {
+                return Some((piece, Some((answer, events, permits))));
+            }
+        }
+        Some((answer.finish(), None))
+    });
+    let pieces = futures::stream::iter([r#"{"certificates":["#.to_owned()]).chain(pieces);
+    let body = Body::from_stream(pieces.map(Bytes::from).map(Ok::<_, Infallible>));
+    ([(CONTENT_TYPE, "application/json")], body).into_response()
+}
+
+struct JsonAnswer {
+    node: Arc<Node>,
+    /// The request's, which the certificates repeat.
+    transfers: Vec<SignedTransfer>,
+    results: Vec<Outcome>,
+    absences: Vec<Absence>,
+    /// How many have been sent.
+    certificates: usize,
+}
+
+impl JsonAnswer {
+    /// Returns the next piece of the answer, if the event is a certificate.
+    fn record(&mut self, event: Event) -> Option<String> {
+        match event {
+            Event::Refused(refusals) => {
+                for Refusal { row, code, retry_after_ms } in refusals {
+                    let transfer = &self.transfers[row as usize].transfer;
+                    let same_id = || self.node.live_ids.find(transfer.from, transfer.id);
+                    let position =
+                        (code == Code::Duplicate).then(same_id).flatten().map(|o| o.position);
+                    let problem = Problem::new(code, retry_after_ms);
+                    self.results[row as usize] = Outcome::Refused { problem, position };
+                }
+                None
+            }
+            Event::Certified { rows, inclusion } => {
+                let (height, certificate) = (inclusion.finality.header.height, self.certificates);
+                for (&row, &slot) in rows.iter().zip(&inclusion.slots) {
+                    let index =
+                        inclusion.entry.index_of(slot).expect("only what is ordered is proved");
+                    let position = Position { height, index };
+                    self.results[row as usize] = Outcome::Ordered { position, certificate };
+                }
+                let transfers = rows.iter().map(|&row| self.transfers[row as usize]).collect();
+                let text = to_json(&Hex(Certificate { transfers, inclusion: *inclusion }));
+                self.certificates += 1;
+                Some(if certificate == 0 { text } else { format!(",{text}") })
+            }
+            Event::Expired { rows, absence } => {
+                let number = absence.is_some().then_some(self.absences.len());
+                for &row in &rows {
+                    self.results[row as usize] = Outcome::Expired { absence: number };
+                }
+                self.absences.extend(absence.map(|absence| Absence {
+                    rows,
+                    validator: absence.validator,
+                    signature: absence.signature,
+                }));
+                None
+            }
+        }
+    }
+
+    fn finish(self) -> String {
+        let (results, absences) = (to_json(&self.results), to_json(&self.absences));
+        format!(r#"],"results":{results},"absences":{absences}}}"#)
+    }
+}
+
+fn to_json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("every part of an answer is valid JSON")
+}
