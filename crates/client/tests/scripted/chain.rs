@@ -97,7 +97,7 @@ impl Chain {
             assert_eq!(earlier, None);
         }
         let finalization = self.finalize(&header, 0);
-        self.blocks.push((block, Finality { header, descendants: vec![], finalization }));
+        self.blocks.push((block, Finality { header, descendants: [].into(), finalization }));
     }
 
     fn extend_lane(&mut self, lane: u16, birth: Timestamp, batch: &Batch) {

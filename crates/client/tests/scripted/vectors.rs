@@ -134,7 +134,7 @@ fn certificates(chain: &Chain, rows: &[SignedTransfer]) -> Value {
     };
     let (header, child) = (&chain.block(Height(1)).1.header, &chain.block(Height(2)).1);
     let through_child = |certificate: &mut Certificate| {
-        certificate.inclusion.finality.descendants = vec![child.header.clone()];
+        certificate.inclusion.finality.descendants = [child.header.clone()].into();
         certificate.inclusion.finality.finalization = child.finalization.clone();
     };
     // The path is a true one, to the root that the lane's validator signed.
