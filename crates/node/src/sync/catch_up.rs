@@ -92,8 +92,8 @@ impl Syncer {
             self.commit(ancestry).await?;
         }
         self.position.view = view;
-        self.catch_up.has_just_fetched = false;
         if self.finalized.view() == view {
+            self.catch_up.has_just_fetched = false;
             self.is_behind.set(false);
         }
         Ok(())
