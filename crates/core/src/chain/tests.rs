@@ -1,10 +1,14 @@
 use tollway_protocol::{
-    AccountId, Amount, Batch, ChainSpec, Finalization, Genesis, Payee, SecretKey, Signature,
-    SignedTransfer, StateSummary, Timestamp, TransferId, ValidatorSecret, limits::PROTOCOL_VERSION,
+    AccountId, Amount, Batch, BatchHeader, ChainSpec, Finalization, Genesis, LaneTip, Payee,
+    SecretKey, Signature, SignedTransfer, StateSummary, Timestamp, TransferId, ValidatorSecret,
+    limits::PROTOCOL_VERSION,
 };
 
 use super::*;
-use crate::proposer::Turn;
+use crate::{
+    lanes::{Cut, LaneBatch, Reach, Salt},
+    proposer::Turn,
+};
 
 pub const BALANCE: u64 = 100;
 
@@ -23,34 +27,40 @@ pub fn payment(from: u32, id: u32, debit: u64) -> SignedTransfer {
 
 /// A current node at genesis, and every update that it has published. All accounts have one key.
 pub struct Node {
-    pub spec: ChainSpec,
+    pub spec: Arc<ChainSpec>,
     pub chain: Chain,
     pub updates: Vec<Update>,
     genesis: (ValidBlock, State),
     key: SecretKey,
+    /// By validator.
+    pub identities: Vec<SecretKey>,
 }
 
 impl Node {
     pub fn new(k: u64) -> Self {
-        Self::with_balances(k, &[Amount(BALANCE); 3])
+        Self::among(1, Rules { k, ..Rules::default() }, &[Amount(BALANCE); 3])
     }
 
-    pub fn with_balances(k: u64, balances: &[Amount]) -> Self {
+    pub fn among(validators: usize, rules: Rules, balances: &[Amount]) -> Self {
+        let secrets = (0..validators).map(|number| ValidatorSecret::from_seed([number as u8; 32]));
+        let (validators, identities) =
+            secrets.map(|secret| (secret.public(), secret.identity)).unzip();
         let key = SecretKey::from_seed([1; 32]);
         let state = State::genesis(balances, key.public().0.repeat(balances.len()).into());
         let genesis = Genesis {
             version: PROTOCOL_VERSION,
             name: "test".into(),
-            rules: Rules { k, ..Rules::default() },
-            validators: vec![ValidatorSecret::from_seed([0; 32]).public()],
+            rules,
+            validators,
             account_keys: Hash::ZERO,
             supply: Amount(balances.iter().map(|balance| balance.0).sum()),
             state: *state.summary(),
         };
-        let spec = ChainSpec::new(genesis).unwrap();
+        let spec = Arc::new(ChainSpec::new(genesis).unwrap());
         let first = ValidBlock::empty(spec.genesis_header());
         let chain = Chain::new(*spec.rules(), Arc::default());
-        let mut node = Self { spec, chain, updates: Vec::new(), genesis: (first, state), key };
+        let mut node =
+            Self { spec, chain, updates: Vec::new(), genesis: (first, state), key, identities };
         node.start();
         node.apply(Event::CaughtUp(0));
         node
@@ -83,32 +93,59 @@ impl Node {
         self.chain.reserve(self.top()).unwrap()
     }
 
-    /// What an honest leader would propose, had it checked nothing. It is not put in the tree.
-    pub fn child(&self, parent: Hash, view: u64, transfers: &[SignedTransfer]) -> ValidBlock {
-        let batches = transfers.chunks(8).map(|it| (Arc::new(Batch::new(it)), Vec::new()));
-        self.child_naming(parent, view, batches.collect())
+    pub fn block(&self, hash: Hash) -> Arc<Block> {
+        self.chain.get(hash).unwrap().valid.block.clone()
     }
 
-    /// The same from batches, each with the indexes that it omits. With k = 0 it must omit none.
-    pub fn child_naming(
+    /// Signed by the gateway of `lane`.
+    pub fn batch(
+        &self,
+        lane: usize,
+        previous: LaneTip,
+        birth: Timestamp,
+        transfers: &[SignedTransfer],
+    ) -> LaneBatch {
+        let (key, batch) = (&self.identities[lane], Batch::new(transfers));
+        let (gateway, length) = (key.public(), transfers.len() as u16);
+        let header = BatchHeader { gateway, previous, birth, length, root: batch.digest() };
+        LaneBatch::new(header.sign(&self.spec, key), &batch)
+    }
+
+    /// An honest leader's cut up to these tips of the lanes, on time. With k = 0 the root that it
+    /// carries is that of a block that holds `transfers`.
+    pub fn cut(
         &self,
         parent: Hash,
         view: u64,
-        parts: Vec<(Arc<Batch>, Vec<u16>)>,
-    ) -> ValidBlock {
-        let rules = self.spec.rules();
-        let height = self.chain.get(parent).unwrap().header().height.next();
+        tips: &[LaneTip],
+        transfers: &[SignedTransfer],
+    ) -> Cut {
+        let (rules, block, salt) = (self.spec.rules(), self.block(parent), Salt(view));
         let state_at = |height| self.chain.state_at(parent, height).unwrap();
-        let (batches, omitted): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
-        let all =
-            Vec::from_iter(batches.iter().flat_map(|it| it.transfers()).map(|it| &it.transfer));
+        let unsigned = Vec::from_iter(transfers.iter().map(|signed| &signed.transfer));
         let carried = match rules.k {
-            0 => *state_at(height.minus(1)).execute(rules, &all).unwrap().summary(),
-            _ => *state_at(rules.carried_height(height)).summary(),
+            0 => *state_at(block.height()).execute(rules, &unsigned).unwrap().summary(),
+            _ => *state_at(rules.carried_height(block.height().next())).summary(),
         };
-        let entries = tollway_protocol::Entry::list(batches.iter().map(|it| &**it).zip(omitted));
+        let reach = |(lane, tip): (usize, &LaneTip)| Reach {
+            batches: (tip.number - block.compact().lane(lane).number) as u16,
+            tag: salt.tag(tip.hash),
+        };
         let turn = Turn::take(&self.chain, view, parent).unwrap();
-        ValidBlock::notarized(turn.seal(turn.time(Timestamp(0)), entries, batches, carried).into())
+        turn.cut(
+            turn.time(Timestamp(0)),
+            carried,
+            salt,
+            tips.iter().enumerate().map(reach).collect(),
+        )
+    }
+
+    /// A block of these transfers, admitted or not, that moves no lane. It is not put in the tree.
+    pub fn child(&self, parent: Hash, view: u64, transfers: &[SignedTransfer]) -> ValidBlock {
+        let Cut { time, carried, .. } = self.cut(parent, view, &[], transfers);
+        let batches = transfers.chunks(8).map(|part| (0, Arc::new(Batch::new(part)))).collect();
+        let CompactBlock { header, lanes, .. } = self.block(parent).compact().clone();
+        ValidBlock::notarized(Block::seal(&header, view, time, carried, batches, lanes).into())
     }
 
     pub fn notarize(&mut self, valid: &ValidBlock) -> Hash {
@@ -148,16 +185,8 @@ impl Node {
     }
 }
 
-/// The same block with another header or other entries.
-pub fn altered(block: &Block, alter: impl FnOnce(&mut CompactBlock)) -> CompactBlock {
-    let mut compact = block.compact().clone();
-    alter(&mut compact);
-    compact.header.entries_root = tollway_protocol::Entry::tree(&compact.entries).root();
-    compact
-}
-
-pub fn another_root(CompactBlock { header, .. }: &mut CompactBlock) {
-    header.carried = StateSummary { burn: Hash::of(&[b"other"]), ..header.carried };
+pub fn another_root(carried: StateSummary) -> StateSummary {
+    StateSummary { burn: Hash::of(&[b"other"]), ..carried }
 }
 
 #[test]
@@ -197,8 +226,8 @@ fn a_committed_root_that_differs_leaves_no_tip_in_the_very_update_that_commits_i
     node.commit_next(&[]);
     node.execute_all();
     node.stream();
-    let compact = altered(&node.child(node.top(), 2, &[]).block, another_root);
-    node.finalize(&ValidBlock::empty(compact.header));
+    let header = node.child(node.top(), 2, &[]).block.header().clone();
+    node.finalize(&ValidBlock::empty(Header { carried: another_root(header.carried), ..header }));
     assert_eq!(node.stream(), [[Some(2), None, None]]);
     assert!(node.chain.divergence().is_some() && node.chain.next_to_execute().is_none());
 }

@@ -7,7 +7,10 @@
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
-use tollway_ledger::{Pace, throttle::agreed};
+use tollway_ledger::{
+    Pace,
+    throttle::{agreed, floor},
+};
 use tollway_protocol::Rules;
 
 const NODES: usize = 4;
@@ -114,7 +117,8 @@ struct Executor<L> {
 
 impl Scenario {
     pub fn run<L: Law>(&self, k: u64, seed: u64) -> Vec<Block> {
-        let rules = Rules { k, burn_us: self.burn_us, ..Rules::default() };
+        let mut rules = Rules { k, burn_us: self.burn_us, ..Rules::default() };
+        rules.block_transfers_floor = floor(&rules);
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut executors: [Executor<L>; NODES] = std::array::from_fn(|_| Executor {
             law: L::on(self.threads),
@@ -125,7 +129,7 @@ impl Scenario {
         while now < RUN_S {
             let budgets =
                 executors.each_mut().map(|e| e.budget(&rules, &blocks, now - REPORT_AGE_S));
-            let transfers = agreed(&budgets, QUORUM).min(waiting as u32);
+            let transfers = agreed(&rules, budgets.to_vec(), QUORUM).min(waiting as u32);
 
             let phase = usize::from(now >= ONSET_S);
             let is_paused = now > ONSET_S && now % 10.0 < INTERVAL_S;

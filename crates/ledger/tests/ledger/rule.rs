@@ -24,7 +24,15 @@ fn check(table: &[(Transfer, Result<u64, Code>)]) {
         let verdict = chain.reserve().judge(transfer, NOW, Amount::ZERO);
         assert_eq!(verdict, expected.map(Amount), "{transfer:?}");
         let refused = chain.reserve().admit(NOW, &[transfer]).refused;
-        assert_eq!(refused.first().map(|&(_, code)| code), expected.err(), "{transfer:?}");
+        // A block does not spend time on the key of a transfer that it refuses anyway.
+        let with_sound_key = Transfer { to: Payee::New(key(0)), ..*transfer };
+        let expected = match expected {
+            Err(WeakKey) => {
+                chain.reserve().judge(&with_sound_key, NOW, Amount::ZERO).err().or(Some(WeakKey))
+            }
+            _ => expected.err(),
+        };
+        assert_eq!(refused.first().map(|&(_, code)| code), expected, "{transfer:?}");
     }
 }
 
@@ -37,6 +45,7 @@ fn each_clause_holds_to_the_unit() {
         (limited(1000, pay(1, 2, 1)), Err(InsufficientReserve)),
         (limited(0, pay(1, 2, 1)), Err(FeeLimitTooLow)),
         (open(1, key(0), 0), Ok(100)),
+        (open(1, PublicKey([0; 32]), 0), Err(WeakKey)),
         (limited(99, open(1, key(0), 0)), Err(FeeLimitTooLow)),
         (pay(1, 2, u64::MAX - 1), Err(InsufficientReserve)),
         (pay(1, 2, u64::MAX), Err(Overflow)),

@@ -1,6 +1,9 @@
 use std::time::Duration;
 
-use tollway_ledger::{Pace, throttle::agreed};
+use tollway_ledger::{
+    Pace,
+    throttle::{agreed, floor},
+};
 use tollway_protocol::Rules;
 
 use crate::queue::{Outcome, SCENARIOS};
@@ -107,11 +110,45 @@ fn empty_tiny_and_untimed_blocks_leave_the_estimate_alone() {
 
 #[test]
 fn no_faulty_minority_sets_the_agreed_budget() {
+    let rules = Rules { block_transfers_floor: 50, ..Rules::default() };
+    let agreed = |budgets: &[u32], quorum| agreed(&rules, budgets.to_vec(), quorum);
     assert_eq!(agreed(&[50_000, 0, 70_000, 60_000], 3), 50_000);
     assert_eq!(agreed(&[50_000, u32::MAX, 70_000, 60_000], 3), 60_000);
     assert_eq!(agreed(&[70_000, 60_000], 3), 60_000);
     assert_eq!(agreed(&[90, 80, 70], 3), 70);
     assert_eq!(agreed(&[], 3), 1024);
+}
+
+#[test]
+fn the_agreed_budget_keeps_to_the_floor_unless_nobody_claims_to_reach_it() {
+    let rules = Rules { block_transfers_floor: 1000, ..Rules::default() };
+    for (case, budgets, expected) in [
+        ("a liar sides with the one slow validator", [0, 10, 5000, 5000], 1000),
+        ("a quorum is just above the floor", [0, 1001, 5000, 5000], 1001),
+        ("all are below the floor", [10, 20, 30, 999], 999),
+        ("a liar boasts among slow validators", [10, 20, 30, u32::MAX], 1000),
+        ("a block may always take a transfer", [0; 4], 1),
+        ("all are faster than the largest block", [u32::MAX; 4], rules.block_transfers_max),
+    ] {
+        assert_eq!(agreed(&rules, budgets.to_vec(), 3), expected, "{case}");
+    }
+}
+
+#[test]
+fn a_new_networks_floor_follows_the_burn_and_k_and_fits_a_block() {
+    let table = [
+        (3, 25, 400_000, 75_000),
+        (2, 25, 400_000, 75_000),
+        (1, 25, 400_000, 57_000),
+        (0, 25, 400_000, 28_500),
+        (3, 989, 400_000, 2700),
+        (3, 25, 2000, 2000),
+        (3, u64::MAX, 400_000, 1),
+    ];
+    for (k, burn_us, block_transfers_max, expected) in table {
+        let rules = Rules { k, burn_us, block_transfers_max, ..Rules::default() };
+        assert_eq!(floor(&rules), expected, "k = {k}, with a burn of {burn_us}");
+    }
 }
 
 #[test]
