@@ -14,7 +14,7 @@ impl Network {
         let mut copies = self.fares(riders);
         self.offer(0, caller, &copies);
         copies.reverse();
-        self.run_elsewhere(&copies);
+        self.name_all(&copies);
     }
 }
 
@@ -22,12 +22,12 @@ impl Network {
 #[test]
 fn a_till_waits_only_a_few_blocks_whatever_came_before_its_fare() {
     type Attack = fn(&mut Network, SignedTransfer);
-    let cases: [(&str, usize, u32, Attack); 4] = [
-        ("the attacker brings the fare first", 1, 2, |network, fare| {
+    let cases: [(&str, Network, u32, Attack); 4] = [
+        ("the attacker brings the fare first", Network::new(1), 2, |network, fare| {
             network.budget = 50;
             assert_eq!(network.offer(0, ATTACKER, &[fare]), []);
         }),
-        ("and spreads it among copies, so that it is queued again", 1, 2, |network, fare| {
+        ("and spreads it among copies", Network::new(1), 2, |network, fare| {
             let copies = network.fares(10..30);
             network.offer(0, ATTACKER, &[&copies[..], &[fare]].concat());
             network.step();
@@ -35,12 +35,16 @@ fn a_till_waits_only_a_few_blocks_whatever_came_before_its_fare() {
             network.run_elsewhere(&copies);
             network.budget = 50;
         }),
-        ("copies fill the window, and the till's address forges", 1, 2, |network, _| {
-            network.window = 200;
-            network.spread_copies(ATTACKER, 10..210);
-            network.offer(0, Caller { port: 2, ..TILL }, &[network.forgery(); 8]);
-        }),
-        ("a block's worth reaches every gateway at once", 16, 2, |network, _| {
+        (
+            "copies fill the window, and the till's address forges",
+            Network::with_window(1, 200),
+            2,
+            |network, _| {
+                network.spread_copies(ATTACKER, 10..210);
+                network.offer(0, Caller { port: 2, ..TILL }, &[network.forgery(); 8]);
+            },
+        ),
+        ("a block's worth reaches every gateway at once", Network::new(16), 2, |network, _| {
             network.budget = 400;
             (0..STEPS_A_BLOCK - 2).for_each(|_| network.step());
             for (gateway, first) in (0..16).zip((10..).step_by(400)) {
@@ -50,15 +54,14 @@ fn a_till_waits_only_a_few_blocks_whatever_came_before_its_fare() {
             network.lead();
         }),
     ];
-    for (case, gateways, blocks, attack) in cases {
-        let mut network = Network::new(gateways);
+    for (case, mut network, blocks, attack) in cases {
         let fare = network.payment(PAYER, 1, 2);
         attack(&mut network, fare);
         if network.gateways[0].repeats.size() == 0 {
             assert_eq!(network.offer(0, TILL, &[fare]), [], "{case}");
         }
         let is_ordered = (0..blocks).any(|block| {
-            let (first, expiry) = (10_000 + 100 * block, network.now.0 / BLOCK_MS + 4);
+            let (first, expiry) = (10_000 + 100 * block, network.now.0 / BLOCK_MS - START.0 + 4);
             let sooner = network.fares(first..first + 100).into_iter();
             network.offer(
                 0,
@@ -72,25 +75,27 @@ fn a_till_waits_only_a_few_blocks_whatever_came_before_its_fare() {
 }
 
 #[test]
-fn eight_addresses_that_send_a_wave_of_copies_each_leave_a_ninth_its_part_of_the_window() {
-    let mut network = Network::new(1);
-    network.window = 1024;
-    for address in 0..8 {
-        let (source, first) = (Source(100 + u64::from(address)), 10 + 1024 * address);
-        network.spread_copies(Caller { source, port: 1 }, first..first + (1024 >> address));
+fn eight_addresses_that_send_waves_of_copies_each_leave_a_ninth_its_part_of_the_window() {
+    let mut network = Network::with_window(1, 1024);
+    for wave in 0..3 {
+        let copies = Vec::from_iter((10..8202).map(|rider| network.payment(rider, wave, 2)));
+        for (address, part) in (100..).zip(copies.chunks(1024)) {
+            network.offer(0, Caller { source: Source(address), port: 1 }, part);
+        }
+        let fares = (10_000..10_000 + 1024 / 9).map(|rider| network.payment(rider, wave, 2));
+        assert_eq!(network.offer(0, TILL, &Vec::from_iter(fares)), []);
+        assert_eq!(network.name_all(&copies).header().transfers, 8192 + 1024 / 9, "wave {wave}");
     }
-    assert!(network.load(0).window_free >= 1024 / 9);
 }
 
 #[test]
 fn an_address_that_pays_comes_to_use_the_whole_window() {
-    let mut network = Network::new(1);
-    network.window = 128;
+    let mut network = Network::with_window(1, 128);
     let sizes = [10, 200, 400, 600].map(|first| {
         network.offer(0, TILL, &network.fares(first..first + 128));
         network.run().header().transfers
     });
-    assert_eq!(sizes, [64, 96, 112, 120]);
+    assert_eq!(sizes, [96, 144, 144, 128]);
 }
 
 #[test]
@@ -98,7 +103,7 @@ fn of_queued_transfers_only_those_that_a_committed_block_has_left_money_for_are_
     let mut network = Network::new(1);
     let junk: Vec<_> = (0..2000).map(|id| network.payment(BANK, id, 2)).collect();
     assert_eq!(network.offer(0, ATTACKER, &junk), []);
-    network.commit(vec![Batch::new(&[network.payment(BANK, 5000, 1_000_000 - 6)]).into()], &[]);
+    network.commit_elsewhere(&[network.payment(BANK, 5000, 1_000_000 - 6)]);
     network.wait_for_block();
     assert_eq!(network.spread, 3);
 }

@@ -75,7 +75,7 @@ fn an_address_in_debt_gets_half_as_much_of_the_lane_as_one_that_is_not() {
         assert_eq!(network.offer(0, caller, &network.fares(riders)), []);
     }
     network.wait_for_block();
-    let spread = network.pool.iter().flat_map(|(_, batch)| batch.transfers());
+    let spread = network.lanes[0].iter().flat_map(|(_, batch)| batch.transfers());
     let debtors = spread.filter(|signed| signed.transfer.from.0 < 2000).count();
     assert_eq!((debtors, network.spread - debtors), (200, 400));
 }
@@ -88,7 +88,7 @@ fn behind_a_queue_of_riders_a_sender_gets_room_once_it_is_hot_and_one_that_pays_
     assert_eq!(network.offer(0, TILL, &fares), []);
     for id in 0..2 * HOT_TRANSFERS_MIN {
         assert_eq!(network.pay(id, 2), Some(Code::Overloaded));
-        network.commit(Vec::new(), &[]);
+        network.commit_elsewhere(&[]);
     }
     let top_ups: Vec<_> = (0..200).map(|id| network.payment(BANK, id, 2)).collect();
     assert_eq!(network.offer(0, TILL, &top_ups).len(), 100);
@@ -100,7 +100,7 @@ fn transfers_that_await_their_signature_check_take_up_room() {
     network.budget = 100;
     let fares: Vec<_> = (10..210).map(|rider| network.payment(rider, 0, 2)).collect();
     let (load, mempool) = (network.load(0), &mut network.gateways[0]);
-    let mut submit = || mempool.submit(Submission::new(TILL, (), 0, &fares), &load, network.now);
+    let mut submit = || mempool.submit(Submission::new(TILL, TILL, 0, &fares), &load, network.now);
     assert_eq!([submit(), submit()].map(|it| Some(it?.verdict.refused.len())), [None, Some(200)]);
 }
 
@@ -115,15 +115,31 @@ fn a_full_flow_admits_older_transfers_within_a_bound_and_no_newer_one() {
 
 #[test]
 fn a_burst_at_one_gateway_of_a_calm_network_makes_the_next_block() {
-    for (step, length) in [(0, 1600), (STEPS_A_BLOCK - 1, 100)] {
+    for (step, length) in [(0, 1600), (STEPS_A_BLOCK - 2, 1600), (STEPS_A_BLOCK - 1, 400)] {
         let mut network = Network::new(16);
         network.budget = 1600;
         (0..step).for_each(|_| network.step());
         let burst = network.fares(10..10 + length);
         assert_eq!(network.offer(0, TILL, &burst), []);
         (step..STEPS_A_BLOCK).for_each(|_| network.step());
-        assert_eq!(network.lead().header().transfers, length);
+        assert_eq!(
+            (network.lead().header().transfers, network.spread),
+            (length, length as usize),
+            "at step {step}"
+        );
     }
+}
+
+/// Its equal part of a block is 1,000, and its window 4,800.
+#[test]
+fn one_of_many_idle_gateways_takes_more_than_its_part_at_once() {
+    let mut network = Network::new(100);
+    assert_eq!(network.offer(0, TILL, &network.fares(10..12_510)), []);
+    network.step();
+    assert_eq!(network.spread, 12_500);
+    assert!(network.load(0).own <= network.limits.window);
+    (1..STEPS_A_BLOCK).for_each(|_| network.step());
+    assert_eq!((network.lead().header().transfers, network.spread), (12_500, 12_500));
 }
 
 #[test]
@@ -140,31 +156,33 @@ fn a_flood_at_every_gateway_leaves_little_in_the_lanes_and_adds_nothing_while_th
     assert_eq!(network.spread, 600, "the block is late");
     network.budget = 100;
     for _ in 0..4 {
-        let oldest = (0..4).flat_map(|lane| network.pool.iter().find(|it| it.0 == lane));
-        network.commit(oldest.map(|it| it.1.clone()).collect(), &[]);
+        network.commit(&[1; 4], &[]);
         (0..3).for_each(|_| network.step());
     }
     assert_eq!(network.spread, 600);
 }
 
 #[test]
-fn batches_that_no_block_names_hold_their_lane_back_for_only_a_few_blocks() {
+fn batches_that_no_block_names_hold_their_lane_back_only_until_they_expire() {
     let mut network = Network::new(1);
     network.budget = 400;
-    let fares = network.fares(10..810);
-    assert_eq!(network.offer(0, TILL, &fares), []);
-    let spread = [(); 4].map(|()| {
+    assert_eq!(network.offer(0, TILL, &network.fares(10..810)), []);
+    for _ in 0..LIFETIME_BLOCKS {
         network.run_elsewhere(&[]);
-        network.spread
-    });
-    assert_eq!(spread, [500, 500, 500, 800]);
+        assert_eq!(network.spread, 500);
+    }
+    (0..3).for_each(|_| _ = network.run());
+    assert_eq!((network.ordered.len(), network.spread), (800, 500 + 800));
 }
 
 #[test]
 fn a_lying_lane_that_holds_many_blocks_leaves_a_gateway_its_equal_part() {
     let mut network = Network::new(4);
     network.budget = 400;
-    network.pool.extend(vec![(1, Arc::new(Batch::new(&[network.payment(BANK, 0, 2); 1000]))); 50]);
+    let junk = [network.payment(BANK, 0, 2); 1000];
+    let header = network.node.batch(1, Default::default(), network.now, &junk).signed.header;
+    network.lanes[1] = vec![(header, Arc::new(Batch::new(&junk))); 50];
+    network.silent = vec![1, 2, 3];
     let fares = network.fares(10..1010);
     assert_eq!(network.offer(0, TILL, &fares).len(), 800);
     network.wait_for_block();
@@ -172,16 +190,13 @@ fn a_lying_lane_that_holds_many_blocks_leaves_a_gateway_its_equal_part() {
 }
 
 #[test]
-fn a_client_that_sends_only_copies_leaves_others_half_of_the_window_and_is_not_shut_out() {
-    let mut network = Network::new(1);
-    network.window = 200;
-    let mut copied = 0;
-    for round in 0..3 * POOL_AGE_BLOCKS as u32 {
+fn a_client_that_sends_only_copies_leaves_others_half_of_the_lane_and_is_not_shut_out() {
+    let mut network = Network::with_window(1, 200);
+    for round in 0..3 * LIFETIME_BLOCKS as u32 {
         network.spread_copies(TILL, 10 + 400 * round..410 + 400 * round);
-        assert!(network.load(0).window_free >= 100, "after {round} blocks");
-        copied += std::mem::take(&mut network.spread);
+        let copied = std::mem::take(&mut network.spread) as u64;
+        assert_eq!(copied, network.limits.transfers_written() / 2, "in block {round}");
     }
-    assert!((401..=600).contains(&copied), "{copied} copies were spread");
 }
 
 /// A bulk client offers 1.6 times what blocks take, and resends the oldest that were refused. A till

@@ -2,13 +2,13 @@
 
 mod attacks;
 mod fairness;
+mod forwarding;
 mod network;
 
-use tollway_protocol::{Batch, Signature};
+use tollway_protocol::Signature;
 
-use self::network::{BANK, BLOCK_MS, Network, PAYER};
+use self::network::{BANK, BLOCK_MS, LIFETIME_BLOCKS, Network, PAYER, START};
 use super::*;
-use crate::lanes::limits::POOL_AGE_BLOCKS;
 
 const TILL: Caller = Caller { source: Source(1), port: 1 };
 
@@ -35,13 +35,6 @@ impl Network {
         (waste.is_in_debt(TILL.source), waste.throttled_senders() > 0)
     }
 
-    /// An interval, and then a block of `first` and of all that waits.
-    fn name_all(&mut self, first: &[SignedTransfer], censored: &[usize]) {
-        self.wait_for_block();
-        let first = first.chunks(1024).map(|transfers| Arc::new(Batch::new(transfers)));
-        self.commit(first.chain(self.pool.iter().map(|it| it.1.clone())).collect(), censored);
-    }
-
     /// How many empty blocks are committed before anything is queued again.
     fn blocks_until_resubmission(&mut self) -> Option<u64> {
         (1..50).find(|_| {
@@ -57,7 +50,7 @@ fn a_debit_counts_against_its_sender_exactly_once_wherever_it_is() {
     assert_eq!(network.pay(2, 41), Some(Code::InsufficientReserve));
     network.run();
     assert_eq!(network.ordered, [0]);
-    let debits = |height| network.gateways[0].debits(AccountId(PAYER), Height(height));
+    let debits = |height| network.gateways[0].debits(AccountId(PAYER), START.plus(height));
     assert_eq!([debits(0), debits(1)], [None, Some(Amount::ZERO)]);
     assert_eq!([network.pay(2, 41), network.pay(3, 40)], [Some(Code::InsufficientReserve), None]);
 }
@@ -93,14 +86,14 @@ fn a_forgery_takes_no_id_or_reserve_and_its_address_is_then_checked_apart_on_hal
 fn another_under_the_same_id_is_never_taken_for_the_transfer() {
     let (mut network, _) = Network::with_payment(10, 100);
     assert_eq!(network.pay(1, 20), Some(Code::IdPending));
-    network.name_all(&[network.payment(PAYER, 1, 20)], &[]);
+    network.name_all(&[network.payment(PAYER, 1, 20)]);
     assert_eq!((network.ordered, network.released), (vec![], vec![0]));
 }
 
 #[test]
-fn a_transfer_omitted_in_one_place_and_ordered_in_another_is_simply_ordered() {
+fn a_transfer_refused_in_one_place_and_ordered_in_another_is_simply_ordered() {
     let (mut network, signed) = Network::with_payment(10, 100);
-    network.name_all(&[signed, network.payment(BANK, 1, 2)], &[2]);
+    network.name_all(&[signed, network.payment(BANK, 1, 2)]);
     assert_eq!((&network.ordered, network.gateways[0].counts().pending), (&vec![0], 0));
     assert!(!network.blame().1);
 }
@@ -108,24 +101,15 @@ fn a_transfer_omitted_in_one_place_and_ordered_in_another_is_simply_ordered() {
 #[test]
 fn a_copy_that_is_still_queued_when_its_original_is_ordered_is_never_spread() {
     let (mut network, signed) = Network::with_payment(10, 100);
-    network.commit(vec![Batch::new(&[signed]).into()], &[]);
+    network.commit_elsewhere(&[signed]);
     network.run();
     assert_eq!((&network.ordered, network.spread, network.blame()), (&vec![0], 0, (false, false)));
 }
 
 #[test]
-fn a_censored_transfer_goes_again_at_once_and_nobody_is_blamed() {
-    let (mut network, _) = Network::with_payment(10, 100);
-    for round in 1..10 {
-        network.name_all(&[], &[0]);
-        assert_eq!((network.spread, network.blame()), (round, (false, false)));
-    }
-}
-
-#[test]
-fn an_omitted_transfer_holds_up_no_other_and_is_not_spread_again_until_it_can_be_paid() {
+fn a_refused_transfer_holds_up_no_other_and_is_not_spread_again_until_it_can_be_paid() {
     let (mut network, _) = Network::with_payment(80, 100);
-    network.name_all(&[network.payment(PAYER, 2, 80)], &[]);
+    network.name_all(&[network.payment(PAYER, 2, 80)]);
     assert_eq!(network.pay(3, 20), None);
     (0..5).for_each(|_| _ = network.run());
     assert_eq!((network.spread, network.ordered.len()), (2, 1));
@@ -136,10 +120,10 @@ fn an_omitted_transfer_holds_up_no_other_and_is_not_spread_again_until_it_can_be
 }
 
 #[test]
-fn a_transfer_refused_in_a_mostly_refused_batch_is_parked_and_held_against_its_sender() {
+fn a_transfer_that_a_block_refuses_is_parked_and_held_against_its_sender() {
     let (mut network, _) = Network::with_payment(80, 100);
-    network.run_elsewhere(&[network.payment(PAYER, 2, 80)]);
-    assert_eq!(network.gateways[0].debits(AccountId(PAYER), Height(1)), Some(Amount::ZERO));
+    network.name_all(&[network.payment(PAYER, 2, 80)]);
+    assert_eq!(network.gateways[0].debits(AccountId(PAYER), START.next()), Some(Amount::ZERO));
     assert_eq!((network.gateways[0].counts().pending, network.blame()), (1, (true, true)));
     assert_eq!([network.pay(3, 2), network.pay(4, 2)], [None, Some(Code::SenderThrottled)]);
     (0..limits::THROTTLE_BLOCKS).for_each(|_| _ = network.run());
@@ -149,30 +133,23 @@ fn a_transfer_refused_in_a_mostly_refused_batch_is_parked_and_held_against_its_s
 #[test]
 fn a_copy_puts_its_address_in_debt_however_long_ago_the_original_was_ordered() {
     let (mut network, signed) = Network::with_payment(10, 100);
-    // The batch is too new for the first blocks to count as having passed it over.
-    network.now.0 += 3 * BLOCK_MS;
-    network.step();
-    network.commit(vec![Batch::new(&[signed, network.payment(BANK, 1, 2)]).into()], &[]);
+    network.run_elsewhere(&[signed, network.payment(BANK, 1, 2)]);
     for _ in 0..3 {
+        network.run_elsewhere(&[]);
         assert_eq!(network.blame(), (false, false));
-        network.commit(Vec::new(), &[]);
     }
+    network.run();
     assert_eq!((network.blame(), network.pay(2, 2)), ((true, false), None));
-
-    network.offer(0, Caller::default(), &[network.payment(BANK, 2, 2)]);
-    network.wait_for_block();
-    assert_eq!(network.pool.len(), 2, "a debtor's transfers are batched apart");
 }
 
 #[test]
-fn what_can_be_paid_of_a_mostly_refused_batch_goes_again_with_nothing_added() {
+fn a_transfer_among_copies_is_ordered_at_once() {
     let (mut network, fare) = Network::with_payment(10, 100);
     let copies: Vec<_> = (0..4).map(|id| network.payment(BANK, id, 2)).collect();
-    network.offer(0, TILL, &copies[..2]);
-    network.run_elsewhere(&copies[..2]);
-    network.offer(0, TILL, &copies[2..]);
-    network.step();
-    assert!(network.pool.iter().map(|it| it.1.transfers()).eq([&copies[2..], &[fare]]));
+    network.offer(0, TILL, &copies);
+    assert!(network.name_all(&copies).transfers().eq(copies.iter().chain([&fare])));
+    network.run();
+    assert_eq!((network.spread, network.gateways[0].counts().pending), (5, 0));
 }
 
 #[test]
@@ -180,41 +157,46 @@ fn transfers_whose_money_was_moved_away_cannot_fill_the_gateway() {
     let mut network = Network::new(1);
     let unpayable = (0..PARKED_TRANSFERS_MAX as u32 + 100).map(|id| network.payment(BANK, id, 2));
     assert_eq!(network.offer(0, TILL, &unpayable.collect::<Vec<_>>()), []);
-    network.run_elsewhere(&[network.payment(BANK, u32::MAX, 1_000_000)]);
+    network.name_all(&[network.payment(BANK, u32::MAX, 1_000_000)]);
     let Counts { pending, queued, .. } = network.gateways[0].counts();
     assert_eq!((pending, queued, network.released.len()), (PARKED_TRANSFERS_MAX as u64, 0, 100));
 }
 
 #[test]
-fn a_batch_that_three_blocks_pass_over_is_sent_once_more_for_the_nodes_that_missed_it() {
-    let (mut network, _) = Network::with_payment(10, POOL_AGE_BLOCKS);
-    let resent = [(); 8].map(|()| {
-        network.run_elsewhere(&[]);
-        network.resent
-    });
-    assert_eq!(resent, [0, 0, 1, 1, 1, 1, 1, 1]);
-}
-
-#[test]
-fn a_batch_that_no_block_names_goes_again_only_once_it_is_dropped_even_by_a_fast_clock() {
-    let (mut network, _) = Network::with_payment(10, POOL_AGE_BLOCKS + 4);
+fn a_batch_that_no_block_names_goes_again_only_once_it_has_expired_even_by_a_fast_clock() {
+    let (mut network, _) = Network::with_payment(10, 100);
     network.now.0 += 8 * BLOCK_MS;
-    assert_eq!(network.blocks_until_resubmission(), Some(POOL_AGE_BLOCKS + 2));
-    network.pool.clear();
+    for round in 1..4 {
+        assert_eq!(network.blocks_until_resubmission(), Some(LIFETIME_BLOCKS));
+        assert_eq!((network.spread, network.blame()), (round, (false, false)));
+    }
     network.run();
     assert_eq!((&network.ordered, network.blame()), (&vec![0], (false, false)));
 }
 
 #[test]
+fn a_batch_whose_lane_expired_while_it_was_being_signed_is_not_sent_and_goes_again() {
+    let (mut network, _) = Network::with_payment(10, 100);
+    (1..LIFETIME_BLOCKS).for_each(|_| network.run_elsewhere(&[]));
+    assert_eq!(network.pay(2, 10), None);
+    let load = network.load(0);
+    let batching = network.gateways[0].batch(&load, network.now).unwrap();
+    network.commit_elsewhere(&[]);
+    let batches = batching.run(&network.node.spec, &network.node.identities[0]);
+    assert!(network.gateways[0].write(batches).is_empty());
+    assert_eq!((network.run().header().transfers, network.blame()), (2, (false, false)));
+}
+
+#[test]
 fn a_transfer_that_expires_in_the_lane_is_released_only_then_and_counts_as_waste() {
-    for life in 3..2 * POOL_AGE_BLOCKS {
+    for life in 3..3 * LIFETIME_BLOCKS {
         let (mut network, _) = Network::with_payment(10, life);
         (0..life).for_each(|_| network.run_elsewhere(&[]));
         assert!(network.released.is_empty());
         network.run_elsewhere(&[]);
         assert_eq!((&network.released, network.gateways[0].counts().pending), (&vec![0], 0));
         // One that was taken back too late to go again is in no lane when it expires.
-        let was_taken_back = life == POOL_AGE_BLOCKS + 3;
+        let was_taken_back = (life + 1) % LIFETIME_BLOCKS < 3;
         assert_eq!(network.blame(), (!was_taken_back, !was_taken_back), "after {life} blocks");
     }
 }
@@ -222,7 +204,7 @@ fn a_transfer_that_expires_in_the_lane_is_released_only_then_and_counts_as_waste
 #[test]
 fn a_transfer_that_grew_too_old_in_the_queue_is_not_spread() {
     let (mut network, _) = Network::with_payment(10, 3);
-    (0..2).for_each(|_| _ = network.commit(Vec::new(), &[]));
+    (0..2).for_each(|_| _ = network.commit_elsewhere(&[]));
     (0..2).for_each(|_| _ = network.run());
     assert_eq!((&network.released, network.spread, network.blame()), (&vec![0], 0, (false, false)));
 }
@@ -231,7 +213,6 @@ fn a_transfer_that_grew_too_old_in_the_queue_is_not_spread() {
 fn a_sender_whose_backlog_expired_over_many_blocks_soon_has_its_whole_rate_again() {
     const RATE: u32 = 16;
     let mut network = Network::new(1);
-    // In a batch each, or the whole backlog would be given up as soon as half of it had expired.
     for block in 0..6 {
         let rows = (0..RATE).map(|id| network.payment(BANK, RATE * block + id, 2));
         let rows: Vec<_> = rows.map(|it| network.expiring(it, u64::from(3 + block))).collect();
@@ -247,7 +228,7 @@ fn a_sender_whose_backlog_expired_over_many_blocks_soon_has_its_whole_rate_again
         network.offer(0, TILL, &fresh);
         network.run().header().transfers
     });
-    assert_eq!(ordered, [0, 0, RATE / 2, RATE, RATE]);
+    assert_eq!(ordered, [RATE / 2, RATE, RATE, RATE, RATE]);
 }
 
 #[test]
@@ -264,11 +245,8 @@ fn a_sender_that_races_twenty_gateways_soon_wastes_little_and_still_spends_all_i
                 .is_empty()
             {}
         }
-        network.wait_for_block();
-        network.pool.sort_by_key(|&(lane, _)| (lane + round as usize) % 20);
-        let income = Arc::new(Batch::new(&[network.payment(BANK, round, INCOME + 1)]));
-        let batches = network.pool.iter().map(|it| it.1.clone()).chain([income]).collect();
-        ordered.push(u64::from(network.commit(batches, &[]).header().transfers) - 1);
+        let block = network.name_all(&[network.payment(BANK, round, INCOME + 1)]);
+        ordered.push(u64::from(block.header().transfers) - 1);
         carried.push(std::mem::take(&mut network.spread) as u64);
     }
     let late = |counts: &[u64]| counts[SETTLING_BLOCKS as usize..].iter().sum::<u64>();

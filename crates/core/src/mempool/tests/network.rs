@@ -1,67 +1,101 @@
-//! Some gateways and a leader, with a real chain and real signatures.
+//! Some gateways and a leader, with a real chain, real lanes' writers and real signatures.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
 use tollway_protocol::{
-    AccountId, Amount, Batch, Block, Code, Payee, Rules, SignedTransfer, Timestamp, Transfer,
-    stream::Row,
+    AccountId, Amount, Batch, BatchHeader, Block, Code, Height, Payee, Rules, SignedTransfer,
+    Timestamp, Transfer, stream::Row,
 };
 
 use crate::{
-    Caller,
+    Caller, PeerId, Source,
     chain::{
         Update,
         tests::{Node, payment},
     },
-    lanes::{limits::POOL_AGE_BLOCKS, mostly_refused},
-    mempool::{Checked, Load, Mempool, Notice, Submission, limits::SIGNATURE_BATCH_MAX},
+    lanes::{LaneLimits, Load, Named, Offer},
+    mempool::{Checked, Mempool, Notice, OwnBatch, Submission, limits::SIGNATURE_BATCH_MAX},
+    voter::derive,
 };
 
 pub const BLOCK_MS: u64 = 500;
 pub const STEPS_A_BLOCK: u64 = 10;
+const STEP_MS: u64 = BLOCK_MS / STEPS_A_BLOCK;
+const TICK_MS: u64 = 5;
+
+/// How many blocks may name a batch. A test starts after so many, when the lanes have opened.
+pub const LIFETIME_BLOCKS: u64 = 8;
+pub const START: Height = Height(LIFETIME_BLOCKS);
 
 /// The payer holds 100, and every other account plenty.
 pub const PAYER: u32 = 1;
 pub const BANK: u32 = 2;
 pub const ACCOUNTS: u32 = 20_000;
 
+type Run = Vec<(BatchHeader, Arc<Batch>)>;
+
 pub struct Network {
     pub node: Node,
-    pub gateways: Vec<Mempool<()>>,
+    /// The validators, and then a follower. A request's handle is its caller.
+    pub gateways: Vec<Mempool<Caller>>,
+    pub limits: LaneLimits,
     pub now: Timestamp,
     pub budget: u64,
-    pub window: u64,
-    /// The batches that wait, oldest first, each with its lane.
-    pub pool: Vec<(usize, Arc<Batch>)>,
-    /// For each mostly refused batch: its lane, its length, and when the pool drops it.
-    rejected: Vec<(usize, u64, u64)>,
-    /// How many transfers the lanes have carried, and the rows of which gateways have given notice.
+    /// By validator: the batches that wait.
+    pub lanes: Vec<Run>,
+    /// Validators that offer no room to forwarders.
+    pub silent: Vec<usize>,
+    /// Validators that ignore what is forwarded to them, and those whose lanes no block takes.
+    pub dropping: Vec<usize>,
+    pub burying: Vec<usize>,
+    /// From whom and to whom each transfer has been forwarded.
+    pub forwarded: Vec<(usize, usize)>,
+    in_transit: Vec<(usize, PeerId, Vec<SignedTransfer>)>,
+    /// How many transfers the lanes have carried, and the rows of which clients have had notice.
     pub spread: usize,
     pub ordered: Vec<Row>,
     pub released: Vec<Row>,
-    /// Batches sent a second time.
-    pub resent: usize,
 }
 
 impl Network {
-    pub fn new(gateways: usize) -> Self {
-        let (rules, mut balances) = (Rules::default(), vec![Amount(1_000_000); ACCOUNTS as usize]);
+    pub fn new(validators: usize) -> Self {
+        Self::with_rules(validators, Rules::default())
+    }
+
+    pub fn with_window(validators: usize, window: u32) -> Self {
+        let lanes_transfers_max = window * validators as u32;
+        Self::with_rules(validators, Rules { lanes_transfers_max, ..Rules::default() })
+    }
+
+    fn with_rules(validators: usize, rules: Rules) -> Self {
+        let mut balances = vec![Amount(1_000_000); ACCOUNTS as usize];
         balances[PAYER as usize] = Amount(100);
         let mut network = Self {
-            node: Node::with_balances(rules.k, &balances),
-            gateways: (0..gateways).map(|_| Mempool::new(&rules, gateways, 2)).collect(),
-            now: Timestamp(0),
+            node: Node::among(validators, rules, &balances),
+            gateways: (0..=validators).map(|seed| Mempool::new(2, seed as u64)).collect(),
+            limits: LaneLimits::new(&rules, validators),
+            now: Timestamp(START.0 * BLOCK_MS),
             budget: 100_000,
-            window: 100_000,
-            pool: Vec::new(),
-            rejected: Vec::new(),
+            lanes: vec![Vec::new(); validators],
+            silent: Vec::new(),
+            dropping: Vec::new(),
+            burying: Vec::new(),
+            forwarded: Vec::new(),
+            in_transit: Vec::new(),
             spread: 0,
             ordered: Vec::new(),
             released: Vec::new(),
-            resent: 0,
         };
+        for (me, mempool) in (0..validators as u16).map(PeerId).zip(&mut network.gateways) {
+            mempool.open_lane(&network.node.spec, me, 0);
+        }
         network.publish();
+        (0..START.0).for_each(|_| _ = network.commit_elsewhere(&[]));
         network
+    }
+
+    pub fn follower(&self) -> usize {
+        self.lanes.len()
     }
 
     /// Its worst-case debit is `debit`, and it lives for 100 blocks. The bank pays the payer.
@@ -77,37 +111,48 @@ impl Network {
         riders.map(|rider| self.payment(rider, 0, 2)).collect()
     }
 
-    /// The same terms, but expiring at the time of block `height`.
-    pub fn expiring(&self, signed: SignedTransfer, height: u64) -> SignedTransfer {
-        self.node.sign(Transfer { expires_at: Timestamp(height * BLOCK_MS), ..signed.transfer })
+    /// The same terms, but expiring so many `blocks` after the start.
+    pub fn expiring(&self, signed: SignedTransfer, blocks: u64) -> SignedTransfer {
+        let expires_at = Timestamp((START.0 + blocks) * BLOCK_MS);
+        self.node.sign(Transfer { expires_at, ..signed.transfer })
     }
 
     pub fn load(&self, gateway: usize) -> Load {
-        let lengths = self.pool.iter().map(|(lane, it)| (*lane, it.transfers().len() as u64));
-        let own = lengths.clone().filter(|it| it.0 == gateway).map(|it| it.1).sum();
-        let rejected: u64 = self.rejected.iter().filter(|it| it.0 == gateway).map(|it| it.1).sum();
+        let all: u64 = self.lanes.iter().map(|run| length(run)).sum();
+        let own = self.lanes.get(gateway).map_or(0, |run| length(run));
+        self.load_beside(gateway, all - own)
+    }
+
+    /// Frames go at the end of each step.
+    fn load_beside(&self, gateway: usize, others: u64) -> Load {
+        let elapsed = self.now.since(self.node.chain.ordered().unwrap().time);
         Load {
+            limits: self.limits,
             budget: self.budget,
-            own,
-            others: lengths.map(|it| it.1).sum::<u64>() - own,
-            window: self.window,
-            window_free: self.window.saturating_sub(own + rejected / 2),
-            batching_delay: Duration::ZERO,
+            own: self.lanes.get(gateway).map_or(0, |run| length(run)),
+            others,
+            intervals: elapsed.div_duration_f64(self.limits.interval),
+            next_frame_in: Duration::from_millis(self.now.0.next_multiple_of(STEP_MS) - self.now.0),
+            is_closed: false,
         }
     }
 
     /// To the first gateway. Gives the submission back if that decides all of it.
-    pub fn submit(&mut self, caller: Caller, rows: &[SignedTransfer]) -> Option<Submission<()>> {
+    pub fn submit(
+        &mut self,
+        caller: Caller,
+        rows: &[SignedTransfer],
+    ) -> Option<Submission<Caller>> {
         let load = self.load(0);
-        self.gateways[0].submit(Submission::new(caller, (), 0, rows), &load, self.now)
+        self.gateways[0].submit(Submission::new(caller, caller, 0, rows), &load, self.now)
     }
 
     /// Runs the first gateway's next check.
-    pub fn check(&mut self) -> Option<Checked<()>> {
+    pub fn check(&mut self) -> Option<Checked<Caller>> {
         Some(self.gateways[0].next_check()?.run(&self.node.spec, self.now))
     }
 
-    pub fn accept(&mut self, checked: Option<Checked<()>>) -> Vec<Submission<()>> {
+    pub fn accept(&mut self, checked: Option<Checked<Caller>>) -> Vec<Submission<Caller>> {
         let load = self.load(0);
         self.gateways[0].accept(checked.unwrap(), &load, self.now)
     }
@@ -119,17 +164,13 @@ impl Network {
         caller: Caller,
         rows: &[SignedTransfer],
     ) -> Vec<(Row, Code)> {
-        let (load, mempool) = (self.load(gateway), &mut self.gateways[gateway]);
+        let (load, now, mempool) = (self.load(gateway), self.now, &mut self.gateways[gateway]);
         let mut decided = Vec::new();
         for (row, part) in (0..).step_by(SIGNATURE_BATCH_MAX).zip(rows.chunks(SIGNATURE_BATCH_MAX))
         {
-            decided.extend(mempool.submit(Submission::new(caller, (), row, part), &load, self.now));
+            decided.extend(mempool.submit(Submission::new(caller, caller, row, part), &load, now));
             while let Some(check) = mempool.next_check() {
-                decided.extend(mempool.accept(
-                    check.run(&self.node.spec, self.now),
-                    &load,
-                    self.now,
-                ));
+                decided.extend(mempool.accept(check.run(&self.node.spec, now), &load, now));
             }
         }
         let mut refused: Vec<_> = decided.into_iter().flat_map(|it| it.verdict.refused).collect();
@@ -137,15 +178,47 @@ impl Network {
         refused
     }
 
-    /// Lets a part of an interval pass. The gateways do not see each other's newest batches.
+    /// Lets a part of an interval pass. Gateways see one another as they were when it began.
     pub fn step(&mut self) {
-        self.now.0 += BLOCK_MS / STEPS_A_BLOCK;
-        let loads: Vec<_> = (0..self.gateways.len()).map(|gateway| self.load(gateway)).collect();
-        for (lane, (mempool, load)) in self.gateways.iter_mut().zip(loads).enumerate() {
-            let Some(batches) = mempool.cut(&load, self.now).map(|cut| cut.run()) else { continue };
-            self.spread += batches.iter().map(|own| own.batch.transfers().len()).sum::<usize>();
-            self.pool.extend(batches.iter().map(|own| (lane, own.batch.clone())));
-            mempool.sent(batches, self.now);
+        let loads = Vec::from_iter((0..self.gateways.len()).map(|gateway| self.load(gateway)));
+        let offers = Vec::from_iter((0..self.lanes.len()).filter_map(|lane| {
+            let queued = self.gateways[lane].queued_for_lane(&loads[lane])?;
+            let (room, end) = (loads[lane].room_soon().saturating_sub(queued), self.end(lane));
+            Some(Offer { lane: PeerId(lane as u16), room, end })
+                .filter(|_| !self.silent.contains(&lane))
+        }));
+        for _ in 0..STEP_MS / TICK_MS {
+            self.now.0 += TICK_MS;
+            for (from, to, transfers) in std::mem::take(&mut self.in_transit) {
+                if !self.dropping.contains(&to.index()) {
+                    self.offer(to.index(), Caller::forwarder(PeerId(from as u16)), &transfers);
+                }
+            }
+            for (gateway, load) in loads.iter().enumerate() {
+                self.tick(gateway, load.others, &offers);
+            }
+        }
+    }
+
+    fn tick(&mut self, gateway: usize, others: u64, offers: &[Offer]) {
+        let (load, now) = (self.load_beside(gateway, others), self.now);
+        let Self { gateways, lanes, node, .. } = self;
+        gateways[gateway].recall(now, |lane, after| {
+            let later =
+                lanes[lane.index()].iter().filter(|(header, _)| header.tip().number > after);
+            later.map(|(_, batch)| batch.clone()).collect()
+        });
+        if let Some(batching) = gateways[gateway].batch(&load, now) {
+            let batches = batching.run(&node.spec, &node.identities[gateway]);
+            for OwnBatch { sent, batch, .. } in gateways[gateway].write(batches) {
+                self.spread += batch.transfers().len();
+                lanes[gateway].push((sent.signed.header, batch));
+            }
+        }
+        let of_others = || offers.iter().copied().filter(|offer| offer.lane.index() != gateway);
+        for (to, transfers) in gateways[gateway].forward(&load, now, || of_others().collect()) {
+            self.forwarded.extend(transfers.iter().map(|_| (gateway, to.index())));
+            self.in_transit.push((gateway, to, transfers));
         }
     }
 
@@ -159,77 +232,98 @@ impl Network {
         self.lead()
     }
 
-    /// Names the oldest batches that fit and are not mostly refused.
+    /// Names batches up to the budget, always from the lane that has had least.
     pub fn lead(&mut self) -> Arc<Block> {
-        let (reserve, mut named) = (self.node.reserve(), Vec::<Arc<Batch>>::new());
-        for (_, batch) in &self.pool {
-            let all = named.iter().chain([batch]).flat_map(|batch| batch.transfers());
-            let all: Vec<_> = all.map(|signed| &signed.transfer).collect();
-            if all.len() as u64 > self.budget {
-                break;
-            }
-            let (first, refused) = (
-                all.len() - batch.transfers().len(),
-                reserve.admit(self.next_time(), &all).refused,
-            );
-            if 2 * refused.iter().filter(|it| it.0 >= first).count() <= batch.transfers().len() {
-                named.push(batch.clone());
+        let mut open = VecDeque::from_iter(0..self.lanes.len());
+        open.rotate_left(self.node.reserve().height().0 as usize % self.lanes.len());
+        open.retain(|lane| !self.burying.contains(lane));
+        let (mut counts, mut total) = (vec![0; self.lanes.len()], 0);
+        while let Some(&lane) =
+            open.iter().min_by_key(|&&lane| length(&self.lanes[lane][..counts[lane]]))
+        {
+            match self.lanes[lane].get(counts[lane]).map(|(header, _)| u64::from(header.length)) {
+                Some(next) if total + next <= self.budget => {
+                    (total, counts[lane]) = (total + next, counts[lane] + 1)
+                }
+                _ => open.retain(|&other| other != lane),
             }
         }
-        self.commit(named, &[])
+        self.commit(&counts, &[])
     }
 
     /// An interval, and then a block of these transfers from some other lane, and of nothing else.
     pub fn run_elsewhere(&mut self, transfers: &[SignedTransfer]) {
         self.wait_for_block();
-        self.commit(transfers.chunks(1024).map(|it| Arc::new(Batch::new(it))).collect(), &[]);
+        self.commit_elsewhere(transfers);
     }
 
-    /// Leaves out whatever does not fit, and the transfers with the `censored` numbers.
-    pub fn commit(&mut self, batches: Vec<Arc<Batch>>, censored: &[usize]) -> Arc<Block> {
-        let all = batches.iter().flat_map(|batch| batch.transfers()).map(|it| &it.transfer);
-        let (numbers, unsigned): (Vec<_>, Vec<_>) =
-            all.enumerate().filter(|(number, _)| !censored.contains(number)).unzip();
-        let admission = self.node.reserve().admit(self.next_time(), &unsigned);
-        let mut omitted: Vec<_> = admission.refused.iter().map(|it| numbers[it.0]).collect();
-        omitted.extend(censored);
-        let mut numbers = 0..;
-        let parts = batches.iter().map(|batch| {
-            let indexes = (0..batch.transfers().len() as u16).zip(&mut numbers);
-            (batch.clone(), indexes.filter(|it| omitted.contains(&it.1)).map(|it| it.0).collect())
-        });
-        let height = self.node.reserve().height().0;
-        let valid = self.node.child_naming(self.node.top(), height, parts.collect());
+    pub fn commit_elsewhere(&mut self, transfers: &[SignedTransfer]) -> Arc<Block> {
+        self.commit(&vec![0; self.lanes.len()], transfers)
+    }
+
+    /// An interval, and then a block of all that waits. Some other lane has `first`, and comes first.
+    pub fn name_all(&mut self, first: &[SignedTransfer]) -> Arc<Block> {
+        self.wait_for_block();
+        self.commit(&Vec::from_iter(self.lanes.iter().map(Vec::len)), first)
+    }
+
+    /// Derives a block from so many batches of each lane, after `elsewhere` in a lane beyond them all.
+    pub fn commit(&mut self, counts: &[usize], elsewhere: &[SignedTransfer]) -> Arc<Block> {
+        let parent = self.node.block(self.node.top());
+        let (height, birth) = (parent.height().next().0, parent.header().time);
+        let named = self.lanes.iter_mut().zip(counts);
+        let mut runs: Vec<Run> = named.map(|(run, &count)| run.drain(..count).collect()).collect();
+        if !elsewhere.is_empty() {
+            // A block starts from the lane whose number is its height, if there is one.
+            let lane = runs.len().max(height as usize);
+            let mut tip = parent.compact().lane(lane);
+            runs.resize(lane, Vec::new());
+            runs.push(Vec::from_iter(elsewhere.chunks(1024).map(|transfers| {
+                let header = self.node.batch(0, tip, birth, transfers).signed.header;
+                tip = header.tip();
+                (header, Arc::new(Batch::new(transfers)))
+            })));
+        }
+        let cut = self.node.cut(parent.hash(), height, &[], &[]);
+        let body = derive(&self.node.reserve(), parent.compact(), cut.time, &Named(runs)).unwrap();
+        let valid = body.seal(parent.compact(), &cut);
         self.node.finalize(&valid);
         self.node.execute_all();
         self.publish();
 
-        let (reserve, time) = (self.node.reserve(), self.next_time());
-        self.rejected.retain(|it| it.2 > height);
-        self.pool.retain(|(_, batch)| batches.iter().all(|named| named.digest() != batch.digest()));
-        let rejected =
-            self.pool.extract_if(.., |it| mostly_refused(&reserve, time, &it.1).is_some());
-        let until = height + POOL_AGE_BLOCKS;
-        self.rejected.extend(rejected.map(|(lane, it)| (lane, it.transfers().len() as u64, until)));
+        let rules = self.node.spec.rules();
+        for run in &mut self.lanes {
+            if run.first().is_some_and(|(oldest, _)| !rules.is_batch_live(oldest.birth, cut.time)) {
+                run.clear();
+            }
+        }
         valid.block
     }
 
+    /// The number of a lane's last batch.
+    fn end(&self, lane: usize) -> u64 {
+        self.node.block(self.node.top()).compact().lane(lane).number + self.lanes[lane].len() as u64
+    }
+
     fn publish(&mut self) {
+        let is_client = |caller: Caller| caller.source != Source::FORWARDERS;
         for Update { commit, tip, .. } in self.node.updates.drain(..) {
             let block = commit.as_ref().map(|commit| &*commit.block);
             for mempool in &mut self.gateways {
                 mempool.update(block, tip.clone(), self.now, |notice| match notice {
                     Notice::Ordered { transfers, .. } => {
-                        self.ordered.extend(transfers.iter().map(|it| it.row))
+                        let of_clients = transfers.iter().filter(|one| is_client(one.submitter));
+                        self.ordered.extend(of_clients.map(|one| one.row))
                     }
-                    Notice::Released { row, .. } => self.released.push(row),
-                    Notice::Resend(_) => self.resent += 1,
+                    Notice::Released { submitter, row, .. } => {
+                        self.released.extend(is_client(submitter).then_some(row))
+                    }
                 });
             }
         }
     }
+}
 
-    fn next_time(&self) -> Timestamp {
-        Timestamp(self.node.chain.ordered().unwrap().time.0 + BLOCK_MS)
-    }
+fn length(run: &[(BatchHeader, Arc<Batch>)]) -> u64 {
+    run.iter().map(|(header, _)| u64::from(header.length)).sum()
 }

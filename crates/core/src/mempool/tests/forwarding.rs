@@ -1,0 +1,156 @@
+//! What a gateway hands to other validators, and what it does when they fail it.
+
+use super::{network::STEPS_A_BLOCK, *};
+
+impl Network {
+    /// Offers a gateway ten fares in each step of an interval. Returns the size of the block after it.
+    fn trickle(&mut self, gateway: usize, block: u32) -> u32 {
+        for first in (10 + 100 * block..).step_by(10).take(STEPS_A_BLOCK as usize) {
+            assert_eq!(self.offer(gateway, TILL, &self.fares(first..first + 10)), []);
+            self.step();
+        }
+        self.lead().header().transfers
+    }
+
+    /// Fills a validator's queue with new fares, as far as it takes them.
+    fn flood(&mut self, gateway: usize, caller: Caller, id: u32) {
+        let fares = (10..310).map(|rider| self.payment(rider, id, 2));
+        self.offer(gateway, caller, &Vec::from_iter(fares));
+    }
+}
+
+#[test]
+fn a_follower_hands_over_everything_once_and_tells_its_client_of_the_block() {
+    let mut network = Network::new(4);
+    let follower = network.follower();
+    assert_eq!(network.offer(follower, TILL, &network.fares(10..510)), []);
+    assert_eq!(network.run().header().transfers, 500);
+    network.ordered.sort_unstable();
+    assert_eq!(network.ordered, Vec::from_iter(0..500));
+    (0..3).for_each(|_| _ = network.run());
+    assert_eq!((network.forwarded.len(), network.spread), (500, 500));
+    assert!(network.gateways.iter().all(|mempool| mempool.counts().pending == 0));
+}
+
+#[test]
+fn a_forwarded_debit_still_counts_against_its_sender() {
+    let mut network = Network::new(4);
+    let follower = network.follower();
+    assert_eq!(network.offer(follower, TILL, &[network.payment(PAYER, 1, 60)]), []);
+    network.step();
+    let refused = network.offer(follower, TILL, &[network.payment(PAYER, 2, 41)]);
+    assert_eq!((network.spread, refused), (1, vec![(0, Code::InsufficientReserve)]));
+}
+
+#[test]
+fn a_validator_forwards_only_what_its_own_lane_cannot_send_soon() {
+    let mut network = Network::with_window(16, 1000);
+    let soon = network.load(0).room_soon() as u32;
+    assert_eq!(network.offer(0, TILL, &network.fares(10..10 + soon)), []);
+    assert_eq!((network.run().header().transfers, network.forwarded.len()), (soon, 0));
+
+    assert_eq!(network.offer(0, TILL, &network.fares(1000..4000)), []);
+    let block = network.run();
+    let own = block.parts().filter(|(entry, _)| entry.lane == 0).map(|(entry, _)| entry.length);
+    let own = usize::from(own.sum::<u16>());
+    assert_eq!((block.header().transfers, own + network.forwarded.len()), (3000, 3000));
+    assert!(own >= soon as usize && network.spread == 3000 + soon as usize);
+}
+
+#[test]
+fn in_an_overload_no_validator_forwards_and_a_follower_still_gets_its_transfers_in() {
+    let mut network = Network::new(4);
+    network.budget = 400;
+    let (follower, mut waiting) = (network.follower(), Vec::new());
+    for block in 0..10 {
+        waiting.extend(network.fares(1000 + 10 * block..1010 + 10 * block));
+        assert_eq!(network.offer(follower, TILL, &waiting[waiting.len() - 10..]), []);
+        for gateway in 0..4 {
+            network.flood(gateway, TILL, 4 * block + gateway as u32);
+        }
+        let ordered = network.run();
+        waiting.retain(|fare| ordered.transfers().all(|signed| signed != fare));
+        assert!(waiting.len() <= 10, "{} wait after block {block}", waiting.len());
+    }
+    assert!(network.forwarded.iter().all(|&(from, _)| from == follower));
+}
+
+#[test]
+fn what_has_been_forwarded_is_not_forwarded_again() {
+    for (caller, is_forwarded) in [(TILL, true), (Caller::forwarder(PeerId(4)), false)] {
+        let mut network = Network::with_window(4, 64);
+        assert_eq!(network.offer(0, caller, &network.fares(10..510)), []);
+        network.step();
+        assert_eq!(!network.forwarded.is_empty(), is_forwarded);
+    }
+    let mut network = Network::with_window(4, 64);
+    network.offer(0, Caller::forwarder(PeerId(4)), &network.fares(10..510));
+    network.offer(0, TILL, &network.fares(1000..1100));
+    let block = network.run();
+    let elsewhere = block.parts().filter(|(entry, _)| entry.lane != 0);
+    let senders = elsewhere.flat_map(|(_, batch)| batch.transfers()).map(|one| one.transfer.from);
+    assert!(senders.min().is_some_and(|sender| sender.0 >= 1000));
+}
+
+#[test]
+fn a_validator_that_drops_or_buries_what_it_is_handed_costs_one_block_and_is_then_avoided() {
+    type Lie = fn(&mut Network);
+    let lies: [Lie; 2] = [|network| network.dropping.push(2), |network| network.burying.push(2)];
+    for (number, lie) in lies.into_iter().enumerate() {
+        let mut network = Network::new(4);
+        let follower = network.follower();
+        lie(&mut network);
+        let (mut ordered, mut handed) = (0, Vec::new());
+        for block in 0..12 {
+            ordered += network.trickle(follower, block);
+            assert!(ordered >= 100 * block, "lie {number}: {ordered} by block {block}");
+            handed.push(network.forwarded.drain(..).filter(|&(_, to)| to == 2).count());
+        }
+        assert_eq!(ordered, 1200, "lie {number}");
+        assert!(handed[0] > 0 && handed[2..] == [0; 10], "lie {number}: {handed:?}");
+        assert_eq!(network.gateways[follower].waste.throttled_senders(), 0);
+    }
+}
+
+#[test]
+fn a_buried_transfer_is_in_the_block_after_the_first_that_it_had_time_to_be_ready_for() {
+    for step in 0..STEPS_A_BLOCK {
+        let mut network = Network::new(4);
+        (0..step).for_each(|_| network.step());
+        assert_eq!(network.offer(network.follower(), TILL, &network.fares(10..11)), []);
+        network.step();
+        let ready_by = network.now.plus(FORWARD_PATIENCE);
+        network.burying.push(network.forwarded[0].1);
+        (step + 1..STEPS_A_BLOCK).for_each(|_| network.step());
+        if network.lead().header().time < ready_by {
+            network.run();
+        }
+        assert!(network.ordered.is_empty());
+        assert_eq!(network.run().header().transfers, 1, "handed over in step {step}");
+    }
+}
+
+#[test]
+fn any_number_of_forwarders_leave_a_gateways_own_client_half_of_its_lane() {
+    let mut network = Network::new(1);
+    network.budget = 200;
+    for block in 0..6 {
+        for step in 0..STEPS_A_BLOCK as u32 {
+            for forwarder in 0..20 {
+                let first = 1000 + 200 * step + 10 * forwarder;
+                let rows =
+                    Vec::from_iter((first..first + 10).map(|from| network.payment(from, block, 2)));
+                network.offer(0, Caller::forwarder(PeerId(forwarder as u16)), &rows);
+            }
+            let rows = (10 + 9 * step..19 + 9 * step).map(|from| network.payment(from, block, 2));
+            assert_eq!(network.offer(0, TILL, &Vec::from_iter(rows)), []);
+            network.step();
+        }
+        network.lead();
+        assert!(
+            network.ordered.len() as u32 >= 90 * block + 45,
+            "{} by {block}",
+            network.ordered.len()
+        );
+    }
+}
