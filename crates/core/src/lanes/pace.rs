@@ -47,6 +47,12 @@ impl Load {
         self.room().min(self.limits.paced())
     }
 
+    /// How many may wait for this lane rather than be forwarded. The allowance is the same for every
+    /// lane, so those that only wait for it to grow would reach the next block no sooner in another.
+    pub fn room_in_time(&self) -> u64 {
+        Self { intervals: self.intervals.max(1.0), ..*self }.room_soon()
+    }
+
     /// One lane's part of a block, if all are full.
     pub fn equal_part(&self) -> u64 {
         self.budget.div_ceil(self.limits.lanes)

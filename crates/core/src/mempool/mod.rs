@@ -285,7 +285,7 @@ impl<R: Clone> Mempool<R> {
     ) -> Vec<(PeerId, Vec<SignedTransfer>)> {
         let has_lane = self.queued_for_lane(load).is_some();
         let beyond_lane =
-            self.queue.size().saturating_sub(if has_lane { load.room_soon() } else { 0 });
+            self.queue.size().saturating_sub(if has_lane { load.room_in_time() } else { 0 });
         let mut excess =
             beyond_lane.min(self.queue.size() - self.queue.address_size(Source::FORWARDERS));
         let next_tick = now.plus(FORWARD_TICK);
