@@ -9,7 +9,7 @@ use tollway_core::{
     sync::{CatchUp, Choice, Join},
 };
 use tollway_ledger::{DamagedKey, GenesisKeys, LiveIds, State};
-use tollway_protocol::{ChainSpec, Height, SecretKey, ValidatorSecret, api};
+use tollway_protocol::{ChainSpec, Hash, Header, Height, SecretKey, ValidatorSecret, api};
 
 use crate::{
     Host, Runtime, Watch,
@@ -284,6 +284,15 @@ impl Node {
     /// Lets the validator begin from genesis, unless some node proves that the chain has begun.
     pub fn consent_to_begin(&self) {
         self.may_begin.set(true);
+    }
+
+    /// Waits until this node's tree holds a block whose hash `is_wanted`, committed or not.
+    pub async fn find_header(&self, is_wanted: impl Fn(Hash) -> bool) -> Header {
+        let find = |chain: &Chain| {
+            let mut blocks = chain.entries().map(|entry| &entry.valid.block);
+            Some(blocks.find(|block| is_wanted(block.hash()))?.header().clone())
+        };
+        self.chain.find(find).await
     }
 
     /// Stops the node voting and answering until it has rebuilt its state.

@@ -106,6 +106,7 @@ pub struct Mempool<R> {
     accepted_before_block: u64,
     resubmitted: u64,
     forwarded: u64,
+    recalled: u64,
 }
 
 impl<R: Clone> Mempool<R> {
@@ -129,6 +130,7 @@ impl<R: Clone> Mempool<R> {
             accepted_before_block: 0,
             resubmitted: 0,
             forwarded: 0,
+            recalled: 0,
         }
     }
 
@@ -270,6 +272,7 @@ impl<R: Clone> Mempool<R> {
     ) {
         for (validator, key) in self.forwarder.take_late(now, ready_batches) {
             if self.requeue(key, Stage::Forwarded) {
+                self.recalled += 1;
                 self.forwarder.blame(validator);
             }
         }
@@ -375,6 +378,7 @@ impl<R: Clone> Mempool<R> {
             accepted: self.accepted,
             resubmitted: self.resubmitted,
             forwarded: self.forwarded,
+            recalled: self.recalled,
         }
     }
 
@@ -561,6 +565,7 @@ impl<R: Clone> Mempool<R> {
         }
         for (validator, key) in self.forwarder.take_due(block.header().time) {
             if self.park(key, Stage::Forwarded) {
+                self.recalled += 1;
                 self.forwarder.blame(validator);
             }
         }
@@ -608,6 +613,7 @@ pub struct Counts {
     pub accepted: u64,
     pub resubmitted: u64,
     pub forwarded: u64,
+    pub recalled: u64,
 }
 
 /// A request's rows stay together, so that one proof covers them.

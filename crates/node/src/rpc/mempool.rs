@@ -148,6 +148,7 @@ struct Task {
     ordered: Counter,
     resubmitted: Counter,
     forwarded: Counter,
+    recalled: Counter,
     pending: Gauge,
     queued: Gauge,
     throttled: Gauge,
@@ -163,6 +164,10 @@ impl Task {
             ordered: counter("gateway_ordered", "Accepted transfers seen in a committed block"),
             resubmitted: counter("gateway_resubmitted", "Refused or lost transfers queued again"),
             forwarded: counter("gateway_forwarded", "Transfers handed to another validator"),
+            recalled: counter(
+                "gateway_recalled",
+                "Forwarded transfers that were not carried in time",
+            ),
             pending: gauge("gateway_pending", "Accepted transfers neither ordered nor expired"),
             queued: gauge("gateway_queued", "Accepted transfers that wait for room in the lane"),
             throttled: gauge("gateway_throttled_senders", "Senders throttled for unpaid waste"),
@@ -301,6 +306,7 @@ impl Task {
         self.accepted.inc_by(counts.accepted - self.accepted.get());
         self.resubmitted.inc_by(counts.resubmitted - self.resubmitted.get());
         self.forwarded.inc_by(counts.forwarded - self.forwarded.get());
+        self.recalled.inc_by(counts.recalled - self.recalled.get());
         self.pending.set(counts.pending as i64);
         self.queued.set(counts.queued as i64);
         self.throttled.set(counts.throttled_senders as i64);

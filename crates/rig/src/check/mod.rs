@@ -6,6 +6,7 @@
 mod admissions;
 mod answers;
 mod blocks;
+mod cuts;
 mod expiries;
 mod history;
 mod model;
@@ -19,6 +20,7 @@ mod votes;
 use tollway_protocol::{ChainSpec, GenesisError};
 
 pub use self::{
+    cuts::{SentBatches, check_cuts},
     history::{
         Act, Cut, Diary, Exchange, Heard, History, LedgerBlock, Moment, NodeNumber, Progress, Sent,
         Ticket, VoteLog, contents_hash, moment,

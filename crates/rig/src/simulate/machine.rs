@@ -18,6 +18,7 @@ use tollway_protocol::ValidatorSecret;
 
 use super::{
     disk::Image,
+    plan::Plan,
     process::{Ailments, Process},
     runtime::Context,
     start_time,
@@ -43,8 +44,10 @@ struct Running {
     main: Handle<()>,
 }
 
-/// Writes down each vote and proposal as it leaves.
+/// Writes down each vote and batch as it leaves, and each peer that is disconnected.
 struct Tap {
+    plan: Plan,
+    peer: PeerId,
     outbox: Arc<dyn Outbox>,
     process: Arc<Process>,
     gateway: Weak<OnceLock<Gateway>>,
@@ -87,6 +90,8 @@ impl Machine {
         let gateway = Arc::<OnceLock<_>>::default();
         let link = world.wires.connect(process.clone(), world.directory.clone());
         let tap = Tap {
+            plan: world.plan.clone(),
+            peer: self.peer,
             outbox: link.outbox,
             process: process.clone(),
             gateway: Arc::downgrade(&gateway),
@@ -151,7 +156,8 @@ async fn run_node(
         gateway.get_or_init(|| Gateway::start(node.clone()));
         if world.plan.is_honest(peer) {
             let voting = world.watch_voting(context.process.machine, &node);
-            futures::join!(voting, world.copy_ledger(&node.store));
+            let headers = world.watch_headers(context.process.machine, &node);
+            futures::join!(voting, headers, world.copy_ledger(&node.store));
         }
     };
     let watch = async {
@@ -162,14 +168,15 @@ async fn run_node(
     futures::join!(serve, watch);
 }
 
-/// What the node has counted in `tollway_events_total`, and the lies that it has told.
+/// What the node has counted in `tollway_events_total`, what it has forwarded, and the lies that it has told.
 pub fn events(gateway: &Gateway) -> Vec<(String, u64)> {
     let event = |line: &str| {
-        let (metric, rest) = line.split_once("=\"")?;
-        let (name, times) = rest.split_once("\"} ")?;
-        let name = match metric {
-            "tollway_events_total{kind" => name.to_owned(),
-            "tollway_lies_total{lie" => format!("lie: {name}"),
+        let (series, times) = line.split_once(' ')?;
+        let name = match series.trim_end_matches("\"}").split_once("=\"").unwrap_or((series, "")) {
+            ("tollway_events_total{kind", name) => name.to_owned(),
+            ("tollway_lies_total{lie", name) => format!("lie: {name}"),
+            ("tollway_gateway_forwarded_total", _) => "transfer_forwarded".to_owned(),
+            ("tollway_gateway_recalled_total", _) => "forwarded_transfer_recalled".to_owned(),
             _ => return None,
         };
         Some((name, times.parse().ok()?))
@@ -188,12 +195,15 @@ pub fn view_of(act: &Act) -> Option<u64> {
 }
 
 impl Tap {
+    fn elapsed(&self) -> Duration {
+        self.process.true_clock.current().duration_since(start_time()).unwrap_or_default()
+    }
+
     fn note(&self, act: Act) {
-        let elapsed = self.process.true_clock.current().duration_since(start_time());
         let mut record = self.record.lock();
         record.view = record.view.max(view_of(&act).unwrap_or_default());
         let log = &mut record.history.vote_logs[self.process.machine];
-        log.acts.push((moment(elapsed.unwrap_or_default()), act));
+        log.acts.push((moment(self.elapsed()), act));
     }
 
     fn is_voting(&self) -> bool {
@@ -204,11 +214,13 @@ impl Tap {
 
 impl Outbox for Tap {
     fn send(&self, to: To, channel: Channel, bytes: Bytes) {
-        let act = match channel {
-            Channel::Votes => act_of(bytes.clone()),
-            _ => None,
-        };
-        if let Some(act) = act.filter(|_| self.process.is_alive()) {
+        if !self.process.is_alive() {
+            return;
+        }
+        self.record.lock().lanes.note(&self.plan, self.peer, channel, &bytes);
+        if channel == Channel::Votes
+            && let Some(act) = act_of(bytes.clone())
+        {
             if let Act::Notarize { .. } = act {
                 self.note(Act::Voting(self.is_voting()));
             }
@@ -219,6 +231,7 @@ impl Outbox for Tap {
     }
 
     fn block(&self, peer: PeerId) {
+        self.record.lock().disconnections.push((self.peer, peer, self.elapsed()));
         self.outbox.block(peer);
     }
 }

@@ -7,6 +7,7 @@ mod client;
 mod disk;
 mod faults;
 mod hot_sender;
+mod lanes;
 #[cfg(test)]
 mod lost_disks;
 mod machine;

@@ -16,7 +16,7 @@ use super::{
     payers::HOT_SENDER,
     world::{Record, World},
 };
-use crate::check::{Heard, LedgerBlock, Ticket, balances_root, contents_hash};
+use crate::check::{Act, Heard, LedgerBlock, Ticket, balances_root, contents_hash};
 
 const STATUS_POLL: Duration = Duration::from_millis(200);
 
@@ -112,6 +112,17 @@ impl World {
                 timings.commits.entry(machine).or_default().extend(has_grown.then_some(now));
             }
             self.sleep(SHADOW_POLL).await;
+        }
+    }
+
+    /// Notes the header of each block as it enters a node's tree, which is before any vote for it.
+    pub async fn watch_headers(&self, machine: usize, node: &Node) {
+        loop {
+            let header = node.find_header(|hash| !self.record.lock().seen.contains(&hash)).await;
+            let now = self.moment();
+            let Record { history, seen, .. } = &mut *self.record.lock();
+            seen.insert(header.hash());
+            history.vote_logs[machine].acts.push((now, Act::Saw(header.into())));
         }
     }
 

@@ -10,13 +10,20 @@ use std::{
 use commonware_macros::select;
 use commonware_runtime::{Runner, deterministic};
 use futures::future::{join, join_all};
-use tollway_protocol::{Hash, Header, Height, encode};
+use tollway_protocol::{ChainSpec, Hash, Header, Height, encode};
 
 use super::{
-    disk::Image, faults::Saboteur, hot_sender, machine::Machine, overload::Service, plan::Plan,
-    readers, start_time, waiting::Waits, world::World,
+    disk::Image,
+    faults::Saboteur,
+    hot_sender,
+    machine::Machine,
+    overload::Service,
+    plan::Plan,
+    readers, start_time,
+    waiting::Waits,
+    world::{Record, World},
 };
-use crate::check::{Act, Heard, check, moment};
+use crate::check::{Act, Heard, check, check_cuts, moment};
 
 /// What one round of waking tasks takes.
 const STEP: Duration = Duration::from_micros(10);
@@ -71,8 +78,17 @@ fn run_and_check(plan: Plan) -> Outcome {
     for verdict in findings.verdicts.iter().filter(|verdict| verdict.broken > 0) {
         failures.push(format!("{}: {}", verdict.promise.words(), verdict.counterexamples[0]));
     }
-    let omissions = hot_sender::omissions(&plan, &record);
+    let spec = ChainSpec::new(record.history.genesis.clone()).expect("the nodes took this genesis");
+    let omissions = check_cuts(&record.history, &spec, &record.blocks, &record.lanes.batches);
     failures.extend(omissions.as_ref().err().cloned());
+    failures.extend(record.lanes.failures(&plan, &spec));
+    failures.extend(unjudged_vote(&record));
+    let mut disconnections = record.disconnections.iter();
+    if let Some((by, of, at)) =
+        disconnections.find(|&&(by, of, _)| plan.is_honest(by) && plan.is_honest(of))
+    {
+        failures.push(format!("no honest node disconnects another: {by} did {of} at {at:?}"));
+    }
     if record.events.get("divergence") > record.events.get("damage_reported") {
         failures.push("a node diverged that no fault had damaged".into());
     }
@@ -101,11 +117,24 @@ fn run_and_check(plan: Plan) -> Outcome {
         ("transfer_left_out_for_its_reserve", omissions.unwrap_or_default()),
         ("leader_changed_with_hot_sender_at_limit", hot_sender::leader_changes(&record)),
     ];
-    let counts = counts.into_iter().chain(service.iter().flat_map(Service::events));
+    let counts = counts
+        .into_iter()
+        .chain(record.lanes.events(&spec, &record.blocks))
+        .chain(service.iter().flat_map(Service::events));
     events.extend(counts.filter(|count| count.1 > 0).map(|(a, b)| (a.into(), b)));
     let digest = Hash::of(&[&encode(&record.history), schedule.as_bytes()]);
     let headers = record.history.ledger.iter().map(|block| block.header.clone()).collect();
     Outcome { seed, digest, events, headers, waits, service, failures }
+}
+
+/// The checker can judge the root behind a vote only if it has the block's header.
+fn unjudged_vote(Record { history, seen, .. }: &Record) -> Option<String> {
+    let mut honest = history.vote_logs.iter().filter(|log| !history.liars.contains(&log.validator));
+    honest.find_map(|log| {
+        let is_unseen = |(_, act): &&(_, Act)| matches!(act, Act::Notarize { block, .. } if !seen.contains(block));
+        let (_, vote) = log.acts.iter().find(is_unseen)?;
+        Some(format!("a validator holds what it votes for: {} sent {vote:?}", log.validator))
+    })
 }
 
 impl World {

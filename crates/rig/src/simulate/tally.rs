@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use super::Outcome;
 
 /// A range of seeds that misses one of these has not tested what it is there to test.
-pub const RARE_PATHS: [&str; 14] = [
+pub const RARE_PATHS: [&str; 19] = [
     "executed_block_rolled_back",
     "more_than_k_unfinalized",
     "leader_changed_with_hot_sender_at_limit",
@@ -16,6 +16,11 @@ pub const RARE_PATHS: [&str; 14] = [
     "divergence",
     "withdrawal_seen_between_votes",
     "loss_refused_before_a_first_vote",
+    "lane_repaired",
+    "lane_expired_and_written_again",
+    "lane_closed",
+    "transfer_forwarded",
+    "forwarded_transfer_recalled",
     "client_got_refusal",
     "client_got_expiry",
     "overload_judged_without_faults",

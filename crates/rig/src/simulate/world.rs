@@ -1,7 +1,7 @@
 //! The machines of one run, and the record of what was heard from them.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -15,13 +15,17 @@ use rand::{
     rngs::ChaCha8Rng,
 };
 use tollway_ledger::State;
-use tollway_node::{Watch, p2p::Directory};
+use tollway_node::{
+    Watch,
+    p2p::{Directory, PeerId},
+};
 use tollway_protocol::{
     AccountId, Amount, Block, ChainSpec, Genesis, Hash, Timestamp, ValidatorSecret,
     limits::PROTOCOL_VERSION, test_seed::TestSeed,
 };
 
 use super::{
+    lanes::LaneTraffic,
     machine::Machine,
     payers::{self, Clients},
     plan::Plan,
@@ -51,8 +55,13 @@ pub struct World {
 pub struct Record {
     /// Its one diary is that of all the clients, and it has a vote log for each machine.
     pub history: History,
-    /// The history's ledger, with the transfers that each block left out.
+    /// The history's ledger, with each block's entries and lanes.
     pub blocks: Vec<Arc<Block>>,
+    /// The blocks whose headers are in the vote logs.
+    pub seen: BTreeSet<Hash>,
+    pub lanes: LaneTraffic,
+    /// Who disconnected whom, and when.
+    pub disconnections: Vec<(PeerId, PeerId, Duration)>,
     /// How often each rare thing has happened.
     pub events: BTreeMap<String, u64>,
     /// The latest in which anyone has voted.
@@ -107,8 +116,20 @@ impl World {
             history.vote_logs.push(VoteLog { validator: peer.0, acts: Vec::new() });
             history.liars.extend((!plan.is_honest(peer)).then_some(peer.0));
         }
-        let (blocks, events, view, hot_refusals, given_up, timings) = Default::default();
-        let record = Record { history, blocks, events, view, hot_refusals, given_up, timings };
+        let (blocks, seen, lanes, disconnections) = Default::default();
+        let (events, view, hot_refusals, given_up, timings) = Default::default();
+        let record = Record {
+            history,
+            blocks,
+            seen,
+            lanes,
+            disconnections,
+            events,
+            view,
+            hot_refusals,
+            given_up,
+            timings,
+        };
         let world = Arc::new(Self {
             directory: Directory::new(&spec, follower.as_slice()).expect("the keys are sound"),
             machines: (0..).zip(&identities).map(|(n, &peer)| Machine::new(n, peer)).collect(),

@@ -71,7 +71,7 @@ async fn ordered_and_omitted(wave: impl Fn(&Payer, u32) -> [Vec<SignedTransfer>;
         () = ride => {},
         () = attack(&payer, wave) => panic!("the rider was not served while the attack lasted"),
     }
-    let omitted = probe.count("tollway_omitted_transfers_total").await.unwrap();
+    let omitted = probe.count("tollway_refused_transfers_total").await.unwrap();
     let ordered = probe.count("tollway_ordered_transfers_total").await.unwrap();
     let blocks = probe.status().await.unwrap().ordered_height;
     println!("{blocks} blocks ordered {ordered} transfers and left out {omitted}");

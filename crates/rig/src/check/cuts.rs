@@ -1,0 +1,142 @@
+//! Derives each committed block anew from the batches that its cut named.
+//!
+//! A block shows only what it admitted, so the other checks can show only that a reserve is never too
+//! large. Whoever has also seen every batch can show that it is never too small.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use tollway_protocol::{
+    AccountId, Batch, Block, ChainSpec, Hash, LaneTip, SignedBatchHeader, SignedTransfer,
+    Timestamp, Transfer,
+};
+
+use super::{
+    History,
+    model::{Model, worst_case},
+};
+
+/// What was sent as each batch, by the hash of its header. A liar may send several things as one.
+pub type SentBatches = BTreeMap<Hash, Vec<(SignedBatchHeader, Bytes)>>;
+
+/// What the admission rule says of a transfer that a cut names.
+#[derive(PartialEq)]
+enum Ruling {
+    Admitted,
+    OverReserve,
+    Unfit,
+}
+
+/// How many named transfers were left out for want of reserve, or what is wrong with the first block
+/// that the rule does not give. `blocks` are those of the history's ledger.
+pub fn check_cuts(
+    history: &History,
+    spec: &ChainSpec,
+    blocks: &[Arc<Block>],
+    sent: &SentBatches,
+) -> Result<u64, String> {
+    let mut model = Model::new(history, spec.genesis_header().hash());
+    let lanes = spec.validators().len();
+    let (mut tips, mut over_reserve) = (vec![LaneTip::default(); lanes], 0);
+    for (block, in_ledger) in blocks.iter().zip(&history.ledger) {
+        let (height, time) = (block.height(), block.header().time);
+        let blame = |flaw| format!("a block is what its cut gives: block {height} {flaw}");
+        if block.compact().lanes.len() != lanes {
+            return Err(blame("does not list every lane".to_owned()));
+        }
+        let (mut derived, mut spent) = (Vec::new(), HashMap::default());
+        for lane in (0..lanes).map(|rank| (height.0 as usize + rank) % lanes) {
+            let tip = block.compact().lanes[lane];
+            let start = std::mem::replace(&mut tips[lane], tip);
+            for batch in named(&model, spec, sent, lane, start, tip).map_err(blame)? {
+                for signed in batch.transfers() {
+                    match admit(&mut model, &mut spent, &signed.transfer, time) {
+                        Ruling::Admitted => derived.push((lane as u16, *signed)),
+                        Ruling::OverReserve => over_reserve += 1,
+                        Ruling::Unfit => {}
+                    }
+                }
+            }
+        }
+        compare(block, &derived).map_err(blame)?;
+        model.execute(in_ledger);
+    }
+    Ok(over_reserve)
+}
+
+/// The batches that take a lane from `start` to `tip`, if the model's next block may name them.
+fn named(
+    model: &Model,
+    spec: &ChainSpec,
+    sent: &SentBatches,
+    lane: usize,
+    start: LaneTip,
+    mut tip: LaneTip,
+) -> Result<Vec<Batch>, String> {
+    let parent_time = model.states[model.states.len() - 1].time;
+    let mut batches = Vec::new();
+    while tip != start {
+        let blame = |flaw| format!("names batch {} of lane {lane}, which {flaw}", tip.number);
+        if tip.number <= start.number {
+            return Err(blame("does not follow the parent's tip"));
+        }
+        let genuine = |(signed, bytes): &(SignedBatchHeader, Bytes)| {
+            let (header, batch) = (signed.header, Batch::decode(bytes.clone()).ok()?);
+            let is_genuine = header.tip() == tip
+                && header.gateway == spec.validators()[lane].identity
+                && header.root == batch.digest()
+                && usize::from(header.length) == batch.transfers().len()
+                && SignedBatchHeader::are_signed(spec, [signed]);
+            is_genuine.then_some((header, batch))
+        };
+        let Some((header, batch)) = sent.get(&tip.hash).into_iter().flatten().find_map(genuine)
+        else {
+            return Err(blame("was never sent with its gateway's signature"));
+        };
+        let age = parent_time.since(header.birth);
+        if header.birth > parent_time || age >= model.rules.batch_lifetime() {
+            return Err(blame("has expired, or is not yet born"));
+        }
+        batches.push(batch);
+        tip = header.previous;
+    }
+    batches.reverse();
+    Ok(batches)
+}
+
+/// Judges a transfer for the model's next block, in which senders have already `spent` so much.
+fn admit(
+    model: &mut Model,
+    spent: &mut HashMap<AccountId, i128>,
+    transfer: &Transfer,
+    time: Timestamp,
+) -> Ruling {
+    let (parent, id) = (model.top(), (transfer.from, transfer.id));
+    let is_id_live = model.ids.get(&id).is_some_and(|&expires_at| expires_at >= time);
+    if is_id_live || model.flaw(transfer, parent.next(), time).is_some() {
+        return Ruling::Unfit;
+    }
+    let spent = spent.entry(transfer.from).or_default();
+    let total = *spent + worst_case(transfer) as i128;
+    if total > model.available(transfer.from, model.base(parent.next()), parent) {
+        return Ruling::OverReserve;
+    }
+    *spent = total;
+    model.ids.insert(id, transfer.expires_at);
+    Ruling::Admitted
+}
+
+/// `derived` has each transfer with its lane.
+fn compare(block: &Block, derived: &[(u16, SignedTransfer)]) -> Result<(), String> {
+    let held: Vec<_> = block
+        .parts()
+        .flat_map(|(entry, batch)| batch.transfers().iter().map(|&signed| (entry.lane, signed)))
+        .collect();
+    let same = held.iter().zip(derived).take_while(|(held, derived)| held == derived).count();
+    match (held.get(same), derived.get(same)) {
+        (None, None) => Ok(()),
+        (_, Some(fits)) if !held.contains(fits) => Err(format!("leaves out what fits: {fits:?}")),
+        (held, derived) => Err(format!("has {held:?} at {same}, where the rule gives {derived:?}")),
+    }
+}
