@@ -41,7 +41,7 @@ pub struct LiveIds {
     hasher: RandomState,
     index: Vec<RwLock<HashTable<Slot>>>,
     blocks: RwLock<Blocks>,
-    /// Every id that has been dropped expired before this time.
+    /// Every id that has been dropped or skipped expired before this time.
     complete_from: AtomicU64,
     next_swept: AtomicUsize,
 }
@@ -84,6 +84,11 @@ impl LiveIds {
                 shard.insert_unique(slot.hash(), slot, Slot::hash);
             }
         });
+    }
+
+    /// Notes that some blocks will never be added, and that their ids all expire before `time`.
+    pub fn skip_until(&self, time: Timestamp) {
+        self.complete_from.fetch_max(time.0, Ordering::SeqCst);
     }
 
     /// The latest committed transfer with this sender and id. One that is unexpired at the last

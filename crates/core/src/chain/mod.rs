@@ -255,13 +255,15 @@ impl Chain {
         if let SyncStatus::Diverged(evidence) = &self.status { Some(evidence) } else { None }
     }
 
-    /// Whether a recovering node has committed up to `view`, and checked every root carried so far.
+    /// Whether a recovering node has committed up to `view`, checked every root carried so far, and
+    /// got past the expiry of every transfer that it skipped.
     pub fn has_reached(&self, view: u64) -> bool {
         let (Some(ordered), Some(settled)) = (self.ordered(), self.settled_height()) else {
             return false;
         };
         matches!(self.status, SyncStatus::Recovering(_))
             && ordered.view >= view
+            && self.live_ids.remembers(ordered.time)
             && settled == self.rules.carried_height(ordered.height)
     }
 

@@ -166,6 +166,10 @@ impl Syncer {
     ) {
         let BlockSource { host, store, chain, .. } = &self.source;
         let Header { height, time, .. } = *valid.block.header();
+        if height > self.position.ids_height.next() {
+            // The skipped blocks are earlier than this one.
+            self.live_ids.skip_until(time.plus(self.source.spec.rules().lifetime_max()));
+        }
         if height > self.position.ids_height {
             let (live_ids, summary) = (self.live_ids.clone(), valid.summary.clone());
             host.compute(Priority::Vote, move || live_ids.commit(&summary, time)).await;
