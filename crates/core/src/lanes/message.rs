@@ -43,10 +43,22 @@ pub struct Frame {
 pub struct Capacity {
     /// The transfers that it can check and execute in a block interval.
     pub budget: u32,
-    /// How many forwarded transfers its lane could send at once. `None` if it cannot write its lane.
-    pub room: Option<u32>,
+    pub room: Room,
     /// For operators.
     pub executed: Height,
+}
+
+/// How many transfers one node may forward to a validator now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Room {
+    /// The validator cannot write its lane.
+    #[default]
+    Closed,
+    /// Its lane can send this many more than its own clients have brought.
+    Spare(u32),
+    /// Its lane is full. These few would soon have their turns among its clients', and are only for a
+    /// node that has no lane of its own.
+    Turns(u32),
 }
 
 /// How much of one lane a validator has.

@@ -49,8 +49,8 @@ pub use self::{
     check::{Check, Checked},
     cut::{Forgery, Named},
     limits::LaneLimits,
-    message::{Capacity, Claim, Cut, Frame, LaneBatch, Reach, Repair, Salt, ShortNumber},
-    pace::Load,
+    message::{Capacity, Claim, Cut, Frame, LaneBatch, Reach, Repair, Room, Salt, ShortNumber},
+    pace::{Load, Queued},
     writer::{Ended, Writer},
 };
 use crate::PeerId;
@@ -73,8 +73,8 @@ pub enum Event {
     BlockDue(Duration),
     /// The size of block that this node can execute has changed.
     Budget(u32),
-    /// How many transfers wait for this node's lane. `None` if it cannot be written.
-    Queued(Option<u64>),
+    /// `None` if this node's lane cannot be written.
+    Queued(Option<Queued>),
     /// The next batch of this node's lane. Its gateway has checked the transfers.
     Written(LaneBatch, Arc<Batch>),
     Frame(PeerId, Frame),
@@ -135,7 +135,7 @@ pub struct Lanes {
     executed: Height,
     accounts: u32,
     own_budget: u32,
-    queued: Option<u64>,
+    queued: Option<Queued>,
 
     checks_free: usize,
     /// The lane whose turn it is to have a batch checked.
@@ -162,15 +162,15 @@ struct Lane {
     ask_at: SystemTime,
 }
 
-/// All that makes a frame worth sending: whether the sender's lane has room, and what it holds and
+/// All that makes a frame worth sending: what kind of room the sender has, if any, and what it holds and
 /// calls ready.
-type News = (Option<bool>, Vec<(LaneTip, u64)>);
+type News = (Room, Vec<(LaneTip, u64)>);
 
 /// A validator to which transfers can be forwarded.
 #[derive(Clone, Copy, Debug)]
 pub struct Offer {
     pub lane: PeerId,
-    pub room: u64,
+    pub room: Room,
     /// The number of the last batch that this node has of that lane.
     pub end: u64,
 }
@@ -391,9 +391,14 @@ impl Lanes {
         self.frame_at = now + self.frame_pause(now);
         let load = self.load(now);
         let queued = self.queued.filter(|_| !load.is_closed);
-        let room = queued.map(|queued| load.room_soon().saturating_sub(queued) as u32);
+        let room = queued.map_or(Room::Closed, |queued| load.offer(queued));
+        let kind = match room {
+            Room::Spare(_) => Room::Spare(1),
+            Room::Turns(turns) => Room::Turns(turns.min(1)),
+            Room::Closed => Room::Closed,
+        };
         let holdings = self.lanes.iter().map(|lane| (lane.log.held(), lane.claims.ready()));
-        let news: News = (room.map(|room| room > 0), holdings.collect());
+        let news: News = (kind, holdings.collect());
         let is_told = |(told, at): &(News, SystemTime)| *told == news && now < *at + HEARTBEAT;
         if !self.is_validator()
             || (batch.is_none() && self.last_frame.as_ref().is_some_and(is_told))
@@ -457,11 +462,11 @@ impl Lanes {
         throttle::agreed(self.spec.rules(), budgets, self.spec.quorum()).into()
     }
 
-    /// The other validators that can write their lanes.
+    /// What the other validators whose lanes are open have lately offered.
     pub fn offers(&self, now: SystemTime) -> Vec<Offer> {
         let offer = |(id, capacity): (PeerId, Capacity)| {
             let lane = Some(&self.lanes[id.index()]).filter(|lane| !lane.is_closed)?;
-            Some(Offer { lane: id, room: capacity.room?.into(), end: lane.log.end().number })
+            Some(Offer { lane: id, room: capacity.room, end: lane.log.end().number })
         };
         self.recent_capacities(now).filter_map(offer).collect()
     }
@@ -508,7 +513,7 @@ impl Lanes {
 
     /// A gateway with transfers waiting is about to write a batch, and one frame serves for both.
     fn next_frame_at(&self) -> SystemTime {
-        let is_writing = self.queued.is_some_and(|queued| queued > 0);
+        let is_writing = self.queued.is_some_and(|queued| queued.transfers > 0);
         self.frame_at + if is_writing { TICK_MIN } else { Duration::ZERO }
     }
 

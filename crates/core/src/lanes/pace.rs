@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use super::{
-    LaneLimits,
-    limits::{BATCHES_A_BUDGET_MIN, HEAD_START_INTERVALS},
+    LaneLimits, Room,
+    limits::{BATCHES_A_BUDGET_MIN, FORWARDED_WAIT, HEAD_START_INTERVALS},
 };
 
 /// What the lanes hold at one moment, in transfers.
@@ -26,6 +26,18 @@ pub struct Load {
     pub next_frame_in: Duration,
     /// Whether this node's lane has been proved to fork.
     pub is_closed: bool,
+}
+
+/// What waits for this node's lane.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Queued {
+    pub transfers: u64,
+    /// Those of them that other nodes have forwarded.
+    pub forwarded: u64,
+    /// How many addresses take turns, counting all forwarders as one whether or not any is waiting.
+    pub addresses: u64,
+    /// How many nodes share the forwarders' turns.
+    pub forwarders: u64,
 }
 
 impl Load {
@@ -51,6 +63,17 @@ impl Load {
     /// lane, so those that only wait for it to grow would reach the next block no sooner in another.
     pub fn room_in_time(&self) -> u64 {
         Self { intervals: self.intervals.max(1.0), ..*self }.room_soon()
+    }
+
+    /// What to offer forwarders. Offering more than they can soon be served would only have them give
+    /// up, and hand the same transfers to another lane.
+    pub fn offer(&self, queued: Queued) -> Room {
+        if self.room_soon() > queued.transfers {
+            return Room::Spare((self.room_soon() - queued.transfers) as u32);
+        }
+        let soon = self.equal_part() as f64 * FORWARDED_WAIT.div_duration_f64(self.limits.interval);
+        let turns = (soon.ceil() as u64).div_ceil(queued.addresses.max(1));
+        Room::Turns(turns.saturating_sub(queued.forwarded).div_ceil(queued.forwarders.max(1)) as u32)
     }
 
     /// One lane's part of a block, if all are full.

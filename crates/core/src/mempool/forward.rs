@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     PeerId,
-    lanes::{Load, Offer, limits::FRAME_PAUSE_MAX},
+    lanes::{Load, Offer, Room, limits::FRAME_PAUSE_MAX},
 };
 
 pub(super) struct Forwarder {
@@ -42,20 +42,15 @@ impl Forwarder {
         Self { rng: ChaCha8Rng::seed_from_u64(seed), handed, ready, losses }
     }
 
-    /// The offers with what is left of their room, those that have failed least first.
-    ///
-    /// Under overload no lane shows room. A gateway that has no lane of its own then goes on at half
-    /// of each lane's pace, and gets its fair share of the receivers' queues.
+    /// Each offer with how many transfers to hand over at most, those that have failed least first.
+    /// A gateway that has a lane takes only spare room, so it forwards nothing in an overload.
     pub fn rank(
         &mut self,
-        mut offers: Vec<Offer>,
+        offers: Vec<Offer>,
         has_lane: bool,
         load: &Load,
         now: Timestamp,
-    ) -> Vec<Offer> {
-        let pause = FRAME_PAUSE_MAX.div_duration_f64(load.limits.interval);
-        let least =
-            if has_lane { 0 } else { (load.equal_part() as f64 * pause / 2.0).ceil() as u64 };
+    ) -> Vec<(Offer, u64)> {
         // A frame cannot yet show what was handed over since the one before it.
         let mut unseen = HashMap::<PeerId, u64>::default();
         let lately = now.minus(FRAME_PAUSE_MAX)..=now;
@@ -64,12 +59,18 @@ impl Forwarder {
         {
             *unseen.entry(handover.to).or_default() += handover.keys.len() as u64;
         }
-        offers.retain_mut(|Offer { lane, room, .. }| {
-            let believed = (*room).min(load.limits.paced()).max(least);
-            *room = believed.saturating_sub(unseen.get(lane).copied().unwrap_or(0));
-            *room > 0
-        });
-        offers.sort_by_cached_key(|offer| {
+        let with_room = |offer: Offer| {
+            let room = match offer.room {
+                Room::Spare(room) => room,
+                Room::Turns(room) if !has_lane => room,
+                Room::Turns(_) | Room::Closed => 0,
+            };
+            let unseen = unseen.get(&offer.lane).copied().unwrap_or(0);
+            let room = u64::from(room).min(load.limits.paced()).saturating_sub(unseen);
+            (room > 0).then_some((offer, room.min(load.limits.batch_length)))
+        };
+        let mut offers: Vec<_> = offers.into_iter().filter_map(with_room).collect();
+        offers.sort_by_cached_key(|(offer, _)| {
             (self.losses.get(&offer.lane).copied(), self.rng.random::<u32>())
         });
         offers

@@ -37,8 +37,8 @@ use self::{
     forward::Forwarder,
     lane::{Lane, Outgoing, Returned},
     limits::{
-        FORWARD_PATIENCE, FORWARD_TICK, HOT_TRANSFERS_MIN, PARKED_TRANSFERS_MAX, QUEUE_BLOCKS,
-        QUEUED_TRANSFERS_MAX, REPEATS_MAX,
+        FORWARD_TICK, HOT_TRANSFERS_MIN, PARKED_TRANSFERS_MAX, QUEUE_BLOCKS, QUEUED_TRANSFERS_MAX,
+        REPEATS_MAX,
     },
     pending::{Entry, Key, Pending, Stage, key_of},
     queue::{FairQueue, Flow},
@@ -53,7 +53,7 @@ pub use self::{
 use crate::{
     Caller, PeerId, Source,
     chain::Tip,
-    lanes::{LaneLimits, Load, Offer, Writer, limits::HEAD_START_INTERVALS},
+    lanes::{LaneLimits, Load, Offer, Queued, Writer, limits::HEAD_START_INTERVALS},
 };
 
 pub enum Notice<R> {
@@ -153,7 +153,7 @@ impl<R: Clone> Mempool<R> {
         load: &Load,
         now: Timestamp,
     ) -> Option<Submission<R>> {
-        let (tip, depth) = (self.tip.clone(), self.queue_depth(submission.caller, load));
+        let (tip, depth) = (self.tip.clone(), self.queue_depth(load));
         let Submission { caller, undecided, verdict, .. } = &mut submission;
         let (unverified, mut ahead) = (self.checks.unverified(*caller), HashMap::default());
         undecided.retain(|&Candidate { row, signed, .. }| {
@@ -204,7 +204,7 @@ impl<R: Clone> Mempool<R> {
                 continue;
             };
             verdict.bases.extend((!is_same_tip).then(|| tip.reserve.base().clone()));
-            let (times, depth) = (BlockTimes::at(tip, now), self.queue_depth(*caller, load));
+            let (times, depth) = (BlockTimes::at(tip, now), self.queue_depth(load));
             for Candidate { row, signed, debit } in undecided.drain(..) {
                 if self.repeat(*caller, row, signed, verdict) {
                     continue;
@@ -299,8 +299,8 @@ impl<R: Clone> Mempool<R> {
         }
         self.forward_at = Some(next_tick);
         let mut handed = Vec::new();
-        for offer in self.forwarder.rank(offers(), has_lane, load, now) {
-            let count = excess.min(offer.room).min(load.limits.batch_length);
+        for (offer, room) in self.forwarder.rank(offers(), has_lane, load, now) {
+            let count = excess.min(room);
             excess -= count;
             let is_direct = |source| source != Source::FORWARDERS;
             let outgoing = (0..count).map_while(|_| self.dequeue(Stage::Forwarded, is_direct, now));
@@ -316,9 +316,14 @@ impl<R: Clone> Mempool<R> {
         handed
     }
 
-    /// How many transfers wait for the lane, unless it cannot be written.
-    pub fn queued_for_lane(&self, load: &Load) -> Option<u64> {
-        self.lane.as_ref().filter(|lane| lane.is_open(load)).map(|_| self.queue.size())
+    /// What waits for the lane, unless it cannot be written.
+    pub fn queued_for_lane(&self, load: &Load) -> Option<Queued> {
+        self.lane.as_ref().filter(|lane| lane.is_open(load)).map(|_| Queued {
+            transfers: self.queue.size(),
+            forwarded: self.queue.address_size(Source::FORWARDERS),
+            addresses: self.queue.addresses_with(Source::FORWARDERS),
+            forwarders: self.queue.connections(Source::FORWARDERS),
+        })
     }
 
     pub fn wake_at(&self, load: &Load, now: Timestamp) -> Option<Timestamp> {
@@ -384,14 +389,7 @@ impl<R: Clone> Mempool<R> {
 
     /// How many transfers may wait: for two blocks, what other gateways leave of one, or an equal part
     /// if that is more. The others are taken at their rate in the last block, head start included.
-    ///
-    /// What is forwarded may wait for only half of its forwarder's patience, or it would be sent twice.
-    fn queue_depth(&self, caller: Caller, load: &Load) -> u64 {
-        if caller.source == Source::FORWARDERS {
-            let patience = FORWARD_PATIENCE.div_duration_f64(load.limits.interval);
-            return (2 * load.room_soon())
-                .max((load.equal_part() as f64 * patience / 2.0).ceil() as u64);
-        }
+    fn queue_depth(&self, load: &Load) -> u64 {
         let others = self.ordered_elsewhere as f64 * (1.0 + HEAD_START_INTERVALS);
         let left = load.budget.saturating_sub(load.others.max(others as u64));
         QUEUE_BLOCKS * left.max(load.equal_part())

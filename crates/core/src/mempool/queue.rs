@@ -58,6 +58,17 @@ impl<T> FairQueue<T> {
         self.root.children.get(&source.0).map_or(0, |address| address.size)
     }
 
+    /// How many addresses would take turns if this one had something queued.
+    pub fn addresses_with(&self, source: Source) -> u64 {
+        let count = self.root.children.len() as u64;
+        if self.root.children.contains_key(&source.0) { count } else { count + 1 }
+    }
+
+    /// How many of an address's connections have something queued.
+    pub fn connections(&self, source: Source) -> u64 {
+        self.root.children.get(&source.0).map_or(0, |address| address.children.len() as u64)
+    }
+
     /// Whether a queue of this `depth` admits a transfer, after `extra` more of its flow.
     ///
     /// A queue that is under half full admits anyone. Beyond that a flow's share is an equal part at
