@@ -52,6 +52,12 @@ impl Genesis {
                 (self.validators.len() as u32..=limits::BLOCK_BATCHES_MAX)
                     .contains(&rules.block_batches_max),
             ),
+            ("block_transfers_floor", rules.block_transfers_floor <= limits::BLOCK_TRANSFERS_MAX),
+            (
+                "lanes_transfers_max",
+                (self.validators.len() as u32..=limits::LANES_TRANSFERS_MAX)
+                    .contains(&rules.lanes_transfers_max),
+            ),
             ("validators", (1..=limits::VALIDATORS_MAX).contains(&self.validators.len())),
             ("accounts", (1..=limits::ACCOUNTS_MAX).contains(&self.state.accounts)),
             ("height", self.state.height == Height::GENESIS),

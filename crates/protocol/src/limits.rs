@@ -25,6 +25,9 @@ pub const BLOCK_TRANSFERS_MAX: u32 = 1_000_000;
 /// The ceiling on [`Rules::block_batches_max`](crate::Rules::block_batches_max).
 pub const BLOCK_BATCHES_MAX: u32 = 16_384;
 
+/// The ceiling on [`Rules::lanes_transfers_max`](crate::Rules::lanes_transfers_max).
+pub const LANES_TRANSFERS_MAX: u32 = 5 * BLOCK_TRANSFERS_MAX;
+
 /// A batch lives for this many block intervals, and for no less time than it does among blocks of
 /// half a second: the network is no faster where blocks are.
 pub const BATCH_LIFETIME_INTERVALS: u32 = 8;

@@ -194,3 +194,19 @@ fn a_genesis_whose_blocks_cannot_hold_a_batch_from_every_lane_is_refused() {
         assert_eq!(ChainSpec::new(genesis.clone()).err(), error);
     }
 }
+
+#[test]
+fn a_genesis_whose_floor_or_lanes_are_out_of_range_is_refused() {
+    let mut genesis = Committee::new(0, 4).spec.genesis().clone();
+    let cases = [
+        (0, 4, None),
+        (1_000_000, 5_000_000, None),
+        (1_000_001, 4, Some("block_transfers_floor")),
+        (0, 3, Some("lanes_transfers_max")),
+        (0, 5_000_001, Some("lanes_transfers_max")),
+    ];
+    for (floor, lanes, field) in cases {
+        (genesis.rules.block_transfers_floor, genesis.rules.lanes_transfers_max) = (floor, lanes);
+        assert_eq!(ChainSpec::new(genesis.clone()).err(), field.map(GenesisError::Range));
+    }
+}
