@@ -107,7 +107,7 @@ impl Testbed {
         let follower = ValidatorSecret::from_seed([u8::MAX; 32]).identity.public();
         let followers = has_follower.then_some(follower);
         let directory = Directory::new(&self.spec, followers.as_slice()).unwrap();
-        Peers::start(self.host.clone(), Link { directory, outbox, inboxes }, me, self.signers.len())
+        Peers::start(self.host.clone(), Link { directory, outbox, inboxes }, me, &self.spec)
     }
 
     /// An empty chain, which never becomes current.

@@ -6,7 +6,7 @@ use std::{
 
 use tempfile::tempdir;
 use tollway_node::process::{self, Config, Folder, Options, TlsFiles};
-use tollway_protocol::{Height, SecretKey};
+use tollway_protocol::{Hash, Height, SecretKey, encode};
 
 use crate::program::{eventually, exit_of, fail, network, running_network};
 
@@ -51,7 +51,7 @@ fn files_that_do_not_belong_to_genesis_are_refused() {
             |bytes| (bytes[0], bytes[8]) = (bytes[0] + 1, bytes[8] - 1),
             "genesis",
         ),
-        ("genesis.json", |bytes| *bytes = br#"{"version": 2}"#.into(), "protocol version 2"),
+        ("genesis.json", |bytes| *bytes = br#"{"version": 3}"#.into(), "protocol version 3"),
         ("node-0/node.key", |bytes| bytes.truncate(9), "64 hexadecimal digits"),
     ];
     for (name, damage, expected) in cases {
@@ -63,6 +63,39 @@ fn files_that_do_not_belong_to_genesis_are_refused() {
         fail(root.path(), NODE, expected);
         fs::write(&path, sound).unwrap();
     }
+}
+
+#[test]
+fn a_genesis_of_the_first_version_is_refused_by_nodes_and_by_clients() {
+    let root = tempdir().unwrap();
+    let path = network(root.path(), "").folder().path().join("genesis.json");
+    let mut genesis: serde_json::Value = process::read_json(&path).unwrap();
+    genesis["version"] = 1.into();
+    for later_rule in ["block_transfers_floor", "lanes_transfers_max"] {
+        genesis["rules"].as_object_mut().unwrap().remove(later_rule).unwrap();
+    }
+    fs::write(path, genesis.to_string()).unwrap();
+    for command in [NODE, "verify payment.json --genesis network/genesis.json"] {
+        fail(root.path(), command, "genesis is of protocol version 1, and this program speaks 2");
+    }
+}
+
+#[tokio::test]
+async fn a_data_folder_of_the_first_version_is_refused_under_a_new_genesis() {
+    let root = tempdir().unwrap();
+    let network = running_network(root.path(), "").await;
+    let process = network.process(0).unwrap();
+    process.terminate().unwrap();
+    exit_of(process).await;
+
+    let label = (1_u16, Hash::tagged("an old network", &()));
+    let label = encode(&(label, Hash::tagged("tollway/store", &label)));
+    // The runtime names a file in hexadecimal, and puts a header of its own first.
+    let path = network.data_path(0).join("blocks/6c6162656c");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes.splice(bytes.len() - label.len().., label);
+    fs::write(path, bytes).unwrap();
+    fail(root.path(), NODE, "it is in data format 1, and this program reads only format 2");
 }
 
 #[test]

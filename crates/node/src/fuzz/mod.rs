@@ -4,6 +4,7 @@
 //! the input. `PROPTEST_CASES` sets how many inputs each gets, and `PROPTEST_RNG_SEED` which ones.
 
 mod clients;
+mod lanes;
 mod p2p;
 mod samples;
 

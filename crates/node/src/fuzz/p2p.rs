@@ -4,12 +4,13 @@ use bytes::Bytes;
 use commonware_codec::{Copying, Decode, DecodeExt, Encode};
 use commonware_consensus::simplex::types::{Certificate, Vote};
 use commonware_cryptography::{certificate::Verifier, sha256::Digest};
-use tollway_core::lanes::AvailabilityReport;
 use tollway_core::sync::Progress;
 use tollway_ledger::Restore;
-use tollway_protocol::{Batch, Block, CompactBlock, Entry, Hash, Height, VoteScheme, encode};
+use tollway_protocol::{
+    Batch, Block, CompactBlock, Entry, Hash, Height, LaneTip, VoteScheme, encode,
+};
 
-use super::{Samples, decode_exactly, fuzz};
+use super::{Samples, decode_exactly, fuzz, lanes};
 use crate::{
     p2p::{Numbered, Request, Response, SnapshotRequest, VoteReport},
     testbed::Testbed,
@@ -27,32 +28,27 @@ fn batches() {
     });
 }
 
-/// A leader can sign any entries, so the header is made to vouch for the damaged ones.
+/// Only the true entries and tips fit the true header. Others must do no harm under a header made for them.
 #[test]
 fn compact_blocks() {
-    let Samples { spec, block, finality, .. } = Samples::new();
-    fuzz("compact blocks", &[encode(block.compact())], |bytes| {
+    let Samples { block: valid, finality, .. } = Samples::new();
+    fuzz("compact blocks", &[encode(valid.compact())], |bytes| {
         let Some(mut compact) = decode_exactly::<CompactBlock>(bytes) else { return false };
+        let is_genuine = compact.header == *valid.header() && compact.is_whole();
+        assert_eq!(is_genuine, compact == *valid.compact());
         compact.header.entries_root = Entry::tree(&compact.entries).root();
-        let is_sound = compact.is_well_formed(spec.rules());
-        let block = Block::new(compact, block.batches().to_vec());
-        let Some(block) = block.ok().filter(|_| is_sound) else { return false };
-        assert_eq!(block.transfers().count(), block.header().transfers as usize);
-        for index in 0..block.header().transfers {
-            let (number, slot) = block.locate(index).unwrap();
-            let proof = block.prove(finality.clone(), number, vec![slot]);
-            assert_eq!(proof.entry.index_of(slot), Some(index));
+        compact.header.lanes_root = LaneTip::root(&compact.lanes);
+        let Ok(block) = Block::new(compact, valid.batches().to_vec()) else { return false };
+        assert!(block.transfers().eq(valid.transfers()));
+        for index in 0..valid.header().transfers {
+            let place = block.locate(index);
+            assert!(place.is_some() || !is_genuine);
+            if let Some((number, slot)) = place {
+                let proof = block.prove(finality.clone(), number, vec![slot]);
+                assert_eq!(proof.entry.index_of(slot), Some(index));
+            }
         }
         true
-    });
-}
-
-#[test]
-fn availability_reports() {
-    let valid =
-        AvailabilityReport { view: 3, executed: Height(1), budget: 9, batches: vec![[7; 16]; 3] };
-    fuzz("reports", &[encode(&valid)], |bytes| {
-        decode_exactly::<AvailabilityReport>(bytes).is_some()
     });
 }
 
@@ -60,7 +56,8 @@ fn availability_reports() {
 fn requests() {
     let valid = [
         Request::CompactBlock(Hash::ZERO),
-        Request::Batches { block: Hash::ZERO, wanted: vec![(0, Hash::ZERO), (1, Hash::ZERO)] },
+        Request::Batches { block: Hash::ZERO, wanted: vec![0, 1] },
+        Request::Cut(3),
         Request::Headers { top: Height(9), count: 3 },
         Request::VoteReport,
         Request::Progress,
@@ -94,6 +91,7 @@ fn responses() {
         Response::Kept(vec![(Height(3), Height(9))]),
         Response::Offers(vec![finality]),
         Response::Chunk(bytes),
+        Response::Cut(Box::new(lanes::cut(&Samples::new()))),
     ];
     let valid = valid.map(|response| encode(&response));
     fuzz("responses", &valid, |bytes| decode_exactly::<Response>(bytes).is_some());

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tollway_ledger::State;
 use tollway_protocol::{
-    AccountId, Amount, BalanceProof, Batch, Block, Certificate, ChainSpec, CompactBlock, Entry,
-    Finality, Header, Height, Payee, SecretKey, SignedTransfer, Timestamp, Transfer, TransferId,
+    AccountId, Amount, BalanceProof, Batch, Block, Certificate, ChainSpec, Finality, LaneTip,
+    Payee, SecretKey, SignedTransfer, Timestamp, Transfer, TransferId,
 };
 
 use crate::testbed::Testbed;
@@ -47,23 +47,13 @@ impl Samples {
             };
             transfer.sign(&spec, &key)
         };
-        let batches = [Batch::new(&[0, 1, 2].map(sign)), Batch::new(&[sign(3)])];
-        let entries = Entry::list(batches.iter().zip([vec![2], vec![]]));
+        let batches = [(0, Batch::new(&[0, 1].map(sign))), (2, Batch::new(&[sign(3)]))];
+        let batches = batches.map(|(lane, batch)| (lane, Arc::new(batch))).into();
         let ordered = [0, 1, 3].map(|number| sign(number).transfer);
         let after = before.execute(spec.rules(), &ordered.each_ref()).unwrap();
-        let header = Header {
-            height: Height(1),
-            view: 3,
-            parent: spec.genesis_header().hash(),
-            time: Timestamp(1000),
-            transfers: 3,
-            entries: 2,
-            entries_root: Entry::tree(&entries).root(),
-            carried: *after.summary(),
-        };
-        let finality = testbed.finality(header.clone());
-        let block =
-            Block::new(CompactBlock { header, entries }, batches.map(Arc::new).into()).unwrap();
+        let (genesis, lanes) = (spec.genesis_header(), vec![LaneTip::default(); 4]);
+        let block = Block::seal(&genesis, 3, Timestamp(1000), *after.summary(), batches, lanes);
+        let finality = testbed.finality(block.header().clone());
         Self { spec, key, before, after, block, finality }
     }
 

@@ -134,40 +134,32 @@ pub(super) async fn statement(
 mod tests {
     use futures::{TryStreamExt, executor::block_on};
     use tollway_core::Limit;
-    use tollway_protocol::{Batch, CompactBlock, Entry, Header};
+    use tollway_protocol::{Batch, Block};
 
     use super::*;
     use crate::fuzz::Samples;
     use crate::rpc::quota::Quota;
 
-    /// The Rust client closes its connection at the 101st empty frame, so no node could serve it
-    /// such a block.
+    /// The Rust client closes its connection at the 101st tiny or empty frame, so no node could serve
+    /// it such a block.
     #[test]
-    fn entries_that_order_nothing_are_not_sent_as_empty_frames() {
+    fn short_entries_are_not_sent_as_a_frame_each() {
         let samples = Samples::new();
         let mut signed = samples.transfers()[0];
         let next_batch = || {
             signed.transfer.amount.0 += 1;
-            Arc::new(Batch::new(&[signed]))
+            (0, Arc::new(Batch::new(&[signed])))
         };
         let batches: Vec<_> = std::iter::repeat_with(next_batch).take(151).collect();
-        let omitted = std::iter::repeat_n(vec![0], 150).chain([Vec::new()]);
-        let entries = Entry::list(batches.iter().map(Arc::as_ref).zip(omitted));
-        let header = Header {
-            transfers: 1,
-            entries: 151,
-            entries_root: Entry::tree(&entries).root(),
-            ..samples.block.header().clone()
-        };
-        let block =
-            tollway_protocol::Block::new(CompactBlock { header, entries }, batches).unwrap();
+        let parent = samples.block.header();
+        let block = Block::seal(parent, 4, parent.time, parent.carried, batches, Vec::new());
+        let transfers: Vec<_> = block.transfers().copied().collect();
 
         let body = binary(
             Some(Arc::new(block)),
             Quota::new(Limit::Downloads, 2).take(Source(1), 1).unwrap(),
         );
         let frames: Vec<_> = block_on(body.into_data_stream().try_collect()).unwrap();
-        assert!(frames.iter().all(|frame| !frame.is_empty()));
-        assert_eq!(frames.concat(), encode(&vec![signed]));
+        assert_eq!(frames, [encode(&transfers)]);
     }
 }

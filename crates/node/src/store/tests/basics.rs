@@ -99,7 +99,7 @@ fn a_batch_is_written_once_though_staged_abandoned_and_stored_twice() {
     let parent = &chain(1, 0, 0)[0];
     let batches = batches(2, 40, 500);
     let payload: u64 = batches.iter().map(|batch| batch.bytes().len() as u64).sum();
-    let [abandoned, kept] = [2, 3].map(|view| child(parent.header(), view, batches.clone(), &[]));
+    let [abandoned, kept] = [2, 3].map(|view| child(parent.header(), view, batches.clone()));
     let mut machine = Machine::new();
     machine.run(async |store| {
         batches.iter().chain(&batches).for_each(|batch| store.stage(batch));
@@ -139,9 +139,9 @@ fn batches_that_no_block_names_take_bounded_room_and_are_reclaimed() {
 #[test]
 fn pruning_frees_the_disk_and_spares_the_batches_that_a_later_block_shares() {
     let blocks = chain(3, 2, 100);
-    let abandoned = child(blocks[0].header(), 9, batches(9, 2, 100), &[]);
-    let heir = child(blocks[2].header(), 4, batches(4, 8, 1000), &[]);
-    let filler = child(blocks[0].header(), 10, batches(10, 300, 1000), &[]);
+    let abandoned = child(blocks[0].header(), 9, batches(9, 2, 100));
+    let heir = child(blocks[2].header(), 4, batches(4, 8, 1000));
+    let filler = child(blocks[0].header(), 10, batches(10, 300, 1000));
     let mut machine = Machine::new();
     machine.run(async |store| store.keep(&blocks).await);
     machine.run(async |store| {

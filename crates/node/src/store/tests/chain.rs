@@ -4,9 +4,9 @@ use std::sync::{Arc, LazyLock};
 
 use tollway_ledger::State;
 use tollway_protocol::{
-    AccountId, Amount, Batch, Block, ChainSpec, CompactBlock, Entry, Finalization, Genesis, Hash,
-    Header, Payee, Rules, Signature, SignedTransfer, Timestamp, Transfer, TransferId,
-    ValidatorSecret, limits::PROTOCOL_VERSION,
+    AccountId, Amount, Batch, Block, ChainSpec, Finalization, Genesis, Hash, Header, LaneTip,
+    Payee, Rules, Signature, SignedTransfer, Timestamp, Transfer, TransferId, ValidatorSecret,
+    limits::PROTOCOL_VERSION,
 };
 
 /// Blocks are a second apart, so a transfer could be in four of them.
@@ -57,28 +57,19 @@ pub fn batches(height: u64, count: u64, length: u64) -> Vec<Arc<Batch>> {
     (0..count).map(|number| batch(serials(number).map(|serial| transfer(height, serial)))).collect()
 }
 
-/// The child of `parent`, with the slots `omitted` left out of every batch.
-pub fn child(parent: &Header, view: u64, batches: Vec<Arc<Batch>>, omitted: &[u16]) -> Arc<Block> {
-    let entries = Entry::list(batches.iter().map(|batch| (&**batch, omitted.to_vec())));
-    let height = parent.height.next();
-    let header = Header {
-        height,
-        view,
-        parent: parent.hash(),
-        time: time(height.0),
-        transfers: entries.iter().map(Entry::transfers).sum(),
-        entries: entries.len() as u32,
-        entries_root: Entry::tree(&entries).root(),
-        carried: parent.carried,
-    };
-    Arc::new(Block::new(CompactBlock { header, entries }, batches).unwrap())
+/// The child of `parent`, with every batch from the first lane.
+pub fn child(parent: &Header, view: u64, batches: Vec<Arc<Batch>>) -> Arc<Block> {
+    let (time, batches) =
+        (time(parent.height.next().0), batches.into_iter().map(|batch| (0, batch)));
+    let lanes = vec![LaneTip { number: view, hash: parent.hash() }];
+    Arc::new(Block::seal(parent, view, time, parent.carried, batches.collect(), lanes))
 }
 
 /// The blocks from height 1, each of `count` batches of `length` transfers.
 pub fn chain(blocks: u64, count: u64, length: u64) -> Vec<Arc<Block>> {
     let mut parent = spec().genesis_header();
     let next = |height| {
-        let block = child(&parent, height, batches(height, count, length), &[]);
+        let block = child(&parent, height, batches(height, count, length));
         parent = block.header().clone();
         block
     };

@@ -135,6 +135,7 @@ fn a_cut_or_deleted_file_reads_as_missing_and_can_be_repaired() {
 fn a_log_of_another_version_or_network_is_refused_and_left_alone() {
     let labels = [
         (Label { version: FORMAT_VERSION + 1, network: spec().id() }, "in data format 3"),
+        (Label { version: 1, network: spec_with(999).id() }, "in data format 1"),
         (Label { version: FORMAT_VERSION, network: spec_with(999).id() }, "another network"),
     ];
     for (label, complaint) in labels {
@@ -169,7 +170,7 @@ async fn keep_now(store: &Store, blocks: &[Arc<Block>], view: u64) {
         store.put(block.clone()).await;
         store.commit(block.header(), Some(finalization(block))).await;
     }
-    store.put(child(blocks[blocks.len() - 1].header(), view, vec![], &[])).await;
+    store.put(child(blocks[blocks.len() - 1].header(), view, vec![])).await;
 }
 
 #[test]
@@ -257,7 +258,7 @@ fn files_from_another_copy_of_the_log_never_pass_for_ours() {
     let ours = chain(4, 20, 3);
     let rival = |block: &Arc<Block>| {
         let parent = Header { height: block.height().minus(1), ..block.header().clone() };
-        child(&parent, 1, batches(block.height().0 + 50, 20, 3), &[])
+        child(&parent, 1, batches(block.height().0 + 50, 20, 3))
     };
     let theirs: Vec<_> = ours.iter().map(rival).collect();
     let (our_image, their_image) = (image(&ours, 1), image(&theirs, 2));

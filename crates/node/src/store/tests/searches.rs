@@ -24,12 +24,12 @@ fn found(height: u64, index: u32) -> Search {
 }
 
 #[test]
-fn a_transfer_is_found_at_its_index_unless_left_out_or_abandoned() {
+fn a_transfer_is_found_at_its_index_unless_its_block_was_abandoned() {
     let genesis = spec().genesis_header();
-    let block = child(&genesis, 1, batches(1, 30, 100), &[0, 50]);
-    let abandoned = child(&genesis, 2, batches(2, 1, 1), &[]);
+    let block = child(&genesis, 1, batches(1, 30, 100));
+    let abandoned = child(&genesis, 2, batches(2, 1, 1));
     let wanted = [(1, 1), (1, 50), (1, 2999), (1, 3000), (2, 0)].map(|(at, n)| transfer(at, n));
-    let answers = [found(1, 0), Search::Absent, found(1, 2939), Search::Absent, Search::Absent];
+    let answers = [found(1, 1), found(1, 50), found(1, 2999), Search::Absent, Search::Absent];
     let mut machine = Machine::new();
     machine.run(async |store| {
         store.put(abandoned).await;
@@ -59,9 +59,9 @@ fn a_table_that_was_lost_is_done_without_and_built_again() {
 fn an_id_used_twice_is_found_by_its_expiry() {
     let early = Transfer { expires_at: time(1), ..transfer(1, 0) };
     let late = Transfer { expires_at: time(3), ..early };
-    let first = child(&spec().genesis_header(), 1, vec![batch([early])], &[]);
-    let second = child(first.header(), 2, vec![batch([late])], &[]);
-    let third = child(second.header(), 3, vec![], &[]);
+    let first = child(&spec().genesis_header(), 1, vec![batch([early])]);
+    let second = child(first.header(), 2, vec![batch([late])]);
+    let third = child(second.header(), 3, vec![]);
     Machine::new().run(async |store| {
         store.keep(&[first, third]).await;
         assert_eq!(store.find_all(&[early, late]).await, [found(1, 0), Search::Pruned]);
@@ -88,7 +88,7 @@ fn a_table_names_the_entry_of_every_transfer_and_rarely_any_other() {
 #[test]
 fn a_page_that_overflows_says_that_it_cannot_tell() {
     let crowd = batch([transfer(1, 0); 1000]);
-    let block = child(&spec().genesis_header(), 1, vec![crowd; 2], &[]);
+    let block = child(&spec().genesis_header(), 1, vec![crowd; 2]);
     let pages = build(&block, 0);
     let probe = Key::new(0).probe(&transfer(1, 0), pages.len());
     assert_eq!(probe.entries(&pages[probe.page]), None);

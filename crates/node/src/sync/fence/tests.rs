@@ -62,7 +62,8 @@ impl Testbed {
         let running = Running { host: self.host.clone(), said, may_begin, witness, floor };
         let Running { host, may_begin, witness, floor, .. } = running.clone();
         self.host.spawn("fence", async move {
-            floor.set(Some(clear(context, &journal, &witness, &host, &peers, &may_begin).await));
+            let cleared = clear(context, &journal, &witness, &host, &peers, &may_begin).await;
+            floor.set(Some(cleared.floor_view));
         });
         running
     }
