@@ -81,21 +81,21 @@ fn a_genesis_of_the_first_version_is_refused_by_nodes_and_by_clients() {
 }
 
 #[tokio::test]
-async fn a_data_folder_of_the_first_version_is_refused_under_a_new_genesis() {
+async fn a_data_folder_of_the_format_before_lanes_is_refused_under_a_new_genesis() {
     let root = tempdir().unwrap();
     let network = running_network(root.path(), "").await;
     let process = network.process(0).unwrap();
     process.terminate().unwrap();
     exit_of(process).await;
 
-    let label = (1_u16, Hash::tagged("an old network", &()));
+    let label = (2_u16, Hash::tagged("an old network", &()));
     let label = encode(&(label, Hash::tagged("tollway/store", &label)));
     // The runtime names a file in hexadecimal, and puts a header of its own first.
     let path = network.data_path(0).join("blocks/6c6162656c");
     let mut bytes = fs::read(&path).unwrap();
     bytes.splice(bytes.len() - label.len().., label);
     fs::write(path, bytes).unwrap();
-    fail(root.path(), NODE, "it is in data format 1, and this program reads only format 2");
+    fail(root.path(), NODE, "it is in data format 2, and this program reads only format 3");
 }
 
 #[test]

@@ -27,7 +27,7 @@ pub enum OpenError {
 }
 
 /// Raised with every change to what the store writes. The label itself never changes shape.
-pub const FORMAT_VERSION: u16 = 2;
+pub const FORMAT_VERSION: u16 = 3;
 
 pub const LABEL_NAME: &[u8] = b"label";
 
