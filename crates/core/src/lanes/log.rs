@@ -171,6 +171,18 @@ impl Log {
         self.take_early();
     }
 
+    /// Those of some linked headers that this node lacks, or none if they could never be taken: they
+    /// branch from no batch here, or have expired. An honest gateway leaves such headers behind when
+    /// it writes a place again, and a lying leader must not have its batches dropped for them.
+    pub fn rival_part<'a>(&self, headers: &'a [SignedBatchHeader]) -> &'a [SignedBatchHeader] {
+        let branches = |signed: &SignedBatchHeader| self.passes_through(signed.header.previous);
+        let rival = headers.iter().rposition(branches).map_or(&[][..], |first| &headers[first..]);
+        let is_expired = |signed: &SignedBatchHeader| {
+            signed.header.birth.plus(self.rules.batch_lifetime()) <= self.time
+        };
+        if rival.iter().any(is_expired) { &[] } else { rival }
+    }
+
     /// Takes only this version from now on, and drops any other. With no headers it takes any again.
     pub fn pin(&mut self, headers: &[SignedBatchHeader]) {
         let tips = headers.iter().map(|signed| signed.header.tip());

@@ -231,8 +231,14 @@ impl Lanes {
         }
         let fork = if lane.is_closed { None } else { lane.find_fork(&self.spec, headers) };
         let version = lane.unfound().map_or(&[][..], |sought| leading_to(sought, headers));
+        let version = lane.log.rival_part(version);
+        // Each header names the one before, so the last signature covers them all.
+        let gateway = self.spec.validators()[id.index()].identity;
+        let is_genuine = version.last().is_some_and(|last| {
+            last.header.gateway == gateway && SignedBatchHeader::are_signed(&self.spec, [last])
+        });
         fork.inspect(|&proof| self.close(proof));
-        if !version.is_empty() {
+        if is_genuine {
             let Lane { log, claims, .. } = &mut self.lanes[id.index()];
             let end = log.end();
             log.pin(version);
