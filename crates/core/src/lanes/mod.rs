@@ -144,6 +144,8 @@ pub struct Lanes {
     unchecked: u64,
     check_at: Option<SystemTime>,
     repair_at: Option<SystemTime>,
+    /// When one more peer may be asked for what the cut names. That can be between two ticks of repair.
+    seek_at: Option<SystemTime>,
     frame_at: SystemTime,
     advanced_at: SystemTime,
     /// What the last frame said, and when it went.
@@ -210,6 +212,7 @@ impl Lanes {
             unchecked: 0,
             check_at: None,
             repair_at: None,
+            seek_at: None,
             frame_at: now,
             advanced_at: now,
             last_frame: None,
@@ -236,6 +239,8 @@ impl Lanes {
         if self.is_current {
             if self.repair_at.is_some_and(|at| at <= now) {
                 self.repair_tick(now);
+            } else if self.seek_at.is_some_and(|at| at <= now) {
+                self.request_missing(now);
             }
             while self.next_check_at().is_some_and(|at| at <= now) {
                 self.start_check();
@@ -375,10 +380,11 @@ impl Lanes {
                 None => {
                     self.actions
                         .push(Action::Disconnect(from, "a batch that its gateway did not sign"));
+                    self.exchanges[from.index()].failed_at = now;
                     if is_awaited {
                         log.truncate(tip.number - 1);
                         claims.forget_above(tip.number - 1);
-                        self.check_at = Some(now);
+                        (self.check_at, self.repair_at) = (Some(now), Some(now));
                     }
                 }
             }
@@ -431,7 +437,8 @@ impl Lanes {
 impl Lanes {
     /// When [`Event::Timer`] is next needed, unless another event comes first.
     pub fn wake_at(&self) -> Option<SystemTime> {
-        let times = [Some(self.next_frame_at()), self.next_check_at(), self.repair_at];
+        let times =
+            [Some(self.next_frame_at()), self.next_check_at(), self.repair_at, self.seek_at];
         times.into_iter().flatten().min().filter(|_| self.is_current)
     }
 

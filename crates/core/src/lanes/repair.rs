@@ -21,7 +21,7 @@ pub(super) struct Exchange {
     /// The request that the peer has not answered yet.
     asked: Option<Asked>,
     /// When an answer of the peer's was last of no use. Those that failed longest ago are asked first.
-    failed_at: SystemTime,
+    pub failed_at: SystemTime,
     /// A lane of which its tag differed from ours, and when it may next be asked about such a one.
     pub disputed: Option<PeerId>,
     dispute_at: SystemTime,
@@ -140,6 +140,8 @@ impl Lanes {
                 self.request(holder, id, now);
             }
         }
+        let unfound = self.lanes.iter().filter(|lane| lane.unfound().is_some());
+        self.seek_at = unfound.map(|lane| lane.ask_at).filter(|&at| at > now).min();
     }
 
     fn request(&mut self, peer: PeerId, id: PeerId, now: SystemTime) {
