@@ -1,0 +1,212 @@
+//! When a batch is ready, and what a leader cuts.
+
+use super::*;
+
+impl Network {
+    /// Gives the first node batches in a lane, which two others claim.
+    fn fill(&mut self, lane: usize, count: usize, length: usize) -> Vec<LaneBatch> {
+        let batches = self.batches(lane, count, length);
+        self.send(lane, 0, &batches);
+        (1..3).for_each(|from| self.claim(from, lane, tip(&batches[count - 1]), 0));
+        batches
+    }
+
+    fn reaches(&mut self, budget: u64) -> Vec<u16> {
+        self.choose(0, budget).reaches.iter().map(|reach| reach.batches).collect()
+    }
+}
+
+#[test]
+fn a_batch_is_ready_once_this_node_and_a_quorum_hold_it_however_often_one_says_so() {
+    let mut network = Network::new(7, 1);
+    let batches = network.batches(1, 3, 1);
+    network.send(1, 0, &batches[..2]);
+    for (from, held, ready) in [(1, 3, 0), (2, 3, 0), (3, 2, 0), (3, 2, 0), (4, 1, 0), (5, 2, 0)] {
+        network.claim(from, 1, tip(&batches[held - 1]), 0);
+        network.run(50);
+        assert_eq!(network.ready(0, 1), ready, "claims beyond this node's end cannot be compared");
+    }
+    network.send(1, 0, &batches[2..]);
+    network.run(50);
+    assert_eq!((network.ready(0, 1), network.reaches(100)[1]), (2, 2));
+    assert_eq!(network.peers[0].machine.ready_batches(PeerId(1), 1).len(), 1);
+}
+
+#[test]
+fn a_claim_of_another_version_does_not_count_and_its_maker_is_asked_about_it() {
+    let mut network = Network::new(4, 1);
+    let [ours, theirs] = [(); 2].map(|()| network.batches(3, 1, 1));
+    network.send(3, 0, &ours);
+    network.claim(1, 3, tip(&ours[0]), 0);
+    network.claim(2, 3, tip(&theirs[0]), 0);
+    network.run(100);
+    assert_eq!((network.ready(0, 3), network.asked_by(0)), (0, vec![2]));
+    network.claim(2, 3, tip(&ours[0]), 0);
+    network.run(50);
+    assert_eq!(network.ready(0, 3), 1);
+}
+
+#[test]
+fn claims_of_batches_that_have_expired_do_not_count_for_those_that_replace_them() {
+    let mut network = Network::new(4, 1);
+    network.fill(3, 2, 1);
+    network.run(50);
+    assert_eq!(network.ready(0, 3), 2);
+    network.pass_blocks(LIFETIME_BLOCKS);
+    let fresh = network.batches(3, 2, 1);
+    network.send(3, 0, &fresh);
+    network.run(50);
+    assert_eq!((network.held(0, 3), network.ready(0, 3), network.reaches(100)[3]), (2, 0, 0));
+}
+
+/// Liars hold back the claims that complete a quorum until just before the cut.
+#[test]
+fn a_lane_that_is_released_all_at_once_becomes_ready_little_faster_than_an_honest_one() {
+    let mut network = Network::new(4, 1);
+    let batches = network.batches(3, 20, LONGEST);
+    network.send(3, 0, &batches);
+    network.claim(1, 3, tip(&batches[19]), 0);
+    network.run(2000);
+    network.claim(3, 3, tip(&batches[19]), 20);
+    let (burst, rate) = (network.limits.burst() as f64, CATCH_UP_FACTOR * network.limits.rate());
+    for ms in (0..800).step_by(10) {
+        let cut = f64::from(network.reaches(100_000)[3]) * LONGEST as f64;
+        let paced = rate * f64::from(ms) / 1000.0;
+        assert!(cut <= burst + paced + rate * FRAME_PAUSE_MAX.as_secs_f64(), "{cut} at {ms} ms");
+        assert!(cut >= paced, "{cut} at {ms} ms");
+        network.run(10);
+    }
+}
+
+#[test]
+fn the_pace_of_readiness_never_holds_back_an_honest_lane_that_is_written_flat_out() {
+    let mut network = Network::new(4, 4);
+    let mut written = Vec::new();
+    for ms in 1..=3000_usize {
+        while network.write(1, LONGEST).is_some() {}
+        written.push(network.log(1, 1).end().number);
+        network.run(1);
+        assert!(network.ready(0, 1) >= ms.checked_sub(100).map_or(0, |ms| written[ms]), "at {ms}");
+        if ms % 500 == 0 {
+            let cut = network.choose(0, 100_000);
+            network.commit(0, &cut);
+            network.show_all();
+        }
+    }
+    let transfers = written[2999] * LONGEST as u64;
+    assert!((6 * WINDOW..=6 * WINDOW + network.limits.burst()).contains(&transfers), "{transfers}");
+}
+
+#[test]
+fn a_leader_cuts_what_it_holds_if_more_than_f_others_call_it_ready() {
+    let mut network = Network::new(7, 1);
+    let batches = network.batches(6, 2, 1);
+    network.send(6, 0, &batches);
+    network.run(50);
+    for (from, cut) in [(1, 0), (2, 0), (3, 1)] {
+        network.claim(from, 6, tip(&batches[1]), if from == 3 { 1 } else { 2 });
+        assert_eq!(network.reaches(100)[6], cut);
+    }
+    let lacking = network.batches(5, 1, 1);
+    (1..7).for_each(|from| network.claim(from, 5, tip(&lacking[0]), 1));
+    assert_eq!(network.reaches(100)[5], 0);
+}
+
+#[test]
+fn a_cut_gives_each_lane_an_equal_part_of_the_budget_and_what_the_others_leave() {
+    let mut network = Network::new(4, 1);
+    for (lane, count, length) in [(1, 40, 10), (2, 20, 60), (3, 2, 5)] {
+        network.fill(lane, count, length);
+    }
+    network.run(1000);
+    // The next block starts from lane 1.
+    for (budget, reaches) in [
+        (100_000, [0, 40, 20, 2]),
+        (1010, [0, 40, 10, 2]),
+        (250, [0, 12, 2, 2]),
+        (249, [0, 11, 2, 2]),
+        (60, [0, 5, 0, 2]),
+        (0, [0, 1, 0, 0]),
+    ] {
+        assert_eq!(network.reaches(budget), reaches, "within {budget}");
+    }
+}
+
+#[test]
+fn lanes_take_turns_at_blocks_that_have_room_for_only_one_batch() {
+    let mut network = Network::new(4, 1);
+    (1..4).for_each(|lane| _ = network.fill(lane, 5, LONGEST));
+    network.run(1000);
+    let lanes = [(); 3].map(|()| {
+        let cut = network.choose(0, 1);
+        network.commit(0, &cut);
+        network.show_all();
+        Vec::from_iter(network.top().parts().map(|(entry, _)| entry.lane))
+    });
+    assert_eq!(lanes, [[1], [2], [3]]);
+}
+
+#[test]
+fn a_cut_goes_on_from_a_parent_that_is_not_known_to_be_committed_and_names_nothing_expired() {
+    let mut network = Network::new(4, 1);
+    let batches = network.fill(1, 3, 1);
+    network.run(50);
+    network.pass_blocks(LIFETIME_BLOCKS - 2);
+    for (reach, batch) in [2, 0].into_iter().zip(&batches) {
+        network.commit(0, &network.cut_to(&[(1, tip(batch))]));
+        assert_eq!(network.reaches(100)[1], reach);
+    }
+    assert_eq!(network.ready(0, 1), 3);
+}
+
+#[test]
+fn a_cut_is_not_named_until_its_very_batches_are_here_and_checked() {
+    let mut network = Network::new(4, 1);
+    network.held_checks = Some(Vec::new());
+    let [batches, rival] = [(); 2].map(|()| network.batches(1, 2, 1));
+    let cut = network.cut_to(&[(1, tip(&batches[1]))]);
+    network.seek(0, 2, &cut);
+    assert!(network.named(0, &cut).is_none());
+    network.send(1, 0, &batches);
+    for number in 1..=2 {
+        assert!(network.named(0, &cut).is_none());
+        assert_eq!(network.next_check(), [(1, number)]);
+    }
+    let Named(runs) = network.named(0, &cut).unwrap().unwrap();
+    assert!(runs[1].iter().map(|(header, _)| header.tip()).eq(batches.iter().map(tip)));
+    assert!(network.named(0, &network.cut_to(&[(1, tip(&rival[1]))])).is_none());
+}
+
+#[test]
+fn a_liar_can_neither_lower_nor_raise_the_budget_but_a_slow_validator_that_is_needed_lowers_it() {
+    for (case, reported, budget) in [
+        ("a liar reports none", [100_000, 100_000, 0].as_slice(), 100_000),
+        ("a liar boasts", &[100_000, 100_000, u32::MAX], 100_000),
+        ("the slow one is needed", &[40_000, 200], 200),
+        ("but not below the floor", &[40_000, 10], 100),
+    ] {
+        let mut network = Network::new(4, 1);
+        for (from, &budget) in (1..).zip(reported) {
+            let capacity = Capacity { budget, ..Capacity::default() };
+            let frame = Frame { capacity, ..network.frame(from, None) };
+            network.apply(0, Event::Frame(PeerId(from as u16), frame));
+        }
+        assert_eq!(network.peers[0].machine.budget(network.now()), budget, "{case}");
+        network.run(FRAME_MEMORY.as_millis() as u64);
+        assert_eq!(network.peers[0].machine.budget(network.now()), 100_000, "{case}, long ago");
+    }
+}
+
+#[test]
+fn a_validator_offers_forwarders_the_room_that_its_own_queue_leaves() {
+    let mut network = Network::new(4, 2);
+    let paced = network.limits.paced();
+    for (queued, room) in
+        [(Some(0), Some(paced)), (Some(10), Some(paced - 10)), (Some(999), Some(0)), (None, None)]
+    {
+        network.apply(1, Event::Queued(queued));
+        network.run(300);
+        let offers = network.peers[0].machine.offers(network.now());
+        assert_eq!(offers.first().map(|offer| offer.room), room);
+    }
+}

@@ -1,0 +1,151 @@
+//! Batches that expire, and lanes that fork.
+
+use super::*;
+
+impl Network {
+    fn closed(&self, node: usize) -> Vec<u16> {
+        self.peers[node].machine.closed().map(|lane| lane.0).collect()
+    }
+
+    /// The last validator shows the first one version of its lane, and the other two another.
+    fn forked(lengths: [usize; 2]) -> (Self, [Vec<LaneBatch>; 2]) {
+        let mut network = Self::new(4, 3);
+        let versions = lengths.map(|count| network.batches(3, count, 2));
+        [0, 1, 1]
+            .into_iter()
+            .enumerate()
+            .for_each(|(to, which)| network.send(3, to, &versions[which]));
+        (network, versions)
+    }
+}
+
+#[test]
+fn a_lane_drops_back_to_its_committed_tip_when_its_oldest_batch_expires() {
+    let mut network = Network::new(4, 4);
+    let first = network.write(1, 1).unwrap();
+    network.write(1, 1).unwrap();
+    network.run(100);
+    network.commit(0, &network.cut_to(&[(1, tip(&first))]));
+    network.pass_blocks(LIFETIME_BLOCKS - 2);
+    network.write(1, 1).unwrap();
+    network.run(100);
+    assert!((0..4).all(|node| network.ready(node, 1) == 3));
+    network.pass_blocks(1);
+    assert!((0..4).all(|node| network.log(node, 1).end() == tip(&first)));
+
+    let again = network.write(1, 1).unwrap();
+    network.run(100);
+    let cut = network.choose(2, 1000);
+    network.commit(0, &cut);
+    assert_eq!((network.top().compact().lane(1), tip(&again).number), (tip(&again), 2));
+    assert_eq!((network.closings, network.disconnects), (vec![], vec![]));
+}
+
+#[test]
+fn a_fork_is_found_whichever_version_is_longer_and_every_node_passes_the_proof_on_once() {
+    for lengths in [[1, 1], [1, 3], [3, 1]] {
+        let (mut network, _) = Network::forked(lengths);
+        network.run(300);
+        network.closings.sort_unstable();
+        assert_eq!(network.closings, [(0, 3), (1, 3), (2, 3)], "{lengths:?}");
+        assert_eq!(network.disconnects, []);
+    }
+}
+
+#[test]
+fn a_closed_lane_is_not_kept_cut_or_counted_until_it_opens_again() {
+    let (mut network, [_, version]) = Network::forked([1, 1]);
+    network.claim(3, 3, tip(&version[0]), 1);
+    network.run(300);
+    assert_eq!(network.choose(1, 1000).reaches[3].batches, 0);
+    assert_eq!(network.peers[1].machine.load(network.now()).others, 0);
+
+    let (top, mut cut) = (network.top(), Cut::clone(&network.cut_to(&[])));
+    cut.time = top.header().time.plus(network.limits.interval * (CLOSED_INTERVALS - 1));
+    network.commit(0, &cut);
+    network.show_all();
+    for (closed, held) in [(vec![3], 0), (vec![], 1)] {
+        let batches = network.batches(3, 1, 1);
+        network.send(3, 0, &batches);
+        network.run(50);
+        assert_eq!((network.closed(0), network.held(0, 3)), (closed, held));
+        network.pass_blocks(1);
+    }
+}
+
+#[test]
+fn a_cut_that_names_the_other_version_is_repaired_whether_or_not_the_lane_is_closed_yet() {
+    for lengths in [[1, 1], [1, 3], [3, 1], [40, 40]] {
+        for wait_ms in [0, 300] {
+            let (mut network, [_, version]) = Network::forked(lengths);
+            network.run(wait_ms);
+            let last = tip(version.last().unwrap());
+            let cut = network.cut_to(&[(3, last)]);
+            (0..3).for_each(|node| network.seek(node, 1, &cut));
+            let took = network.time_until(1000, |network| network.named(0, &cut).is_some());
+            assert!(took.is_some_and(|ms| ms <= 100), "{lengths:?} after {wait_ms}: {took:?}");
+            network.commit(0, &cut);
+            assert_eq!((network.top().compact().lane(3), network.closed(0)), (last, vec![3]));
+        }
+    }
+}
+
+#[test]
+fn a_commit_of_the_other_version_drops_this_nodes_own() {
+    let (mut network, [_, version]) = Network::forked([3, 2]);
+    network.route = Box::new(|_, _, _| None);
+    network.run(50);
+    network.commit(1, &network.cut_to(&[(3, tip(&version[0]))]));
+    network.show_all();
+    assert_eq!([0, 1].map(|node| network.log(node, 3).end()), [tip(&version[0]), tip(&version[1])]);
+}
+
+#[test]
+fn no_false_proof_or_headers_close_an_honest_lane() {
+    let mut network = Network::new(4, 2);
+    let real = network.write(1, 1).unwrap();
+    let made_up = unsigned(network.batches(1, 1, 1).remove(0));
+    network.run(50);
+    let headers = vec![made_up.signed];
+    network.lie =
+        Box::new(move |lane, _| Some((Repair::Headers { lane, headers: headers.clone() }, 1)));
+    network.claim(3, 1, tip(&made_up), 0);
+    network.run(100);
+    assert_eq!(network.asked_by(0), [3]);
+    assert_eq!(network.log(0, 1).held(), tip(&real));
+
+    network.pass_blocks(LIFETIME_BLOCKS);
+    let rewritten = network.write(1, 1).unwrap();
+    for (from, other) in [(2, made_up), (3, rewritten)] {
+        let proof = ForkProof([real.signed, other.signed]);
+        network.apply(0, Event::Repair(PeerId(from), Repair::Fork(proof.into())));
+    }
+    assert_eq!((network.closings, network.disconnects), (vec![], vec![(0, 2), (0, 3)]));
+}
+
+/// Every node would drop the real batches, their gateway included, and nobody could supply them again.
+#[test]
+fn a_lying_leaders_cut_makes_nobody_drop_an_honest_lane() {
+    for case in ["unsigned", "of another lane", "expired", "after one that has expired"] {
+        let mut network = Network::new(4, 3);
+        let expired = network.write(1, 1).unwrap();
+        network.pass_blocks(LIFETIME_BLOCKS - 1);
+        let orphan = network.write(1, 1).unwrap();
+        network.pass_blocks(1);
+        (0..3).for_each(|_| _ = network.write(1, 2).unwrap());
+        network.run(100);
+        let named = match case {
+            "unsigned" => unsigned(network.batches(1, 1, 1).remove(0)),
+            "of another lane" => network.batches(3, 1, 1).remove(0),
+            "expired" => expired,
+            _ => orphan,
+        };
+        let (cut, headers) = (network.cut_to(&[(1, tip(&named))]), vec![named.signed]);
+        network.lie =
+            Box::new(move |lane, _| Some((Repair::Headers { lane, headers: headers.clone() }, 1)));
+        (0..3).for_each(|node| network.seek(node, 3, &cut));
+        network.run(500);
+        assert_eq!([0, 1, 2].map(|node| network.held(node, 1)), [3; 3], "{case}");
+        assert_eq!(network.choose(0, 1000).reaches[1].batches, 3, "{case}");
+    }
+}

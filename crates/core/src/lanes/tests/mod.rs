@@ -1,0 +1,272 @@
+//! What a node keeps of a lane and how it checks it, and the frames that it sends.
+
+mod cutting;
+mod forks;
+mod network;
+mod random;
+mod repairing;
+mod writing;
+
+use tollway_protocol::{AccountId, Amount, Payee, SecretKey, Signature, SignedTransfer, Transfer};
+
+use self::network::*;
+use super::*;
+use crate::chain::{ValidBlock, tests::payment};
+
+impl Network {
+    fn forgery(&mut self) -> SignedTransfer {
+        SignedTransfer { signature: Signature([1; 64]), ..self.fares(1)[0] }
+    }
+
+    /// Runs the first node's next check, and returns the lane and number of each batch in it.
+    fn next_check(&mut self) -> Vec<(u16, u64)> {
+        let check = self.held_checks.as_mut().unwrap().remove(0);
+        let jobs = check.0.iter().map(|job| (job.lane.0, job.tip.number)).collect();
+        self.check(0, check);
+        jobs
+    }
+}
+
+#[test]
+fn a_batch_is_soon_checked_and_ready_everywhere_and_is_forgotten_once_it_is_committed() {
+    let mut network = Network::new(4, 4);
+    let batch = network.write(1, 10).unwrap();
+    let took = network.time_until(200, |network| (0..4).all(|node| network.ready(node, 1) == 1));
+    assert!(took.unwrap() <= 2 * (FRAME_PAUSE_MAX.as_millis() as u64 + DELAY_MS));
+    let cut = network.choose(0, 1000);
+    network.commit(3, &cut);
+    network.show_all();
+    assert_eq!(
+        (network.top().header().transfers, network.top().compact().lane(1)),
+        (10, tip(&batch))
+    );
+    assert!(network.peers.iter().all(|peer| peer.machine.batches().count() == 0));
+    assert!(network.repairs.is_empty() && network.disconnects.is_empty());
+}
+
+#[test]
+fn a_lane_is_kept_up_to_its_own_bounds_and_takes_nothing_from_another() {
+    for (length, kept) in [(LONGEST, 2 * WINDOW / LONGEST as u64), (1, BATCHES_KEPT)] {
+        let mut network = Network::new(4, 1);
+        for lane in 1..4 {
+            let batches = network.batches(lane, kept as usize + 5, length);
+            network.send(lane, 0, &batches);
+        }
+        network.run(50);
+        assert_eq!([1, 2, 3].map(|lane| network.held(0, lane)), [kept; 3]);
+    }
+}
+
+#[test]
+fn a_batch_whose_length_or_birth_is_out_of_bounds_is_not_kept() {
+    let mut network = Network::new(4, 1);
+    let (fares, time) = (network.fares(LONGEST + 1), network.top().header().time);
+    let first = |fares| network.batch(1, LaneTip::default(), fares);
+    let born = |birth| network.node.batch(1, LaneTip::default(), birth, &fares[..1]);
+    let claiming = |length| {
+        let mut batch = first(&fares[..LONGEST]);
+        batch.signed.header.length = length;
+        batch
+    };
+    let cases =
+        [first(&fares), claiming(0), claiming(1), born(Timestamp(0)), born(Timestamp(time.0 + 1))];
+    let oldest = born(Timestamp(1));
+    network.held_checks = Some(Vec::new());
+    for (number, batch) in cases.into_iter().enumerate() {
+        network.send(1, 0, &[batch]);
+        assert_eq!(network.log(0, 1).end().number, 0, "case {number}");
+    }
+    network.send(1, 0, &[oldest]);
+    assert_eq!(network.log(0, 1).end().number, 1);
+}
+
+#[test]
+fn batches_that_come_out_of_order_are_kept_up_to_a_window() {
+    for (length, count, early) in [(LONGEST, 15, WINDOW / LONGEST as u64), (1, 15, 14)] {
+        let mut network = Network::new(4, 1);
+        let batches = network.batches(1, count, length);
+        network.send(1, 0, &batches[1..]);
+        network.run(50);
+        assert_eq!(network.held(0, 1), 0);
+        network.send(1, 0, &batches[..1]);
+        network.run(50);
+        assert_eq!(network.held(0, 1), 1 + early);
+    }
+}
+
+#[test]
+fn a_batch_from_a_gateway_that_saw_a_commit_sooner_is_taken_once_this_node_has() {
+    let mut network = Network::new(4, 1);
+    let fares = network.fares(1);
+    let birth = network.top().header().time.plus(network.limits.interval);
+    network.send(1, 0, &[network.node.batch(1, LaneTip::default(), birth, &fares)]);
+    network.run(50);
+    assert_eq!(network.held(0, 1), 0);
+    network.pass_blocks(1);
+    assert_eq!(network.held(0, 1), 1);
+}
+
+#[test]
+fn checks_go_in_order_with_lanes_taking_turns_and_what_a_cut_names_first() {
+    let mut network = Network::new(4, 1);
+    network.held_checks = Some(Vec::new());
+    let [burst, named, short] =
+        [(1, 20), (2, 20), (3, 2)].map(|(lane, count)| network.batches(lane, count, LONGEST));
+    network.send(1, 0, &burst[..1]);
+    network.run(50);
+    network.send(1, 0, &burst[1..]);
+    network.send(2, 0, &named);
+    network.send(3, 0, &short);
+    network.run(50);
+    assert_eq!(network.held_checks.as_ref().unwrap().len(), 1, "only one runs at a time");
+    assert_eq!(network.next_check(), [(1, 1)]);
+
+    network.seek(0, 1, &network.cut_to(&[(2, tip(&named[19]))]));
+    let turns = network.next_check();
+    assert_eq!(turns.len() * LONGEST, CHECK_TOGETHER_TRANSFERS as usize);
+    let mut rounds = Vec::from_iter(turns.chunks(3).take(2).map(<[_]>::to_vec));
+    rounds.iter_mut().for_each(|round| round.sort_unstable());
+    assert_eq!(rounds, [[(1, 2), (2, 1), (3, 1)], [(1, 3), (2, 2), (3, 2)]]);
+
+    let next = network.next_check();
+    assert!(next[..13].iter().copied().eq((8..=20).map(|number| (2, number))), "{next:?}");
+    assert!(next[13..].iter().all(|&(lane, _)| lane == 1) && next.len() == 16);
+}
+
+#[test]
+fn a_batch_with_an_unknown_sender_holds_up_its_lane_until_that_account_is_opened() {
+    let mut network = Network::new(4, 1);
+    let (key, fares) = (SecretKey::from_seed([9; 32]), network.fares(3));
+    let newcomer = Transfer { from: AccountId(3), ..fares[0].transfer };
+    let first = network.batch(1, LaneTip::default(), &[newcomer.sign(&network.node.spec, &key)]);
+    let second = network.batch(1, tip(&first), &fares[1..2]);
+    let cut = network.cut_to(&[(1, tip(&second))]);
+    network.send(1, 0, &[first, second]);
+    let other = network.batches(2, 1, 1);
+    network.send(2, 0, &other);
+    network.run(50);
+    assert!(network.named(0, &cut).is_none(), "another node may know the account");
+    network.pass_blocks(1);
+    assert_eq!([network.held(0, 1), network.held(0, 2)], [0, 1]);
+
+    let (to, fee_limit) = (Payee::New(key.public()), Amount(100));
+    let opening = network.node.sign(Transfer { to, fee_limit, ..fares[2].transfer });
+    network.finalize(network.node.child(network.node.top(), 100, &[opening]));
+    network.show_all();
+    assert_eq!((network.held(0, 1), &network.disconnects), (2, &vec![]));
+}
+
+#[test]
+fn a_forgery_blocks_only_its_own_lane_and_only_until_it_expires() {
+    let mut network = Network::new(4, 1);
+    let (forgery, fares) = (network.forgery(), network.fares(2));
+    let sound = network.batch(1, LaneTip::default(), &fares[..1]);
+    let forged = network.batch(1, tip(&sound), &[fares[1], forgery]);
+    let after = network.batch(1, tip(&forged), &fares[1..]);
+    let tips = [&sound, &forged, &after].map(tip);
+    let other = network.batches(2, 3, 5);
+    network.send(1, 0, &[sound, forged, after]);
+    network.send(2, 0, &other);
+    network.run(50);
+    assert_eq!([network.held(0, 1), network.held(0, 2)], [1, 3]);
+    let named = tips.map(|tip| Some(network.named(0, &network.cut_to(&[(1, tip)]))?.map(drop)));
+    assert_eq!(named, [Some(Ok(())), Some(Err(Forgery)), Some(Err(Forgery))]);
+
+    network.pass_blocks(LIFETIME_BLOCKS);
+    let fresh = network.batches(1, 3, 1);
+    network.send(1, 0, &fresh);
+    network.run(50);
+    assert_eq!(network.held(0, 1), 3);
+}
+
+#[test]
+fn a_batch_that_is_not_what_the_lanes_gateway_signed_is_dropped_with_its_supplier() {
+    type Spoil = fn(&mut Network, LaneBatch) -> LaneBatch;
+    let cases: [Spoil; 4] = [
+        |_, batch| unsigned(batch),
+        |network, _| network.batches(2, 1, 2).remove(0),
+        |network, batch| LaneBatch::new(batch.signed, &Batch::new(&network.fares(2))),
+        |_, batch| LaneBatch { transfers: batch.transfers.slice(1..), ..batch },
+    ];
+    for (number, spoil) in cases.into_iter().enumerate() {
+        let mut network = Network::new(4, 1);
+        let (batch, other) = (network.batches(1, 1, 2).remove(0), network.batches(3, 1, 2));
+        let spoilt = spoil(&mut network, batch);
+        network.send(1, 0, &[spoilt]);
+        network.send(3, 0, &other);
+        network.run(50);
+        let outcome = (network.log(0, 1).end().number, network.held(0, 3), network.disconnects);
+        assert_eq!(outcome, (0, 1, vec![(0, 1)]), "case {number}");
+    }
+}
+
+#[test]
+fn a_check_that_ends_after_its_batch_has_expired_says_nothing_of_the_next_in_that_place() {
+    let mut network = Network::new(4, 1);
+    network.held_checks = Some(Vec::new());
+    let (sound, forgery) = (network.batches(1, 1, 1), network.forgery());
+    network.send(1, 0, &sound);
+    network.run(50);
+    network.pass_blocks(LIFETIME_BLOCKS);
+    network.send(1, 0, &[network.batch(1, LaneTip::default(), &[forgery])]);
+    network.run(50);
+    for _ in 0..2 {
+        assert_eq!((network.next_check(), network.held(0, 1)), (vec![(1, 1)], 0));
+    }
+}
+
+#[test]
+fn a_frame_from_a_follower_or_with_too_few_claims_gets_its_sender_disconnected() {
+    let mut network = Network::new(4, 1);
+    let mut frame = network.frame(1, None);
+    network.apply(0, Event::Frame(PeerId(4), frame.clone()));
+    frame.claims.pop();
+    network.apply(0, Event::Frame(PeerId(1), frame));
+    assert_eq!(network.disconnects, [(0, 4), (0, 1)]);
+}
+
+#[test]
+fn frames_are_heartbeats_without_news_and_quickest_just_before_a_block() {
+    let gaps = |has_news: bool| {
+        let mut network = Network::new(4, 1);
+        let batches = network.batches(1, 40, 1);
+        network.apply(0, Event::BlockDue(Duration::from_millis(400)));
+        for batch in batches {
+            network.send(1, 0, &Vec::from_iter(has_news.then_some(batch)));
+            network.run(10);
+        }
+        Vec::from_iter(network.frames.windows(2).map(|pair| (pair[1].1, pair[1].1 - pair[0].1)))
+    };
+    assert!(matches!(gaps(false)[..], [(_, 250..=290)]), "{:?}", gaps(false));
+    let gaps = gaps(true);
+    assert!(gaps.iter().all(|&(ms, gap)| gap <= if ms > 350 { 10 } else { 40 }), "{gaps:?}");
+    assert!(gaps.iter().all(|&(ms, gap)| ms > 250 || gap >= 30), "{gaps:?}");
+}
+
+#[test]
+fn a_short_number_is_read_as_the_nearest_across_a_wrap() {
+    for known in [0_u64, 1, 32_768, 65_535, 65_536, (1 << 40) - 1] {
+        for number in
+            [0, 1, 32_767].into_iter().flat_map(|by| [known + by, known.saturating_sub(by)])
+        {
+            assert_eq!(ShortNumber::of(number).near(known), number, "near {known}");
+        }
+    }
+    assert_eq!(ShortNumber(u16::MAX).near(3), 0, "no number is below zero");
+}
+
+#[test]
+fn a_lane_is_repaired_and_cut_as_its_short_numbers_wrap() {
+    let mut network = Network::new(4, 4);
+    let (top, cut) = (network.top(), network.cut_to(&[]));
+    let tips = vec![LaneTip { number: 65_534, ..LaneTip::default() }; 4];
+    let block = Block::seal(top.header(), cut.view, cut.time, cut.carried, Vec::new(), tips);
+    network.finalize(ValidBlock::notarized(block.into()));
+    network.show_all();
+    network.route = Box::new(|from, to, _| ((from, to) != (1, 0)).then_some(DELAY_MS));
+    (0..4).for_each(|_| _ = network.write(1, 1).unwrap());
+    network.run(200);
+    let cut = network.choose(0, 1000);
+    network.commit(2, &cut);
+    assert_eq!(network.top().compact().lane(1).number, 65_538);
+}

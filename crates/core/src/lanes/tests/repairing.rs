@@ -1,0 +1,188 @@
+//! Getting what a node lacks, among liars, and serving it to others.
+
+use super::*;
+
+const TICK_MS: u64 = REPAIR_TICK.as_millis() as u64;
+
+fn after(batches: &[LaneBatch], tip: LaneTip) -> Vec<LaneBatch> {
+    batches[tip.number as usize..].to_vec()
+}
+
+#[test]
+fn a_node_asks_for_what_the_gateway_or_more_than_f_others_claim_or_a_cut_names() {
+    for (claimants, leader, is_asked) in [
+        ([1, 2].as_slice(), None, false),
+        (&[1, 2, 3], None, true),
+        (&[6], None, true),
+        (&[], Some(4), true),
+    ] {
+        let mut network = Network::new(7, 1);
+        let last = tip(&network.batches(6, 1, 1)[0]);
+        claimants.iter().for_each(|&from| network.claim(from, 6, last, 0));
+        leader.inspect(|&leader| network.seek(0, leader, &network.cut_to(&[(6, last)])));
+        network.run(200);
+        let mut asked = network.asked_by(0);
+        asked.sort_unstable();
+        let holders = claimants.iter().copied().chain(leader).filter(|_| is_asked);
+        assert_eq!(asked, Vec::from_iter(holders), "each is asked once, and none answers");
+    }
+}
+
+#[test]
+fn a_batch_that_is_only_a_little_late_is_not_asked_for() {
+    let mut network = Network::new(4, 1);
+    let batches = network.batches(3, 1, 1);
+    (1..3).for_each(|from| network.claim(from, 3, tip(&batches[0]), 0));
+    network.run(TICK_MS);
+    network.send(3, 0, &batches);
+    network.run(200);
+    assert!(network.asked_by(0).is_empty());
+}
+
+#[test]
+fn a_request_that_is_lost_is_made_again() {
+    let mut network = Network::new(4, 2);
+    network.route = Box::new(|_, _, _| None);
+    network.write(1, 1).unwrap();
+    network.route = Box::new(|_, _, message| matches!(message, Message::Frame(_)).then_some(1));
+    network.time_until(400, |network| network.asked_by(0) == [1]).unwrap();
+    network.route = Box::new(|_, _, _| Some(1));
+    let took = network.time_until(1000, |network| network.held(0, 1) == 1).unwrap();
+    assert!(took <= REQUEST_LOST.as_millis() as u64 + 2 * TICK_MS);
+}
+
+/// Three of ten lie. One of them shows half a window to four honest validators, and all claim it.
+#[test]
+fn each_liar_delays_the_repair_of_a_cut_by_at_most_a_tick_however_it_answers() {
+    type Answer = fn(Vec<LaneBatch>) -> Option<(Vec<LaneBatch>, u64)>;
+    let lies: [(&str, Answer); 6] = [
+        ("stalls", |_| None),
+        ("answers nothing", |_| Some((Vec::new(), 1))),
+        ("answers nothing, late", |_| Some((Vec::new(), TICK_MS - DELAY_MS - 1))),
+        ("drips", |rest| Some((rest[..1].to_vec(), TICK_MS - DELAY_MS - 1))),
+        ("skips one", |rest| Some((rest[1..].to_vec(), 1))),
+        ("gives what nobody signed", |rest| Some((rest.into_iter().map(unsigned).collect(), 1))),
+    ];
+    for (lie, answer) in lies {
+        for seed in 0..30 {
+            let mut network = Network::seeded(10, 7, seed);
+            let batches = network.batches(9, 40, 8);
+            let (last, cut) = (tip(&batches[39]), network.cut_to(&[(9, tip(&batches[39]))]));
+            network.route =
+                Box::new(|_, _, message| matches!(message, Message::Frame(_)).then_some(1));
+            (1..5).for_each(|to| network.send(9, to, &batches));
+            network
+                .time_until(100, |network| {
+                    network.peers[0].machine.lanes[9].claims.holders(40).count() == 4
+                })
+                .unwrap();
+            network.route = Box::new(|_, _, _| Some(DELAY_MS));
+            network.lie = Box::new(move |lane, tip| {
+                let rest = Some(after(&batches, tip)).filter(|rest| !rest.is_empty())?;
+                answer(rest).map(|(batches, delay)| (Repair::Batches { lane, batches }, delay))
+            });
+            (7..10).for_each(|from| network.claim(from, 9, last, 0));
+            network.seek(0, 1, &cut);
+            let took = network.time_until(1000, |network| network.named(0, &cut).is_some());
+            // An honest holder needs three answers.
+            let most = 3 * TICK_MS + 3 * 2 * DELAY_MS;
+            assert!(
+                took.is_some_and(|ms| ms <= most),
+                "{lie}, {seed}: {took:?} {:?}",
+                network.asked_by(0)
+            );
+            assert!(network.disconnects.iter().all(|&(_, peer)| peer >= 7), "{lie}");
+        }
+    }
+}
+
+#[test]
+fn a_false_answer_in_an_honest_lane_costs_its_supplier_the_connection_and_the_lane_nothing() {
+    let mut network = Network::new(4, 1);
+    let [real, made_up] = [(); 2].map(|()| network.batches(1, 3, 2));
+    network.held_checks = Some(Vec::new());
+    let batches = Vec::from_iter(made_up.into_iter().map(unsigned));
+    network.lie =
+        Box::new(move |lane, _| Some((Repair::Batches { lane, batches: batches.clone() }, 1)));
+    network.seek(0, 3, &network.cut_to(&[(1, tip(&real[2]))]));
+    network.run(10);
+    assert_eq!(network.log(0, 1).end().number, 3);
+    network.send(1, 0, &real);
+    while network.held_checks.as_ref().is_some_and(|checks| !checks.is_empty()) {
+        network.next_check();
+    }
+    assert_eq!(network.log(0, 1).held(), tip(&real[2]));
+    assert!(
+        !network.disconnects.is_empty() && network.disconnects.iter().all(|&pair| pair == (0, 3))
+    );
+    assert_eq!(network.closings, []);
+}
+
+#[test]
+fn an_answer_that_was_not_asked_for_is_ignored() {
+    let mut network = Network::new(4, 1);
+    let (sought, other) = (network.batches(1, 1, 1), network.batches(2, 1, 1));
+    network.seek(0, 3, &network.cut_to(&[(1, tip(&sought[0]))]));
+    for (from, lane, batches) in [(2, 1, sought), (3, 2, other.clone()), (3, 999, other)] {
+        network.apply(0, Event::Repair(PeerId(from), Repair::Batches { lane, batches }));
+    }
+    assert_eq!([1, 2].map(|lane| network.log(0, lane).end().number), [0, 0]);
+}
+
+#[test]
+fn what_a_cut_names_is_asked_for_before_what_has_been_missing_longer() {
+    let mut network = Network::new(4, 1);
+    let tips = [1, 2, 3].map(|lane| tip(&network.batches(lane, 1, 1)[0]));
+    network.claim(1, 1, tips[0], 0);
+    network.run(TICK_MS);
+    network.seek(0, 1, &network.cut_to(&[(3, tips[2])]));
+    assert!(matches!(network.repairs[..], [(0, 1, Repair::Request { lane: 3, .. })]));
+}
+
+#[test]
+fn a_greedy_peer_is_served_its_own_share_and_no_more_and_takes_none_of_anothers() {
+    let mut network = Network::new(4, 1);
+    let batches = network.batches(1, 20, LONGEST);
+    network.send(1, 0, &batches);
+    network.run(50);
+    let served = |network: &mut Network, peer| {
+        let request = Repair::Request { lane: 1, after: LaneTip::default() };
+        network.apply(0, Event::Repair(PeerId(peer), request));
+        let Some((_, _, Repair::Batches { batches, .. })) = network.repairs.pop() else { panic!() };
+        batches.iter().map(LaneBatch::length).sum::<u64>()
+    };
+    let full = served(&mut network, 3);
+    assert!((1..=network.limits.answer_length()).contains(&full));
+    let at_once: u64 = (0..1000).map(|_| served(&mut network, 2)).sum();
+    assert!(at_once <= network.limits.transfers_kept());
+    let in_an_interval: u64 = (0..500).map(|_| (network.run(1), served(&mut network, 2)).1).sum();
+    assert!((WINDOW..=WINDOW * 12 / 10).contains(&in_an_interval), "{in_an_interval}");
+    assert_eq!([3, 4].map(|peer| served(&mut network, peer)), [full; 2]);
+}
+
+/// Its asker would be disconnected from an honest node for passing on a batch that nobody signed.
+#[test]
+fn only_checked_batches_are_served() {
+    let mut network = Network::new(4, 1);
+    network.held_checks = Some(Vec::new());
+    let batches = network.batches(1, 1, 1);
+    network.send(1, 0, &batches);
+    for lane in [1, 999] {
+        let request = Repair::Request { lane, after: LaneTip::default() };
+        network.apply(0, Event::Repair(PeerId(2), request));
+    }
+    assert_eq!(network.repairs, [(0, 2, Repair::Batches { lane: 1, batches: Vec::new() })]);
+}
+
+#[test]
+fn a_node_that_starts_with_nothing_gets_every_lane_and_its_own_from_the_others() {
+    let mut network = Network::new(4, 4);
+    for _ in 0..8 {
+        (0..4).for_each(|lane| _ = network.write(lane, LONGEST).unwrap());
+        network.run(50);
+    }
+    network.peers[0] = network.start(0, network.top().header().view);
+    network.show_all();
+    let took = network.time_until(2000, |network| (0..4).all(|lane| network.held(0, lane) == 8));
+    assert!(took.is_some_and(|ms| ms <= 500), "{took:?}");
+}

@@ -1,0 +1,69 @@
+//! Where and how fast a gateway writes its lane.
+
+use super::*;
+
+#[test]
+fn a_restarted_gateway_writes_only_a_lifetime_after_the_last_block_that_it_may_have_seen() {
+    let mut network = Network::new(4, 1);
+    network.pass_blocks(20);
+    // It saw block 10 before it stopped. These are the blocks that it is shown first afterwards.
+    for (shown, first_open) in
+        [([10, 11], 18), ([3, 4], 18), ([3, 12], 20), ([12, 13], 20), ([10, 13], 18)]
+    {
+        let mut writer = network.start(0, network.blocks[10].header().view).writer;
+        let open = shown.into_iter().chain(shown[1] + 1..).find(|&height| {
+            writer.follow(network.blocks[height].compact());
+            writer.next_place().is_some()
+        });
+        assert_eq!(open, Some(first_open), "{shown:?}");
+    }
+}
+
+#[test]
+fn a_gateway_learns_which_batches_were_cut_and_which_dropped_even_if_it_skips_blocks() {
+    let mut network = Network::new(4, 1);
+    let mut writer = Writer::new(*network.node.spec.rules(), network.limits, PeerId(1), 0);
+    network.blocks.iter().for_each(|block| _ = writer.follow(block.compact()));
+    let batches = network.batches(1, 4, 1);
+    (1..)
+        .zip(&batches[..3])
+        .for_each(|(number, batch)| writer.write(batch.signed.header, number).unwrap());
+    network.send(1, 0, &batches);
+    network.run(50);
+    network.commit(0, &network.cut_to(&[(1, tip(&batches[1]))]));
+    network.pass_blocks(LIFETIME_BLOCKS - 1);
+    let Ended { cut, dropped } = writer.follow(network.top().compact());
+    assert_eq!((cut, dropped), (vec![1, 2], vec![3]));
+    assert_eq!(writer.write(batches[3].signed.header, 4), Err(4));
+    assert_eq!(writer.next_place(), Some((tip(&batches[1]), network.top().header().time)));
+}
+
+#[test]
+fn a_gateway_that_no_block_names_stops_short_of_what_others_keep() {
+    for (length, written) in [(LONGEST, 3 * WINDOW / 2 / LONGEST as u64), (1, BATCHES_KEPT * 3 / 4)]
+    {
+        let mut network = Network::new(4, 2);
+        for _ in 0..100 {
+            network.write(1, length);
+            network.run(20);
+        }
+        assert_eq!(network.held(0, 1), written);
+    }
+}
+
+#[test]
+fn a_lane_has_room_for_what_all_are_short_of_the_allowance_or_it_of_its_equal_part() {
+    let limits = Network::new(4, 0).limits;
+    for (budget, intervals, own, others, room) in [
+        (400, 0.0, 0, 0, 100),
+        (400, 1.0, 100, 150, 250),
+        (400, 9.0, 0, 0, 600),
+        (400, 1.0, 25, 50_000, 100),
+        (400, 1.0, 200, 50_000, 0),
+        (100_000, 1.0, 60, 0, 900),
+    ] {
+        let next_frame_in = Duration::ZERO;
+        let load = Load { limits, budget, own, others, intervals, next_frame_in, is_closed: false };
+        assert_eq!(load.room(), room, "{load:?}");
+    }
+}
