@@ -198,15 +198,22 @@ fn a_liar_can_neither_lower_nor_raise_the_budget_but_a_slow_validator_that_is_ne
 }
 
 #[test]
-fn a_validator_offers_forwarders_the_room_that_its_own_queue_leaves() {
+fn a_validator_offers_forwarders_the_room_that_its_queue_leaves_or_else_their_next_turns() {
     let mut network = Network::new(4, 2);
-    let paced = network.limits.paced();
-    for (queued, room) in
-        [(Some(0), Some(paced)), (Some(10), Some(paced - 10)), (Some(999), Some(0)), (None, None)]
-    {
+    let paced = network.limits.paced() as u32;
+    let queued =
+        |transfers, forwarded| Some(Queued { transfers, forwarded, addresses: 2, forwarders: 4 });
+    // Its equal part is 25,000, of which 4,000 go in the time that forwarded transfers should wait.
+    for (queued, room) in [
+        (queued(0, 0), Room::Spare(paced)),
+        (queued(10, 0), Room::Spare(paced - 10)),
+        (queued(9000, 0), Room::Turns(500)),
+        (queued(9000, 2000), Room::Turns(0)),
+        (None, Room::Closed),
+    ] {
         network.apply(1, Event::Queued(queued));
         network.run(300);
         let offers = network.peers[0].machine.offers(network.now());
-        assert_eq!(offers.first().map(|offer| offer.room), room);
+        assert!(offers.iter().map(|offer| offer.room).eq([room]), "{offers:?}");
     }
 }

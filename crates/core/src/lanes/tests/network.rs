@@ -15,6 +15,7 @@ pub const DELAY_MS: u64 = 5;
 pub const LIFETIME_BLOCKS: usize = 8;
 
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "most are frames")]
 pub enum Message {
     Frame(Frame),
     Repair(Repair),

@@ -119,7 +119,7 @@ fn a_buried_transfer_is_in_the_block_after_the_first_that_it_had_time_to_be_read
         (0..step).for_each(|_| network.step());
         assert_eq!(network.offer(network.follower(), TILL, &network.fares(10..11)), []);
         network.step();
-        let ready_by = network.now.plus(FORWARD_PATIENCE);
+        let ready_by = network.now.plus(limits::FORWARD_PATIENCE);
         network.burying.push(network.forwarded[0].1);
         (step + 1..STEPS_A_BLOCK).for_each(|_| network.step());
         if network.lead().header().time < ready_by {

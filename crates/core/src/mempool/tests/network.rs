@@ -183,7 +183,7 @@ impl Network {
         let loads = Vec::from_iter((0..self.gateways.len()).map(|gateway| self.load(gateway)));
         let offers = Vec::from_iter((0..self.lanes.len()).filter_map(|lane| {
             let queued = self.gateways[lane].queued_for_lane(&loads[lane])?;
-            let (room, end) = (loads[lane].room_soon().saturating_sub(queued), self.end(lane));
+            let (room, end) = (loads[lane].offer(queued), self.end(lane));
             Some(Offer { lane: PeerId(lane as u16), room, end })
                 .filter(|_| !self.silent.contains(&lane))
         }));
