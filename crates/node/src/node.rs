@@ -62,7 +62,9 @@ pub struct Node {
     pub stages: Stages,
     chain: ChainHandle,
     pub(crate) peers: Peers,
-    pub(crate) lanes: Lanes,
+    pub lanes: Lanes,
+    /// Whether the gateway leaves its own lane alone, and forwards every transfer as a follower's does.
+    pub forwards_all: Watch<bool>,
     /// On a validator: no block that it saw committed before this start is of a later view.
     pub(crate) earlier_view: Watch<Option<u64>>,
     freshness: Freshness,
@@ -137,6 +139,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         chain: chain.clone(),
         peers: peers.clone(),
         lanes: lanes.clone(),
+        forwards_all: Watch::default(),
         earlier_view: Watch::default(),
         freshness: freshness.clone(),
         finalized: finalized.clone(),
@@ -240,6 +243,11 @@ impl Node {
     /// The commit stream, starting with the present tip. Its reader must keep up with it.
     pub fn updates(&self) -> mpsc::Receiver<Update> {
         self.chain.subscribe()
+    }
+
+    /// The tree of recent blocks as it is now, those that are not committed included.
+    pub fn blocks(&self) -> Arc<Chain> {
+        self.chain.snapshot()
     }
 
     pub(crate) fn chain(&self) -> ChainHandle {

@@ -139,11 +139,11 @@ pub const CONVERGENCE: Duration = Duration::from_secs(120);
 
 // Liars
 
-/// The recent batches that a liar keeps, to make other blocks and batches of.
-pub const LIAR_BATCH_BYTES_MAX: usize = 128 << 20;
+/// What a liar keeps to make its lies of: honest lanes' latest batches, all lanes' latest headers, and
+/// transfers that it has been forwarded.
+pub const LIAR_BATCHES_MAX: usize = 1024;
+pub const LIAR_HEADERS_MAX: usize = 1 << 16;
+pub const LIAR_FORWARDED_MAX: usize = 4096;
 
 /// What an account must hold at genesis for a liar to pay from it.
 pub const LIAR_BALANCE_MIN: u64 = 1_000_000;
-
-/// The false blocks that it keeps, to supply them on request. Each is listed twice.
-pub const LIAR_BLOCKS_MAX: usize = 8;

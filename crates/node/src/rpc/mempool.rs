@@ -186,7 +186,10 @@ impl Task {
     ) -> Option<()> {
         let (node, host) = (&self.node, &self.node.host);
         let mut mempool = Machine::new(host.parallelism(), host.random());
-        let load = || node.lanes.read(Lanes::load);
+        let load = || {
+            let load = node.lanes.read(Lanes::load);
+            lanes::Load { is_closed: load.is_closed || node.forwards_all.get(), ..load }
+        };
         let (mut has_lane, mut is_batching, mut shown_queued) = (false, false, None);
         let mut jobs = FuturesUnordered::<BoxFuture<Input>>::new();
         // It never ends, so that the set is never empty.

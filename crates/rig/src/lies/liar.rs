@@ -1,15 +1,13 @@
 //! What all of one validator's lies share: its keys, its allies, and a count of what it has told.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, family::Family};
+use tollway_core::lanes::LaneLimits;
 use tollway_node::{
     Host, Leaders, Setup, Watch,
     p2p::{Link, Outbox, PeerId},
@@ -19,13 +17,17 @@ use tollway_protocol::{
     TransferId, VoteScheme, test_seed::TestSeed,
 };
 
-use super::{Lie, Plot, memory::Memory};
+use super::{Lie, Plot, lane::OwnLane, leader::Leader, memory::Memory};
 use crate::limits::LIAR_BALANCE_MIN;
 
 pub struct Liar {
     pub(super) host: Host,
     pub(super) spec: Arc<ChainSpec>,
+    pub(super) limits: LaneLimits,
     pub(super) me: PeerId,
+    /// Validators and followers.
+    pub(super) nodes: usize,
+    pub(super) flood_rate: u32,
     pub(super) lies: Vec<Lie>,
     /// Without this validator.
     pub(super) allies: Vec<PeerId>,
@@ -36,9 +38,11 @@ pub struct Liar {
     /// The way to the peers that passes no lie.
     pub(super) wire: Arc<dyn Outbox>,
     pub(super) memory: Mutex<Memory>,
+    pub(super) lane: Mutex<OwnLane>,
+    pub(super) leader: Arc<Leader>,
     /// The latest view in which the node has voted.
     pub(super) view: AtomicU64,
-    /// Whether it has seen a batch. Joint lies wait for that, so that the network can start.
+    /// Whether it has seen an honest batch. Joint lies wait for that, so that the network can start.
     pub(super) has_seen_load: Watch<bool>,
     /// What it pays from when a lie needs transfers that are really valid.
     account: AccountId,
@@ -67,7 +71,10 @@ impl Liar {
             has_seen_load: Watch::default(),
             account: accounts[rank % accounts.len()],
             host: host.clone(),
+            limits: LaneLimits::new(spec.rules(), spec.validators().len()),
             me,
+            nodes: link.directory.keys().len(),
+            flood_rate: plot.flood_rate,
             lies: plot.lies.iter().map(settle).collect(),
             allies,
             honest,
@@ -76,6 +83,8 @@ impl Liar {
             signer: spec.vote_signer(&setup.secret).expect("only a validator can lie"),
             wire: link.outbox.clone(),
             memory: Mutex::default(),
+            lane: Mutex::default(),
+            leader: Arc::default(),
             view: AtomicU64::new(0),
             seed,
             told: host.metric("lies", "Lies told, by name", Family::default()),
@@ -86,10 +95,6 @@ impl Liar {
     /// Served as `tollway_lies_total`.
     pub(super) fn count(&self, lie: Lie) {
         self.told.get_or_create(&[("lie", lie.to_string())]).inc();
-    }
-
-    pub(super) fn times_told(&self, lie: Lie) -> u64 {
-        self.told.get_or_create(&[("lie", lie.to_string())]).get()
     }
 
     /// Whether this liar tells `lie`. If so, that counts as telling it.
@@ -112,20 +117,20 @@ impl Liar {
         self.spec.quorum().saturating_sub(self.liars())
     }
 
-    /// Honest validators without whose reports no leader hears from a quorum, if the liars report
-    /// nothing. There is one to spare, since a leader needs no report from itself. Allies that pass
-    /// the same `turn` get the same ones, and the next turn has others.
-    pub(super) fn needed_reporters(&self, turn: u64) -> Vec<PeerId> {
-        let count = (self.honest.len() + 2).saturating_sub(self.spec.quorum());
-        let first = (turn as usize * count) % self.honest.len();
+    /// So many honest validators in a row, from the one with this index among them.
+    pub(super) fn some_honest(&self, first: usize, count: usize) -> Vec<PeerId> {
         self.honest.iter().cycle().skip(first).take(count.min(self.honest.len())).copied().collect()
     }
 
-    /// Sleeps until the time is a multiple of `period`, and says which. This keeps allies in step.
-    pub(super) async fn next_turn(&self, period: Duration) -> u64 {
-        let (now, period) = (self.host.now().0, period.as_millis() as u64);
-        self.host.sleep(Duration::from_millis(period - now % period)).await;
-        now / period + 1
+    /// The next leader that is honest.
+    pub(super) fn honest_leader(&self) -> PeerId {
+        let mut leaders = (self.view.load(Relaxed) + 1..).map(|view| self.leaders.of(view));
+        leaders.find(|leader| self.honest.contains(leader)).expect("every validator leads")
+    }
+
+    /// Whether its lies have its lane, so that the node inside forwards its clients' transfers.
+    pub(super) fn writes_lane(&self) -> bool {
+        self.lies.iter().any(|lie| lie.needs_lane())
     }
 
     /// Runs a joint lie's task, once there is load.
@@ -135,10 +140,6 @@ impl Liar {
             has_seen_load.until(|&seen| seen).await;
             task.await;
         });
-    }
-
-    pub(super) fn view(&self) -> u64 {
-        self.view.load(Relaxed)
     }
 
     pub(super) fn roll(&self, sides: usize) -> usize {

@@ -1,44 +1,64 @@
 //! The messages that a liar has seen lately, which are the stuff of its lies.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::collections::{BTreeMap, VecDeque};
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
+use tollway_core::lanes::Frame;
 use tollway_node::p2p::Channel;
-use tollway_protocol::{Batch, Hash};
+use tollway_protocol::{Hash, SignedBatchHeader, SignedTransfer};
 
-use crate::limits::LIAR_BATCH_BYTES_MAX;
+use super::Liar;
+use crate::limits::{LIAR_BATCHES_MAX, LIAR_FORWARDED_MAX, LIAR_HEADERS_MAX};
 
 #[derive(Default)]
 pub struct Memory {
-    /// Oldest first.
-    batches: VecDeque<(Hash, Bytes)>,
-    bytes: usize,
+    /// The transfers of honest lanes' batches, oldest first.
+    batches: VecDeque<Bytes>,
+    /// Of all lanes, by their hashes, and those hashes oldest first.
+    headers: BTreeMap<Hash, SignedBatchHeader>,
+    hashes: VecDeque<Hash>,
+    /// What honest nodes have forwarded, and the liar has not buried yet.
+    pub forwarded: Vec<SignedTransfer>,
+    /// The node's latest frame, without its batch.
+    pub frame: Option<Frame>,
     /// The latest message on each channel.
     pub samples: [Bytes; Channel::ALL.len()],
-    /// The latest block that the node voted to finalize.
-    pub block: Option<Hash>,
-    /// The batches that it has sent ahead for its next block, if that is for a minority.
-    pub sent_ahead: Vec<Arc<Batch>>,
 }
 
 impl Memory {
-    pub fn remember(&mut self, batch: &Batch) {
-        self.bytes += batch.bytes().len();
-        self.batches.push_back((batch.digest(), batch.bytes().clone()));
-        while self.bytes > LIAR_BATCH_BYTES_MAX
-            && let Some((_, oldest)) = self.batches.pop_front()
-        {
-            self.bytes -= oldest.len();
+    pub fn remember_transfers(&mut self, batch: Bytes) {
+        self.batches.push_back(batch);
+        self.batches.drain(..self.batches.len().saturating_sub(LIAR_BATCHES_MAX));
+    }
+
+    pub fn remember_header(&mut self, signed: SignedBatchHeader) {
+        let hash = signed.header.tip().hash;
+        self.headers.insert(hash, signed);
+        self.hashes.push_back(hash);
+        for oldest in self.hashes.drain(..self.hashes.len().saturating_sub(LIAR_HEADERS_MAX)) {
+            self.headers.remove(&oldest);
         }
     }
 
-    /// The newest batch whose digest starts with these bytes.
-    pub fn starting_with(&self, prefix: &[u8]) -> Option<Bytes> {
-        let (_, bytes) = self.batches.iter().rfind(|(digest, _)| digest.0.starts_with(prefix))?;
-        Some(bytes.clone())
+    pub fn remember_forwarded(&mut self, transfers: Vec<SignedTransfer>) {
+        self.forwarded.extend(transfers);
+        self.forwarded.drain(..self.forwarded.len().saturating_sub(LIAR_FORWARDED_MAX));
     }
 
-    pub fn newest_first(&self) -> impl Iterator<Item = &(Hash, Bytes)> {
-        self.batches.iter().rev()
+    pub fn header(&self, hash: Hash) -> Option<SignedBatchHeader> {
+        self.headers.get(&hash).copied()
+    }
+
+    /// The newest transfers of honest lanes, in any order, repeated if there are too few.
+    pub fn copies(&self, liar: &Liar, count: usize) -> Vec<SignedTransfer> {
+        let transfers_of = |batch: &Bytes| {
+            let mut rest = &batch[..];
+            Vec::from_iter(std::iter::from_fn(|| SignedTransfer::deserialize(&mut rest).ok()))
+        };
+        let mut newest =
+            Vec::from_iter(self.batches.iter().rev().flat_map(transfers_of).take(count));
+        newest.sort_by_cached_key(|_| liar.host.random());
+        newest.into_iter().cycle().take(count).collect()
     }
 }

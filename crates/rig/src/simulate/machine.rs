@@ -145,14 +145,17 @@ async fn run_node(
         may_begin: true,
         choice: None,
     };
+    let mut liar = None;
     if world.plan.liars.contains(&peer.index()) {
         let allies = world.plan.liars.iter().map(|&liar| liar as u16).collect();
         let plot =
             Plot { lies: world.plan.lies.clone(), allies, flood_rate: world.plan.flood_rate };
-        (link, _) = plot.corrupt(link, &host, &setup, world.seed);
+        let corrupted = plot.corrupt(link, &host, &setup, world.seed);
+        (link, liar) = (corrupted.0, Some(corrupted.1));
     }
     let serve = async {
         let node = tollway_node::start(context.child("parts"), host.clone(), link, setup).await;
+        liar.iter().for_each(|liar| liar.possess(&node));
         gateway.get_or_init(|| Gateway::start(node.clone()));
         if world.plan.is_honest(peer) {
             let voting = world.watch_voting(context.process.machine, &node);

@@ -1,0 +1,208 @@
+//! The cuts that a lying leader makes of its node's honest one, and the blocks that it proposes.
+//!
+//! It proposes the block that a voter would derive if it skipped the one check that the lie is about.
+//! So nothing but that check stands between the lie and the ledger.
+
+use std::{sync::Arc, time::Duration};
+
+use tollway_core::lanes::{Cut, Named, Reach};
+use tollway_ledger::Reserve;
+use tollway_node::{
+    Node,
+    limits::{LEADER_GRACE, PROPOSAL_WAIT, VOTING_GRACE},
+    p2p::PeerId,
+};
+use tollway_protocol::{Batch, BatchHeader, Block, Hash, SignedTransfer, Timestamp};
+
+use super::{
+    Liar, Lie,
+    deadlines::MARGIN,
+    lane::{self, last_chance},
+    liar::is_victim,
+};
+
+const HOUR: Duration = Duration::from_secs(3600);
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// Each pays the same for a minority's block, so more would only slow a network on one machine.
+const MINORITY_MAX: usize = 2;
+
+#[derive(Clone)]
+pub struct Draft {
+    liar: Arc<Liar>,
+    node: Node,
+    parent: Arc<Block>,
+    reserve: Reserve,
+    cut: Cut,
+    /// For each lane, the batches to name.
+    runs: Vec<Vec<(BatchHeader, Arc<Batch>)>>,
+    keeps: Keeps,
+}
+
+/// Which of the named transfers the proposed block holds.
+#[derive(Clone, Copy)]
+enum Keeps {
+    Admitted,
+    All,
+    Nothing,
+}
+
+/// A proposal, who gets it, and how long after it they get its cut.
+pub struct Showing {
+    pub cut: Cut,
+    pub block: Hash,
+    pub audience: Vec<PeerId>,
+    pub delay: Duration,
+}
+
+impl Draft {
+    /// `None` if the node has moved on since it made the cut.
+    pub fn recall(liar: &Arc<Liar>, node: &Node, cut: Cut) -> Option<Self> {
+        let chain = node.blocks();
+        let (parent, reserve) =
+            (chain.get(cut.parent)?.valid.block.clone(), chain.reserve(cut.parent)?);
+        let Named(runs) = node.lanes.read(|lanes, _| lanes.named(&cut, parent.compact()))?.ok()?;
+        let (liar, node) = (liar.clone(), node.clone());
+        Some(Self { liar, node, parent, reserve, cut, runs, keeps: Keeps::Admitted })
+    }
+
+    /// `payments` are the liar's own, for the lies that need many valid transfers.
+    pub fn falsify(mut self, lie: Lie, payments: &[SignedTransfer]) -> Vec<Showing> {
+        let (liar, time) = (self.liar.clone(), self.cut.time);
+        let (rules, birth) = (liar.spec.rules(), last_chance(&liar, self.parent.header().time));
+        let mut audience = [liar.honest.as_slice(), &liar.allies].concat();
+        let mut delay = Duration::ZERO;
+        match lie {
+            Lie::Stall => return Vec::new(),
+            Lie::Equivocate => return self.double(),
+            Lie::Late => delay = (LEADER_GRACE + VOTING_GRACE) * 3 / 4,
+            Lie::SlowProposal => {
+                self.runs.iter_mut().for_each(Vec::clear);
+                delay = PROPOSAL_WAIT - MARGIN;
+            }
+            // The honest validators that are not shown it time out, and may then not vote to finalize it.
+            Lie::SlowQuorum => {
+                self.runs.iter_mut().for_each(Vec::clear);
+                audience =
+                    liar.some_honest(liar.roll(liar.honest.len()), liar.honest_in_a_quorum());
+            }
+            Lie::MinorityBlock => {
+                let count = liar.honest_in_a_quorum().saturating_sub(1).min(MINORITY_MAX);
+                audience = liar.some_honest(0, count);
+                self.add(&payments[..self.room().min(payments.len())], birth, &audience);
+            }
+            Lie::Censor => {
+                for run in &mut self.runs {
+                    let is_wanted = |batch: &Batch| !batch.transfers().iter().any(is_victim);
+                    run.truncate(run.iter().take_while(|(_, batch)| is_wanted(batch)).count());
+                }
+            }
+            Lie::Smother => self.keeps = Keeps::Nothing,
+            Lie::Withhold => self.add(&[liar.unpayable()], birth, &[]),
+            Lie::Unpayable => {
+                self.add(&[liar.unpayable()], birth, &audience);
+                self.keeps = Keeps::All;
+            }
+            Lie::Repeated => {
+                self.add(&[self.repeat()], birth, &audience);
+                self.keeps = Keeps::All;
+            }
+            Lie::Expired => {
+                self.add(&[liar.sign(liar.own_payment())], birth.minus(MILLISECOND), &audience)
+            }
+            Lie::Forged => self.add(&[liar.forgery(liar.unpayable().signature)], birth, &audience),
+            Lie::Oversized => {
+                self.add(&payments[..(self.room() + 1).min(payments.len())], birth, &audience)
+            }
+            Lie::Bloated => self.add(&vec![liar.unpayable(); self.room()], birth, &audience),
+            Lie::FalseRoot => self.cut.carried.balances_root = Hash(liar.noise()),
+            Lie::PastTime => self.cut.time = time.minus(HOUR),
+            Lie::FutureTime => self.cut.time = time.plus(HOUR),
+            Lie::HastyTime => {
+                self.cut.time = self.parent.header().time.plus(rules.block_interval() / 2)
+            }
+            _ => unreachable!("{lie} is not a leader's lie"),
+        }
+        vec![self.show(audience, delay)]
+    }
+
+    /// The allies and the larger half of the honest validators are just a quorum.
+    fn double(self) -> Vec<Showing> {
+        let mut twin = self.clone();
+        twin.cut.time = twin.cut.time.plus(MILLISECOND);
+        let mut honest = self.liar.honest.clone();
+        honest.sort_by_cached_key(|_| self.liar.host.random());
+        let smaller = honest.split_off(honest.len().div_ceil(2));
+        vec![twin.show(honest, Duration::ZERO), self.show(smaller, Duration::ZERO)]
+    }
+
+    /// A transfer of the parent or of this cut. With none, it makes do with any that is refused.
+    fn repeat(&self) -> SignedTransfer {
+        let named = self.runs.iter().flatten().map(|(_, batch)| batch.transfers()[0]);
+        let all = Vec::from_iter(self.parent.transfers().copied().take(1).chain(named.take(1)));
+        if all.is_empty() { self.liar.unpayable() } else { all[self.liar.roll(all.len())] }
+    }
+
+    /// How many more transfers a valid cut may name.
+    fn room(&self) -> usize {
+        let named = self.runs.iter().flatten().map(|(_, batch)| batch.transfers().len());
+        (self.liar.spec.rules().block_transfers_max as usize).saturating_sub(named.sum())
+    }
+
+    /// Writes as many of `transfers` as nodes keep in the liar's lane, and names the whole lane.
+    fn add(&mut self, transfers: &[SignedTransfer], birth: Timestamp, audience: &[PeerId]) {
+        let Self { liar, node, parent, runs, .. } = self;
+        let room = liar.limits.transfers_kept().saturating_sub(liar.lane.lock().transfers());
+        let transfers = &transfers[..transfers.len().min(room as usize)];
+        let batches = transfers.chunks(liar.limits.batch_length as usize).map(Batch::new);
+        lane::write(liar, node, batches.map(Arc::new).collect(), birth, audience);
+        let taken = parent.compact().lane(liar.me.index()).number;
+        let lane = liar.lane.lock();
+        let batches = lane.batches.iter().map(|(sent, batch)| (sent.signed.header, batch.clone()));
+        runs[liar.me.index()] =
+            batches.filter(|(header, _)| header.previous.number >= taken).collect();
+    }
+
+    fn show(mut self, audience: Vec<PeerId>, delay: Duration) -> Showing {
+        let mut tips = Vec::new();
+        for (lane, run) in self.runs.iter().enumerate() {
+            let tip = run.last().map_or(self.parent.compact().lane(lane), |(last, _)| last.tip());
+            self.cut.reaches[lane] =
+                Reach { batches: run.len() as u16, tag: self.cut.salt.tag(tip.hash) };
+            tips.push(tip);
+        }
+        let Cut { view, time, carried, .. } = self.cut;
+        let block = Block::seal(self.parent.header(), view, time, carried, self.body(), tips);
+        Showing { cut: self.cut, block: block.hash(), audience, delay }
+    }
+
+    /// The block's batches, each with its lane, as [`tollway_core::voter::derive`] would order them.
+    fn body(&self) -> Vec<(u16, Arc<Batch>)> {
+        let (first, lanes) = (self.parent.height().next().0 as usize, self.runs.len());
+        let of_lane = |lane: usize| self.runs[lane].iter().map(move |it| (lane as u16, &it.1));
+        let named = Vec::from_iter((first..first + lanes).map(|at| at % lanes).flat_map(of_lane));
+        let transfers = named.iter().flat_map(|(_, batch)| batch.transfers());
+        let transfers = Vec::from_iter(transfers.map(|signed| &signed.transfer));
+        let left_out: Vec<usize> = match self.keeps {
+            Keeps::Admitted => {
+                let refused = self.reserve.admit(self.cut.time, &transfers).refused;
+                refused.into_iter().map(|(index, _)| index).collect()
+            }
+            Keeps::All => Vec::new(),
+            Keeps::Nothing => return Vec::new(),
+        };
+        let (mut body, mut start) = (Vec::new(), 0);
+        for (lane, batch) in named {
+            let is_left_out = |slot: &usize| left_out.binary_search(&(start + slot)).is_ok();
+            let slots = Vec::from_iter((0..batch.transfers().len()).filter(is_left_out));
+            start += batch.transfers().len();
+            let kept = if slots.is_empty() {
+                Some(batch.clone())
+            } else {
+                batch.without(&slots).map(Arc::new)
+            };
+            body.extend(kept.map(|batch| (lane, batch)));
+        }
+        body
+    }
+}

@@ -1,0 +1,165 @@
+//! Lies in frames and forwards: who is shown a batch, what the liar claims, and what it passes on.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tollway_core::lanes::{Capacity, Claim, Frame, LaneBatch, ShortNumber};
+use tollway_node::p2p::{Channel, PeerId, To};
+use tollway_protocol::{Height, SignedTransfer, decode, encode};
+
+use super::{
+    Liar, Lie,
+    lane::is_ambush_hidden,
+    layer::{Layer, Tactic},
+    liar::is_victim,
+};
+
+/// How many batches that do not exist a boast adds to each lane.
+const BOASTED_BATCHES: u16 = 64;
+
+pub struct Frames;
+
+impl Tactic for Frames {
+    fn send(layer: &Arc<Layer<Self>>, to: To, channel: Channel, bytes: Bytes) {
+        let Layer { liar, outbox, .. } = &**layer;
+        match channel {
+            Channel::Frames => send_frame(liar, decode(&bytes).expect("the node encoded it")),
+            Channel::Forwards if liar.lies.contains(&Lie::Censor) => {
+                let mut transfers: Vec<SignedTransfer> =
+                    decode(&bytes).expect("the node encoded it");
+                transfers.retain(|signed| !is_victim(signed));
+                outbox.send(to, channel, encode(&transfers).into());
+            }
+            _ => outbox.send(to, channel, bytes),
+        }
+    }
+
+    fn hear(layer: &Arc<Layer<Self>>, peer: PeerId, channel: Channel, bytes: &Bytes) -> bool {
+        let liar = &layer.liar;
+        if channel == Channel::Frames
+            && let Ok(Frame { batch, claims, .. }) = decode(bytes)
+        {
+            let is_honest = liar.honest.contains(&peer);
+            if let Some(claim) = claims.get(liar.me.index()).filter(|_| is_honest) {
+                liar.lane.lock().claims.insert(peer, (claim.held, liar.host.clock()));
+            }
+            if let Some(batch) = batch {
+                liar.memory.lock().remember_header(batch.signed);
+                if is_honest {
+                    liar.memory.lock().remember_transfers(batch.transfers);
+                    liar.has_seen_load.set(true);
+                }
+            }
+        }
+        if channel == Channel::Forwards && liar.lies.contains(&Lie::Bury) {
+            liar.memory.lock().remember_forwarded(decode(bytes).unwrap_or_default());
+            return false;
+        }
+        true
+    }
+}
+
+/// Who gets the liar's batches, unless the lie that writes them has its own audience.
+pub fn audience(liar: &Liar) -> Vec<PeerId> {
+    if liar.tells(Lie::FavourLeader) {
+        [&[liar.honest_leader()], liar.allies.as_slice()].concat()
+    } else if liar.tells(Lie::BareQuorum) {
+        bare_quorum(liar)
+    } else {
+        [liar.honest.as_slice(), &liar.allies].concat()
+    }
+}
+
+/// The next honest leader, just enough other honest validators to make a quorum, and the allies. Each
+/// ally leaves out others, so that nearly every honest validator lacks some lane.
+pub fn bare_quorum(liar: &Liar) -> Vec<PeerId> {
+    let leader = liar.honest_leader();
+    let first = liar.rank() * liar.honest.len() / liar.liars();
+    let others = liar.some_honest(first, liar.honest.len()).into_iter().filter(|&it| it != leader);
+    let honest = [leader].into_iter().chain(others).take(liar.honest_in_a_quorum());
+    honest.chain(liar.allies.iter().copied()).collect()
+}
+
+/// Sends a batch of the liar's lane, with the claims of the node's last frame.
+pub fn show(liar: &Liar, batch: &LaneBatch, audience: &[PeerId]) {
+    let mut memory = liar.memory.lock();
+    memory.remember_header(batch.signed);
+    let Some(frame) = memory.frame.clone() else { return };
+    drop(memory);
+    send_to(liar, Frame { batch: Some(batch.clone()), ..frame }, audience);
+}
+
+fn send_frame(liar: &Liar, mut frame: Frame) {
+    let batch = frame.batch.take();
+    liar.memory.lock().frame = Some(frame.clone());
+    let mut rest = Vec::from_iter((0..liar.nodes as u16).map(PeerId).filter(|&it| it != liar.me));
+    match batch {
+        // Whichever lie wrote it shows it.
+        Some(_) if liar.writes_lane() => return,
+        Some(batch) => {
+            let mut shown = audience(liar);
+            shown.extend(rest.iter().filter(|peer| peer.index() >= liar.spec.validators().len()));
+            show(liar, &batch, &shown);
+            rest.retain(|peer| !shown.contains(peer));
+        }
+        None => {}
+    }
+    if liar.tells(Lie::NoHoldings) {
+        rest.retain(|peer| liar.allies.contains(peer));
+    }
+    send_to(liar, frame, &rest);
+}
+
+/// Allies are told the truth, so that their nodes keep up and forward nothing to one that would bury it.
+fn send_to(liar: &Liar, mut frame: Frame, audience: &[PeerId]) {
+    let (allies, others): (Vec<_>, Vec<_>) =
+        audience.iter().partition(|peer| liar.allies.contains(peer));
+    let send = |audience: Vec<PeerId>, frame: &Frame| {
+        if !audience.is_empty() {
+            let bytes = Bytes::from(encode(frame));
+            liar.memory.lock().samples[Channel::Frames as usize] = bytes.clone();
+            liar.wire.send(To::Some(audience), Channel::Frames, bytes);
+        }
+    };
+    let (block, is_secret) = {
+        let lane = liar.lane.lock();
+        (lane.block.clone(), lane.is_secret)
+    };
+    let deny = |frame: &mut Frame, lanes: &[PeerId]| {
+        let Some(block) = &block else { return };
+        for lane in lanes {
+            let tip = block.compact().lane(lane.index());
+            let (number, tag) = (ShortNumber::of(tip.number), frame.salt.tag(tip.hash));
+            frame.claims[lane.index()] = Claim { held: number, ready: number, tag };
+        }
+    };
+    if is_secret {
+        deny(&mut frame, &[liar.me]);
+    }
+    send(allies, &frame);
+
+    if block.as_ref().is_some_and(|block| is_ambush_hidden(liar, block.header().time)) {
+        deny(&mut frame, &liar.allies);
+        deny(&mut frame, &[liar.me]);
+    }
+    if liar.lies.contains(&Lie::NoHoldings) || liar.tells(Lie::DenyHoldings) {
+        deny(&mut frame, &liar.honest);
+        frame.capacity = Capacity { budget: 0, executed: Height::GENESIS, ..frame.capacity };
+    } else if liar.tells(Lie::BoastHoldings) {
+        boast(liar, &mut frame);
+    }
+    if liar.lies.contains(&Lie::Bury) {
+        frame.capacity.room = Some(u32::MAX);
+    }
+    send(others, &frame);
+}
+
+/// A claim counts towards a quorum only if its batch exists, so half of the boasts are of those that do.
+fn boast(liar: &Liar, frame: &mut Frame) {
+    frame.capacity = Capacity { budget: u32::MAX, executed: Height(u64::MAX), ..frame.capacity };
+    let invented = if liar.roll(2) == 0 { BOASTED_BATCHES } else { 0 };
+    for claim in &mut frame.claims {
+        claim.held = ShortNumber(claim.held.0.wrapping_add(invented));
+        claim.ready = claim.held;
+    }
+}

@@ -1,0 +1,203 @@
+//! Lies that keep the liar's lane full: what each puts there, how fast, and who is shown it.
+//!
+//! A lane can serve only one of them at a time. So allies deal them out, and pass them round.
+
+use std::{sync::Arc, time::Duration};
+
+use tollway_core::lanes::{Lanes, Load};
+use tollway_node::{Node, Priority, p2p::PeerId};
+use tollway_protocol::{AccountId, Batch, SignedTransfer, Transfer};
+
+use super::{last_chance, write};
+use crate::lies::{Liar, Lie, Part, frames, stock::Stock};
+
+const TICK: Duration = Duration::from_millis(20);
+
+/// The most batches in one tick. The transport would drop many more.
+const BATCHES_A_TICK_MAX: u64 = 64;
+
+/// How many batch lifetimes a liar keeps to one of its lies.
+const TURN_LIFETIMES: u32 = 2;
+
+/// Nodes check a signature however often they have seen it, so a few transfers serve for any flood.
+const STOCK_TRANSFERS: u32 = 4096;
+
+pub struct Filler {
+    pub(super) liar: Arc<Liar>,
+    pub(super) node: Node,
+    junk: Stock,
+    openings: Stock,
+    /// How many transfers its pace allows now.
+    credit: f64,
+    /// How many ambushes it has laid.
+    pub(super) ambushes: usize,
+}
+
+/// How one lie uses the lane.
+struct Filling {
+    /// The most transfers that it writes in a block interval, and that it leaves uncommitted.
+    pace: u64,
+    backlog: u64,
+    batch_length: u64,
+    /// Whether what the next block leaves expires, so that the room can be filled and checked again.
+    is_short_lived: bool,
+    audience: Vec<PeerId>,
+}
+
+impl Filler {
+    pub fn start(liar: &Arc<Liar>, node: &Node) {
+        let lies = Vec::from_iter(liar.lies.iter().copied().filter(|lie| lie.fills_lane()));
+        let size = STOCK_TRANSFERS.min(liar.flood_rate).max(1) as usize;
+        let filler = Self {
+            liar: liar.clone(),
+            node: node.clone(),
+            junk: Stock::new(liar, size, Liar::unpayable),
+            openings: Stock::new(liar, size, |liar| liar.sign(liar.own_opening())),
+            credit: 0.0,
+            ambushes: 0,
+        };
+        if !lies.is_empty() {
+            liar.host.spawn("fill_lane", filler.run(lies));
+        }
+    }
+
+    async fn run(mut self, lies: Vec<Lie>) {
+        let liar = self.liar.clone();
+        let lifetime = liar.spec.rules().batch_lifetime();
+        // What it signed before a restart has to expire, as an honest gateway's does.
+        let first = self.node.tip.find(|tip| Some(tip.as_ref()?.ordered.time)).await;
+        let opens_at = first.plus(lifetime);
+        self.node.tip.until(|tip| tip.as_ref().is_some_and(|it| it.ordered.time >= opens_at)).await;
+        loop {
+            let pause = liar.host.sleep(TICK);
+            let turn = liar.lane.lock().time().0 / (lifetime * TURN_LIFETIMES).as_millis() as u64;
+            match lies[(turn as usize + liar.rank()) % lies.len()] {
+                lie if lie.part() != Part::Flood && !liar.has_seen_load.get() => {}
+                lie @ (Lie::Ambush | Lie::ForkLane) => self.ambush(lie).await,
+                lie => self.fill(lie).await,
+            }
+            pause.await;
+        }
+    }
+
+    fn filling(&self, lie: Lie, load: &Load) -> Filling {
+        let (liar, limits) = (&self.liar, load.limits);
+        // The lane is full again early in each interval, in time for the next cut.
+        let flood = Filling {
+            pace: 4 * limits.transfers_kept(),
+            backlog: limits.transfers_kept(),
+            batch_length: limits.batch_length,
+            is_short_lived: true,
+            audience: frames::audience(liar),
+        };
+        match lie {
+            Lie::CrumbFlood => Filling { batch_length: 1, ..flood },
+            Lie::FillPool => Filling { is_short_lived: false, ..flood },
+            // With one more honest holder, the others would ask for the batches and a cut would name them.
+            Lie::Hoard => Filling { audience: liar.some_honest(0, liar.spec.faults()), ..flood },
+            // No faster than it can become ready, or forwarders would take their transfers back early.
+            Lie::Bury => Filling { pace: limits.window, ..flood },
+            // No more than the next cut takes, so that it names the newest batches too.
+            Lie::Scatter => {
+                let part = self.part_of_a_block(load);
+                let audience = frames::bare_quorum(liar);
+                Filling { pace: part, backlog: part, is_short_lived: false, audience, ..flood }
+            }
+            _ => flood,
+        }
+    }
+
+    /// The allies fill a block between them.
+    pub(super) fn part_of_a_block(&self, load: &Load) -> u64 {
+        load.budget.div_ceil(self.liar.liars() as u64).min(load.limits.window)
+    }
+
+    /// Writes one tick's batches.
+    async fn fill(&mut self, lie: Lie) {
+        let (liar, load) = (self.liar.clone(), self.node.lanes.read(Lanes::load));
+        let Filling { pace, backlog, batch_length, is_short_lived, audience } =
+            self.filling(lie, &load);
+        let rate = (pace as f64 / load.limits.interval.as_secs_f64()).min(liar.flood_rate.into());
+        self.credit = self.credit.fract() + rate * TICK.as_secs_f64();
+        let (time, held, count) = {
+            let mut lane = liar.lane.lock();
+            let batches = load.limits.batches_kept.saturating_sub(lane.batches.len() as u64);
+            let room = backlog.saturating_sub(lane.transfers());
+            let count = room.min(batches.min(BATCHES_A_TICK_MAX) * batch_length);
+            if !lane.is_clear(liar.host.clock()) {
+                return;
+            }
+            (lane.time(), lane.transfers(), count.min(self.credit as u64) as usize)
+        };
+        if count == 0 {
+            return;
+        }
+        let transfers = self.transfers(lie, count, held, &load).await;
+        let batches = self.batches(transfers, batch_length).await;
+        // A commit may have emptied the lane meanwhile.
+        if liar.lane.lock().time() == time {
+            let birth = if is_short_lived { last_chance(&liar, time) } else { time };
+            write(&liar, &self.node, batches, birth, &audience)
+                .iter()
+                .for_each(|_| liar.count(lie));
+        }
+    }
+
+    /// So many transfers, to go behind those that the lane has `held`.
+    pub(super) async fn transfers(
+        &mut self,
+        lie: Lie,
+        count: usize,
+        held: u64,
+        load: &Load,
+    ) -> Vec<SignedTransfer> {
+        let liar = self.liar.clone();
+        let stock = if lie == Lie::Hoard { &mut self.openings } else { &mut self.junk };
+        let mut transfers = stock.take(count).await;
+        let mut replace = |first: Vec<SignedTransfer>| {
+            transfers.iter_mut().zip(first).for_each(|(junk, signed)| *junk = signed);
+        };
+        match lie {
+            Lie::ReplayFlood => replace(liar.memory.lock().copies(&liar, count)),
+            // That far back in the lane, a full block leaves them out.
+            Lie::Bury if held >= 2 * load.equal_part() => {
+                replace(std::mem::take(&mut liar.memory.lock().forwarded));
+            }
+            // The lane waits for this account for ever. What follows still counts as on its way to a
+            // block, so honest gateways keep to their equal parts.
+            Lie::FillPool if held == 0 => {
+                let transfer = Transfer { from: AccountId(u32::MAX), ..liar.payment() };
+                transfers[0].transfer = transfer;
+            }
+            // Each fails the joint check of whatever honest batches it is checked with.
+            Lie::ForgeryFlood => {
+                let lasts = transfers.iter_mut().rev().step_by(load.limits.batch_length as usize);
+                lasts.for_each(|signed| signed.transfer = liar.payment());
+            }
+            // One refusal is enough for a batch to be hashed and stored a second time.
+            Lie::Scatter | Lie::Ambush => {
+                let length = load.limits.batch_length as usize;
+                let pay = move || {
+                    let mut payments = liar.sign_own((0..count).map(|_| liar.own_payment()));
+                    for slot in (1..count).step_by(length) {
+                        payments[slot] = transfers[slot];
+                    }
+                    payments
+                };
+                return self.liar.host.compute(Priority::Intake, pay).await;
+            }
+            _ => {}
+        }
+        transfers
+    }
+
+    pub(super) async fn batches(
+        &self,
+        transfers: Vec<SignedTransfer>,
+        length: u64,
+    ) -> Vec<Arc<Batch>> {
+        let hash =
+            move || transfers.chunks(length as usize).map(Batch::new).map(Arc::new).collect();
+        self.liar.host.compute(Priority::Intake, hash).await
+    }
+}

@@ -1,0 +1,71 @@
+//! Answers that keep a node from repairing a lane, while it takes the liar for a good holder.
+//!
+//! A node asks first those whose answers were last of no use longest ago. So a liar that never seems
+//! to fail is asked before every honest holder that once has.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tollway_core::lanes::{LaneBatch, Repair, limits::REQUEST_LOST};
+use tollway_node::p2p::{Channel, PeerId, To};
+use tollway_protocol::{decode, encode};
+
+use super::{
+    Liar, Lie,
+    layer::{Layer, Tactic},
+};
+
+/// What a slow answer allows for its request's journey and its own, and for a busy machine.
+const ROUND_TRIP: Duration = Duration::from_millis(70);
+
+/// The most copies of a header in one answer. More would soon use up the liar's rate limit.
+const STALE_HEADERS_MAX: u64 = 512;
+
+pub struct Repairs;
+
+impl Tactic for Repairs {
+    fn send(layer: &Arc<Layer<Self>>, to: To, channel: Channel, bytes: Bytes) {
+        let Layer { liar, outbox, .. } = &**layer;
+        if channel != Channel::Gaps || matches!(&to, To::One(peer) if liar.allies.contains(peer)) {
+            return outbox.send(to, channel, bytes);
+        }
+        match decode(&bytes).expect("the node encoded it") {
+            Repair::Request { .. } => outbox.send(to, channel, bytes),
+            // It could only be an ally's.
+            Repair::Fork(_) => {}
+            _ if liar.tells(Lie::IgnoreRequests) => {}
+            _ if liar.tells(Lie::SlowAnswers) || scatters(liar) => {
+                let (pause, outbox) = (liar.host.sleep(REQUEST_LOST - ROUND_TRIP), outbox.clone());
+                liar.host.spawn("slow_repair", async move {
+                    pause.await;
+                    outbox.send(to, channel, bytes);
+                });
+            }
+            _ => outbox.send(to, channel, bytes),
+        }
+    }
+
+    /// Answers with the last batch that the asker has, over and over, and without its transfers.
+    fn hear(layer: &Arc<Layer<Self>>, peer: PeerId, channel: Channel, bytes: &Bytes) -> bool {
+        let Layer { liar, outbox, .. } = &**layer;
+        // The other allies answer slowly, in case this is seen through.
+        let is_told = liar.lies.contains(&Lie::StaleRepairs)
+            || (scatters(liar) && liar.rank().is_multiple_of(2));
+        if !is_told || channel != Channel::Gaps || liar.allies.contains(&peer) {
+            return true;
+        }
+        let Ok(Repair::Request { lane, after }) = decode(bytes) else { return true };
+        let Some(signed) = liar.memory.lock().header(after.hash) else { return true };
+        let copies = liar.limits.answer_length().div_ceil(u64::from(signed.header.length).max(1));
+        let stale = LaneBatch { signed, transfers: Bytes::new() };
+        let batches = vec![stale; copies.min(STALE_HEADERS_MAX) as usize];
+        outbox.send(To::One(peer), channel, encode(&Repair::Batches { lane, batches }).into());
+        liar.count(Lie::StaleRepairs);
+        false
+    }
+}
+
+/// Whether it tells a lie that does its harm only while repair is slow.
+fn scatters(liar: &Liar) -> bool {
+    liar.lies.iter().any(|lie| matches!(lie, Lie::Scatter | Lie::Ambush | Lie::ForkLane))
+}
