@@ -37,6 +37,7 @@ pub struct Draft {
     /// For each lane, the batches to name.
     runs: Vec<Vec<(BatchHeader, Arc<Batch>)>>,
     keeps: Keeps,
+    false_root: Option<Hash>,
 }
 
 /// Which of the named transfers the proposed block holds.
@@ -63,7 +64,16 @@ impl Draft {
             (chain.get(cut.parent)?.valid.block.clone(), chain.reserve(cut.parent)?);
         let Named(runs) = node.lanes.read(|lanes, _| lanes.named(&cut, parent.compact()))?.ok()?;
         let (liar, node) = (liar.clone(), node.clone());
-        Some(Self { liar, node, parent, reserve, cut, runs, keeps: Keeps::Admitted })
+        Some(Self {
+            liar,
+            node,
+            parent,
+            reserve,
+            cut,
+            runs,
+            keeps: Keeps::Admitted,
+            false_root: None,
+        })
     }
 
     /// `payments` are the liar's own, for the lies that need many valid transfers.
@@ -115,7 +125,7 @@ impl Draft {
                 self.add(&payments[..(self.room() + 1).min(payments.len())], birth, &audience)
             }
             Lie::Bloated => self.add(&vec![liar.unpayable(); self.room()], birth, &audience),
-            Lie::FalseRoot => self.cut.carried.balances_root = Hash(liar.noise()),
+            Lie::FalseRoot => self.false_root = Some(Hash(liar.noise())),
             Lie::PastTime => self.cut.time = time.minus(HOUR),
             Lie::FutureTime => self.cut.time = time.plus(HOUR),
             Lie::HastyTime => {
@@ -171,8 +181,19 @@ impl Draft {
                 Reach { batches: run.len() as u16, tag: self.cut.salt.tag(tip.hash) };
             tips.push(tip);
         }
+        let (body, rules) = (self.body(), self.liar.spec.rules());
+        if rules.k == 0 {
+            let transfers = body.iter().flat_map(|(_, batch)| batch.transfers());
+            let transfers = Vec::from_iter(transfers.map(|signed| &signed.transfer));
+            if let Ok(after) = self.reserve.base().execute(rules, &transfers) {
+                self.cut.carried = *after.summary();
+            }
+        }
+        if let Some(root) = self.false_root {
+            self.cut.carried.balances_root = root;
+        }
         let Cut { view, time, carried, .. } = self.cut;
-        let block = Block::seal(self.parent.header(), view, time, carried, self.body(), tips);
+        let block = Block::seal(self.parent.header(), view, time, carried, body, tips);
         Showing { cut: self.cut, block: block.hash(), audience, delay }
     }
 

@@ -19,8 +19,8 @@ use tollway_rig::{
 
 use crate::attack::Attack;
 
-pub const LIES: [Lie; 8] =
-    [Scatter, Bury, Stuff, Hoard, BadVotes, MinorityBlock, FillPool, SlowSnapshots];
+pub const LIES: [Lie; 9] =
+    [Scatter, Ambush, Bury, Stuff, Hoard, BadVotes, MinorityBlock, FillPool, SlowSnapshots];
 
 const ACCOUNTS: u32 = 2000;
 const MB: u64 = 1_000_000;
@@ -28,6 +28,9 @@ const MB: u64 = 1_000_000;
 /// The most that all the liars together may cost one victim.
 const CORES_MAX: f64 = 1.0;
 const MEMORY_MAX: u64 = 500 * MB;
+
+/// The liars fill the blocks, and every validator on this one machine checks them.
+const SMALL_BLOCKS: &str = "--block-transfers-max=4000";
 
 fn setup(validators: usize, block_interval_ms: u64, init_arguments: &[&str]) -> Setup {
     let init_arguments = init_arguments.iter().map(ToString::to_string).collect();
@@ -42,18 +45,31 @@ fn ensure_served_within(report: &Report, ms: u64) -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn batches_scattered_over_different_quorums_do_not_stop_the_chain() -> Result<()> {
-    let attack = Attack::start(Scatter, &setup(31, 500, &[]), ACCOUNTS).await?;
+    let attack = Attack::start(Scatter, &setup(31, 500, &[SMALL_BLOCKS]), ACCOUNTS).await?;
     let report = attack.pay(50, 20).await?;
-    ensure!(attack.told().await? >= 5000, "the liars sent fewer than two waves");
+    ensure!(attack.told().await? >= 200, "the liars scattered few batches");
     ensure_served_within(&report, 5000)
 }
 
-/// A buried batch waits for most of 16 blocks, so long blocks set it well apart from a slow one.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn tiny_batches_do_not_crowd_honest_ones_out_of_reports() -> Result<()> {
-    let attack = Attack::start(Bury, &setup(31, 1000, &[]), ACCOUNTS).await?;
-    let report = attack.pay(50, 24).await?;
-    ensure!(attack.told().await? >= 30_000, "the liars sent fewer than two waves");
+async fn quorums_completed_just_before_the_cut_do_not_stop_the_chain() -> Result<()> {
+    let attack = Attack::start(Ambush, &setup(31, 500, &[SMALL_BLOCKS]), ACCOUNTS).await?;
+    let report = attack.pay(50, 20).await?;
+    ensure!(attack.told().await? >= 50, "the liars laid few ambushes");
+    ensure_served_within(&report, 5000)
+}
+
+/// The one gateway gets more than its lane can carry, and the liars offer it the most room.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn transfers_forwarded_to_liars_are_taken_back_and_ordered() -> Result<()> {
+    const RATE: u64 = 1500;
+    let attack = Attack::start(Bury, &setup(31, 1000, &[SMALL_BLOCKS]), ACCOUNTS).await?;
+    attack.pay(50, 1).await?;
+    attack.until_told(100).await?;
+    let times_us = (0..RATE * 24).map(|number| number * 1_000_000 / RATE);
+    let report = attack.pay_at(times_us, vec![0]).await?;
+    let taken_back = attack.network.probe(0).count("tollway_gateway_resubmitted_total").await?;
+    ensure!(taken_back > 0, "nothing was forwarded to a liar");
     ensure_served_within(&report, 5000)
 }
 
@@ -84,7 +100,7 @@ async fn batches_that_are_never_named_cost_their_victim_little() -> Result<()> {
     let setup = Setup { threads: Some(4), ..setup(4, 500, &[]) };
     let attack = Attack::start(Hoard, &setup, ACCOUNTS).await?;
     attack.pay(50, 1).await?;
-    // By then the oldest are ageing out, so the pool is as full as it gets.
+    // By then the lane has been filled several times.
     attack.until_told(1600).await?;
 
     let usages = || anyhow::Ok((attack.usage(0)?, attack.usage(attack.honest.end - 1)?));
@@ -130,10 +146,9 @@ async fn blocks_shown_to_a_minority_do_not_fill_their_disks() -> Result<()> {
     Ok(())
 }
 
-/// One gateway gets more at once than a lane's equal part of the pool. A batch that a victim dropped
-/// would wait for 16 blocks, until its gateway offered it again.
+/// One gateway gets more at once than a lane's equal part of a block, and no lane has more to spare.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_pool_full_of_liars_batches_still_takes_a_busy_gateways() -> Result<()> {
+async fn lanes_full_of_liars_batches_leave_room_for_a_busy_gateways() -> Result<()> {
     let setup = setup(31, 1000, &["--block-transfers-max=100000"]);
     let attack = Attack::start(FillPool, &setup, ACCOUNTS).await?;
     attack.pay(50, 1).await?;

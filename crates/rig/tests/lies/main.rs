@@ -6,15 +6,16 @@ mod trial;
 
 use anyhow::Result;
 use tollway_node::limits::PROOF_DESCENDANTS_TOLERATED;
-use tollway_protocol::Code;
 use tollway_rig::lies::{Lie, Lie::*};
 
 use self::trial::Trial;
 
-const INVALID_BLOCKS: [Lie; 9] =
-    [Unpayable, Repeated, Expired, Forged, FalseRoot, PastTime, FutureTime, HastyTime, Oversized];
-const UNFAIR_BLOCKS: [Lie; 7] = [Stall, Censor, Withhold, Equivocate, Late, Smother, Bloated];
-const FLOODS: [Lie; 3] = [JunkFlood, ReplayFlood, RequestFlood];
+const INVALID_BLOCKS: [Lie; 10] = [
+    Unpayable, Repeated, Smother, Expired, Forged, FalseRoot, PastTime, FutureTime, HastyTime,
+    Oversized,
+];
+const UNFAIR_BLOCKS: [Lie; 6] = [Stall, Censor, Withhold, Equivocate, Late, Bloated];
+const FLOODS: [Lie; 4] = [JunkFlood, ReplayFlood, ForwardFlood, RequestFlood];
 const GARBAGE: [Lie; 2] = [ForgeryFlood, GarbageFlood];
 const HIDDEN_BATCHES: [Lie; 2] = [FavourLeader, NoHoldings];
 const SCARCE_BATCHES: [Lie; 4] = [BareQuorum, BoastHoldings, IgnoreRequests, NoVotes];
@@ -22,6 +23,7 @@ const FALSE_RECOVERY: [Lie; 4] = [FalseHistory, FalseSnapshots, FalseTestimony, 
 const FALSE_ANSWERS: [Lie; 5] =
     [FalseCertificates, FalseRefusals, FalseAbsences, FalseBalances, FalseReceipts];
 const SLOWNESS: [Lie; 3] = [SlowProposal, SlowQuorum, SlowAnswers];
+const FORKS: [Lie; 2] = [ForkLane, StaleRepairs];
 const CROWDING: [Lie; 2] = [CrumbFlood, DenyHoldings];
 
 #[test]
@@ -38,6 +40,7 @@ fn every_lie_is_in_some_test() {
         &FALSE_ANSWERS,
         &CROWDING,
         &SLOWNESS,
+        &FORKS,
         &joint::LIES,
     ];
     let mut tested = tested.concat();
@@ -49,10 +52,16 @@ fn every_lie_is_in_some_test() {
 async fn each_invalid_block_is_refused_for_its_own_reason_though_allies_vote_for_it() -> Result<()>
 {
     let trial = Trial::start(10, 3, &INVALID_BLOCKS).await?;
-    let codes = [Code::InsufficientReserve, Code::Duplicate, Code::Expired, Code::BadSignature];
-    let others = ["did not compute", "its time is wrong", "its time will not come", "its size or"];
-    for reason in codes.map(|code| code.to_string()).into_iter().chain(others.map(String::from)) {
-        trial.until_logged(&reason).await?;
+    let reasons = [
+        "not the block that this node derived",
+        "names a batch that holds a forgery",
+        "did not compute",
+        "its time is wrong",
+        "its time will not come",
+        "its size is wrong",
+    ];
+    for reason in reasons {
+        trial.until_logged(reason).await?;
     }
     trial.judge().await
 }
@@ -61,7 +70,7 @@ async fn each_invalid_block_is_refused_for_its_own_reason_though_allies_vote_for
 async fn a_leader_that_stalls_censors_or_equivocates_starves_no_one() -> Result<()> {
     let trial = Trial::start(4, 1, &UNFAIR_BLOCKS).await?;
     trial.until_told(Bloated, 2).await?;
-    trial.until_logged("its share of omissions").await?;
+    trial.until_counted("tollway_refused_transfers_total", 10_000).await?;
     trial.judge().await
 }
 
@@ -81,21 +90,21 @@ async fn three_equivocators_of_ten_cannot_fork_the_chain() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn floods_of_junk_replays_and_requests_are_left_out_of_the_ledger() -> Result<()> {
     let trial = Trial::start(4, 1, &FLOODS).await?;
-    trial.until_counted("tollway_rejected_transfers_total", 5000).await?;
+    trial.until_counted("tollway_refused_transfers_total", 5000).await?;
     trial.judge().await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_lane_of_crumbs_is_cut_short_and_crowds_no_one_out() -> Result<()> {
+async fn a_lane_of_crumbs_crowds_no_one_out() -> Result<()> {
     let trial = Trial::start(4, 1, &CROWDING).await?;
-    trial.until_counted(r#"tollway_events_total{kind="batch_refused"}"#, 1).await?;
+    trial.until_counted("tollway_refused_transfers_total", 5000).await?;
     trial.judge().await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_lane_of_forgeries_is_banned_and_garbage_stops_no_node() -> Result<()> {
+async fn a_lane_of_forgeries_is_blocked_and_garbage_stops_no_node() -> Result<()> {
     let trial = Trial::start(4, 1, &GARBAGE).await?;
-    trial.until_counted(r#"tollway_events_total{kind="lane_banned"}"#, 1).await?;
+    trial.until_counted(r#"tollway_events_total{kind="lane_forged"}"#, 1).await?;
     trial.judge().await
 }
 
@@ -105,9 +114,16 @@ async fn a_batch_shown_only_to_leaders_holds_no_block_up() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn batches_shown_to_a_bare_quorum_are_fetched_though_the_liars_give_nothing() -> Result<()> {
+async fn batches_shown_to_a_bare_quorum_are_repaired_though_the_liars_give_nothing() -> Result<()> {
     let trial = Trial::start(10, 3, &SCARCE_BATCHES).await?;
-    trial.until_counted(r#"tollway_events_total{kind="batches_fetched"}"#, 10).await?;
+    trial.until_counted(r#"tollway_events_total{kind="lane_repair_asked"}"#, 10).await?;
+    trial.judge().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_honest_validator_closes_the_lanes_that_fork_and_no_other() -> Result<()> {
+    let trial = Trial::start(7, 2, &FORKS).await?;
+    trial.until_all_count("tollway_closed_lanes", 2).await?;
     trial.judge().await
 }
 

@@ -5,7 +5,7 @@ use std::{fs, ops::Range};
 use anyhow::{Result, ensure};
 use tempfile::TempDir;
 use tollway_node::limits::PROOF_DESCENDANTS_TOLERATED;
-use tollway_protocol::{api, limits::BLOCK_OMISSIONS_FREE};
+use tollway_protocol::api;
 use tollway_rig::{
     check::{Heard, Moment, NodeNumber, Promise, check},
     funding::Funding,
@@ -101,6 +101,14 @@ impl Trial {
         self.network.until(series, async || highest().await >= Some(count)).await
     }
 
+    /// Waits until a metric is `count` on every honest validator.
+    pub async fn until_all_count(&self, series: &str, count: u64) -> Result<()> {
+        let goal = vec![count; self.honest.len()];
+        self.network
+            .until(series, async || self.counts(self.honest.clone(), series).await == goal)
+            .await
+    }
+
     /// Waits until some honest validator has logged these words.
     pub async fn until_logged(&self, words: &str) -> Result<()> {
         let has_logged = |node| self.network.log(node).contains(words);
@@ -116,7 +124,7 @@ impl Trial {
         for node in self.honest.clone() {
             self.network.wait_for(node, |status| status.executed_height >= goal).await?;
         }
-        self.ensure_space_was_paid_for().await?;
+        self.ensure_no_honest_lane_was_closed()?;
         let mut history = self.recording.finish().await?;
         self.network.ensure_alive()?;
         history.diaries[0].calm.push(0..Moment::MAX);
@@ -132,17 +140,14 @@ impl Trial {
         Ok(())
     }
 
-    async fn ensure_space_was_paid_for(&self) -> Result<()> {
-        // Read in this order, a block that commits meanwhile only adds to what is allowed.
-        let probe = self.network.probe(0);
-        let omitted = probe.count("tollway_omitted_transfers_total").await?;
-        let ordered = probe.count("tollway_ordered_transfers_total").await?;
-        let blocks = probe.status().await?.ordered_height.0;
-        println!("{blocks} blocks ordered {ordered} transfers and left out {omitted}");
-        // Each lane has its part of a block's allowance, and each leader all of it in its turn.
-        let free = 2 * blocks * u64::from(BLOCK_OMISSIONS_FREE) * self.liars.len() as u64
-            / self.liars.end as u64;
-        ensure!(omitted <= ordered + free, "blocks carried {omitted} transfers for nothing");
+    fn ensure_no_honest_lane_was_closed(&self) -> Result<()> {
+        for node in self.honest.clone() {
+            let log = self.network.log(node);
+            for line in log.lines().filter(|line| line.contains("closing a lane")) {
+                let is_named = |liar| line.ends_with(&format!("validator={liar}"));
+                ensure!(self.liars.clone().any(is_named), "validator {node} logged: {line}");
+            }
+        }
         Ok(())
     }
 
