@@ -9,7 +9,7 @@ use tollway_protocol::{Height, SignedTransfer, decode, encode};
 
 use super::{
     Liar, Lie,
-    lane::is_ambush_hidden,
+    lane::are_lanes_denied,
     layer::{Layer, Tactic},
     liar::is_victim,
 };
@@ -138,7 +138,7 @@ fn send_to(liar: &Liar, mut frame: Frame, audience: &[PeerId]) {
     }
     send(allies, &frame);
 
-    if block.as_ref().is_some_and(|block| is_ambush_hidden(liar, block.header().time)) {
+    if block.as_ref().is_some_and(|block| are_lanes_denied(liar, block.header().time)) {
         deny(&mut frame, &liar.allies);
         deny(&mut frame, &[liar.me]);
     }

@@ -18,13 +18,8 @@ const NOTICE: Duration = Duration::from_millis(80);
 /// A lane is closed at its first fork, so each ally waits this many ambushes longer than the last.
 const AMBUSHES_A_FORK: usize = 4;
 
-/// Whether the liars still deny having one another's batches, after a block of this `time`.
-pub fn is_ambush_hidden(liar: &Liar, time: Timestamp) -> bool {
-    liar.lies.iter().any(|lie| matches!(lie, Lie::Ambush | Lie::ForkLane))
-        && liar.host.now() < springs_at(liar, time)
-}
-
-fn springs_at(liar: &Liar, time: Timestamp) -> Timestamp {
+/// When the quorum is completed, after a block of this `time`.
+pub fn springs_at(liar: &Liar, time: Timestamp) -> Timestamp {
     time.plus(liar.spec.rules().block_interval()).minus(NOTICE)
 }
 

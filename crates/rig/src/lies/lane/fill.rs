@@ -8,7 +8,7 @@ use tollway_core::lanes::{Lanes, Load};
 use tollway_node::{Node, Priority, p2p::PeerId};
 use tollway_protocol::{AccountId, Batch, SignedTransfer, Transfer};
 
-use super::{last_chance, write};
+use super::{Stage, last_chance, write};
 use crate::lies::{Liar, Lie, Part, frames, stock::Stock};
 
 const TICK: Duration = Duration::from_millis(20);
@@ -97,14 +97,22 @@ impl Filler {
             Lie::Hoard => Filling { audience: liar.some_honest(0, liar.spec.faults()), ..flood },
             // No faster than it can become ready, or forwarders would take their transfers back early.
             Lie::Bury => Filling { pace: limits.window, ..flood },
-            // No more than the next cut takes, so that it names the newest batches too.
             Lie::Scatter => {
-                let part = self.part_of_a_block(load);
-                let audience = frames::bare_quorum(liar);
-                Filling { pace: part, backlog: part, is_short_lived: false, audience, ..flood }
+                let flood = Filling { audience: frames::bare_quorum(liar), ..flood };
+                // No more than the next cut takes, so that it names the newest batches too.
+                let part = match self.stage() {
+                    Stage::Discredit => return flood,
+                    Stage::OneLane if liar.rank() > 0 => 0,
+                    Stage::OneLane | Stage::AllLanes => self.part_of_a_block(load),
+                };
+                Filling { pace: part, backlog: part, is_short_lived: false, ..flood }
             }
             _ => flood,
         }
+    }
+
+    fn stage(&self) -> Stage {
+        Stage::at(&self.liar, self.liar.lane.lock().time())
     }
 
     /// The allies fill a block between them.
@@ -174,6 +182,7 @@ impl Filler {
                 let lasts = transfers.iter_mut().rev().step_by(load.limits.batch_length as usize);
                 lasts.for_each(|signed| signed.transfer = liar.payment());
             }
+            Lie::Scatter if self.stage() == Stage::Discredit => {}
             // One refusal is enough for a batch to be hashed and stored a second time.
             Lie::Scatter | Lie::Ambush => {
                 let length = load.limits.batch_length as usize;

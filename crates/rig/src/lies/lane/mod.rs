@@ -5,6 +5,7 @@
 
 mod ambush;
 mod fill;
+mod scatter;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -16,8 +17,9 @@ use tollway_core::lanes::{Event, LaneBatch, ShortNumber, limits::FRAME_MEMORY};
 use tollway_node::{Node, p2p::PeerId};
 use tollway_protocol::{Batch, BatchHeader, Block, LaneTip, Timestamp};
 
-pub use self::{ambush::is_ambush_hidden, fill::Filler};
-use super::{Liar, frames};
+pub use self::fill::Filler;
+use self::scatter::Stage;
+use super::{Liar, Lie, frames};
 
 #[derive(Default)]
 pub struct OwnLane {
@@ -86,6 +88,15 @@ pub async fn follow_chain(liar: Arc<Liar>, node: Node) {
         height = Some(block.height());
         liar.lane.lock().follow(&liar, block);
     }
+}
+
+/// Whether the liars deny having any of their lanes' batches, after a block of this `time`.
+pub fn are_lanes_denied(liar: &Liar, time: Timestamp) -> bool {
+    liar.lies.iter().any(|lie| match lie {
+        Lie::Ambush | Lie::ForkLane => liar.host.now() < ambush::springs_at(liar, time),
+        Lie::Scatter => Stage::at(liar, time) == Stage::Discredit,
+        _ => false,
+    })
 }
 
 /// The birth of a batch that a child of a block of this `time` may take, and no later block.
