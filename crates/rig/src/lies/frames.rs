@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tollway_core::lanes::{Capacity, Claim, Frame, LaneBatch, ShortNumber};
+use tollway_core::lanes::{Capacity, Claim, Frame, LaneBatch, Room, ShortNumber};
 use tollway_node::p2p::{Channel, PeerId, To};
 use tollway_protocol::{Height, SignedTransfer, decode, encode};
 
@@ -149,7 +149,7 @@ fn send_to(liar: &Liar, mut frame: Frame, audience: &[PeerId]) {
         boast(liar, &mut frame);
     }
     if liar.lies.contains(&Lie::Bury) {
-        frame.capacity.room = Some(u32::MAX);
+        frame.capacity.room = Room::Spare(u32::MAX);
     }
     send(others, &frame);
 }
