@@ -29,17 +29,18 @@ const BACKLOG: usize = 16_000;
 const HANDFUL: usize = 250;
 /// How many each would get while shares are measured, and the least part of that which it must.
 const SHARE: usize = 2000;
-const SHARE_MIN: f64 = 0.8;
+pub const SHARE_MIN: f64 = 0.8;
 
 const RIDERS: Range<u32> = 100..140;
 const FARE_INTERVAL: Duration = Duration::from_millis(250);
 /// As long as P6 lets a sender be kept out.
 const FARE_LIFE: Duration = Duration::from_secs(10);
 
-struct Flood {
+/// A bulk client that keeps a backlog.
+pub struct Flood {
     payer: Payer,
     waiting: AtomicUsize,
-    ordered: AtomicUsize,
+    pub ordered: AtomicUsize,
 }
 
 fn fare(payer: &Payer, from: u32, life: Duration) -> SignedTransfer {
@@ -50,12 +51,12 @@ fn fare(payer: &Payer, from: u32, life: Duration) -> SignedTransfer {
 }
 
 impl Flood {
-    fn new(site: &Site) -> Arc<Self> {
+    pub fn new(site: &Site) -> Arc<Self> {
         Arc::new(Self { payer: Payer::new(site), waiting: 0.into(), ordered: 0.into() })
     }
 
     /// Sends another transfer for each that gets an outcome. They outlive the small client's fares.
-    async fn run(self: Arc<Self>, senders: Range<u32>) {
+    pub async fn run(self: Arc<Self>, senders: Range<u32>) {
         let policy = Policy { capacity: BACKLOG, ..Policy::default() };
         let (intake, mut outcomes) = self.payer.client.pipeline(policy);
         let mut fares = senders.cycle().map(|from| (0, fare(&self.payer, from, 5 * FARE_LIFE)));
@@ -110,15 +111,21 @@ async fn a_backlog_from_bulk_clients_does_not_crowd_out_single_fares() {
     assert!(ahead > shares.iter().sum(), "the overload was not real");
     outcomes.retain(|outcome| outcome.position().is_none());
     assert!(outcomes.is_empty(), "{} of {} fares: {outcomes:?}", outcomes.len(), RIDERS.len());
-    assert!(!shares.contains(&0), "a bulk client was starved");
+    assert_equal(&shares);
 
-    // Whoever began first had the lanes to itself, so equal shares are owed only from here on.
+    // They stay equal once the small client has gone.
     let before = ordered();
     let shares = || Vec::from_iter(ordered().into_iter().zip(before).map(|(now, then)| now - then));
     let is_measured = async || shares().iter().sum::<usize>() >= CROWDS.len() * SHARE;
     site.network.until("the bulk clients have had their shares", is_measured).await.unwrap();
     let shares = shares();
     println!("then they got {shares:?}");
+    assert_equal(&shares);
+}
+
+#[track_caller]
+fn assert_equal(shares: &[usize]) {
+    assert!(!shares.contains(&0), "a bulk client was starved");
     let equal_share = shares.iter().sum::<usize>() as f64 / shares.len() as f64;
     assert!(shares.iter().all(|&share| share as f64 >= SHARE_MIN * equal_share), "{shares:?}");
 }

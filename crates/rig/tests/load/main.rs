@@ -3,6 +3,7 @@
 mod answers;
 mod expiry;
 mod fairness;
+mod forwarding;
 mod overload;
 mod repeats;
 mod reserve;
