@@ -14,8 +14,8 @@ Each reason is the one that the history gives.
 | The plans of 26 seeds that had failed (a7f8bda) | Each had to pass | Deleted, for five written plans | [Most no longer reached their bugs](simulation.md#plans-that-had-stopped-reaching-their-bugs) | They are still hard schedules, and one had just caught a new bug. **Put back** unchanged, in `crates/rig/tests/past-failures`. All pass |
 | A burst at an idle gateway (cd1a6c3, 2e9efe9) | 1,600 transfers at step 8 of an interval's 10 all make the next block | 400 at step 9, and then 100 | A lane was made to ramp up, against [a flood at every gateway at once](fair-queue.md#attacks) | **Open.** 1,600 at step 8 must pass when the lanes are rebuilt |
 | One idle gateway among 100 (aa6a626) | It takes 12,500 of a budget of 100,000 at once | Deleted | It went with the gateway that it tested | **Open.** It comes back when the lanes are rebuilt |
-| Equal shares in `load::fairness` (d564b14) | Judged over the first 10 s, it had failed twice | Those 10 s are not judged | The client that begins first has the lanes to itself | **Open.** When the lanes are rebuilt, shares are judged from the moment that the backlog has built up |
-| Racing gateways, in `crates/rig/tests/load/waste.rs` | Blocks may leave out 1.5 transfers for each that they order | Unchanged | | So loose that a rise from 0 to 0.49 passed. **Open.** When the lanes are rebuilt, it must bound what racers cost honest clients |
+| Equal shares in `load::fairness` (d564b14) | Judged over the first 10 s, it had failed twice | Those 10 s are not judged | The client that begins first has the lanes to itself | **Back.** Shares are judged from the moment that the backlog has built up, and again later |
+| Racing gateways, in `crates/rig/tests/load/waste.rs` | Blocks may leave out 1.5 transfers for each that they order | Unchanged | | So loose that a rise from 0 to 0.49 passed. **Bounded.** Beside a racer, a fare is in one of the next 3 blocks, and a bulk client keeps 80% of its half of full blocks |
 | One address with many connections (aa6a626) | It holds under 2,000 places in the queue | It may hold 263,144, under another workload | The fair queue gives each new connection a share, and evicts nothing | **Open.** The old bound and workload come back, for one caller, when callers have credentials |
 
 ## The two attacks
