@@ -25,9 +25,14 @@ has no timer. In the first row it therefore never starts, and the two columns ar
 hundred quiet validators on one disk still sync once a block each.
 
 Its price is batches that no block ever names. Moving live batches out of a file would write them twice,
-so waste stays until its file is pruned, and is rationed instead: 128 MiB of credit, returned when a block
-claims the batch, plus a sixteenth of what blocks store. Whoever floods us with such batches can switch
-writing ahead off, which costs the difference in the table and nothing else.
+so waste stays until its file is pruned, and is rationed instead. Each lane has an equal part of 128 MiB of
+credit, returned when a block claims the batch, plus a sixteenth of what blocks store from that lane. A lane
+that is flooded with such batches loses writing ahead, which costs at most the difference in the table. The credit was
+once shared, so one lane could switch it off for all. It goes back to the lane that paid, and not to the one
+that the block names, or a liar could drain an honest lane by copying its batches.
+
+A node that never prunes would keep that waste for ever, so it has no credit at all. It is usually a follower,
+whose writes hold up no vote.
 
 ## Why not Commonware's archive
 

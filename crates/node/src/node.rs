@@ -86,7 +86,8 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     let peers = Peers::start(host.clone(), link, me, &spec);
     let metrics = Metrics::new(&host);
 
-    let store = Store::open(context.child("store"), host.clone(), spec.clone()).await;
+    let store =
+        Store::open(context.child("store"), host.clone(), spec.clone(), setup.retention).await;
     let keys = setup.genesis_keys.clone();
     let snapshots =
         Snapshots::open(context.child("snapshots"), host.clone(), spec.clone(), keys).await;

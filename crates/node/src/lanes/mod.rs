@@ -65,9 +65,9 @@ impl Lanes {
 
     /// Gives the machine an event, and carries out its actions.
     pub fn apply(&self, event: Event) {
-        let Shared { store, wake_at, .. } = &*self.0;
+        let Shared { peers, store, wake_at, .. } = &*self.0;
         if let Event::Written(_, batch) = &event {
-            store.stage(batch);
+            store.stage(peers.me().0, batch);
         }
         let actions = self.update(|machine, now| {
             let actions = machine.apply(event, now);
@@ -161,7 +161,7 @@ impl Lanes {
             tracing::warn!(%lane, "a lane is blocked until its batch expires: it holds a forgery");
             metrics.event("lane_forged");
         }
-        checked.sound().for_each(|(_, batch)| store.stage(batch));
+        checked.sound().for_each(|(lane, batch)| store.stage(lane.0, batch));
         self.apply(Event::Checked(checked));
     }
 }

@@ -26,10 +26,10 @@ pub const STORE_STAGED_WRITE_BYTES: usize = 512 << 10;
 /// Staged batches waiting for the disk. Further ones are written with their block.
 pub const STORE_STAGED_BYTES_MAX: usize = 32 << 20;
 
-/// Staged batches, waiting or written, that no block has used.
+/// Staged batches, waiting or written, that no block has used. Each lane has an equal part.
 pub const STORE_STAGING_CREDIT_BYTES: usize = 128 << 20;
 
-/// Beyond that credit, one byte may be staged in vain for every so many stored in blocks.
+/// Beyond that credit, a lane may stage one byte in vain for every so many that it brings to blocks.
 pub const STORE_WASTE_ONE_IN: usize = 16;
 
 /// How many of the batches written last a block can refer to, rather than write again.

@@ -43,7 +43,7 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
     runtime::Runner::new(runtime).start(async |context| {
         let host = Host::new(context.child("host"), workers);
         let read = async {
-            let store = Store::open(context.child("store"), host.clone(), spec.clone()).await;
+            let store = Store::open(context.child("store"), host.clone(), spec.clone(), None).await;
             let snapshots = context.child("snapshots");
             let snapshots = Snapshots::open(snapshots, host.clone(), spec.clone(), keys.clone());
             let start = match snapshots.await.load().await {

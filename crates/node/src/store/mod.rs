@@ -26,7 +26,7 @@ mod state;
 mod tests;
 mod writer;
 
-use std::{future::pending, ops::RangeInclusive, sync::Arc};
+use std::{future::pending, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -42,6 +42,7 @@ use self::{
     find::Query,
     open::OpenError,
     record::Commit,
+    staging::Staging,
     state::State,
     writer::{Job, Writer},
 };
@@ -50,7 +51,8 @@ use crate::{
     disk::{self, Disk},
     limits::{
         STORE_DESCENDANTS_MAX, STORE_JOBS_MAX, STORE_QUERIES_MAX, STORE_READS_MAX,
-        STORE_SEGMENT_BYTES, STORE_STAGED_WRITE_BYTES, STORE_UNFINGERPRINTED_MAX,
+        STORE_SEGMENT_BYTES, STORE_STAGED_WRITE_BYTES, STORE_STAGING_CREDIT_BYTES,
+        STORE_UNFINGERPRINTED_MAX,
     },
 };
 
@@ -82,17 +84,31 @@ struct Log {
 struct Sizes {
     segment_bytes: u32,
     staged_write_bytes: usize,
+    /// For all lanes together.
+    staging_credit_bytes: usize,
 }
 
 impl Sizes {
-    const REAL: Self =
-        Self { segment_bytes: STORE_SEGMENT_BYTES, staged_write_bytes: STORE_STAGED_WRITE_BYTES };
+    const REAL: Self = Self {
+        segment_bytes: STORE_SEGMENT_BYTES,
+        staged_write_bytes: STORE_STAGED_WRITE_BYTES,
+        staging_credit_bytes: STORE_STAGING_CREDIT_BYTES,
+    };
 }
 
 impl Store {
     /// Never returns if the log is another version's or network's, or the disk refuses.
-    pub async fn open(context: impl Runtime, host: Host, spec: Arc<ChainSpec>) -> Self {
-        Self::on(disk::partition(context, PARTITION), Sizes::REAL, host, spec).await
+    ///
+    /// With no `retention` nothing is ever pruned, so nothing is written before a block names it.
+    pub async fn open(
+        context: impl Runtime,
+        host: Host,
+        spec: Arc<ChainSpec>,
+        retention: Option<Duration>,
+    ) -> Self {
+        let staging_credit_bytes = retention.map_or(0, |_| STORE_STAGING_CREDIT_BYTES);
+        let sizes = Sizes { staging_credit_bytes, ..Sizes::REAL };
+        Self::on(disk::partition(context, PARTITION), sizes, host, spec).await
     }
 
     async fn on(disk: Box<dyn Disk>, sizes: Sizes, host: Host, spec: Arc<ChainSpec>) -> Self {
@@ -113,6 +129,7 @@ impl Store {
     ) -> Result<Self, OpenError> {
         let names = open::list(&*disk, spec.id()).await?;
         let next_number = names.last().map_or(0, |last| last.number.saturating_add(1));
+        let lane_credit_bytes = sizes.staging_credit_bytes / spec.validators().len();
         let log = Arc::new(Log {
             host: host.clone(),
             spec,
@@ -120,7 +137,10 @@ impl Store {
             files: Files::new(disk),
             bytes: host.metric("store_bytes", "The block log's size on disk", Gauge::default()),
             damaged: host.metric("store_damaged", "Records found damaged", Counter::default()),
-            state: Mutex::new(State::new(sizes.staged_write_bytes)),
+            state: Mutex::new(State::new(Staging::new(
+                sizes.staged_write_bytes,
+                lane_credit_bytes,
+            ))),
             reads: Semaphore::new(STORE_READS_MAX),
         });
         log.load(names).await?;
@@ -134,11 +154,11 @@ impl Store {
         Ok(store)
     }
 
-    /// A hint that the batch will be in a block. Writing it now shortens that [`Self::put`].
-    pub fn stage(&self, batch: &Arc<Batch>) {
+    /// A hint that this lane's batch will be in a block. Writing it now shortens that [`Self::put`].
+    pub fn stage(&self, lane: u16, batch: &Arc<Batch>) {
         let staging = &mut self.log.state.lock().staging;
         let was_due = staging.is_due();
-        staging.offer(batch);
+        staging.offer(lane, batch);
         if staging.is_due() && !was_due {
             // With its queue full, the writer is awake anyway.
             let _ = self.jobs.try_send(Job::Wake);

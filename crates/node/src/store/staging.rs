@@ -1,8 +1,8 @@
 //! Batches written ahead of the block that will name them.
 //!
-//! A batch that no block ever names wastes disk space until its segment is pruned, and a follower
-//! never prunes. So staging spends credit, which comes back only when a block uses the batch, and
-//! is earned slowly by storing blocks. Waste stays below the credit plus a small share of history.
+//! A batch that no block names wastes disk space until its segment is pruned. So staging spends its
+//! lane's credit, which comes back only when a block uses the batch, and is earned slowly by that lane's
+//! part of each block. A lane's waste stays below its credit plus a small share of its own history.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -10,15 +10,15 @@ use bytes::Bytes;
 use tollway_protocol::{Batch, Hash};
 
 use super::record::Address;
-use crate::limits::{
-    STORE_REMEMBERED_BATCHES_MAX, STORE_STAGED_BYTES_MAX, STORE_STAGING_CREDIT_BYTES,
-    STORE_WASTE_ONE_IN,
-};
+use crate::limits::{STORE_REMEMBERED_BATCHES_MAX, STORE_STAGED_BYTES_MAX, STORE_WASTE_ONE_IN};
 
 pub struct Staging {
     write_bytes: usize,
-    credit_bytes: usize,
-    waiting: BTreeMap<Hash, Bytes>,
+    /// By lane. A lane that is not here has spent nothing.
+    spent_bytes: BTreeMap<u16, usize>,
+    lane_credit_bytes: usize,
+    /// Each with the lane that paid for it.
+    waiting: BTreeMap<Hash, (u16, Bytes)>,
     waiting_bytes: usize,
     /// The batches written lately, used or not: a block may name those of an abandoned one.
     written: BTreeMap<Hash, Written>,
@@ -27,15 +27,16 @@ pub struct Staging {
 
 struct Written {
     address: Address,
-    /// What to give back when a block uses the batch.
-    deposit_bytes: usize,
+    /// The lane to pay back when a block uses the batch. The block may take it from another lane.
+    payer: Option<u16>,
 }
 
 impl Staging {
-    pub fn new(write_bytes: usize) -> Self {
+    pub fn new(write_bytes: usize, lane_credit_bytes: usize) -> Self {
         Self {
             write_bytes,
-            credit_bytes: STORE_STAGING_CREDIT_BYTES,
+            spent_bytes: BTreeMap::new(),
+            lane_credit_bytes,
             waiting: BTreeMap::new(),
             waiting_bytes: 0,
             written: BTreeMap::new(),
@@ -44,15 +45,16 @@ impl Staging {
     }
 
     /// Queues the batch for writing, unless it is known, the disk is behind or the credit is spent.
-    pub fn offer(&mut self, batch: &Batch) {
+    pub fn offer(&mut self, lane: u16, batch: &Batch) {
         let (digest, length) = (batch.digest(), batch.bytes().len());
         let is_known = self.waiting.contains_key(&digest) || self.written.contains_key(&digest);
         let has_room = self.waiting_bytes + length <= STORE_STAGED_BYTES_MAX
             && self.waiting.len() < STORE_REMEMBERED_BATCHES_MAX;
-        if !is_known && has_room && length <= self.credit_bytes {
-            self.credit_bytes -= length;
+        let spent_bytes = self.spent_bytes.entry(lane).or_default();
+        if !is_known && has_room && *spent_bytes + length <= self.lane_credit_bytes {
+            *spent_bytes += length;
             self.waiting_bytes += length;
-            self.waiting.insert(digest, batch.bytes().clone());
+            self.waiting.insert(digest, (lane, batch.bytes().clone()));
         }
     }
 
@@ -62,35 +64,40 @@ impl Staging {
     }
 
     /// The batches for one write: few enough that a block arriving meanwhile hardly waits.
-    pub fn take(&mut self) -> Vec<(Hash, Bytes)> {
+    pub fn take(&mut self) -> Vec<(Hash, u16, Bytes)> {
         let rest_bytes = self.waiting_bytes.saturating_sub(2 * self.write_bytes);
         let mut taken = Vec::new();
         while self.waiting_bytes > rest_bytes
-            && let Some((digest, bytes)) = self.waiting.pop_first()
+            && let Some((digest, (lane, bytes))) = self.waiting.pop_first()
         {
             self.waiting_bytes -= bytes.len();
-            taken.push((digest, bytes));
+            taken.push((digest, lane, bytes));
         }
         taken
     }
 
     /// Takes the batch for a block, and tells where it is if it was written already.
-    pub fn use_in_block(&mut self, batch: &Batch) -> Option<Address> {
-        let mut earned_bytes = batch.bytes().len() / STORE_WASTE_ONE_IN;
-        if let Some(bytes) = self.waiting.remove(&batch.digest()) {
-            self.waiting_bytes -= bytes.len();
-            earned_bytes += bytes.len();
+    pub fn use_in_block(&mut self, lane: u16, batch: &Batch) -> Option<Address> {
+        let (digest, length) = (batch.digest(), batch.bytes().len());
+        self.pay(lane, length / STORE_WASTE_ONE_IN);
+        if let Some((payer, _)) = self.waiting.remove(&digest) {
+            self.waiting_bytes -= length;
+            self.pay(payer, length);
         }
-        let address = self.written.get_mut(&batch.digest()).map(|written| {
-            earned_bytes += std::mem::take(&mut written.deposit_bytes);
-            written.address
-        });
-        self.credit_bytes = STORE_STAGING_CREDIT_BYTES.min(self.credit_bytes + earned_bytes);
-        address
+        let written = self.written.get_mut(&digest)?;
+        let address = written.address;
+        if let Some(payer) = written.payer.take() {
+            self.pay(payer, length);
+        }
+        Some(address)
     }
 
-    pub fn remember(&mut self, digest: Hash, address: Address, deposit_bytes: usize) {
-        if self.written.insert(digest, Written { address, deposit_bytes }).is_none() {
+    fn pay(&mut self, lane: u16, bytes: usize) {
+        self.spent_bytes.entry(lane).and_modify(|spent| *spent = spent.saturating_sub(bytes));
+    }
+
+    pub fn remember(&mut self, digest: Hash, address: Address, payer: Option<u16>) {
+        if self.written.insert(digest, Written { address, payer }).is_none() {
             self.oldest_first.push_back(digest);
         }
         if self.oldest_first.len() > STORE_REMEMBERED_BATCHES_MAX

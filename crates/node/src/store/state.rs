@@ -24,10 +24,10 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(staged_write_bytes: usize) -> Self {
+    pub fn new(staging: Staging) -> Self {
         Self {
             index: Index::default(),
-            staging: Staging::new(staged_write_bytes),
+            staging,
             recent: Recent::default(),
             unwritten: BTreeMap::new(),
         }
@@ -36,10 +36,11 @@ impl State {
     /// Where the batch is, if it was written already and will be kept as long as `height`.
     pub fn use_in_block(
         &mut self,
+        lane: u16,
         batch: &Batch,
         height: Height,
     ) -> Option<(SegmentName, Address)> {
-        let address = self.staging.use_in_block(batch)?;
+        let address = self.staging.use_in_block(lane, batch)?;
         self.index.pin(address.segment, height);
         Some((self.index.segment(address.segment)?, address))
     }

@@ -104,10 +104,9 @@ impl Writer {
     async fn write_ahead(&mut self) -> Result<(), DiskError> {
         let mut append = self.segment.append();
         let batches = self.log.state.lock().staging.take();
-        for (digest, bytes) in batches {
-            let deposit_bytes = bytes.len();
+        for (digest, lane, bytes) in batches {
             let address = append.push(Kind::Batch, bytes);
-            self.log.state.lock().staging.remember(digest, address, deposit_bytes);
+            self.log.state.lock().staging.remember(digest, address, Some(lane));
         }
         self.write(append).await?;
         self.sync().await
@@ -171,11 +170,11 @@ impl Writer {
         }
         let mut segments = BTreeSet::from([self.segment.name]);
         let mut batches = Vec::with_capacity(block.batches().len());
-        for batch in block.batches() {
-            let written = self.log.state.lock().use_in_block(batch, block.height());
+        for (entry, batch) in block.parts() {
+            let written = self.log.state.lock().use_in_block(entry.lane, batch, block.height());
             let (segment, address) = written.unwrap_or_else(|| {
                 let address = group.append.push(Kind::Batch, batch.bytes().clone());
-                self.log.state.lock().staging.remember(batch.digest(), address, 0);
+                self.log.state.lock().staging.remember(batch.digest(), address, None);
                 (self.segment.name, address)
             });
             segments.insert(segment);

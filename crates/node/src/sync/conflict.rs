@@ -375,7 +375,7 @@ mod tests {
     fn after_a_choice_an_empty_node_takes_no_snapshot_from_before_it() {
         Testbed::run(4, 3, async |bed| {
             let choice = Choice { number: NonZeroU8::MIN, height: Height(10), hash: Hash::ZERO };
-            let store = Store::open(bed.context(), bed.host.clone(), bed.spec.clone()).await;
+            let store = Store::open(bed.context(), bed.host.clone(), bed.spec.clone(), None).await;
             let (peers, chain) = (bed.peers(|_, _| ready(None)), bed.chain());
             let folder = |name| partition(bed.context(), name);
             let conflicts = Conflicts::start(
@@ -408,7 +408,7 @@ mod tests {
         Testbed::run(4, 3, async |bed| {
             let first = |view| Header { height: Height(1), view, ..bed.spec.genesis_header() };
             let [ours, theirs] = [3, 4].map(|view| bed.finality(first(view)));
-            let store = Store::open(bed.context(), bed.host.clone(), bed.spec.clone()).await;
+            let store = Store::open(bed.context(), bed.host.clone(), bed.spec.clone(), None).await;
             store.put(ValidBlock::empty(ours.header.clone()).block).await;
             store.commit(&ours.header, Some(ours.finalization.clone())).await;
             let start = async |shown: Option<Finality>| {

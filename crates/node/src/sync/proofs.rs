@@ -114,7 +114,7 @@ mod tests {
     /// peer 2 gives each with the wrong block, and peer 3 is honest.
     async fn among_liars(testbed: &Testbed, chain: Ancestry) -> Proofs {
         let (host, spec) = (testbed.host.clone(), testbed.spec.clone());
-        let store = Store::open(testbed.context(), host.clone(), spec.clone()).await;
+        let store = Store::open(testbed.context(), host.clone(), spec.clone(), None).await;
         for (header, _) in &chain {
             store.commit(header, None).await;
         }

@@ -1,10 +1,19 @@
-use tollway_protocol::{Hash, Height, Timestamp};
+use std::{sync::Arc, time::Duration};
+
+use commonware_runtime::Supervisor;
+use tollway_protocol::{Batch, Block, Hash, Height, Timestamp};
 
 use super::{
     Machine, TINY,
-    chain::{batches, chain, child, finalization, time},
+    chain::{batches, chain, child, finalization, spec, time},
+    host,
 };
-use crate::limits::{STORE_SEGMENT_BYTES, STORE_STAGING_CREDIT_BYTES, STORE_WASTE_ONE_IN};
+use crate::{
+    disk,
+    fuzz::Samples,
+    limits::{STORE_SEGMENT_BYTES, STORE_STAGING_CREDIT_BYTES, STORE_WASTE_ONE_IN},
+    store::{PARTITION, Sizes, Store},
+};
 
 #[test]
 fn what_was_stored_reads_back_after_a_restart() {
@@ -102,7 +111,7 @@ fn a_batch_is_written_once_though_staged_abandoned_and_stored_twice() {
     let [abandoned, kept] = [2, 3].map(|view| child(parent.header(), view, batches.clone()));
     let mut machine = Machine::new();
     machine.run(async |store| {
-        batches.iter().chain(&batches).for_each(|batch| store.stage(batch));
+        batches.iter().chain(&batches).for_each(|batch| store.stage(0, batch));
         store.settle().await;
         assert!(store.bytes() > payload * 3 / 4, "most of it was written ahead");
         store.put(abandoned.clone()).await;
@@ -122,7 +131,7 @@ fn batches_that_no_block_names_take_bounded_room_and_are_reclaimed() {
         for height in 100.. {
             for batch in batches(height, 64, 1024) {
                 offered += batch.bytes().len();
-                store.stage(&batch);
+                store.stage(0, &batch);
             }
             store.settle().await;
             if offered > STORE_STAGING_CREDIT_BYTES * 5 / 4 {
@@ -136,6 +145,58 @@ fn batches_that_no_block_names_take_bounded_room_and_are_reclaimed() {
     });
 }
 
+/// Stages the batches one after another, and returns by how much the log grew.
+async fn written_ahead(store: &Store, lane: u16, batches: &[Arc<Batch>]) -> u64 {
+    store.settle().await;
+    let before = store.bytes();
+    batches.iter().for_each(|batch| store.stage(lane, batch));
+    store.settle().await;
+    store.bytes() - before
+}
+
+#[test]
+fn a_log_that_is_never_pruned_writes_no_batch_before_its_block() {
+    let junk = batches(1, 10, 1000);
+    let [kept, pruned] = [None, Some(Duration::from_secs(720))].map(|retention| {
+        Machine::new().boot(async |context| {
+            let store =
+                Store::open(context.child("store"), host(&context), spec(), retention).await;
+            written_ahead(&store, 0, &junk).await
+        })
+    });
+    assert_eq!(kept, 0);
+    assert!(pruned > 500_000);
+}
+
+#[test]
+fn a_lane_spends_and_earns_only_its_own_credit() {
+    const BATCH_BYTES: u64 = 11_300;
+    let spec = Samples::new().spec;
+    let credit_bytes = 10 * BATCH_BYTES as usize * spec.validators().len();
+    let sizes = Sizes { staged_write_bytes: 1, staging_credit_bytes: credit_bytes, ..Sizes::REAL };
+    let block = |lane, batches: &[Arc<Batch>]| {
+        let parent = spec.genesis_header();
+        let batches = batches.iter().map(|batch| (lane, batch.clone())).collect();
+        Arc::new(Block::seal(&parent, 1, time(1), parent.carried, batches, Vec::new()))
+    };
+    Machine::new().boot(async |context| {
+        let disk = disk::partition(context.child("store"), PARTITION);
+        let store = Store::on(disk, sizes, host(&context), spec.clone()).await;
+        // Each call offers 20 batches that are new, and tells how many were written.
+        let offer = async |lane, height| {
+            written_ahead(&store, lane, &batches(height, 20, 100)).await / BATCH_BYTES
+        };
+        assert_eq!([offer(0, 1).await, offer(0, 2).await, offer(1, 3).await], [10, 0, 10]);
+
+        // Lane 0 has copied three of lane 1's batches, and the block takes the copies.
+        store.put(block(0, &batches(3, 3, 100))).await;
+        assert_eq!([offer(0, 4).await, offer(1, 5).await], [0, 3]);
+
+        store.put(block(1, &batches(6, 2 * STORE_WASTE_ONE_IN as u64 + 1, 100))).await;
+        assert_eq!([offer(0, 7).await, offer(1, 8).await], [0, 2]);
+    });
+}
+
 #[test]
 fn pruning_frees_the_disk_and_spares_the_batches_that_a_later_block_shares() {
     let blocks = chain(3, 2, 100);
@@ -145,7 +206,7 @@ fn pruning_frees_the_disk_and_spares_the_batches_that_a_later_block_shares() {
     let mut machine = Machine::new();
     machine.run(async |store| store.keep(&blocks).await);
     machine.run(async |store| {
-        heir.batches().iter().for_each(|batch| store.stage(batch));
+        heir.batches().iter().for_each(|batch| store.stage(0, batch));
         store.put(abandoned.clone()).await;
         store.settle().await;
         store.put(filler.clone()).await;
@@ -169,7 +230,7 @@ fn a_staged_batch_that_was_pruned_is_written_again_with_its_block() {
     machine.run_with(TINY, async |store| {
         // The writer leaves a full segment only for one that is ready.
         store.settle().await;
-        block.batches().iter().for_each(|batch| store.stage(batch));
+        block.batches().iter().for_each(|batch| store.stage(0, batch));
         store.settle().await;
         let before = store.bytes();
         store.prune(Height(1)).await;

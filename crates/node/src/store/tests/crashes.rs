@@ -101,7 +101,7 @@ async fn follow(store: &Store, blocks: &[Arc<Block>], promised: &mut Promised) {
     for block in &blocks[promised.pruned_below.saturating_sub(1) as usize..] {
         let Height(height) = block.height();
         let junk = batches(100 + height, 1, 2);
-        block.batches()[1..].iter().chain(&junk).for_each(|batch| store.stage(batch));
+        block.batches()[1..].iter().chain(&junk).for_each(|batch| store.stage(0, batch));
         store.log.host.sleep(Duration::from_millis(20)).await;
         let is_new = store.compact(block.hash()).await.is_none();
         store.put(block.clone()).await;

@@ -34,7 +34,7 @@ fn image(blocks: &[Arc<Block>], seed: u64) -> Image {
     let mut machine = Machine::with(Config::new().with_seed(seed));
     machine.run_with(TINY, async |store| {
         for block in blocks {
-            block.batches()[1..].iter().for_each(|batch| store.stage(batch));
+            block.batches()[1..].iter().for_each(|batch| store.stage(0, batch));
             store.settle().await;
             store.keep(std::slice::from_ref(block)).await;
         }
@@ -142,7 +142,7 @@ fn a_log_of_another_version_or_network_is_refused_and_left_alone() {
         Machine::new().boot(async |context| {
             restore(&context, &vec![(LABEL_NAME.to_vec(), label.to_bytes())]).await;
             let (host, before) = (host(&context), context.storage_audit());
-            let opening = Store::open(context.child("store"), host.clone(), spec());
+            let opening = Store::open(context.child("store"), host.clone(), spec(), None);
             assert!(host.timeout(Duration::from_secs(60), opening).await.is_none());
             assert!(host.failure().await.contains(complaint));
             assert_eq!(context.storage_audit(), before);
@@ -166,7 +166,7 @@ fn files(folder: &Path) -> Vec<PathBuf> {
 /// Ends with a block of its own, whose sync covers the commits.
 async fn keep_now(store: &Store, blocks: &[Arc<Block>], view: u64) {
     for block in blocks {
-        block.batches().iter().for_each(|batch| store.stage(batch));
+        block.batches().iter().for_each(|batch| store.stage(0, batch));
         store.put(block.clone()).await;
         store.commit(block.header(), Some(finalization(block))).await;
     }
@@ -175,7 +175,7 @@ async fn keep_now(store: &Store, blocks: &[Arc<Block>], view: u64) {
 
 #[test]
 fn real_files_survive_damage_even_to_the_runtimes_own_header() {
-    let sizes = Sizes { segment_bytes: 200_000, staged_write_bytes: 150_000 };
+    let sizes = Sizes { segment_bytes: 200_000, staged_write_bytes: 150_000, ..Sizes::REAL };
     let blocks = chain(8, 4, 500);
     let harms: [fn(&mut Vec<u8>); 6] = [
         |bytes| bytes[0] ^= 1,

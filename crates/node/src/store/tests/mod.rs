@@ -14,7 +14,7 @@ use self::chain::{finalization, spec};
 use super::{PARTITION, Sizes, Store};
 use crate::{Host, Runtime, Workers, disk};
 
-const TINY: Sizes = Sizes { segment_bytes: 4000, staged_write_bytes: 600 };
+const TINY: Sizes = Sizes { segment_bytes: 4000, staged_write_bytes: 600, ..Sizes::REAL };
 
 fn host(context: &impl Runtime) -> Host {
     Host::new(context.child("host"), Workers::Simulated(Arc::new(|_| Duration::ZERO)))

@@ -155,7 +155,7 @@ fn a_search_copies_nothing_for_each_transfer_and_block() {
         let wanted: Vec<_> = (0..TRANSFERS).map(|serial| transfer(blocks, serial)).collect();
         Machine::new().boot(async |context| {
             let spec = spec_with(60_000);
-            let store = Store::open(context.child("store"), host(&context), spec).await;
+            let store = Store::open(context.child("store"), host(&context), spec, None).await;
             store.keep(&chain(blocks, 1, 10)).await;
             let mut search = pin!(store.find_group(&wanted));
             let mut bytes = 0;
@@ -179,7 +179,7 @@ fn slow_searches_take_at_most_a_fifth_of_the_time() {
     const SEARCH: Duration = Duration::from_millis(200);
     Machine::new().boot(async |context| {
         let host = Host::new(context.child("host"), Workers::Simulated(Arc::new(|_| SEARCH)));
-        let store = Store::open(context.child("store"), host.clone(), spec()).await;
+        let store = Store::open(context.child("store"), host.clone(), spec(), None).await;
         store.keep(&chain(1, 1, 10)).await;
         assert_eq!(store.find(&transfer(1, 0)).await, found(1, 0));
         let first_answered = host.clock();
