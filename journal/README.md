@@ -69,4 +69,5 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [starved-cores.md](starved-cores.md) | Why the rate fell after an outage on starved cores, and why P6 breaks there |
 | [hundred-validators.md](hundred-validators.md) | The full network on separate machines |
 | [joint-lies.md](joint-lies.md) | Attacks that break no rule, and what each did to the node |
+| [proof-of-misbehaviour.md](proof-of-misbehaviour.md) | What a node keeps of a fork or of conflicting votes, and why so little |
 | [unreadable-is-not-pending.md](unreadable-is-not-pending.md) | Why a look-up in a gap or a damaged block is `not_ready` |

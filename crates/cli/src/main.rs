@@ -1,6 +1,7 @@
 //! The `tollway` program.
 
 mod burn;
+mod conviction;
 mod demo;
 mod devnet;
 mod exit;

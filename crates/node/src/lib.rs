@@ -11,6 +11,7 @@ pub mod lanes;
 mod leaders;
 pub mod limits;
 mod metrics;
+pub mod misbehaviour;
 mod node;
 pub mod p2p;
 mod pools;

@@ -20,6 +20,7 @@ use crate::{
     lanes::{Fetcher, Lanes},
     limits,
     metrics::{Metrics, Stages},
+    misbehaviour::Recorder,
     p2p::{Link, Peers},
     store::Store,
     sync::{
@@ -100,6 +101,8 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     let chain = Chain::new(*spec.rules(), live_ids.clone());
     let chain = ChainHandle::start(host.clone(), metrics.clone(), chain);
     let executor = Executor::start(host.clone(), metrics.clone(), chain.clone());
+    let recorder =
+        Recorder::start(context.child("misbehaviour"), host.clone(), spec.clone(), metrics.clone());
     let lanes = Lanes::start(
         host.clone(),
         spec.clone(),
@@ -107,6 +110,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         store.clone(),
         executor.clone(),
         metrics.clone(),
+        recorder.clone(),
     );
     let fetcher = Fetcher::new(&lanes);
     let folder = |name| disk::partition(context.child("conflicts"), name);
@@ -211,6 +215,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         peers: node.peers.clone(),
         freshness: freshness.clone(),
         witness: witness.clone(),
+        recorder,
     };
     let engine = context.child("engine");
     let start_engine = signer.map(|signer| {

@@ -132,6 +132,20 @@ impl Testbed {
         Finalize::sign(&self.signers[voter], proposal(view, block_in(view))).unwrap()
     }
 
+    /// Both votes for a block other than the one of [`block_in`].
+    pub fn votes_for(
+        &self,
+        voter: usize,
+        view: u64,
+        block: Hash,
+    ) -> (Notarize<VoteScheme, sha256::Digest>, Finalize<VoteScheme, sha256::Digest>) {
+        let (signer, proposal) = (&self.signers[voter], proposal(view, block));
+        (
+            Notarize::sign(signer, proposal.clone()).unwrap(),
+            Finalize::sign(signer, proposal).unwrap(),
+        )
+    }
+
     pub fn notarization(
         &self,
         voters: &[usize],

@@ -4,16 +4,19 @@ mod look;
 mod pay;
 mod record;
 
-use std::{fmt, path::PathBuf};
+use std::{fmt, fs, path::PathBuf};
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use tollway_client::Client;
-use tollway_node::process::{Folder, read_json, secret_file};
+use tollway_node::{
+    misbehaviour::Accusation,
+    process::{Folder, read_json, secret_file},
+};
 use tollway_protocol::{AccountId, Amount, ChainSpec, Payee, PublicKey, SecretKey};
 
-use crate::output::Output;
+use crate::{conviction, output::Output};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -53,9 +56,9 @@ pub enum Command {
     Transfer(look::TransferOptions),
     /// Find out for certain whether a saved payment happened, without sending it.
     Resolve(pay::ResolveOptions),
-    /// Check a saved payment's certificate against genesis, with no network.
+    /// Check a saved payment, or a proof of a validator's misbehaviour, against genesis, with no network.
     Verify {
-        /// A file that `pay` or `open` saved.
+        /// A file that `pay` or `open` saved, or one from a node's data/misbehaviour.
         file: PathBuf,
         #[command(flatten)]
         trust: Trust,
@@ -72,7 +75,13 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             output.print(&pay::pay(Payee::New(owner), amount, options).await?)
         }
         Command::Resolve(options) => output.print(&pay::resolve(options).await?),
-        Command::Verify { file, trust } => output.print(&pay::verify(file, &trust.spec()?)?),
+        Command::Verify { file, trust } => {
+            let spec = trust.spec()?;
+            match fs::read(&file).ok().and_then(|bytes| Accusation::from_file(&bytes)) {
+                Some(accusation) => output.print(&conviction::verify(&accusation, &spec)?),
+                None => output.print(&pay::verify(file, &spec)?),
+            }
+        }
         Command::Balance(options) => output.print(&look::balance(options).await?),
         Command::Transfer(options) => output.print(&look::transfer(options).await?),
         Command::NewKey { out } => output.print(&new_key(out)?),

@@ -26,6 +26,7 @@ use crate::{
     Runtime, Watch,
     leaders::elector,
     limits,
+    misbehaviour::{Accusation, Recorder},
     p2p::{Channel, Inbox, Peers},
     reclocked::Reclocked,
     sync::{Freshness, Journal, Witness},
@@ -38,6 +39,7 @@ pub struct Consensus {
     pub peers: Peers,
     pub freshness: Freshness,
     pub witness: Witness,
+    pub recorder: Recorder,
 }
 
 impl Consensus {
@@ -185,8 +187,11 @@ impl Reporter for Observer {
     type Activity = Activity<VoteScheme, Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
-        let Voter { host, lanes, finalized, metrics, .. } = &self.consensus.voter;
+        let Voter { host, spec, lanes, finalized, metrics, .. } = &self.consensus.voter;
         self.consensus.witness.observe(&activity);
+        if let Some((voter, accusation)) = Accusation::of_votes(spec, &activity) {
+            self.consensus.recorder.report(voter, accusation);
+        }
         let view = activity.view().get();
         match &activity {
             Activity::Certification(_) => {
@@ -203,9 +208,6 @@ impl Reporter for Observer {
                 self.timeouts.update(|timeouts| timeouts.note_block(view, host.clock()));
                 finalized.learn(finalization);
             }
-            Activity::ConflictingNotarize(_)
-            | Activity::ConflictingFinalize(_)
-            | Activity::NullifyFinalize(_) => metrics.event("conflicting_votes_seen"),
             _ => {}
         }
         Feedback::Ok

@@ -10,13 +10,14 @@ use std::{
 };
 
 use tollway_core::lanes::{self, Action, Check, Config, Cut, Event, Forgery, Named, Repair};
-use tollway_protocol::{Block, ChainSpec, encode};
+use tollway_protocol::{Block, ChainSpec, api::Hex, encode};
 
 pub use self::fetch::{Fetcher, Urgency};
 use crate::{
     Host, Priority, Watch,
     executor::Executor,
     metrics::Metrics,
+    misbehaviour::{Accusation, Recorder},
     p2p::{Channel, PeerId, Peers, To},
     store::Store,
 };
@@ -31,6 +32,7 @@ struct Shared {
     store: Store,
     executor: Executor,
     metrics: Metrics,
+    recorder: Recorder,
     /// The view that consensus is in.
     view: Watch<u64>,
     /// Whoever has an event applies it, so that a cut never queues behind peers' messages.
@@ -47,6 +49,7 @@ impl Lanes {
         store: Store,
         executor: Executor,
         metrics: Metrics,
+        recorder: Recorder,
     ) -> Self {
         let config = Config {
             spec: spec.clone(),
@@ -57,7 +60,18 @@ impl Lanes {
         };
         let machine = Watch::new(lanes::Lanes::new(config, host.clock()));
         let (view, wake_at) = Default::default();
-        let shared = Shared { host, spec, peers, store, executor, metrics, view, machine, wake_at };
+        let shared = Shared {
+            host,
+            spec,
+            peers,
+            store,
+            executor,
+            metrics,
+            recorder,
+            view,
+            machine,
+            wake_at,
+        };
         let lanes = Self(Arc::new(shared));
         lanes.drive();
         lanes
@@ -117,7 +131,7 @@ impl Lanes {
     }
 
     fn carry_out(&self, action: Action) {
-        let Shared { host, peers, metrics, .. } = &*self.0;
+        let Shared { host, peers, metrics, recorder, .. } = &*self.0;
         match action {
             Action::Broadcast(frame) => peers.send(To::All, Channel::Frames, encode(&frame)),
             Action::Send(peer, message) => {
@@ -128,13 +142,8 @@ impl Lanes {
             }
             Action::Check(check) => host.spawn("check_batches", self.clone().check(check)),
             Action::Closed(validator, proof) => {
-                tracing::error!(%validator, "closing a lane: its gateway has signed two versions");
-                metrics.event("lane_closed");
                 peers.send(To::All, Channel::Gaps, encode(&Repair::Fork(proof.clone())));
-                let (host, name) = (host.clone(), format!("fork-of-lane-{validator}"));
-                let save =
-                    async move { host.save_evidence(name, hex::encode(encode(&proof))).await };
-                self.0.host.spawn("save_fork", save);
+                recorder.report(validator.0, Accusation::ForkedLane(Box::new(Hex(*proof))));
             }
             Action::Disconnect(peer, offence) => peers.block(peer, offence),
         }

@@ -30,3 +30,6 @@ pub const LAST_VOTE_BYTES_MAX: usize = 1024;
 
 /// Updates of the commit stream that wait for one subscriber.
 pub const UPDATES_QUEUED: usize = 64;
+
+/// No saved proof of a fork or of conflicting votes is longer.
+pub const ACCUSATION_BYTES_MAX: usize = 4096;

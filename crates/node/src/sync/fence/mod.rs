@@ -14,7 +14,11 @@ use tollway_core::sync::{
     Fence, FenceAction, FenceEvent, PeerStatus, SeenVotes, limits::FENCE_ROUND,
 };
 
-pub use self::{evidence::Evidence, journal::Journal, witness::Witness};
+pub use self::{
+    evidence::{Activity, Evidence},
+    journal::Journal,
+    witness::Witness,
+};
 use crate::{
     Host, Priority, Runtime, Watch, limits,
     p2p::{Peers, Request, Response, VoteReport},

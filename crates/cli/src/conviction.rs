@@ -1,0 +1,37 @@
+//! Checking a proof of a validator's misbehaviour.
+
+use std::fmt;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use tollway_node::misbehaviour::{Accusation, Offence};
+use tollway_protocol::{ChainSpec, PublicKey};
+
+use crate::exit::Exit;
+
+#[derive(Serialize)]
+pub struct Conviction {
+    validator: u16,
+    identity: PublicKey,
+    offence: Offence,
+}
+
+pub fn verify(accusation: &Accusation, spec: &ChainSpec) -> Result<Conviction> {
+    let validator = accusation.verify(spec, &mut rand::rng()).context(Exit::Unproven)?;
+    let identity = spec.validators()[usize::from(validator)].identity;
+    Ok(Conviction { validator, identity, offence: accusation.offence() })
+}
+
+impl fmt::Display for Conviction {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { validator, identity, offence } = self;
+        let signed = match offence {
+            Offence::ForkedLane => "two batches for one place in its lane",
+            Offence::ConflictingVotes => "two votes that conflict in one view",
+        };
+        write!(
+            formatter,
+            "Validator {validator} signed {signed} (verified against genesis).\n  identity  {identity}"
+        )
+    }
+}

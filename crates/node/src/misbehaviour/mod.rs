@@ -1,0 +1,91 @@
+//! Proof that a validator has signed two things that no honest one would, for anyone to check.
+//!
+//! A node keeps the first proof of each offence by each validator, so liars cannot fill its disk.
+
+mod recorder;
+#[cfg(test)]
+mod tests;
+
+use commonware_codec::{Copying, Decode, Encode};
+use commonware_consensus::simplex::types::Attributable;
+use commonware_cryptography::certificate::{Scheme, Verifier};
+use commonware_parallel::Sequential;
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use tollway_protocol::{ChainSpec, ForkProof, ProofError, PublicKey, api::Hex};
+
+pub(crate) use self::recorder::Recorder;
+use crate::sync::fence::Activity;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Offence {
+    ForkedLane,
+    ConflictingVotes,
+}
+
+/// Nothing in it is believed until it is verified.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Accusation {
+    ForkedLane(Box<Hex<ForkProof>>),
+    /// Two votes in one view, as the engine encodes its report of them.
+    ConflictingVotes(Hex<Vec<u8>>),
+}
+
+impl Accusation {
+    /// `None` unless the engine reports a conflict. It has not checked the signatures.
+    pub(crate) fn of_votes(spec: &ChainSpec, activity: &Activity) -> Option<(u16, Self)> {
+        let voter = voter(spec, activity)?;
+        Some((voter, Self::ConflictingVotes(Hex(activity.encode().to_vec()))))
+    }
+
+    pub fn offence(&self) -> Offence {
+        match self {
+            Self::ForkedLane(_) => Offence::ForkedLane,
+            Self::ConflictingVotes(_) => Offence::ConflictingVotes,
+        }
+    }
+
+    /// The number in genesis of the validator that it convicts.
+    pub fn verify(&self, spec: &ChainSpec, rng: &mut impl CryptoRng) -> Result<u16, ProofError> {
+        let bytes = match self {
+            Self::ForkedLane(proof) => return proof.0.verify(spec),
+            Self::ConflictingVotes(Hex(bytes)) => bytes,
+        };
+        let keys = spec.vote_verifier();
+        // Decoding refuses votes of two validators or two views, and one vote given twice.
+        let activity = Activity::decode_cfg(Copying(&bytes[..]), &keys.certificate_codec_config());
+        let activity = activity.map_err(|_| ProofError::NoConflict)?;
+        let are_signed = match &activity {
+            Activity::ConflictingNotarize(votes) => votes.verify(rng, keys, &Sequential),
+            Activity::ConflictingFinalize(votes) => votes.verify(rng, keys, &Sequential),
+            Activity::NullifyFinalize(votes) => votes.verify(rng, keys, &Sequential),
+            _ => return Err(ProofError::NoConflict),
+        };
+        voter(spec, &activity).filter(|_| are_signed).ok_or(ProofError::Signer)
+    }
+
+    /// One line of JSON. It starts a new line, because the runtime puts a header before it on disk.
+    pub fn to_file(&self) -> String {
+        format!("\n{}\n", serde_json::to_string(self).expect("it has only strings"))
+    }
+
+    /// Reads the file's last line. `None` if that is no accusation.
+    pub fn from_file(bytes: &[u8]) -> Option<Self> {
+        let line = bytes.trim_ascii_end().rsplit(|&byte| byte == b'\n').next()?;
+        serde_json::from_slice(line).ok()
+    }
+}
+
+/// The number in genesis of the validator whose votes conflict. The engine numbers them by key.
+fn voter(spec: &ChainSpec, activity: &Activity) -> Option<u16> {
+    let signer = match activity {
+        Activity::ConflictingNotarize(votes) => votes.signer(),
+        Activity::ConflictingFinalize(votes) => votes.signer(),
+        Activity::NullifyFinalize(votes) => votes.signer(),
+        _ => return None,
+    };
+    let key = spec.vote_verifier().participants().get(usize::from(signer))?;
+    spec.validator_number(&PublicKey(key.as_ref().try_into().ok()?))
+}
