@@ -86,6 +86,28 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'tollway_closed_lanes{instance="well"}', values: 1+0x10 0+0x9 }
+      - { series: 'tollway_closed_lanes{instance="ill"}', values: 0+0x19 1 }
+    alert_rule_test:
+      - alertname: LaneForked
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: page }
+            exp_annotations: { summary: "A validator signed two versions of its lane, which is closed." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_events_total{kind="lane_forged", instance="well"}', values: 1+0x20 }
+      - { series: 'tollway_events_total{kind="lane_forged", instance="ill"}', values: _x15 1+0x5 }
+    alert_rule_test:
+      - alertname: ForgedBatch
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: ticket, kind: lane_forged }
+            exp_annotations: { summary: "A validator signed a batch that holds a forged transfer." }
+
+  - interval: 1m
+    input_series:
       - { series: 'tollway_conflicting_chain{instance="well"}', values: 0+0x20 }
       - { series: 'tollway_conflicting_chain{instance="ill"}', values: 0+0x19 1 }
     alert_rule_test:

@@ -51,6 +51,19 @@ groups:
         labels: { severity: page }
         annotations: { summary: "A validator signed votes that conflict." }
 
+      - alert: LaneForked
+        expr: tollway_closed_lanes > 0
+        labels: { severity: page }
+        annotations: { summary: "A validator signed two versions of its lane, which is closed." }
+
+      - alert: ForgedBatch
+        expr: >-
+          increase(tollway_events_total{kind="lane_forged"}[10m]) > 0
+          or (tollway_events_total{kind="lane_forged"}
+            unless tollway_events_total{kind="lane_forged"} offset 10m)
+        labels: { severity: ticket }
+        annotations: { summary: "A validator signed a batch that holds a forged transfer." }
+
       - alert: ConflictingChain
         expr: tollway_conflicting_chain == 1
         labels: { severity: page }

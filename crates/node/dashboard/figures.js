@@ -71,6 +71,13 @@ export function showMetrics(metrics) {
   readings = [...readings.filter((reading) => now.at - reading.at <= HISTORY_MS), now];
   showWait(readings.find((reading) => now.at - reading.at <= WAIT_WINDOW_MS), now);
   showRefusals(readings[0], now);
+  showClosedLanes(metrics.closedLanes);
+}
+
+function showClosedLanes(count) {
+  const lanes = count === 1 ? "1 lane is closed: its validator" : `${count} lanes are closed: their validators`;
+  write("closed-lanes", `${lanes} signed two versions.`);
+  byId("closed-lanes").hidden = count === 0;
 }
 
 function showWait(before, now) {
