@@ -13,7 +13,7 @@ use tollway_core::{
     chain::{self, Chain, Tip, ValidBlock},
     lanes::{
         Action, Capacity, ChainTip, Claim, Config, Cut, Event, Frame, LaneBatch, Lanes, Offer,
-        Reach, Repair, Salt, ShortNumber, limits::REPAIR_TICK,
+        Reach, Repair, Room, Salt, ShortNumber, limits::REPAIR_TICK,
     },
     mempool::{Mempool, Submission, limits::SIGNATURE_BATCH_MAX},
     voter::{Ballot, Need, Verdict, derive},
@@ -63,7 +63,7 @@ fn frame(batch: Option<&LaneBatch>, held: LaneTip) -> Frame {
     };
     let mut claims = vec![claim(LaneTip::default()); 4];
     claims[LIAR.index()] = claim(held);
-    let capacity = Capacity { budget: 1000, room: Some(100), ..Capacity::default() };
+    let capacity = Capacity { budget: 1000, room: Room::Spare(100), ..Capacity::default() };
     Frame { batch: batch.cloned(), capacity, salt: SALT, claims }
 }
 
@@ -302,7 +302,7 @@ fn forwarded_transfers() {
         let held =
             transfers.iter().map(|signed| mempool.get(signed.transfer.from, signed.transfer.id));
         assert!(held.flatten().all(|signed| signed == sign(signed)), "a forgery is pending");
-        let offers = || vec![Offer { lane: HONEST, room: 100, end: 0 }];
+        let offers = || vec![Offer { lane: HONEST, room: Room::Spare(100), end: 0 }];
         assert_eq!(mempool.forward(&load, TIME, offers), [], "it is forwarded a second time");
         mempool.counts().accepted == 2
     });

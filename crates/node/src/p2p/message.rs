@@ -72,6 +72,7 @@ impl Request {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[expect(clippy::large_enum_variant, reason = "each is encoded or used at once")]
 pub enum Response {
     /// The peer does not have it.
     Nothing,
