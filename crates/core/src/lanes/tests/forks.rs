@@ -91,6 +91,25 @@ fn a_cut_that_names_the_other_version_is_repaired_whether_or_not_the_lane_is_clo
 }
 
 #[test]
+fn a_node_that_changes_version_for_a_cut_forgets_the_claims_of_its_own_and_does_not_take_it_back() {
+    let mut network = Network::new(4, 1);
+    let [ours, named] = [(); 2].map(|()| network.batches(3, 2, 1));
+    network.send(3, 0, &ours);
+    (1..3).for_each(|from| network.claim(from, 3, tip(&ours[1]), 2));
+    network.run(50);
+    assert_eq!(network.ready(0, 3), 2);
+    network.seek(0, 1, &network.cut_to(&[(3, tip(&named[1]))]));
+    let headers = Vec::from_iter(named.iter().map(|batch| batch.signed));
+    network.lie = Box::new(move |lane, after| match after.number {
+        0 => Some((Repair::Batches { lane, batches: ours.clone() }, 1)),
+        _ => Some((Repair::Headers { lane, headers: headers.clone() }, 1)),
+    });
+    network.time_until(50, |network| network.held(0, 3) == 0).unwrap();
+    assert_eq!(network.time_until(100, |network| network.log(0, 3).end().number > 0), None);
+    assert_eq!(network.ready(0, 3), 0);
+}
+
+#[test]
 fn a_commit_of_the_other_version_drops_this_nodes_own() {
     let (mut network, [_, version]) = Network::forked([3, 2]);
     network.route = Box::new(|_, _, _| None);
