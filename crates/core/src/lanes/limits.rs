@@ -104,7 +104,7 @@ impl LaneLimits {
         (self.batches_kept * 3).div_ceil(4)
     }
 
-    /// How many transfers a lane may send at once, after a pause.
+    /// How many transfers of a lane may become ready at once. An honest one sends half as many.
     pub fn burst(&self) -> u64 {
         2 * self.batch_length
     }

@@ -68,8 +68,10 @@ impl Load {
     /// What to offer forwarders. Offering more than they can soon be served would only have them give
     /// up, and hand the same transfers to another lane.
     pub fn offer(&self, queued: Queued) -> Room {
-        if self.room_soon() > queued.transfers {
-            return Room::Spare((self.room_soon() - queued.transfers) as u32);
+        // Only its own equal part is offered. Every lane sees the rest, and would offer it too.
+        let spare = Self { others: u64::MAX, ..*self }.room_soon().saturating_sub(queued.transfers);
+        if spare > 0 {
+            return Room::Spare(spare as u32);
         }
         let soon = self.equal_part() as f64 * FORWARDED_WAIT.div_duration_f64(self.limits.interval);
         let turns = (soon.ceil() as u64).div_ceil(queued.addresses.max(1));

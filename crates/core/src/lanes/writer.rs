@@ -46,7 +46,7 @@ impl<T> Writer<T> {
             earlier_birth: Timestamp(0),
             last: None,
             uncommitted: VecDeque::new(),
-            pace: Bucket::new(limits.rate(), limits.burst()),
+            pace: Bucket::new(limits.rate(), limits.batch_length),
             paced_at: Timestamp(0),
         }
     }

@@ -45,8 +45,8 @@ pub(super) struct Returned {
 }
 
 pub(super) struct Lane {
-    /// By the time that a copy is refused its original is no longer pending, so the addresses are
-    /// kept with the batch.
+    /// A transfer holds its place even after another lane has had it ordered, and it is no longer
+    /// pending. So the addresses are kept with the batch.
     writer: Writer<(Arc<Batch>, Vec<Source>)>,
     /// The places that each address holds, and how many of its transfers the last block ordered.
     held: HashMap<Source, u64>,

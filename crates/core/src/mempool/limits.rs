@@ -28,9 +28,9 @@ pub const SIGNATURE_BATCH_MAX: usize = 512;
 /// Fewer signatures than this wait for the batch being checked, rather than take another core.
 pub const SIGNATURE_BATCH_WORTH_A_CORE: u64 = 128;
 
-/// How long forwarded transfers have to become ready. That takes three hops, and two pauses between
-/// frames.
-pub const FORWARD_PATIENCE: Duration = Duration::from_millis(250);
+/// How long forwarded transfers have to become ready. That takes three hops, and up to three pauses
+/// between frames. What is then handed to another lane still misses only one block of half a second.
+pub const FORWARD_PATIENCE: Duration = Duration::from_millis(350);
 
 /// The least time between two rounds of forwarding.
 pub const FORWARD_TICK: Duration = Duration::from_millis(4);

@@ -552,9 +552,11 @@ impl<R: Clone> Mempool<R> {
     fn take_back(&mut self, block: &Block) {
         let returned = self.lane.as_mut().map(|lane| lane.follow(block));
         let Returned { refused, dropped } = returned.unwrap_or_default();
+        // The others are copies. Anyone can get one ordered through another lane, so nobody is blamed.
         for Outgoing { signed, source } in &refused {
-            // Anyone can get a copy ordered through another lane, so its sender is not blamed.
-            self.waste.charge(*source, self.pending.holds(signed).then_some(signed.transfer.from));
+            if self.pending.holds(signed) {
+                self.waste.charge(*source, Some(signed.transfer.from));
+            }
         }
         for Outgoing { signed, .. } in refused.iter().chain(&dropped) {
             if self.pending.holds(signed) {

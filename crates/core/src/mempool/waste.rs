@@ -1,9 +1,8 @@
-//! Who pays for work that earns no fee: forgeries, and transfers that are spread and not ordered.
+//! Who pays for work that earns no fee: forgeries, and transfers that are spread and cannot be paid.
 //!
-//! The address that brought them goes into debt, which its ordered transfers and time pay off. A
-//! liar can put an address in debt by copying its transfers, so a debtor is slowed and never refused:
-//! its turns are half as long, its transfers are checked apart from others', and all
-//! debtors together get half of the cores.
+//! The address that brought them goes into debt, which its ordered transfers and time pay off. Honest
+//! clients can share that address, so a debtor is slowed and never refused: its turns are half as long,
+//! its transfers are checked apart from others', and all debtors together get half of the cores.
 //!
 //! A sender can also overspend through many gateways at once, from any number of addresses. Nobody
 //! else can make it do so. So a sender that wastes more than it gets ordered is throttled.
