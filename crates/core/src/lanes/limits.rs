@@ -53,8 +53,9 @@ pub const CATCH_UP_FACTOR: f64 = 1.1;
 /// A block takes batches whole, so they must be small beside its budget if it is to be filled.
 pub const BATCHES_A_BUDGET_MIN: u64 = 16;
 
-/// All windows together are at most this many of the largest blocks.
-const WINDOWS_BLOCKS_MAX: u64 = 5;
+/// All lanes together carry at most this many blocks in an interval. Gateways that are flooded at once
+/// all see the same room, and so take only a little too much before they see one another's batches.
+pub const WINDOWS_BLOCKS_MAX: u64 = 5;
 
 /// The longest batch is the window over this, though never shorter than [`LONGEST_BATCH_MIN`].
 const BATCHES_A_WINDOW: u64 = 32;
@@ -113,11 +114,6 @@ impl LaneLimits {
     /// ahead of a node than this in a round of repair.
     pub fn answer_length(&self) -> u64 {
         (self.window / 4).clamp(self.batch_length, ANSWER_TRANSFERS_MAX)
-    }
-
-    /// How many transfers a lane may send in the longest pause between frames.
-    pub fn paced(&self) -> u64 {
-        ((self.rate() * FRAME_PAUSE_MAX.as_secs_f64()) as u64).max(self.batch_length)
     }
 
     /// The least time between two frames that have no full batch.

@@ -101,6 +101,7 @@ pub struct ChainTip {
 }
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "most actions are frames")]
 pub enum Action {
     /// To every node.
     Broadcast(Frame),
@@ -478,10 +479,18 @@ impl Lanes {
         self.recent_capacities(now).filter_map(offer).collect()
     }
 
-    /// The lane's batches numbered above `after` that are ready, and not yet committed.
-    pub fn ready_batches(&self, lane: PeerId, after: u64) -> Vec<Arc<Batch>> {
+    /// The lane's batches numbered above `after` that even a full block would take now: they are ready,
+    /// and begin within the lane's equal part.
+    pub fn ready_batches(&self, lane: PeerId, after: u64, now: SystemTime) -> Vec<Arc<Batch>> {
         let Lane { log, claims, .. } = &self.lanes[lane.index()];
-        log.between(after, claims.ready()).filter_map(Slot::checked).cloned().collect()
+        let (part, mut ahead) = (self.load(now).equal_part(), 0);
+        let fits = |slot: &&Slot| {
+            let begins_within = ahead < part;
+            ahead += slot.batch.length();
+            begins_within
+        };
+        let slots = log.between(0, claims.ready()).take_while(fits);
+        slots.filter(|slot| slot.tip.number > after).filter_map(Slot::checked).cloned().collect()
     }
 
     /// Every batch that is checked and not yet committed.

@@ -8,7 +8,10 @@ use std::time::Duration;
 
 use super::{
     LaneLimits, Room,
-    limits::{BATCHES_A_BUDGET_MIN, FORWARDED_WAIT, HEAD_START_INTERVALS},
+    limits::{
+        BATCHES_A_BUDGET_MIN, FORWARDED_WAIT, FRAME_PAUSE_MAX, HEAD_START_INTERVALS,
+        WINDOWS_BLOCKS_MAX,
+    },
 };
 
 /// What the lanes hold at one moment, in transfers.
@@ -54,15 +57,21 @@ impl Load {
         most.min(self.limits.transfers_written()).saturating_sub(self.own)
     }
 
-    /// How many the lane can send before the longest pause between frames is over.
-    pub fn room_soon(&self) -> u64 {
-        self.room().min(self.limits.paced())
+    /// The most transfers a second that this node's lane sends: a window in each interval, or less if
+    /// the budget is far below the largest block.
+    pub fn rate(&self) -> f64 {
+        let window = self.limits.window.min(WINDOWS_BLOCKS_MAX * self.equal_part());
+        window as f64 / self.limits.interval.as_secs_f64()
     }
 
-    /// How many may wait for this lane rather than be forwarded. The allowance is the same for every
-    /// lane, so those that only wait for it to grow would reach the next block no sooner in another.
-    pub fn room_in_time(&self) -> u64 {
-        Self { intervals: self.intervals.max(1.0), ..*self }.room_soon()
+    /// How many the pace allows in the longest pause between frames.
+    pub fn paced(&self) -> u64 {
+        ((self.rate() * FRAME_PAUSE_MAX.as_secs_f64()) as u64).max(self.batch_length_max())
+    }
+
+    /// How many the lane can send before the longest pause between frames is over.
+    pub fn room_soon(&self) -> u64 {
+        self.room().min(self.paced())
     }
 
     /// What to offer forwarders. Offering more than they can soon be served would only have them give
@@ -100,6 +109,10 @@ impl Bucket {
     /// It gains `rate` tokens a second, and starts full.
     pub fn new(rate: f64, burst: u64) -> Self {
         Self { rate, burst: burst as f64, tokens: burst as f64 }
+    }
+
+    pub fn set_pace(&mut self, rate: f64, burst: u64) {
+        (self.rate, self.burst) = (rate, burst as f64);
     }
 
     pub fn refill(&mut self, elapsed: Duration) {

@@ -89,10 +89,19 @@ impl<T> Writer<T> {
 
     /// How many transfers may be sent now, or `None` if the lane cannot be written.
     pub fn room(&mut self, load: &Load, now: Timestamp) -> Option<u64> {
+        self.pace.set_pace(load.rate(), load.batch_length_max());
         self.pace.refill(now.since(std::mem::replace(&mut self.paced_at, now)));
         self.next_place().filter(|_| !load.is_closed)?;
         let batches = self.limits.batches_written().saturating_sub(self.uncommitted.len() as u64);
         Some(load.room().min(self.pace.tokens()).min(batches * load.batch_length_max()))
+    }
+
+    /// How many transfers may wait for this lane rather than be forwarded: what its pace allows until
+    /// the next frame. The allowance is the same for every lane, so those that only wait for it to grow
+    /// would reach the next block no sooner in another.
+    pub fn room_in_time(&self, load: &Load) -> u64 {
+        let paced = self.pace.tokens() + (load.rate() * load.next_frame_in.as_secs_f64()) as u64;
+        Load { intervals: load.intervals.max(1.0), ..*load }.room().min(paced)
     }
 
     /// Takes the batch as written, or gives `kept` back if a commit has dropped the lane since the

@@ -2,7 +2,8 @@
 //!
 //! One link cannot send a large client's transfers to every node, and a follower has no lane at all.
 //! The receiver treats what it is handed as a client's, and answers nothing. The forwarder watches the
-//! receiver's lane instead, and takes back whatever is not ready in time or misses a block.
+//! receiver's lane instead, and takes back whatever is not ready in time, lies too deep in that lane,
+//! or misses a block.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -66,7 +67,7 @@ impl Forwarder {
                 Room::Turns(_) | Room::Closed => 0,
             };
             let unseen = unseen.get(&offer.lane).copied().unwrap_or(0);
-            let room = u64::from(room).min(load.limits.paced()).saturating_sub(unseen);
+            let room = u64::from(room).min(load.paced()).saturating_sub(unseen);
             (room > 0).then_some((offer, room.min(load.limits.batch_length)))
         };
         let mut offers: Vec<_> = offers.into_iter().filter_map(with_room).collect();

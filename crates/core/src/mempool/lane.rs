@@ -90,8 +90,13 @@ impl Lane {
         self.writer.next_place().is_some() && !load.is_closed
     }
 
+    /// How many transfers are better left for this lane than forwarded, unless it cannot be written.
+    pub fn room_in_time(&self, load: &Load) -> Option<u64> {
+        self.is_open(load).then(|| self.writer.room_in_time(load))
+    }
+
     /// How many of the `queued` transfers to write now. Large batches are cheap and small ones are
-    /// quick, so a full one goes at once and a short one with the next frame.
+    /// quick, so one that is half full goes at once and a shorter one with the next frame.
     pub fn due(&mut self, queued: u64, load: &Load, now: Timestamp) -> u64 {
         let room = self.writer.room(load, now).filter(|_| queued > 0 && !self.is_batching);
         let Some(count) = room.map(|room| room.min(queued)) else {
@@ -100,15 +105,15 @@ impl Lane {
         };
         let next_frame = now.plus(load.next_frame_in);
         let write_at = self.write_at.map_or(next_frame, |at| at.min(next_frame));
-        let is_due = now >= write_at || count >= load.batch_length_max();
+        let is_due = now >= write_at || 2 * count >= load.batch_length_max();
         self.write_at = Some(if is_due { next_frame } else { write_at });
         if is_due { count } else { 0 }
     }
 
-    /// Room grows with time, and can be enough for a full batch before the next frame.
+    /// The pace can allow half a batch before the next frame. What it allows beyond a whole one is lost.
     pub fn wake_at(&self, load: &Load, now: Timestamp) -> Option<Timestamp> {
-        let full = Duration::from_secs_f64(load.limits.batch_length as f64 / load.limits.rate());
-        Some(self.write_at?.min(now.plus(full)).max(Timestamp(now.0 + 1)))
+        let half = Duration::from_secs_f64(load.batch_length_max() as f64 / 2.0 / load.rate());
+        Some(self.write_at?.min(now.plus(half)).max(Timestamp(now.0 + 1)))
     }
 
     /// Whether the address may take one more place in a lane that has so many `free`.

@@ -286,9 +286,9 @@ impl<R: Clone> Mempool<R> {
         now: Timestamp,
         offers: impl FnOnce() -> Vec<Offer>,
     ) -> Vec<(PeerId, Vec<SignedTransfer>)> {
-        let has_lane = self.queued_for_lane(load).is_some();
-        let beyond_lane =
-            self.queue.size().saturating_sub(if has_lane { load.room_in_time() } else { 0 });
+        let kept = self.lane.as_ref().and_then(|lane| lane.room_in_time(load));
+        let (has_lane, beyond_lane) =
+            (kept.is_some(), self.queue.size().saturating_sub(kept.unwrap_or(0)));
         let mut excess =
             beyond_lane.min(self.queue.size() - self.queue.address_size(Source::FORWARDERS));
         let next_tick = now.plus(FORWARD_TICK);

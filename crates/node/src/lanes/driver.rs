@@ -53,11 +53,12 @@ impl Lanes {
         }
     }
 
-    /// Blocks that are not committed yet show when the next is due, and how much waits to be executed.
+    /// Notarized blocks show when the next is due, and how much waits to be executed.
     async fn follow_blocks(self) {
         let Shared { host, spec, executor, .. } = &*self.0;
         let look = |chain: &Chain| {
-            let newest = chain.entries().map(|entry| entry.header().time).max();
+            let notarized = chain.entries().filter(|entry| entry.is_notarized);
+            let newest = notarized.map(|entry| entry.header().time).max();
             (newest.unwrap_or_default(), chain.unexecuted().count())
         };
         let mut seen: Option<(Timestamp, usize)> = None;

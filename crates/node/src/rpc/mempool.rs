@@ -234,7 +234,7 @@ impl Task {
                 jobs.push(host.compute(Priority::Intake, work).boxed());
             }
             mempool.recall(now, |lane, after| {
-                node.lanes.read(|lanes, _| lanes.ready_batches(lane, after))
+                node.lanes.read(|lanes, now| lanes.ready_batches(lane, after, now))
             });
             let load = load();
             if let Some(batching) = mempool.batch(&load, now) {

@@ -29,7 +29,7 @@ fn a_batch_is_ready_once_this_node_and_a_quorum_hold_it_however_often_one_says_s
     network.send(1, 0, &batches[2..]);
     network.run(50);
     assert_eq!((network.ready(0, 1), network.reaches(100)[1]), (2, 2));
-    assert_eq!(network.peers[0].machine.ready_batches(PeerId(1), 1).len(), 1);
+    assert_eq!(network.peers[0].machine.ready_batches(PeerId(1), 1, network.now()).len(), 1);
 }
 
 #[test]
@@ -200,7 +200,7 @@ fn a_liar_can_neither_lower_nor_raise_the_budget_but_a_slow_validator_that_is_ne
 #[test]
 fn a_validator_offers_forwarders_the_room_that_its_queue_leaves_or_else_their_next_turns() {
     let mut network = Network::new(4, 2);
-    let paced = network.limits.paced() as u32;
+    let paced = network.peers[0].machine.load(network.now()).paced() as u32;
     let queued =
         |transfers, forwarded| Some(Queued { transfers, forwarded, addresses: 2, forwarders: 4 });
     // Its equal part is 25,000, of which 4,000 go in the time that forwarded transfers should wait.
@@ -216,4 +216,18 @@ fn a_validator_offers_forwarders_the_room_that_its_queue_leaves_or_else_their_ne
         let offers = network.peers[0].machine.offers(network.now());
         assert!(offers.iter().map(|offer| offer.room).eq([room]), "{offers:?}");
     }
+}
+
+/// A liar could otherwise put what it is handed behind its own junk, where full blocks do not reach.
+#[test]
+fn a_forwarder_counts_only_the_ready_batches_that_begin_within_the_lanes_equal_part() {
+    let mut network = Network::new(4, 3);
+    (0..3).for_each(|node| network.apply(node, Event::Budget(4 * 25)));
+    let batches = network.batches(3, 5, 10);
+    (0..3).for_each(|node| network.send(3, node, &batches));
+    network.run(300);
+    assert_eq!(network.ready(0, 3), 5);
+    let counted =
+        |after| network.peers[0].machine.ready_batches(PeerId(3), after, network.now()).len();
+    assert_eq!([0, 2, 3].map(counted), [3, 1, 0]);
 }

@@ -131,7 +131,7 @@ fn a_transfer_that_a_block_refuses_is_parked_and_held_against_its_sender() {
 }
 
 #[test]
-fn a_copy_puts_its_address_in_debt_however_long_ago_the_original_was_ordered() {
+fn nobody_is_blamed_for_a_copy_since_any_lane_can_get_one_ordered_first() {
     let (mut network, signed) = Network::with_payment(10, 100);
     network.run_elsewhere(&[signed, network.payment(BANK, 1, 2)]);
     for _ in 0..3 {
@@ -139,7 +139,8 @@ fn a_copy_puts_its_address_in_debt_however_long_ago_the_original_was_ordered() {
         assert_eq!(network.blame(), (false, false));
     }
     network.run();
-    assert_eq!((network.blame(), network.pay(2, 2)), ((true, false), None));
+    assert!(network.lanes[0].is_empty(), "a cut named the copy");
+    assert_eq!((network.blame(), network.pay(2, 2)), ((false, false), None));
 }
 
 #[test]
