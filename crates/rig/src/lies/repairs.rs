@@ -18,9 +18,6 @@ use super::{
 /// What a slow answer allows for its request's journey and its own, and for a busy machine.
 const ROUND_TRIP: Duration = Duration::from_millis(70);
 
-/// The most copies of a header in one answer. More would soon use up the liar's rate limit.
-const STALE_HEADERS_MAX: u64 = 512;
-
 pub struct Repairs;
 
 impl Tactic for Repairs {
@@ -56,9 +53,10 @@ impl Tactic for Repairs {
         }
         let Ok(Repair::Request { lane, after }) = decode(bytes) else { return true };
         let Some(signed) = liar.memory.lock().header(after.hash) else { return true };
-        let copies = liar.limits.answer_length().div_ceil(u64::from(signed.header.length).max(1));
+        // Enough to pass for a full answer, in which a header counts as two transfers.
+        let copies = liar.limits.answer_length().div_ceil(u64::from(signed.header.length) + 2);
         let stale = LaneBatch { signed, transfers: Bytes::new() };
-        let batches = vec![stale; copies.min(STALE_HEADERS_MAX) as usize];
+        let batches = vec![stale; copies as usize];
         outbox.send(To::One(peer), channel, encode(&Repair::Batches { lane, batches }).into());
         liar.count(Lie::StaleRepairs);
         false
