@@ -202,7 +202,8 @@ impl Lanes {
     }
 
     /// Returns whether the answer gave as much as a holder that is honest would have: a full answer,
-    /// or all that it claimed. A liar gains nothing by giving a little at a time.
+    /// or all that it claimed. Only new batches count, so a liar gains nothing by giving a little at a
+    /// time, or by giving what this node has.
     fn take_batches(
         &mut self,
         from: PeerId,
@@ -215,7 +216,10 @@ impl Lanes {
             let slot = Slot::new(batch, from, Stage::Unchecked);
             let (tip, length) = (slot.tip, slot.batch.length());
             let log = &self.lanes[lane.index()].log;
-            if !log.passes_through(tip) && self.append(lane, slot, now).is_some() {
+            if log.passes_through(tip) {
+                continue;
+            }
+            if self.append(lane, slot, now).is_some() {
                 return false;
             }
             given += length + HEADER_TRANSFERS;

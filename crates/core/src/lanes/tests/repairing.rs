@@ -96,6 +96,33 @@ fn each_liar_delays_the_repair_of_a_cut_by_at_most_a_tick_however_it_answers() {
     }
 }
 
+/// Every honest holder has once failed a request, so the liars are asked first for as long as they
+/// seem to be of use.
+#[test]
+fn batches_that_the_asker_has_already_do_not_pass_for_an_answer() {
+    let mut network = Network::new(10, 7);
+    let batches = network.batches(9, 40, 8);
+    let (last, cut) = (tip(&batches[39]), network.cut_to(&[(9, tip(&batches[39]))]));
+    network.route = Box::new(|_, _, message| matches!(message, Message::Frame(_)).then_some(1));
+    network.send(9, 0, &batches[..1]);
+    (1..4).for_each(|to| network.send(9, to, &batches));
+    let knows_holders =
+        |network: &Network| network.peers[0].machine.lanes[9].claims.holders(40).count() == 3;
+    network.time_until(100, knows_holders).unwrap();
+    let now = network.now();
+    network.peers[0].machine.exchanges[1..7].iter_mut().for_each(|honest| honest.failed_at = now);
+
+    network.route = Box::new(|_, _, _| Some(DELAY_MS));
+    let stale = vec![batches[0].clone(); 40];
+    network.lie =
+        Box::new(move |lane, _| Some((Repair::Batches { lane, batches: stale.clone() }, 1)));
+    (7..10).for_each(|from| network.claim(from, 9, last, 0));
+    network.seek(0, 1, &cut);
+    let most = 3 * TICK_MS + 3 * 2 * DELAY_MS;
+    let took = network.time_until(most, |network| network.named(0, &cut).is_some());
+    assert!(took.is_some(), "it asked {:?}", network.asked_by(0));
+}
+
 #[test]
 fn a_false_answer_in_an_honest_lane_costs_its_supplier_the_connection_and_the_lane_nothing() {
     let mut network = Network::new(4, 1);
