@@ -17,6 +17,8 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [one-core.md](one-core.md) | The rules as pure machines, and a commit that is published once |
 | [engine.md](engine.md) | Why Commonware's `simplex`, and why not its marshal |
 | [data-path.md](data-path.md) | Lanes against coded blocks |
+| [lanes.md](lanes.md) | Numbered logs and derived blocks, in place of a pool and a leader's discretion |
+| [forwarding.md](forwarding.md) | Handing transfers to another lane, and three ways in which that went wrong under overload |
 | [block-log.md](block-log.md) | Writing batches ahead of the vote, and finding an old transfer |
 | [connections.md](connections.md) | Who dials, and how a dead connection is noticed |
 | [stalling-leaders.md](stalling-leaders.md) | Shortening the views that follow a skipped one |
