@@ -1,0 +1,61 @@
+# Lanes as numbered logs, and blocks that anyone can derive
+
+**Problem.** On 100 separate machines at 90,000/s, 33 liars raised the p99 from 0.73 s to 6.0 s by scattering batches, and to 10.0 s with floods, under which the backlog grew.
+With nobody lying, clients that knew five gateways got 32,000/s. The cause was the same in the first two. Batches were a pool of digests, so liars chose who had which, and a
+voter learned what it lacked only from the proposal. And a leader chose what to name and what to leave out, so each abuse of that needed a rule of its own: waste budgets,
+an allowance of omissions, batches that are "mostly refused", short digests, resending after three blocks, a ramp.
+
+**Choice.** Take the discretion away. A lane is a numbered log, everyone tells everyone how far they have each lane, a leader names only a count for each, and the block is
+derived from that. [docs/lanes.md](../docs/lanes.md) has the rules. Its nearest relatives are Prime's pre-ordering and Autobahn.
+
+An event model of 100 validators had compared rules for the cut beforehand. At 90,000/s, with faster votes than ours, its p99s were:
+
+| The leader takes | Calm, ms | 33 deny holding | The worst attack tried |
+|---|---|---|---|
+| What a quorum holds, with a limit on how fast a lane becomes ready | 600 | 637 | 727 |
+| What a quorum holds | 600 | 637 | 798 |
+| What all hold, or a quorum after 100 ms | 611 | 790 | 879 |
+| Whatever it has itself | 585 | | The chain stalls |
+
+## Where the code departs from that model's design, and why
+
+| The design had | The code has | Because |
+|---|---|---|
+| A birth that is a height, and a life of eight blocks. A restarted gateway waits eight commits | A birth that is a block's time, and a life of eight intervals | By height, every launch and every restart of the whole network orders nothing for eight blocks. By time the first block after genesis or a long outage ends the wait, with no special case. It also stays true if blocks ever come less than an interval apart. The price: after a stall of 4 s, what the first block cannot take is sent again |
+| Keys from the state at the batch's birth. An unknown sender fails the batch | Keys from any committed state. An unknown sender waits | Keys never change, so the verdict is the same everywhere, and no old states are kept |
+| Batches asked for one by one, from many peers | A log with no gaps, and a run from one peer | A batch that does not yet link cannot be told from junk. A liar could fill a victim's two windows with such batches, each with another predecessor and so no proof of a fork, and shut the true version out |
+| No timeouts in repair | A request is forgotten after 500 ms | The transport drops messages, and one lost request would retire an honest peer for good |
+| The leader repairs what it lacks, and then sends its cut | It cuts only what it holds | Only scattered data is ever lacking. That now waits a block, and the honest lanes do not wait for it |
+| Frames every 10 or 40 ms | The same, but only with news, and a heartbeat | An idle network would send 250,000 messages a second |
+| A lane paced by the window | By five equal parts of the budget, if that is less | With a budget far below the largest block, 16 gateways flooded at once put 16 blocks in the lanes. A till then missed the two blocks that it is owed |
+
+The ramp that the last row replaces had forced a burst test down from 1,600 to 100. That test is back at 1,600, because forwarding carries the burst. The flood at every gateway
+now overshoots the allowance by 4%, where the ramp was exact.
+
+| Sending burst | Light clients' worst wait in `flood-onset.ron`, in blocks: median, 90th percentile and worst of 60 seeds |
+|---|---|
+| The old lanes | 15 seeds over the limit of 3 |
+| Two longest batches | 2.2, 2.6, 3.0 |
+| Two, with others counted at their rate in the last block | 2.1, 2.6, 2.9 |
+| **One** | 2.1, 2.3, 2.8 |
+| One, with others counted so | 2.0, 2.2, 2.8 |
+
+Counting the others at their last rate gained too little for another rule.
+
+## What went wrong
+
+- **Nodes never caught up with 50 ms blocks.** A recovering node used to keep its pool, and so had each new block at once. Now it fetches each, in two round trips, and was never
+  level with the *latest* finalization. Five of the first 60 seeds failed. It is now current on reaching one that was the latest a second ago.
+- **That fix gave a wrong answer.** In seed 280 a follower skipped to a snapshot, and left out blocks whose transfers had all expired by the *top*. It became current below the top,
+  and called one of them unordered. The rule that had prevented this was an accident of the old condition. The live ids now record what was skipped, and no node is current
+  before that has expired.
+- **A node that was two blocks behind fetched snapshots for ever,** since each "reached the top" of a target that was already old (seed 45).
+- **A slow node never derived anything.** Each new cut displaced the one whose parent it was still fetching. A cut is now taken up only once its parent is here.
+- **A lying leader could wipe an honest lane.** It named a made-up batch there, and answered the request for headers with that batch's. Every node changed to the "named version"
+  and dropped the true one. Headers must be signed, linked and unexpired before they count. The machine's own tests found it, and no seed had.
+
+## Wrong guesses
+
+- We expected the first run to be far from working, and the rules for forks to be the hard part. The calm network worked at once. The trouble was all at the edges that the
+  change was not about: recovery, and the gateway's debts ([forwarding.md](forwarding.md)).
+- We expected the code to shrink. See below.
