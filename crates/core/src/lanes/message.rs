@@ -51,7 +51,7 @@ pub struct Capacity {
 /// How many transfers one node may forward to a validator now.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Room {
-    /// The validator cannot write its lane.
+    /// The validator cannot write its lane, or is too far behind to take transfers.
     #[default]
     Closed,
     /// Its lane can send this many more than its own clients have brought.

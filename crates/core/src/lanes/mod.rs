@@ -73,7 +73,7 @@ pub enum Event {
     BlockDue(Duration),
     /// The size of block that this node can execute has changed.
     Budget(u32),
-    /// `None` if this node's lane cannot be written.
+    /// `None` if this node's lane cannot be written, or it is taking no more transfers.
     Queued(Option<Queued>),
     /// The next batch of this node's lane. Its gateway has checked the transfers.
     Written(LaneBatch, Arc<Batch>),

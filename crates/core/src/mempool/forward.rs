@@ -5,7 +5,7 @@
 //! receiver's lane instead, and takes back whatever is not ready in time, lies too deep in that lane,
 //! or misses a block.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{cmp::Reverse, collections::VecDeque, sync::Arc};
 
 use foldhash::{HashMap, HashSet};
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
@@ -45,6 +45,9 @@ impl Forwarder {
 
     /// Each offer with how many transfers to hand over at most, those that have failed least first.
     /// A gateway that has a lane takes only spare room, so it forwards nothing in an overload.
+    ///
+    /// The f that have failed most get nothing. Otherwise a liar could offer room just when no honest
+    /// lane has any, and hold up the head of every queue again and again.
     pub fn rank(
         &mut self,
         offers: Vec<Offer>,
@@ -60,6 +63,11 @@ impl Forwarder {
         {
             *unseen.entry(handover.to).or_default() += handover.keys.len() as u64;
         }
+        let mut failed =
+            Vec::from_iter(self.losses.iter().map(|(&lane, &losses)| (Reverse(losses), lane)));
+        failed.sort_unstable();
+        failed.truncate((load.limits.lanes as usize - 1) / 3);
+        let is_avoided = |offer: &Offer| failed.iter().any(|&(_, lane)| lane == offer.lane);
         let with_room = |offer: Offer| {
             let room = match offer.room {
                 Room::Spare(room) => room,
@@ -68,7 +76,7 @@ impl Forwarder {
             };
             let unseen = unseen.get(&offer.lane).copied().unwrap_or(0);
             let room = u64::from(room).min(load.paced()).saturating_sub(unseen);
-            (room > 0).then_some((offer, room.min(load.limits.batch_length)))
+            (room > 0 && !is_avoided(&offer)).then_some((offer, room.min(load.limits.batch_length)))
         };
         let mut offers: Vec<_> = offers.into_iter().filter_map(with_room).collect();
         offers.sort_by_cached_key(|(offer, _)| {

@@ -195,6 +195,8 @@ impl Task {
         // It never ends, so that the set is never empty.
         jobs.push(std::future::pending().boxed());
         let mut pause: Option<Duration> = None;
+        // A node that refuses its clients would drop what it is forwarded, so it offers no room.
+        let mut is_taking = false;
         loop {
             // In order of priority.
             let input = select! {
@@ -209,7 +211,10 @@ impl Task {
             }
             let mut decided = Vec::new();
             match input {
-                Input::Update(update) => mempool = self.follow(mempool, update).await,
+                Input::Update(update) => {
+                    mempool = self.follow(mempool, update).await;
+                    is_taking = check_lag(node).is_ok();
+                }
                 Input::Request(Request::Submit { submission, .. }) => {
                     decided.extend(mempool.submit(submission, &load(), host.now()));
                 }
@@ -247,7 +252,7 @@ impl Task {
                 node.peers.send(To::One(to), Channel::Forwards, encode(&transfers));
             }
             // The queue looks empty while its batch is being signed, and a frame would not wait for it.
-            let queued = mempool.queued_for_lane(&load);
+            let queued = mempool.queued_for_lane(&load).filter(|_| is_taking);
             if !is_batching && std::mem::replace(&mut shown_queued, queued) != queued {
                 node.lanes.apply(lanes::Event::Queued(queued));
             }

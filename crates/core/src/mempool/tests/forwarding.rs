@@ -154,3 +154,17 @@ fn any_number_of_forwarders_leave_a_gateways_own_client_half_of_its_lane() {
         );
     }
 }
+
+/// A validator that lags does this without lying, unless it withdraws its offer.
+#[test]
+fn in_an_overload_a_validator_that_alone_offers_room_and_drops_all_is_soon_handed_nothing() {
+    let mut network = Network::new(4);
+    network.budget = 400;
+    network.dropping.push(3);
+    let handed = [0, 1, 2, 3].map(|block| {
+        (0..3).for_each(|gateway| network.flood(gateway, TILL, 4 * block + gateway as u32));
+        network.run();
+        network.forwarded.drain(..).filter(|&(_, to)| to == 3).count()
+    });
+    assert!(handed[0] > 0 && handed[1..] == [0; 3], "{handed:?}");
+}
