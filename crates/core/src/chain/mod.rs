@@ -59,7 +59,7 @@ pub enum Event {
     Start(ValidBlock, Option<Finality>, State),
     /// What a recovering node is doing.
     Progress(String),
-    /// No later view is known to be finalized. The node is current if it [`Chain::has_reached`] it.
+    /// This was lately the last view known to be finalized. The node is current if it [`Chain::has_reached`] it.
     CaughtUp(u64),
 }
 
@@ -255,14 +255,15 @@ impl Chain {
         if let SyncStatus::Diverged(evidence) = &self.status { Some(evidence) } else { None }
     }
 
-    /// Whether a recovering node has committed up to `view`, checked every root carried so far, and
-    /// got past the expiry of every transfer that it skipped.
+    /// Whether a recovering node has committed up to `view` and up to every block that it has published,
+    /// checked every root carried so far, and got past the expiry of every transfer that it skipped.
     pub fn has_reached(&self, view: u64) -> bool {
         let (Some(ordered), Some(settled)) = (self.ordered(), self.settled_height()) else {
             return false;
         };
         matches!(self.status, SyncStatus::Recovering(_))
             && ordered.view >= view
+            && ordered.height >= self.published
             && self.live_ids.remembers(ordered.time)
             && settled == self.rules.carried_height(ordered.height)
     }

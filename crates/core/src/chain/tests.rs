@@ -211,6 +211,21 @@ fn each_block_is_published_once_though_it_is_replayed_after_a_reset() {
     assert_eq!(node.stream(), [[None; 3], [None, one, None], [None, None, two]]);
 }
 
+/// The mempool has let go of that block's transfers, so by an earlier tip their debits count nowhere.
+#[test]
+fn a_node_that_replays_after_a_reset_is_not_current_below_a_block_that_it_has_published() {
+    let mut node = Node::new(3);
+    let blocks = [node.commit_next(&[]), node.commit_next(&[node.payment(1, 10)])];
+    node.apply(Event::Reset);
+    node.start();
+    let is_current = blocks.map(|valid| {
+        node.finalize(&valid);
+        node.apply(Event::CaughtUp(1));
+        node.chain.is_current()
+    });
+    assert_eq!(is_current, [false, true]);
+}
+
 #[test]
 fn the_blocks_below_a_snapshot_are_published_too_so_that_nothing_in_them_stays_pending() {
     let (mut ahead, mut node) = (Node::new(3), Node::new(3));
