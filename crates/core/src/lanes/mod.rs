@@ -369,12 +369,13 @@ impl Lanes {
 
     fn on_checked(&mut self, checked: Checked, now: SystemTime) {
         self.checks_free += 1;
-        for (Job { lane, tip, from, .. }, stage) in checked.stages {
+        for (Job { lane, tip, from, batch }, stage) in checked.stages {
             let Lane { log, claims, .. } = &mut self.lanes[lane.index()];
-            // The slot may have been dropped meanwhile, and filled again from another peer.
-            let is_awaited = log.slot(tip.number).is_some_and(|slot| {
-                slot.tip == tip && slot.from == from && matches!(slot.stage, Stage::Checking)
-            });
+            // The slot may have been dropped meanwhile, and filled again. Even a copy with the same
+            // header can have another signature or other bytes.
+            let is_awaited = log
+                .slot(tip.number)
+                .is_some_and(|slot| slot.batch == batch && matches!(slot.stage, Stage::Checking));
             match stage {
                 Some(stage) if is_awaited => log.set_stage(tip.number, stage),
                 Some(_) => {}

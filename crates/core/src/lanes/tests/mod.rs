@@ -215,6 +215,29 @@ fn a_check_that_ends_after_its_batch_has_expired_says_nothing_of_the_next_in_tha
     }
 }
 
+/// The node would serve the spoilt copy as checked, and every honest asker would disconnect it.
+#[test]
+fn a_check_of_one_copy_of_a_batch_says_nothing_of_another_with_the_same_header() {
+    type Spoil = fn(LaneBatch) -> LaneBatch;
+    let cases: [Spoil; 2] =
+        [unsigned, |batch| LaneBatch { transfers: batch.transfers.slice(1..), ..batch }];
+    for (number, spoil) in cases.into_iter().enumerate() {
+        let mut network = Network::new(4, 1);
+        network.held_checks = Some(Vec::new());
+        network.peers[0].machine.checks_free = 2;
+        let [first, second] = network.batches(3, 2, 2).try_into().unwrap();
+        for batch in [unsigned(first.clone()), second.clone()] {
+            network.send(3, 0, &[batch]);
+            network.run(50);
+        }
+        // These take the places of those two as soon as the first has failed.
+        network.send(3, 0, &[first, spoil(second)]);
+        let checks = [(); 3].map(|()| network.next_check());
+        assert_eq!(checks, [vec![(3, 1)], vec![(3, 2)], vec![(3, 1), (3, 2)]]);
+        assert_eq!(network.held(0, 3), 1, "case {number}");
+    }
+}
+
 #[test]
 fn a_frame_from_a_follower_or_with_too_few_claims_gets_its_sender_disconnected() {
     let mut network = Network::new(4, 1);
