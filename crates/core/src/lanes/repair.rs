@@ -165,7 +165,7 @@ impl Lanes {
             (Some(asked), Repair::Batches { batches, .. }) => {
                 self.take_batches(from, asked, batches, now)
             }
-            (Some(_), Repair::Headers { headers, .. }) => self.take_headers(lane, &headers),
+            (Some(_), Repair::Headers { headers, .. }) => self.take_headers(lane, &headers, now),
             _ => return,
         };
         if is_of_use {
@@ -230,7 +230,7 @@ impl Lanes {
 
     /// Closes the lane if the headers show a fork, and changes to their version if the cut names it.
     /// Returns whether they did either.
-    fn take_headers(&mut self, id: PeerId, headers: &[SignedBatchHeader]) -> bool {
+    fn take_headers(&mut self, id: PeerId, headers: &[SignedBatchHeader], now: SystemTime) -> bool {
         let lane = &self.lanes[id.index()];
         if headers.len() as u64 > self.limits.batches_kept {
             return false;
@@ -250,6 +250,8 @@ impl Lanes {
             log.pin(version);
             if !log.passes_through(end) {
                 claims.forget_above(log.committed().number);
+                // The log may have taken that version from the batches that came early.
+                self.check_at = Some(now);
                 return true;
             }
         }
@@ -259,7 +261,7 @@ impl Lanes {
     fn on_fork(&mut self, from: PeerId, proof: ForkProof) {
         let lane = self.spec.validator_number(&proof.0[0].header.gateway);
         let is_known = lane.is_some_and(|lane| self.lanes[usize::from(lane)].is_closed);
-        if is_known || self.closed_until(&proof) <= self.time {
+        if is_known || self.closed_until(proof.birth()) <= self.time {
             return;
         }
         match proof.verify(&self.spec) {
@@ -272,14 +274,15 @@ impl Lanes {
     fn close(&mut self, proof: ForkProof) {
         let gateway = self.spec.validator_number(&proof.0[0].header.gateway);
         let gateway = PeerId(gateway.expect("the proof convicts a validator"));
-        let until = self.closed_until(&proof);
+        // Otherwise a liar could date its proofs to lapse at once, and have all pass one on for each block.
+        let until = self.closed_until(proof.birth().max(self.time));
         let lane = &mut self.lanes[gateway.index()];
         (lane.is_closed, lane.closed_until) = (true, until);
         self.actions.push(Action::Closed(gateway, Box::new(proof)));
     }
 
-    fn closed_until(&self, proof: &ForkProof) -> Timestamp {
-        proof.birth().plus(self.limits.interval * CLOSED_INTERVALS)
+    fn closed_until(&self, since: Timestamp) -> Timestamp {
+        since.plus(self.limits.interval * CLOSED_INTERVALS)
     }
 }
 

@@ -73,6 +73,26 @@ fn a_closed_lane_is_not_kept_cut_or_counted_until_it_opens_again() {
     }
 }
 
+/// Each closing is a message from every node to every other, so a liar must not get one for each block.
+#[test]
+fn a_proof_that_is_about_to_lapse_closes_its_lane_for_as_long_as_any() {
+    let mut network = Network::new(4, 1);
+    let term = network.limits.interval * CLOSED_INTERVALS;
+    let mut cut = Cut::clone(&network.cut_to(&[]));
+    cut.time = cut.time.plus(term);
+    network.commit(0, &cut);
+    for _ in 0..3 {
+        network.pass_blocks(1);
+        let birth = network.top().header().time.minus(term - Duration::from_millis(1));
+        let proof = ForkProof([(); 2].map(|()| {
+            let fares = network.fares(1);
+            network.node.batch(3, LaneTip::default(), birth, &fares).signed
+        }));
+        network.apply(0, Event::Repair(PeerId(3), Repair::Fork(proof.into())));
+    }
+    assert_eq!(network.closings, [(0, 3)]);
+}
+
 #[test]
 fn a_cut_that_names_the_other_version_is_repaired_whether_or_not_the_lane_is_closed_yet() {
     for lengths in [[1, 1], [1, 3], [3, 1], [40, 40]] {
@@ -107,6 +127,16 @@ fn a_node_that_changes_version_for_a_cut_forgets_the_claims_of_its_own_and_does_
     network.time_until(50, |network| network.held(0, 3) == 0).unwrap();
     assert_eq!(network.time_until(100, |network| network.log(0, 3).end().number > 0), None);
     assert_eq!(network.ready(0, 3), 0);
+}
+
+#[test]
+fn a_node_that_was_sent_both_versions_checks_the_second_as_soon_as_a_cut_names_it() {
+    let (mut network, [_, version]) = Network::forked([1, 1]);
+    network.send(3, 0, &version);
+    network.run(300);
+    let cut = network.cut_to(&[(3, tip(&version[0]))]);
+    network.seek(0, 1, &cut);
+    assert!(network.time_until(100, |network| network.named(0, &cut).is_some()).is_some());
 }
 
 #[test]
