@@ -72,4 +72,5 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [hundred-validators.md](hundred-validators.md) | The full network on separate machines |
 | [joint-lies.md](joint-lies.md) | Attacks that break no rule, and what each did to the node |
 | [proof-of-misbehaviour.md](proof-of-misbehaviour.md) | What a node keeps of a fork or of conflicting votes, and why so little |
+| [lanes-review.md](lanes-review.md) | Why tags, forks and derived blocks are safe, four faults that a review found, and what it left |
 | [unreadable-is-not-pending.md](unreadable-is-not-pending.md) | Why a look-up in a gap or a damaged block is `not_ready` |
