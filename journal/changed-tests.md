@@ -1,6 +1,6 @@
 # Tests that were changed
 
-A test that is deleted or made easier to pass gets a row here, and someone who did not write the change checks it first. Add new rows at the end,
+A test that is deleted or made easier to pass gets a row here, and someone who did not write the change checks it first. Add new rows at the end of their table,
 and bring a row's last column up to date when its test is put back.
 
 The first rows come from a review of the code at 4b02750. None of those changes had been checked by a second person, and the review accepted none of them.
@@ -12,15 +12,66 @@ Each reason is the one that the history gives.
 | What that verdict bounds (2dba592) | 5 s, after excusing 0.9 s for each | 5 s, after excusing 2 s for each. `bury` fails with 0.9 s | The same | **Open.** When leaders are chosen anew, the whole wait must be within 5 s, with nothing excused and five liars in a row |
 | Two attacks under that verdict (e8eb805, 4dc59f5) | `slow-quorum,slow-answers,bare-quorum,crumb-flood` and `scatter,crumb-flood,slow-answers` | The first with `slow-proposal` in place of `slow-answers`, and the second without `slow-answers` | None was given. [`slow-answers` was then causing gaps of over 5 s](waiting.md#what-it-found) | **Put back,** beside the changed ones. Both pass, [with these waits](#the-two-attacks) |
 | The plans of 26 seeds that had failed (a7f8bda) | Each had to pass | Deleted, for five written plans | [Most no longer reached their bugs](simulation.md#plans-that-had-stopped-reaching-their-bugs) | They are still hard schedules, and one had just caught a new bug. **Put back** unchanged, in `crates/rig/tests/past-failures`. All pass |
-| A burst at an idle gateway (cd1a6c3, 2e9efe9) | 1,600 transfers at step 8 of an interval's 10 all make the next block | 400 at step 9, and then 100 | A lane was made to ramp up, against [a flood at every gateway at once](fair-queue.md#attacks) | **Open.** 1,600 at step 8 must pass when the lanes are rebuilt |
-| One idle gateway among 100 (aa6a626) | It takes 12,500 of a budget of 100,000 at once | Deleted | It went with the gateway that it tested | **Open.** It comes back when the lanes are rebuilt |
+| A burst at an idle gateway (cd1a6c3, 2e9efe9) | 1,600 transfers at step 8 of an interval's 10 all make the next block | 400 at step 9, and then 100 | A lane was made to ramp up, against [a flood at every gateway at once](fair-queue.md#attacks) | **Put back.** 1,600 at steps 0 and 8, and 400 at step 9, all make the next block, and none is spread twice |
+| One idle gateway among 100 (aa6a626) | It takes 12,500 of a budget of 100,000 at once | Deleted | It went with the gateway that it tested | **Put back,** on 100 gateways. With forwarding, all 12,500 are in lanes within 50 ms, and in the next block |
 | Equal shares in `load::fairness` (d564b14) | Judged over the first 10 s, it had failed twice | Those 10 s are not judged | The client that begins first has the lanes to itself | **Back.** Shares are judged from the moment that the backlog has built up, and again later |
-| Racing gateways, in `crates/rig/tests/load/waste.rs` | Blocks may leave out 1.5 transfers for each that they order | Unchanged | | So loose that a rise from 0 to 0.49 passed. **Bounded.** Beside a racer, a fare is in one of the next 3 blocks, and a bulk client keeps 80% of its half of full blocks |
+| Racing gateways, in `crates/rig/tests/load/waste.rs` | Blocks may leave out 1.5 transfers for each that they order | Unchanged then, but [see below](#accepted-in-part-or-rejected) | | So loose that a rise from 0 to 0.49 passed. **Bounded.** Beside a racer, a fare is in one of the next 3 blocks, and a bulk client keeps 80% of its half of full blocks |
 | One address with many connections (aa6a626) | It holds under 2,000 places in the queue | It may hold 263,144, under another workload | The fair queue gives each new connection a share, and evicts nothing | **Open.** The old bound and workload come back, for one caller, when callers have credentials |
+
+## When the lanes were rebuilt
+
+Every change to a test, verdict, plan or planted bug from 4b02750 to bd88a52 was checked by a second person, who wrote none of them and read the
+differences themselves as well as the authors' lists. Only the mempool's tests were run for this check. T4 and T7 are [the targets](../docs/performance.md) for liars and for junk.
+
+### Accepted in part, or rejected
+
+| Test | Old | New | Reason | Verdict and state |
+|---|---|---|---|---|
+| Every trial in `rig/tests/lies` | Blocks leave out no more than they order, plus an allowance | `ensure_no_honest_lane_was_closed` | A block holds no refused transfer | The old check is obsolete. The new one is **rejected: it cannot fail,** since it looks for "closing a lane", which no node logs. **Open.** On each honest node, `tollway_closed_lanes` must be at most the number of liars that fork, and every line with "signed two things that conflict" must name a liar |
+| `only_a_leaders_first_proposal_of_a_view_counts…` | A stranger's proposal is ignored, and so is a leader's second | Nothing | The rule moved to the node's deriver | **Rejected.** A cut is not signed, so without this rule one liar could spoil every view. **Open.** Give the deriver three cuts for one view: a stranger's, the leader's, and the leader's second. It must keep the leader's first |
+| `a_till_waits_only_a_few_blocks…`, second case | A fare that an attacker brought first is queued a second time, and still goes in the till's turn | The same steps, but the fare is never queued again | Copies no longer hold up their batch | **Rejected.** The code that serves a repeat after a retry remains, and has lost this test. **Open.** Let the fare's batch expire, and then demand the same two blocks |
+| `bury` under the verdict on waiting | The liars crowd honest batches out of reports | The same plan, but the lie now drops or buries what is forwarded | There are no reports | **Rejected.** The plan has no follower and too little load for a gateway to forward, so what is left of the lie is a flood of junk. **Open.** Give it a follower that takes payments, and demand that some were taken back |
+| `a_client_that_sends_only_copies…`, and `a_copy_puts_its_address_in_debt…` | 401 to 600 copies are spread in 48 blocks, and their address is in debt | 150 in every block, which is half of the lane, and nobody is blamed | [A lying lane can make a copy of anyone's transfer](forwarding.md), and the debt cost honest clients their shares | Ending the blame is **accepted.** The new number is about 14 times the old, and is a real loss that [the threats](../docs/threats.md) admit. **Open,** with the next row |
+| `junk_and_copies_are_not_named_and_paying_batches_take_their_room`, and `a_long_spare_batch_of_junk_does_not_end_the_block` | Junk takes no room from paying transfers | Junk is in no block, but takes its part of the cut | A leader no longer judges what it names | **Not as strict.** What remains is a fair share, which keeps P6. Nothing shows T7. **Open.** With copies raced through every gateway from several addresses, at twice the honest rate, the honest p99 must stay within 50 ms of a run without them |
+| Racing gateways, in `load/waste.rs` | Blocks store at most 1.5 left-out transfers for each ordered | Cuts name at most 3 refused for each ordered. With 1.5 it failed, at 1.9 to 2.7. Also, a fare is in one of the next 3 blocks, and a bulk client keeps 80% of its half | Blocks store none, and the review asked for a bound on the cost to honest clients | The two bounds on that cost are **accepted.** The 3 is **rejected as a defence:** four gateways allow no more, so it passes if every copy is spread. It shows only that none is spread twice. **Open,** until the tests' names say that and not "take little space" |
+| `batches_scattered_over_different_quorums…` | Blocks of the default size, and 5,000 batches of one transfer | Blocks of 4,000, and 200 longer batches. The load and the 5 s are the same | The lie now fills blocks, and 31 nodes on one machine cannot check them at the default size | **Accepted** for one machine. It does not show T4, since repair is hardest with large blocks. That takes a run on separate machines |
+
+### Accepted
+
+| Test | Old | New | Reason | Why it hides nothing |
+|---|---|---|---|---|
+| `a_flood_at_every_gateway…` | Exactly 500 in the lanes, then 600 | 500 to 525, then 600 to 630. The old numbers failed, at 560 and then 520 | The ramp is gone, and gateways see one another a step late | The code was mended first. Nothing is added while lanes drain, as before, and a till behind such a flood at 16 gateways still waits only two blocks. The ramp had cost the burst test above |
+| `batches_that_no_block_names_hold_their_lane_back…` | For 3 blocks | For 8, and then all 800 are ordered | A lane is a log, so nothing can pass them | What is behind them waits 5 blocks longer, but they themselves go again after 8 blocks, not 18. Any honest leader names a ready lane |
+| `a_transfer_that_expires_in_the_lane…` | It is waste for every life but one | It is not for three lives in eight | An expired batch gives its transfers back every 8 blocks | The rule is the same: what is in no lane when it expires is not charged. A client cannot make its gateway's batch expire |
+| `eight_addresses_that_send…copies…` | A ninth of the window stays free | A ninth address gets that many ordered, in each of three waves | Refused batches no longer hold places | The same number, and now ordered, not merely free |
+| `an_address_that_pays…`; `a_sender_whose_backlog_expired…`; `a_batch_that_no_block_names_goes_again…` | 64, 96, 112, 120; 0, 0, 8, 16, 16; after 18 blocks | 96, 144, 144, 128; 8, 16, 16, 16, 16; after 8 | A lane holds 1.5 windows, and a batch lives 8 blocks | Each is better for the client, and still exact |
+| `a_lying_lane_that_holds_many_blocks…` | | No validator offers room | It keeps forwarding out of the count | The numbers are the same |
+| The agreed budget | A row for a late report, and no floor | No such row. The slow validator stops at the floor | Frames come every 250 ms and count for 1 s | Only a second of silence counts as absence, and the floor limits what that costs |
+| `a_batch_waits_for_no_more_of_another_lanes_burst…` | Lanes share checks by size | They take turns by batch | The checks were rewritten | A batch's length is bounded |
+| `rule::check` in `ledger` | `admit` and `judge` give one code | They may differ for a weak key in a transfer that is refused anyway. The old assertion failed | A block does not spend time on that key | Both still refuse it, and no client sees `admit`'s code. A new row has a weak key that could be paid for |
+| The voter's tests of an overdraft, a duplicate and a wrong header | The block is invalid | It gets no vote unless it holds just what the rule admits | Every voter derives the block | Stricter: leaving out what fits gets no vote either. Forgeries are tried in more places |
+| `each_invalid_block_is_refused_for_its_own_reason…` | Eight reasons are logged | Six. Three lies share one, and none is awaited for `expired` | A bad transfer shows only as another hash, and an expired batch is never kept | Each lie must still be told and leave a clean record. The voter's tests and the planted `expired-batches-named` cover the causes |
+| `tiny_batches_do_not_crowd_honest_ones_out_of_reports`; `a_lane_of_crumbs…` | 30,000 tiny batches; an event for a refused batch | A test of burying what is forwarded; 5,000 crumbs refused | There are no reports, and no such event | `crumb-flood` is still under the verdict on waiting with 31 validators, and a lane's bounds are tested in `core` |
+| The verdict on a hot sender's omissions | No honest leader leaves out a debit that fits | Every block is what the checker's model derives | Blocks have no omissions | Stricter: it covers every sender and every leader |
+| Planted `root-check-skipped`; `live-ids-forgotten` | Each is caught by seeds 0 to 47 | By a liar with a false root; by seeds 48 to 111, with a new guard also removed | The voter was rewritten, and the guard stopped the second bug earlier | The same verdicts, P5 and P1, must catch them. Do not count on seeds 0 to 47 for either |
+| The fuzzer of compact blocks | Every index of any well-formed block can be located | Only the true entries fit the true header, and damaged ones do no harm | Totals and numbering are derived, never proposed | No leader can have a damaged list signed |
+| A late `tollway begin` (92cbefd) | It fails | It says `chain_has_begun` | A third of the operators saw an error at every launch | A new test tells each state apart |
+| A clock that is far ahead (3f68e39) | From 60 s | From 29.5 s | A clock 40 s fast refused everything, and was called ready | Stricter |
+
+### Accepted as obsolete or mechanical
+
+| What went | Its tests | What covers the purpose now |
+|---|---|---|
+| Omissions | Their encoding, allowance and vectors; positions and searches that skip them; empty frames; a censored transfer that goes again; a batch left out whole | A refused transfer has no certificate, and a block that leaves out what fits gets no vote |
+| The leader's judging of batches | The other four tests of `proposer/fill.rs`; waste budgets; rejected, hoarded and mostly refused batches; batching debtors apart | `voter/tests/derivation.rs`, and the check of every simulated block |
+| The pool | Shares, bans, relayed and fetched batches, selection, resending after three blocks; planted `scatter-unfixed` | `lanes/tests`, for bounds, forgeries, cuts and repair; planted `repair-refused` |
+| Availability reports | Their timing, size, counting and fuzzer; planted `bury-unfixed` | The tests and fuzzers of frames and claims |
+| Old names | Metrics, events, a channel in one past failure's plan, format and protocol versions, one verdict's wording, and "omitted" in tests of the mempool | The same assertions, under the new names |
 
 ## The two attacks
 
 Each was run with the seed that it first had, and with the one that it has now. A seed decides where the liars stand in the leaders' order.
+These runs were on the old lanes.
 
 | Lies | Seed | Longest commit gap, s | Longest wait, s | Less what is excused, s |
 |---|---|---|---|---|
@@ -36,7 +87,7 @@ The same review planted bugs by hand, and the tests of `core` and `ledger` misse
 
 | Bug | The test in `crates/core/src` that catches it |
 |---|---|
-| A voter skips the signature of the first sender that it has not checked. A leader could forge a payment from account 0, and 200 seeds missed that too | `voter`: `a_forgery_makes_a_block_invalid_whichever_account_it_is_from` |
+| A voter skips the signature of the first sender that it has not checked. A leader could forge a payment from account 0, and 200 seeds missed that too | `voter`: `a_forgery_makes_a_cut_invalid_whichever_account_it_is_from_and_wherever_it_is`, since the lanes were rebuilt |
 | A voter takes a parent that is not notarized | `voter`: `a_parent_that_is_in_the_tree_is_waited_for_until_it_is_notarized` |
 | The fence ignores a lost vote in the first open view | `sync/fence`: `a_journal_that_lacks_a_vote_in_the_first_open_view_is_old` |
 | A journal never has a gap | `sync/fence`: `a_journal_has_a_gap_if_it_lacks_the_certificate_that_one_of_its_votes_needed` |
