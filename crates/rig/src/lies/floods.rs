@@ -22,9 +22,9 @@ const WAVE_MESSAGES_MAX: usize = 256;
 const DAMAGED_CHANNELS: [Channel; 4] =
     [Channel::Cuts, Channel::Forwards, Channel::Requests, Channel::Responses];
 
-/// So may the lanes, so they get only one damaged message in this many.
+/// So may the lanes, so they get only one wave in this many. The ban is then mostly over.
 const LANE_CHANNELS: [Channel; 2] = [Channel::Frames, Channel::Gaps];
-const MESSAGES_A_LANE_MESSAGE: usize = 64;
+const WAVES_A_LANE_WAVE: usize = 200;
 
 #[derive(Clone)]
 pub struct Flood {
@@ -59,7 +59,10 @@ impl Flood {
         let messages = 0..self.size.div_ceil(10).min(WAVE_MESSAGES_MAX);
         match self.lie {
             Lie::RequestFlood => messages.filter_map(|_| self.request()).collect(),
-            Lie::GarbageFlood => messages.map(|_| self.garbage()).collect(),
+            Lie::GarbageFlood if self.liar.roll(WAVES_A_LANE_WAVE) == 0 => {
+                messages.map(|_| self.garbage(&LANE_CHANNELS)).collect()
+            }
+            Lie::GarbageFlood => messages.map(|_| self.garbage(&DAMAGED_CHANNELS)).collect(),
             Lie::ForwardFlood => self.forwards(),
             lie => unreachable!("{lie} is not a flood of messages"),
         }
@@ -98,10 +101,8 @@ impl Flood {
         Some((Channel::Requests, encode(&Numbered { number: liar.host.random(), body }).into()))
     }
 
-    fn garbage(&self) -> (Channel, Bytes) {
+    fn garbage(&self, channels: &[Channel]) -> (Channel, Bytes) {
         let liar = &self.liar;
-        let is_for_lanes = liar.roll(MESSAGES_A_LANE_MESSAGE) == 0;
-        let channels: &[_] = if is_for_lanes { &LANE_CHANNELS } else { &DAMAGED_CHANNELS };
         let channel = channels[liar.roll(channels.len())];
         let sample = liar.memory.lock().samples[channel as usize].clone();
         let mut bytes = sample[..sample.len().min(4096)].to_vec();
