@@ -9,7 +9,7 @@ use tollway_protocol::{Rules, limits::BATCH_TRANSFERS_MAX};
 /// The least time between two frames. Each is a message to every node, so the tick grows with the
 /// network, within these bounds.
 pub const TICK_A_VALIDATOR: Duration = Duration::from_micros(80);
-pub const TICK_MIN: Duration = Duration::from_millis(2);
+pub const TICK_MIN: Duration = Duration::from_millis(4);
 pub const TICK_MAX: Duration = Duration::from_millis(10);
 
 /// For this long before a block is due, frames go every tick.

@@ -127,6 +127,11 @@ impl Log {
         self.has_room_for(self.limits.batch_length)
     }
 
+    /// Whether the next batch is here, and born of a block that this node has not committed.
+    pub fn awaits_block(&self) -> bool {
+        self.early.get(&(self.end().number + 1)).is_some_and(|slot| slot.birth() > self.time)
+    }
+
     /// Adds the batch if it is the next, and otherwise gives it back.
     pub fn append(&mut self, slot: Slot) -> Option<Slot> {
         if !self.is_next(&slot) {

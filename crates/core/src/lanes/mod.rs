@@ -531,7 +531,7 @@ impl Lanes {
     /// A gateway with transfers waiting is about to write a batch, and one frame serves for both.
     fn next_frame_at(&self) -> SystemTime {
         let is_writing = self.queued.is_some_and(|queued| queued.transfers > 0);
-        self.frame_at + if is_writing { TICK_MIN } else { Duration::ZERO }
+        self.frame_at + if is_writing { TICK_MIN / 2 } else { Duration::ZERO }
     }
 
     fn next_check_at(&self) -> Option<SystemTime> {

@@ -100,10 +100,14 @@ impl Lanes {
     /// Runs every [`REPAIR_TICK`] while anyone claims what this node lacks.
     pub(super) fn repair_tick(&mut self, now: SystemTime) {
         self.request_missing(now);
-        let mut is_lacking = false;
+        // An honest gateway has then committed a block that this node has not. Until it has, it could
+        // not take the answers.
+        let awaiting = self.lanes.iter().filter(|lane| lane.log.awaits_block()).count();
+        let (is_behind, mut is_lacking) = (awaiting > self.spec.faults(), false);
         for (gateway, lane) in (0..).map(PeerId).zip(&mut self.lanes) {
             let worth = lane.claims.worth_repairing(gateway, self.spec.faults() + 1);
-            lane.overdue = if lane.is_closed { 0 } else { worth };
+            lane.overdue =
+                if lane.is_closed || (is_behind && lane.log.awaits_block()) { 0 } else { worth };
             is_lacking |= lane.needs().next().is_some();
         }
         for peer in (0..self.lanes.len() as u16).map(PeerId) {

@@ -132,6 +132,7 @@ impl Ballot {
             return Abstain(Doubt::Root);
         }
         let valid = match self.derived.clone() {
+            None if !chain.can_extend(*parent_hash) => return Abstain(Doubt::Stale),
             None => {
                 return Wait(Need::Derivation(reserve, parent.valid.block.clone(), named.clone()));
             }
