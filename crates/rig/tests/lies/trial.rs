@@ -17,6 +17,9 @@ use tollway_rig::{
 /// Every leader has several turns in this many.
 const BLOCKS_AFTER_THE_LIES: u64 = 30;
 
+/// In the line that a node logs when it closes a lane.
+pub const FORK_LOGGED: &str = "ForkedLane";
+
 pub struct Trial {
     recording: Recording,
     network: LocalNetwork,
@@ -143,8 +146,8 @@ impl Trial {
     fn ensure_no_honest_lane_was_closed(&self) -> Result<()> {
         for node in self.honest.clone() {
             let log = self.network.log(node);
-            for line in log.lines().filter(|line| line.contains("closing a lane")) {
-                let is_named = |liar| line.ends_with(&format!("validator={liar}"));
+            for line in log.lines().filter(|line| line.contains(FORK_LOGGED)) {
+                let is_named = |liar| line.contains(&format!(r#""validator":{liar},"#));
                 ensure!(self.liars.clone().any(is_named), "validator {node} logged: {line}");
             }
         }
