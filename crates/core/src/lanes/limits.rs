@@ -110,6 +110,12 @@ impl LaneLimits {
         2 * self.batch_length
     }
 
+    /// How far beyond a lane's ready batches a node checks. An honest lane needs that much only if its
+    /// batches take half an interval to become ready.
+    pub fn checked_ahead(&self) -> u64 {
+        self.window / 2
+    }
+
     /// The most transfers in one answer. A lane that becomes ready as fast as it may gets no further
     /// ahead of a node than this in a round of repair.
     pub fn answer_length(&self) -> u64 {

@@ -50,7 +50,7 @@ pub use self::{
     cut::{Forgery, Named},
     limits::LaneLimits,
     message::{Capacity, Claim, Cut, Frame, LaneBatch, Reach, Repair, Room, Salt, ShortNumber},
-    pace::{Load, Queued},
+    pace::{Load, Queued, Rivals},
     writer::{Ended, Writer},
 };
 use crate::PeerId;
@@ -163,6 +163,8 @@ struct Lane {
     overdue: u64,
     /// When one more peer may be asked.
     ask_at: SystemTime,
+    /// How many peers have been asked for what the cut names, since an answer was last of use.
+    unanswered: usize,
 }
 
 /// All that makes a frame worth sending: what kind of room the sender has, if any, and what it holds and
@@ -190,6 +192,7 @@ impl Lanes {
             sought: None,
             overdue: 0,
             ask_at: now,
+            unanswered: 0,
         };
         Self {
             lanes: (0..limits.lanes).map(lane).collect(),
@@ -328,6 +331,7 @@ impl Lanes {
             let number = parent.compact().lane(index).number + u64::from(reach.batches);
             let sought = Sought { number, salt: cut.salt, tag: reach.tag };
             (lane.sought, lane.ask_at) = ((reach.batches > 0).then_some(sought), now);
+            lane.unanswered = 0;
             lane.log.pin(&[]);
             lane.claims.presume(leader, number);
         }
@@ -335,15 +339,25 @@ impl Lanes {
     }
 
     /// Takes one batch from each lane in turn, and first only those that the cut names.
+    ///
+    /// Beyond those it goes only a little way past what is ready. Otherwise a liar could keep this node
+    /// checking two windows that nobody else has, and date them to expire at every block.
     fn start_check(&mut self) {
         let (mut jobs, mut transfers) = (Vec::new(), 0);
         for is_any_taken in [false, true] {
             let mut idle_lanes = 0;
             while idle_lanes < self.lanes.len() && transfers < CHECK_TOGETHER_TRANSFERS {
                 self.check_turn = (self.check_turn + 1) % self.lanes.len();
-                let Lane { log, sought, .. } = &mut self.lanes[self.check_turn];
-                let last = if is_any_taken { u64::MAX } else { sought.map_or(0, |it| it.number) };
-                let next = log.next_unchecked(self.accounts).filter(|slot| slot.tip.number <= last);
+                let Lane { log, claims, sought, .. } = &mut self.lanes[self.check_turn];
+                let is_due = |slot: &&Slot| {
+                    let ahead = || {
+                        log.between(claims.ready(), slot.tip.number - 1)
+                            .map(|slot| slot.batch.length())
+                    };
+                    sought.is_some_and(|sought| slot.tip.number <= sought.number)
+                        || (is_any_taken && ahead().sum::<u64>() < self.limits.checked_ahead())
+                };
+                let next = log.next_unchecked(self.accounts).filter(is_due);
                 let Some(&Slot { ref batch, tip, from, .. }) = next else {
                     idle_lanes += 1;
                     continue;
@@ -430,7 +444,11 @@ impl Lanes {
         let elapsed = now.duration_since(std::mem::replace(&mut self.advanced_at, now));
         let elapsed = elapsed.unwrap_or_default();
         for lane in self.lanes.iter_mut().filter(|lane| !lane.is_closed) {
+            let before = lane.claims.ready();
             lane.claims.advance(&lane.log, others, elapsed);
+            if lane.claims.ready() > before && lane.log.next_unchecked(self.accounts).is_some() {
+                self.check_at.get_or_insert(now);
+            }
         }
     }
 }
@@ -450,11 +468,20 @@ impl Lanes {
         let lane = self.lanes.get(self.me.index());
         let own = lane.filter(|lane| !lane.is_closed).map_or(0, |lane| lane.log.transfers());
         let elapsed = now.duration_since(self.began_at).unwrap_or_default();
+        let mut rivals = Rivals::default();
+        for (validator, capacity) in self.recent_capacities(now) {
+            let lane = &self.lanes[validator.index()];
+            if matches!(capacity.room, Room::Turns(_)) && !lane.is_closed {
+                rivals.lanes += 1;
+                rivals.transfers += lane.log.transfers();
+            }
+        }
         Load {
             limits: self.limits,
             budget: self.budget(now),
             own,
             others: all - own,
+            rivals,
             intervals: elapsed.div_duration_f64(self.limits.interval),
             next_frame_in: self.frame_at.duration_since(now).unwrap_or_default(),
             is_closed: lane.is_some_and(|lane| lane.is_closed),

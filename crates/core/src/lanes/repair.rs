@@ -125,6 +125,9 @@ impl Lanes {
 
     /// Asks one more holder for each lane that is short: first those that the cut names, and then
     /// those that were asked for longest ago.
+    ///
+    /// For the cut it asks twice as many each time. Liars can see to it that they are asked first, and
+    /// f of them would otherwise cost f ticks.
     pub(super) fn request_missing(&mut self, now: SystemTime) {
         let is_due = |(_, lane): &(_, &Lane)| now >= lane.ask_at && lane.needs().next().is_some();
         let due = (0..).map(PeerId).zip(&self.lanes).filter(is_due);
@@ -132,20 +135,26 @@ impl Lanes {
             Vec::from_iter(due.map(|(id, lane)| (lane.unfound().is_none(), lane.ask_at, id)));
         due.sort_unstable();
         for (_, _, id) in due {
-            let Self { lanes, exchanges, rng, me, .. } = self;
-            let lane = &lanes[id.index()];
-            let holder = lane.needs().find_map(|number| {
-                let is_free = |peer: &PeerId| peer != me && exchanges[peer.index()].is_free(now);
-                let free = lane.claims.holders(number).filter(is_free);
-                free.min_by_key(|peer| (exchanges[peer.index()].failed_at, rng.random::<u32>()))
-            });
-            if let Some(holder) = holder {
-                self.lanes[id.index()].ask_at = now + REPAIR_TICK;
+            let lane = &self.lanes[id.index()];
+            for _ in 0..=if lane.unfound().is_some() { lane.unanswered } else { 0 } {
+                let Some(holder) = self.pick_holder(id, now) else { break };
+                let lane = &mut self.lanes[id.index()];
+                (lane.ask_at, lane.unanswered) = (now + REPAIR_TICK, lane.unanswered + 1);
                 self.request(holder, id, now);
             }
         }
         let unfound = self.lanes.iter().filter(|lane| lane.unfound().is_some());
         self.seek_at = unfound.map(|lane| lane.ask_at).filter(|&at| at > now).min();
+    }
+
+    fn pick_holder(&mut self, id: PeerId, now: SystemTime) -> Option<PeerId> {
+        let Self { lanes, exchanges, rng, me, .. } = self;
+        let lane = &lanes[id.index()];
+        lane.needs().find_map(|number| {
+            let is_free = |peer: &PeerId| peer != me && exchanges[peer.index()].is_free(now);
+            let free = lane.claims.holders(number).filter(is_free);
+            free.min_by_key(|peer| (exchanges[peer.index()].failed_at, rng.random::<u32>()))
+        })
     }
 
     fn request(&mut self, peer: PeerId, id: PeerId, now: SystemTime) {
@@ -173,7 +182,8 @@ impl Lanes {
             _ => return,
         };
         if is_of_use {
-            self.lanes[lane.index()].ask_at = now;
+            let lane = &mut self.lanes[lane.index()];
+            (lane.ask_at, lane.unanswered) = (now, 0);
         } else {
             self.exchanges[from.index()].failed_at = now;
         }

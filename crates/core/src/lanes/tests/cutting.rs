@@ -231,3 +231,34 @@ fn a_forwarder_counts_only_the_ready_batches_that_begin_within_the_lanes_equal_p
         |after| network.peers[0].machine.ready_batches(PeerId(3), after, network.now()).len();
     assert_eq!([0, 2, 3].map(counted), [3, 1, 0]);
 }
+
+#[test]
+fn a_lane_that_never_becomes_ready_is_checked_for_half_a_window_unless_a_cut_names_more() {
+    let mut network = Network::new(4, 1);
+    let batches = network.batches(3, WINDOW as usize / 32, 32);
+    network.send(3, 0, &batches);
+    network.run(300);
+    assert_eq!(32 * network.held(0, 3), WINDOW / 2);
+    let last = tip(&batches[batches.len() - 1]);
+    network.seek(0, 1, &network.cut_to(&[(3, last)]));
+    network.run(50);
+    assert_eq!(network.log(0, 3).held(), last);
+}
+
+#[test]
+fn lanes_with_backlogs_share_equally_what_the_others_leave_of_the_allowance() {
+    let mut network = Network::new(4, 1);
+    network.apply(0, Event::Budget(400));
+    let batches = network.batches(1, 2, 10);
+    network.send(1, 0, &batches);
+    for (rivals, room) in [(&[][..], 580), (&[2], 290), (&[1, 2], 200), (&[1, 2, 3], 150)] {
+        network.run(700);
+        for from in 1..4 {
+            let room = if rivals.contains(&from) { Room::Turns(0) } else { Room::Spare(1) };
+            let capacity = Capacity { budget: 400, room, ..Capacity::default() };
+            let frame = Frame { capacity, ..network.frame(from, None) };
+            network.apply(0, Event::Frame(PeerId(from as u16), frame));
+        }
+        assert_eq!(network.peers[0].machine.load(network.now()).room(), room, "{rivals:?}");
+    }
+}

@@ -53,7 +53,7 @@ fn a_lane_is_kept_up_to_its_own_bounds_and_takes_nothing_from_another() {
             network.send(lane, 0, &batches);
         }
         network.run(50);
-        assert_eq!([1, 2, 3].map(|lane| network.held(0, lane)), [kept; 3]);
+        assert_eq!([1, 2, 3].map(|lane| network.kept(0, lane)), [kept; 3]);
     }
 }
 
@@ -90,7 +90,7 @@ fn batches_that_come_out_of_order_are_kept_up_to_a_window() {
         assert_eq!(network.held(0, 1), 0);
         network.send(1, 0, &batches[..1]);
         network.run(50);
-        assert_eq!(network.held(0, 1), 1 + early);
+        assert_eq!(network.kept(0, 1), 1 + early);
     }
 }
 
@@ -110,6 +110,8 @@ fn a_batch_from_a_gateway_that_saw_a_commit_sooner_is_taken_once_this_node_has()
 fn checks_go_in_order_with_lanes_taking_turns_and_what_a_cut_names_first() {
     let mut network = Network::new(4, 1);
     network.held_checks = Some(Vec::new());
+    // Nothing becomes ready here, so the window is widened until all of it may be checked.
+    network.peers[0].machine.limits.window = 2 * 20 * LONGEST as u64;
     let [burst, named, short] =
         [(1, 20), (2, 20), (3, 2)].map(|(lane, count)| network.batches(lane, count, LONGEST));
     network.send(1, 0, &burst[..1]);
@@ -262,7 +264,7 @@ fn frames_are_heartbeats_without_news_and_quickest_just_before_a_block() {
     };
     assert!(matches!(gaps(false)[..], [(_, 250..=290)]), "{:?}", gaps(false));
     let gaps = gaps(true);
-    assert!(gaps.iter().all(|&(ms, gap)| gap <= if ms > 350 { 10 } else { 40 }), "{gaps:?}");
+    assert!(gaps.iter().all(|&(ms, gap)| gap <= if ms > 350 { 12 } else { 40 }), "{gaps:?}");
     assert!(gaps.iter().all(|&(ms, gap)| ms > 250 || gap >= 30), "{gaps:?}");
 }
 

@@ -121,6 +121,11 @@ impl Network {
         self.log(node, lane).held().number
     }
 
+    /// How many batches a node has without a gap, checked or not.
+    pub fn kept(&self, node: usize, lane: usize) -> u64 {
+        self.log(node, lane).end().number
+    }
+
     pub fn ready(&self, node: usize, lane: usize) -> u64 {
         self.peers[node].machine.lanes[lane].claims.ready()
     }

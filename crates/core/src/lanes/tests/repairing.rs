@@ -213,3 +213,15 @@ fn a_node_that_starts_with_nothing_gets_every_lane_and_its_own_from_the_others()
     let took = network.time_until(2000, |network| (0..4).all(|lane| network.held(0, lane) == 8));
     assert!(took.is_some_and(|ms| ms <= 500), "{took:?}");
 }
+
+#[test]
+fn liars_that_are_all_asked_first_and_stall_cost_a_tick_for_each_doubling_of_their_number() {
+    let mut network = Network::new(100, 1);
+    let last = tip(&network.batches(99, 1, 1)[0]);
+    (1..100).for_each(|from| network.claim(from, 99, last, 0));
+    let later = network.now() + REPAIR_TICK;
+    network.peers[0].machine.exchanges[..67].iter_mut().for_each(|honest| honest.failed_at = later);
+    network.seek(0, 1, &network.cut_to(&[(99, last)]));
+    let has_asked_honest = |network: &Network| network.asked_by(0).iter().any(|&peer| peer < 67);
+    assert_eq!(network.time_until(1000, has_asked_honest), Some(5 * TICK_MS));
+}

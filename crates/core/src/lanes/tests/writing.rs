@@ -47,7 +47,7 @@ fn a_gateway_that_no_block_names_stops_short_of_what_others_keep() {
             network.write(1, length);
             network.run(20);
         }
-        assert_eq!(network.held(0, 1), written);
+        assert_eq!(network.kept(0, 1), written);
     }
 }
 
@@ -63,7 +63,16 @@ fn a_lane_has_room_for_what_all_are_short_of_the_allowance_or_it_of_its_equal_pa
         (100_000, 1.0, 60, 0, 900),
     ] {
         let next_frame_in = Duration::ZERO;
-        let load = Load { limits, budget, own, others, intervals, next_frame_in, is_closed: false };
+        let load = Load {
+            limits,
+            budget,
+            own,
+            others,
+            rivals: Rivals::default(),
+            intervals,
+            next_frame_in,
+            is_closed: false,
+        };
         assert_eq!(load.room(), room, "{load:?}");
     }
 }

@@ -230,7 +230,7 @@ fn a_node_that_is_not_current_or_has_committed_a_rival_abstains() {
     let cases: [(Before, &str); 3] = [
         (|node| node.apply(Event::Reset), ": abstain Stale"),
         (|node| node.apply(Event::Diverged("evidence".into())), ": abstain Stale"),
-        (|node| drop(node.commit_next(&[])), "batches derive: abstain Stale"),
+        (|node| drop(node.commit_next(&[])), "batches: abstain Stale"),
     ];
     for (before, expected) in cases {
         let mut node = Node::new(3);
