@@ -50,7 +50,7 @@ pub use self::{
     cut::{Forgery, Named},
     limits::LaneLimits,
     message::{Capacity, Claim, Cut, Frame, LaneBatch, Reach, Repair, Room, Salt, ShortNumber},
-    pace::{Load, Queued, Rivals},
+    pace::{Load, Queued},
     writer::{Ended, Writer},
 };
 use crate::PeerId;
@@ -468,20 +468,11 @@ impl Lanes {
         let lane = self.lanes.get(self.me.index());
         let own = lane.filter(|lane| !lane.is_closed).map_or(0, |lane| lane.log.transfers());
         let elapsed = now.duration_since(self.began_at).unwrap_or_default();
-        let mut rivals = Rivals::default();
-        for (validator, capacity) in self.recent_capacities(now) {
-            let lane = &self.lanes[validator.index()];
-            if matches!(capacity.room, Room::Turns(_)) && !lane.is_closed {
-                rivals.lanes += 1;
-                rivals.transfers += lane.log.transfers();
-            }
-        }
         Load {
             limits: self.limits,
             budget: self.budget(now),
             own,
             others: all - own,
-            rivals,
             intervals: elapsed.div_duration_f64(self.limits.interval),
             next_frame_in: self.frame_at.duration_since(now).unwrap_or_default(),
             is_closed: lane.is_some_and(|lane| lane.is_closed),

@@ -23,20 +23,12 @@ pub struct Load {
     /// What waits in this node's lane, and in all the others.
     pub own: u64,
     pub others: u64,
-    pub rivals: Rivals,
     /// Block intervals since the time of the last committed block.
     pub intervals: f64,
     /// The time until this node's next frame, for which a batch that is not full waits.
     pub next_frame_in: Duration,
     /// Whether this node's lane has been proved to fork.
     pub is_closed: bool,
-}
-
-/// The other lanes whose gateways have more to send than their equal part, and what they hold.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Rivals {
-    pub lanes: u64,
-    pub transfers: u64,
 }
 
 /// What waits for this node's lane.
@@ -52,19 +44,16 @@ pub struct Queued {
 }
 
 impl Load {
-    /// How many more transfers this node's lane may hold now. It shares with its rivals what the other
-    /// lanes leave of the allowance: a lane that took more would miss the end of a full block. But
-    /// it may always hold its equal part, so lanes that liars have filled keep nobody below that.
+    /// How many more transfers this node's lane may hold now: what the lanes together are short of
+    /// the allowance, or what this one is short of its equal part. So lanes that liars have filled
+    /// keep nobody below that part.
     ///
     /// A late block takes no more for being late, so the allowance stops growing once the next block
     /// should have committed.
     pub fn room(&self) -> u64 {
         let intervals = HEAD_START_INTERVALS + self.intervals.min(1.0 + HEAD_START_INTERVALS);
         let allowance = (self.budget as f64 * intervals).ceil() as u64;
-        let Rivals { lanes, transfers } = self.rivals;
-        let shared = allowance.saturating_sub(self.others.saturating_sub(transfers)) / (lanes + 1);
-        let left = allowance.saturating_sub(self.others);
-        let most = shared.min(left).max(allowance.div_ceil(self.limits.lanes));
+        let most = allowance.saturating_sub(self.others).max(allowance.div_ceil(self.limits.lanes));
         most.min(self.limits.transfers_written()).saturating_sub(self.own)
     }
 

@@ -244,21 +244,3 @@ fn a_lane_that_never_becomes_ready_is_checked_for_half_a_window_unless_a_cut_nam
     network.run(50);
     assert_eq!(network.log(0, 3).held(), last);
 }
-
-#[test]
-fn lanes_with_backlogs_share_equally_what_the_others_leave_of_the_allowance() {
-    let mut network = Network::new(4, 1);
-    network.apply(0, Event::Budget(400));
-    let batches = network.batches(1, 2, 10);
-    network.send(1, 0, &batches);
-    for (rivals, room) in [(&[][..], 580), (&[2], 290), (&[1, 2], 200), (&[1, 2, 3], 150)] {
-        network.run(700);
-        for from in 1..4 {
-            let room = if rivals.contains(&from) { Room::Turns(0) } else { Room::Spare(1) };
-            let capacity = Capacity { budget: 400, room, ..Capacity::default() };
-            let frame = Frame { capacity, ..network.frame(from, None) };
-            network.apply(0, Event::Frame(PeerId(from as u16), frame));
-        }
-        assert_eq!(network.peers[0].machine.load(network.now()).room(), room, "{rivals:?}");
-    }
-}

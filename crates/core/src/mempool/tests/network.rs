@@ -13,7 +13,7 @@ use crate::{
         Update,
         tests::{Node, payment},
     },
-    lanes::{LaneLimits, Load, Named, Offer, Rivals},
+    lanes::{LaneLimits, Load, Named, Offer},
     mempool::{Checked, Mempool, Notice, OwnBatch, Submission, limits::SIGNATURE_BATCH_MAX},
     voter::derive,
 };
@@ -131,7 +131,6 @@ impl Network {
             budget: self.budget,
             own: self.lanes.get(gateway).map_or(0, |run| length(run)),
             others,
-            rivals: Rivals::default(),
             intervals: elapsed.div_duration_f64(self.limits.interval),
             next_frame_in: Duration::from_millis(self.now.0.next_multiple_of(STEP_MS) - self.now.0),
             is_closed: false,
