@@ -341,7 +341,8 @@ impl Lanes {
     /// Takes one batch from each lane in turn, and first only those that the cut names.
     ///
     /// Beyond those it goes only a little way past what is ready. Otherwise a liar could keep this node
-    /// checking two windows that nobody else has, and date them to expire at every block.
+    /// checking two windows that nobody else has, and date them to expire at every block. What came
+    /// by repair is always checked: it was asked for, and a false end would keep the lane from being ready.
     fn start_check(&mut self) {
         let (mut jobs, mut transfers) = (Vec::new(), 0);
         for is_any_taken in [false, true] {
@@ -349,13 +350,15 @@ impl Lanes {
             while idle_lanes < self.lanes.len() && transfers < CHECK_TOGETHER_TRANSFERS {
                 self.check_turn = (self.check_turn + 1) % self.lanes.len();
                 let Lane { log, claims, sought, .. } = &mut self.lanes[self.check_turn];
+                let is_relayed = |slot: &Slot| slot.from.index() != self.check_turn;
+                let is_near = |number| {
+                    let ahead = log.between(claims.ready(), number - 1);
+                    ahead.map(|slot| slot.batch.length()).sum::<u64>() < self.limits.checked_ahead()
+                        || log.slot(log.end().number).is_some_and(is_relayed)
+                };
                 let is_due = |slot: &&Slot| {
-                    let ahead = || {
-                        log.between(claims.ready(), slot.tip.number - 1)
-                            .map(|slot| slot.batch.length())
-                    };
                     sought.is_some_and(|sought| slot.tip.number <= sought.number)
-                        || (is_any_taken && ahead().sum::<u64>() < self.limits.checked_ahead())
+                        || (is_any_taken && is_near(slot.tip.number))
                 };
                 let next = log.next_unchecked(self.accounts).filter(is_due);
                 let Some(&Slot { ref batch, tip, from, .. }) = next else {

@@ -225,3 +225,20 @@ fn liars_that_are_all_asked_first_and_stall_cost_a_tick_for_each_doubling_of_the
     let has_asked_honest = |network: &Network| network.asked_by(0).iter().any(|&peer| peer < 67);
     assert_eq!(network.time_until(1000, has_asked_honest), Some(5 * TICK_MS));
 }
+
+/// Honest claims match nothing in a log with a false end, so readiness alone would never lead there.
+#[test]
+fn a_false_end_to_an_answer_is_found_however_far_it_is_beyond_what_is_ready() {
+    let mut network = Network::new(4, 1);
+    let mut answer = network.batches(3, WINDOW as usize / 32, 32);
+    let claimed = tip(&answer.pop().unwrap());
+    let fares = network.fares(1);
+    answer.push(unsigned(network.batch(3, tip(answer.last().unwrap()), &fares)));
+    network.lie = Box::new(move |lane, tip| {
+        (tip.number == 0).then(|| (Repair::Batches { lane, batches: answer.clone() }, 1))
+    });
+    (1..3).for_each(|from| network.claim(from, 3, claimed, 0));
+    network.run(200);
+    assert_eq!(network.disconnects, [(0, network.asked_by(0)[0])]);
+    assert_eq!(network.kept(0, 3), claimed.number - 1);
+}

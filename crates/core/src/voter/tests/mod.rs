@@ -241,6 +241,20 @@ fn a_node_that_is_not_current_or_has_committed_a_rival_abstains() {
 }
 
 #[test]
+fn a_node_that_commits_a_rival_while_it_derives_abstains() {
+    let mut node = Node::new(3);
+    let offer = Offer::new(&node, node.top(), &[]);
+    let (mut ballot, parent) = (Ballot::new(offer.cut.clone().into()), &offer.parent.block);
+    let named = offer.named(&node).unwrap().unwrap();
+    let body = derive(&node.reserve(), parent.compact(), offer.cut.time, &named).unwrap();
+    (ballot.named, ballot.derived) =
+        (Some(Ok(named)), Some(Ok(body.seal(parent.compact(), &offer.cut))));
+    assert!(matches!(ballot.verdict(&node.spec, &node.chain), Verdict::Wait(Need::Insertion(_))));
+    node.commit_next(&[node.payment(1, 2)]);
+    assert!(matches!(ballot.verdict(&node.spec, &node.chain), Verdict::Abstain(Doubt::Stale)));
+}
+
+#[test]
 fn a_cut_that_no_block_can_be_derived_from_is_invalid() {
     let rules = Rules { block_transfers_max: 1024, ..Rules::default() };
     let mut node = Node::among(1, rules, &[Amount(BALANCE); 3]);
