@@ -8,7 +8,7 @@ use anyhow::Result;
 use tollway_node::limits::PROOF_DESCENDANTS_TOLERATED;
 use tollway_rig::lies::{Lie, Lie::*};
 
-use self::trial::{FORK_LOGGED, Trial};
+use self::trial::{CONFLICT_LOGGED, Trial};
 
 const INVALID_BLOCKS: [Lie; 10] = [
     Unpayable, Repeated, Smother, Expired, Forged, FalseRoot, PastTime, FutureTime, HastyTime,
@@ -124,7 +124,8 @@ async fn batches_shown_to_a_bare_quorum_are_repaired_though_the_liars_give_nothi
 async fn every_honest_validator_closes_the_lanes_that_fork_and_no_other() -> Result<()> {
     let trial = Trial::start(7, 2, &FORKS).await?;
     trial.until_all_count("tollway_closed_lanes", 2).await?;
-    trial.until_logged(FORK_LOGGED).await?;
+    trial.until_logged(CONFLICT_LOGGED).await?;
+    trial.until_logged("ForkedLane").await?;
     trial.judge().await
 }
 

@@ -17,8 +17,8 @@ use tollway_rig::{
 /// Every leader has several turns in this many.
 const BLOCKS_AFTER_THE_LIES: u64 = 30;
 
-/// In the line that a node logs when it closes a lane.
-pub const FORK_LOGGED: &str = "ForkedLane";
+/// In the line that a node logs when it closes a lane, or sees two votes that conflict.
+pub const CONFLICT_LOGGED: &str = "signed two things that conflict";
 
 pub struct Trial {
     recording: Recording,
@@ -127,7 +127,7 @@ impl Trial {
         for node in self.honest.clone() {
             self.network.wait_for(node, |status| status.executed_height >= goal).await?;
         }
-        self.ensure_no_honest_lane_was_closed()?;
+        self.ensure_no_honest_lane_was_closed().await?;
         let mut history = self.recording.finish().await?;
         self.network.ensure_alive()?;
         history.diaries[0].calm.push(0..Moment::MAX);
@@ -143,10 +143,16 @@ impl Trial {
         Ok(())
     }
 
-    fn ensure_no_honest_lane_was_closed(&self) -> Result<()> {
+    async fn ensure_no_honest_lane_was_closed(&self) -> Result<()> {
+        let forkers = if self.lies.contains(&Lie::ForkLane) { self.liars.len() as u64 } else { 0 };
         for node in self.honest.clone() {
+            let closed = self.network.probe(node).count("tollway_closed_lanes").await?;
+            ensure!(
+                closed <= forkers,
+                "validator {node} closed {closed} lanes, and {forkers} fork"
+            );
             let log = self.network.log(node);
-            for line in log.lines().filter(|line| line.contains(FORK_LOGGED)) {
+            for line in log.lines().filter(|line| line.contains(CONFLICT_LOGGED)) {
                 let is_named = |liar| line.contains(&format!(r#""validator":{liar},"#));
                 ensure!(self.liars.clone().any(is_named), "validator {node} logged: {line}");
             }
