@@ -29,7 +29,9 @@ use crate::{
     Host, Workers,
     chain::ChainHandle,
     metrics::Metrics,
-    p2p::{Channel, Directory, Link, Numbered, Outbox, PeerId, Peers, Request, Response, To},
+    p2p::{
+        Channel, Directory, Inbox, Link, Numbered, Outbox, PeerId, Peers, Request, Response, To,
+    },
 };
 
 pub const ME: PeerId = PeerId(0);
@@ -95,8 +97,24 @@ impl Testbed {
         has_follower: bool,
         script: impl Fn(PeerId, Request) -> Answer + Send + Sync + 'static,
     ) -> Peers {
-        let (responses, inbox) = mpsc::unbounded();
+        self.start_peers(me, has_follower, Channel::ALL.map(|_| stream::pending().boxed()), script)
+    }
+
+    /// Peers of [`ME`] that send these messages on one channel. They answer nothing.
+    pub fn peers_sending(&self, channel: Channel, messages: Inbox) -> Peers {
         let mut inboxes = Channel::ALL.map(|_| stream::pending().boxed());
+        inboxes[channel as usize] = messages;
+        self.start_peers(ME, false, inboxes, |_, _| async { None })
+    }
+
+    fn start_peers<Answer: Future<Output = Option<Response>> + Send + 'static>(
+        &self,
+        me: PeerId,
+        has_follower: bool,
+        mut inboxes: [Inbox; Channel::ALL.len()],
+        script: impl Fn(PeerId, Request) -> Answer + Send + Sync + 'static,
+    ) -> Peers {
+        let (responses, inbox) = mpsc::unbounded();
         inboxes[Channel::Responses as usize] = inbox.boxed();
         let outbox = Arc::new(Scripted {
             host: self.host.clone(),
@@ -201,7 +219,10 @@ struct Scripted {
 }
 
 impl Outbox for Scripted {
-    fn send(&self, to: To, _: Channel, bytes: Bytes) {
+    fn send(&self, to: To, channel: Channel, bytes: Bytes) {
+        if channel == Channel::Frames {
+            return;
+        }
         let To::One(peer) = to else { panic!("a request goes to one peer") };
         let Numbered { number, body } = decode(&bytes).unwrap();
         self.requests.fetch_add(1, Relaxed);

@@ -207,3 +207,66 @@ impl Deriver {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::channel::mpsc;
+    use tollway_core::lanes::{Reach, Salt};
+
+    use super::*;
+    use crate::{
+        executor::Executor,
+        misbehaviour::Recorder,
+        p2p::PeerId,
+        store::Store,
+        testbed::{ME, Testbed},
+    };
+
+    async fn start(bed: &Testbed, peers: Peers) -> Deriver {
+        let (host, spec, metrics) = (bed.host.clone(), bed.spec.clone(), Metrics::new(&bed.host));
+        let chain = Chain::new(*spec.rules(), Arc::default());
+        let chain = ChainHandle::start(host.clone(), metrics.clone(), chain);
+        let lanes = Lanes::start(
+            host.clone(),
+            spec.clone(),
+            peers.clone(),
+            Store::open(bed.context(), host.clone(), spec.clone(), None).await,
+            Executor::start(host.clone(), metrics.clone(), chain.clone()),
+            metrics.clone(),
+            Recorder::start(bed.context(), host.clone(), spec.clone(), metrics.clone()),
+        );
+        Deriver::start(host, spec, chain, lanes, peers, metrics)
+    }
+
+    /// A cut is not signed, so otherwise one liar could spoil every view.
+    #[test]
+    fn only_the_first_cut_from_a_views_leader_counts() {
+        Testbed::run(4, 1, async |bed| {
+            let (sender, messages) = mpsc::unbounded();
+            let deriver = start(&bed, bed.peers_sending(Channel::Cuts, messages.boxed())).await;
+            let leaders = Leaders::new(&bed.spec);
+            let view = (1..).find(|&view| leaders.of(view) != ME).unwrap();
+            let leader = leaders.of(view);
+            let stranger = (1..4).map(PeerId).find(|&peer| peer != leader).unwrap();
+            let genesis = bed.spec.genesis_header();
+            let kept_after = async |peer, salt| {
+                let cut = Cut {
+                    view,
+                    parent: genesis.hash(),
+                    time: bed.host.now(),
+                    carried: genesis.carried,
+                    salt,
+                    reaches: vec![Reach::default(); 4],
+                };
+                sender.unbounded_send((peer, encode(&cut).into())).unwrap();
+                bed.host.sleep(Duration::from_secs(1)).await;
+                deriver.cut(view).map(|cut| cut.salt)
+            };
+            assert_eq!(kept_after(stranger, Salt(1)).await, None);
+            assert_eq!(kept_after(leader, Salt(2)).await, Some(Salt(2)));
+            assert_eq!(kept_after(leader, Salt(3)).await, Some(Salt(2)));
+        });
+    }
+}
