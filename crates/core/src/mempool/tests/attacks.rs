@@ -16,13 +16,17 @@ impl Network {
         copies.reverse();
         self.name_all(&copies);
     }
+
+    fn let_batches_expire(&mut self) {
+        (0..LIFETIME_BLOCKS).for_each(|_| self.run_elsewhere(&[]));
+    }
 }
 
 /// Throughout, the attacker keeps its own flow full of transfers that expire sooner than the fare.
 #[test]
 fn a_till_waits_only_a_few_blocks_whatever_came_before_its_fare() {
     type Attack = fn(&mut Network, SignedTransfer);
-    let cases: [(&str, Network, u32, Attack); 4] = [
+    let cases: [(&str, Network, u32, Attack); 6] = [
         ("the attacker brings the fare first", Network::new(1), 2, |network, fare| {
             network.budget = 50;
             assert_eq!(network.offer(0, ATTACKER, &[fare]), []);
@@ -33,6 +37,21 @@ fn a_till_waits_only_a_few_blocks_whatever_came_before_its_fare() {
             network.step();
             network.offer(0, TILL, &[fare]);
             network.run_elsewhere(&copies);
+            network.budget = 50;
+        }),
+        ("and its batch expires", Network::new(1), 2, |network, fare| {
+            let copies = network.fares(10..30);
+            network.offer(0, ATTACKER, &[&copies[..], &[fare]].concat());
+            network.step();
+            network.offer(0, TILL, &[fare]);
+            network.let_batches_expire();
+            network.budget = 50;
+        }),
+        ("and it expires after the till has had its turn", Network::new(1), 2, |network, fare| {
+            network.offer(0, ATTACKER, &[fare]);
+            network.offer(0, TILL, &[fare]);
+            network.commit_elsewhere(&[]);
+            network.let_batches_expire();
             network.budget = 50;
         }),
         (
