@@ -39,6 +39,35 @@ fn a_batch_that_is_only_a_little_late_is_not_asked_for() {
     assert!(network.asked_by(0).is_empty());
 }
 
+/// Of more than f gateways one is honest, so this node is behind, and could take none of the answers.
+/// Up to f may have made the block up, and must not keep another version from being asked for.
+#[test]
+fn lanes_that_wait_for_a_block_are_repaired_only_while_at_most_f_of_them_do() {
+    let lanes_asked_for = |waiting: usize| {
+        let mut network = Network::new(7, 1);
+        let birth = network.top().header().time.plus(network.limits.interval);
+        for lane in 1..=waiting {
+            let fares = network.fares(1);
+            let batch = network.node.batch(lane, LaneTip::default(), birth, &fares);
+            let last = tip(&batch);
+            network.send(lane, 0, &[batch]);
+            network.claim(lane, lane, last, 0);
+        }
+        let lost = tip(&network.batches(6, 1, 1)[0]);
+        network.claim(6, 6, lost, 0);
+        network.run(200);
+        let lanes = network.repairs.iter().filter_map(|(.., repair)| match repair {
+            Repair::Request { lane, .. } => Some(*lane),
+            _ => None,
+        });
+        let mut lanes = Vec::from_iter(lanes);
+        lanes.sort_unstable();
+        lanes
+    };
+    assert_eq!(lanes_asked_for(2), [1, 2, 6]);
+    assert_eq!(lanes_asked_for(3), [6], "a lane that waits for no block is still repaired");
+}
+
 #[test]
 fn a_request_that_is_lost_is_made_again() {
     let mut network = Network::new(4, 2);
