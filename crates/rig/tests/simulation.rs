@@ -6,7 +6,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tollway_rig::simulate::{ATTACKS, Attack, Outcome, Plan, simulate};
+use tollway_rig::{
+    lies::Lie,
+    simulate::{ATTACKS, Attack, Outcome, Plan, simulate},
+};
 
 /// How many seeds each written plan is run with.
 const PLAN_SEEDS: u64 = 4;
@@ -75,6 +78,10 @@ fn f_liars_hold_up_no_commit_and_no_payment_for_five_seconds() {
         for lie in ATTACKS[outcome.seed as usize] {
             let was_told = outcome.events.contains_key(&format!("lie: {lie}"));
             assert!(was_told, "seed {}: no {lie}, and {:?}", outcome.seed, outcome.failures);
+        }
+        if ATTACKS[outcome.seed as usize].contains(&Lie::Bury) {
+            let recalled = outcome.events.get("followers_transfer_recalled");
+            assert!(recalled > Some(&0), "seed {}: the follower took nothing back", outcome.seed);
         }
     });
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);

@@ -173,18 +173,26 @@ async fn run_node(
 
 /// What the node has counted in `tollway_events_total`, what it has forwarded, and the lies that it has told.
 pub fn events(gateway: &Gateway) -> Vec<(String, u64)> {
+    const RECALLED: &str = "forwarded_transfer_recalled";
     let event = |line: &str| {
         let (series, times) = line.split_once(' ')?;
         let name = match series.trim_end_matches("\"}").split_once("=\"").unwrap_or((series, "")) {
             ("tollway_events_total{kind", name) => name.to_owned(),
             ("tollway_lies_total{lie", name) => format!("lie: {name}"),
             ("tollway_gateway_forwarded_total", _) => "transfer_forwarded".to_owned(),
-            ("tollway_gateway_recalled_total", _) => "forwarded_transfer_recalled".to_owned(),
+            ("tollway_gateway_recalled_total", _) => RECALLED.to_owned(),
             _ => return None,
         };
         Some((name, times.parse().ok()?))
     };
-    gateway.node.host.metrics_text().lines().filter_map(event).collect()
+    let mut events = Vec::from_iter(gateway.node.host.metrics_text().lines().filter_map(event));
+    // Apart too, since a few validators' recalls would hide that a follower had none.
+    if gateway.node.validator.is_none()
+        && let Some(&(_, times)) = events.iter().find(|(name, _)| name == RECALLED)
+    {
+        events.push(("followers_transfer_recalled".to_owned(), times));
+    }
+    events
 }
 
 /// `None` unless it is a vote.

@@ -45,8 +45,7 @@ pub const ATTACKS: &[&[Lie]] = &[
 
 const VALIDATORS: usize = 31;
 
-/// The fewest whose liars can about fill a report from their lanes. With fewer, `bury` must also
-/// keep its victims' cores busy, and here a check takes as long whatever its size.
+/// A forwarder avoids only the validators that have failed it, so `bury` is worse with more liars.
 const VALIDATORS_FOR_BURY: usize = 49;
 
 /// Each way, a message takes between half of this and all of it: 20 ms there and back, on average.
@@ -86,12 +85,14 @@ impl Attack {
     pub fn plan(&self, seed: u64) -> Plan {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let lies = self.lies_of(seed, &mut rng);
-        let fewest = if lies.contains(&Bury) { VALIDATORS_FOR_BURY } else { VALIDATORS };
+        let is_burying = lies.contains(&Bury);
+        let fewest = if is_burying { VALIDATORS_FOR_BURY } else { VALIDATORS };
         let validators = self.validators.unwrap_or(fewest);
         let mut plan = Plan {
             seed,
             validators,
-            has_follower: false,
+            // Under so light a load validators seldom forward, and `bury` needs a node that does.
+            has_follower: is_burying,
             twins: [].into(),
             liars: [].into(),
             lies,

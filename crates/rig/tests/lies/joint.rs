@@ -68,7 +68,7 @@ async fn transfers_forwarded_to_liars_are_taken_back_and_ordered() -> Result<()>
     attack.until_told(100).await?;
     let times_us = (0..RATE * 24).map(|number| number * 1_000_000 / RATE);
     let report = attack.pay_at(times_us, vec![0]).await?;
-    let taken_back = attack.network.probe(0).count("tollway_gateway_resubmitted_total").await?;
+    let taken_back = attack.network.probe(0).count("tollway_gateway_recalled_total").await?;
     ensure!(taken_back > 0, "nothing was forwarded to a liar");
     ensure_served_within(&report, 5000)
 }
