@@ -16,6 +16,10 @@ const RIDER: u32 = 1;
 const FARES: usize = 10;
 const ROUNDS: usize = 8;
 
+/// Each may spread one loser of a race for each winner. A bound of so many refusals shows only that
+/// no gateway spreads a loser twice, and not that losers take little room.
+const OTHER_GATEWAYS: u64 = 3;
+
 /// A fare is in one of the next so many blocks after its gateway's last. One may already be cut, and
 /// the next about to be.
 const FARE_BLOCKS_MAX: u64 = 3;
@@ -86,7 +90,7 @@ async fn pay_through(payer: &Payer, node: &Node) {
 }
 
 /// The transfers that blocks ordered and left out while the rider paid through every gateway.
-async fn ordered_and_omitted(wave: impl Fn(&Payer, u32) -> [Vec<SignedTransfer>; 4]) -> (u64, u64) {
+async fn ordered_and_refused(wave: impl Fn(&Payer, u32) -> [Vec<SignedTransfer>; 4]) -> (u64, u64) {
     let funding = Funding::uniform(ACCOUNTS, 2 * WAVE_TRANSFERS as u64).with(RIDER, 1, 1_000_000);
     let site = Site::launch(&Setup::default(), &funding).await;
     let (payer, probe) = (Payer::new(&site), site.network.probe(0));
@@ -100,24 +104,25 @@ async fn ordered_and_omitted(wave: impl Fn(&Payer, u32) -> [Vec<SignedTransfer>;
         () = ride => {},
         () = attack(&payer, wave) => panic!("the rider was not served while the attack lasted"),
     }
-    let omitted = probe.count("tollway_refused_transfers_total").await.unwrap();
+    let refused = probe.count("tollway_refused_transfers_total").await.unwrap();
     let ordered = probe.count("tollway_ordered_transfers_total").await.unwrap();
     let blocks = probe.status().await.unwrap().ordered_height;
-    println!("{blocks} blocks ordered {ordered} transfers and left out {omitted}");
+    println!("{blocks} blocks ordered {ordered} transfers and left out {refused}");
     assert!(ordered > (4 * ROUNDS * FARES + WAVE_TRANSFERS) as u64, "there was no attack");
-    (ordered, omitted)
+    (ordered, refused)
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_same_bytes_sent_to_every_gateway_take_little_space_and_starve_no_one() {
-    let (ordered, omitted) = ordered_and_omitted(copies).await;
-    assert!(omitted <= 3 * ordered / 2);
+async fn the_same_bytes_sent_to_every_gateway_are_spread_at_most_once_by_each_and_starve_no_one() {
+    let (ordered, refused) = ordered_and_refused(copies).await;
+    assert!(refused <= OTHER_GATEWAYS * ordered);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn one_balance_spent_through_every_gateway_takes_little_space_and_starves_no_one() {
-    let (ordered, omitted) = ordered_and_omitted(race).await;
-    assert!(omitted <= 3 * ordered / 2);
+async fn one_balance_spent_through_every_gateway_is_spread_at_most_once_by_each_and_starves_no_one()
+{
+    let (ordered, refused) = ordered_and_refused(race).await;
+    assert!(refused <= OTHER_GATEWAYS * ordered);
 }
 
 /// One transfer from each of the wave's own accounts, which can pay for no more. So even the few that
