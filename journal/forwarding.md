@@ -34,5 +34,9 @@ The first design had a patience of 150 ms. Three hops and three pauses between f
 **3. A burst was handed to lanes that could not send it either,** since all lanes see the same allowance. Only 1,388 of 1,600 made the block. What waits only for the allowance
 now stays where it is.
 
+**4. On separate machines, a light client's p99 was 3.6 s under overload.** One validator had fallen behind the chain. Its own lane looked empty, so it alone offered room, was
+handed every gateway's excess, and dropped it, because a node that is behind takes no submissions. Such a node now offers nothing, and the validators that have failed a
+forwarder most get nothing from it. The p99 fell to 1.2 s. No simulated seed had shown this, since simulated nodes never lack CPU.
+
 **Burying.** A receiver can make a transfer ready behind its own junk, where full blocks do not reach. Waiting for it to miss a block cost two. So it counts as carried only if
 it lies within the lane's equal part.

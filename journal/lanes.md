@@ -54,8 +54,35 @@ Counting the others at their last rate gained too little for another rule.
 - **A lying leader could wipe an honest lane.** It named a made-up batch there, and answered the request for headers with that batch's. Every node changed to the "named version"
   and dropped the true one. Headers must be signed, linked and unexpired before they count. The machine's own tests found it, and no seed had.
 
+## The race on 16 machines
+
+Sixteen validators of 8 cores in five sites, with their delays and 1 Gbit/s each, against b7ebfdc. Each figure is one run, on the same machines.
+In calm the two are level: [the figures](../docs/performance.md#the-new-lanes-against-the-old) are of three runs each. At the limit of the CPU the new lanes are a little worse.
+
+| | p99 at 182,000/s, ms | 270,000/s offered: committed a second | Worst wait, s | The light client's p99, ms |
+|---|---|---|---|---|
+| The old lanes | 980 | 187,000 | 5.8 | 954, 989 |
+| The new, as first built | | 157,000 | 11.4 | 3,605 |
+| A node that is behind [offers no room](forwarding.md) | | | | 1,247 |
+| **It asks for no repair either, and small networks send fewer frames** | 1,185 | 184,000; 178,000 | 7.5; 7.2 | 1,044; 1,117 |
+| Backlogged lanes also share the allowance equally (d6a6896, removed) | 1,320 | 174,000; 176,000 | 7.6; 7.6 | 1,712; 1,088 |
+
+At 175,000/s the new lanes were the better, at 755 against 905 ms. So the highest rate is within about 4%, and **T6 is missed:** the light client's p99 is 4 to 12% over its second.
+
+A node that was behind asked for batches that it could not take yet, threw them away and asked again, which kept it behind. Stopping that gave most of the gain.
+The last row's guess was that a lane which took more than its part of the allowance missed the end of a full block, and held up its light client. Evening the lanes out
+changed nothing, so that is not the cause. With full blocks the longest gap between commits is 750 ms, and a validator uses 2 to 3% more CPU than it did. We think that is what remains.
+
+## Two more limits, each from an attack
+
+- **`hoard` kept every node checking junk.** A liar sent each node two windows that nobody else had, dated to expire at the next block, and then two more. That doubled the
+  CPU that its test allows. Batches that are far from ready are of no use yet, so checks now stop W / 2 beyond what is. That opened a hole of its own, which a reviewer found: an
+  unchecked false end to a repair answer kept an honest lane from becoming ready. So what came by repair is always checked.
+- **Liars can arrange to be asked first,** and at one more holder in each tick, 33 that stall would cost 660 ms. Doubling the number asked makes that five ticks.
+
 ## Wrong guesses
 
 - We expected the first run to be far from working, and the rules for forks to be the hard part. The calm network worked at once. The trouble was all at the edges that the
   change was not about: recovery, and the gateway's debts ([forwarding.md](forwarding.md)).
-- We expected the code to shrink. See below.
+- We expected the code to shrink. Without tests, `core`, `node`, `ledger` and `protocol` grew from 23,800 lines to 25,200. The pool, reports, omissions and waste budgets did go.
+  But forwarding, proofs of forks and of conflicting votes, and a repair that liars cannot stall are all new.
