@@ -17,6 +17,8 @@ A file for each offence would give a full record, but nothing acts on more than 
 runtime's storage, so that simulations run the same code. That costs a name in hexadecimal and a binary header, and so
 the proof is the file's last line, and the log gives the file's name.
 
-Not every offence is seen. A validator has to be sent both votes, and before the view's certificate. Once a validator has
-been reported for any bad vote, only its first vote of each kind in a view reaches the engine, so a second one for another
-block is dropped unrecorded.
+At first a liar could escape for good. The engine dropped a view's votes once it had their certificate, so a second vote that came a little late got the liar
+reported, but left no proof. And of a reported validator only the first vote in each view reached the engine, so no later offence was seen. On a busy machine the
+test of this failed in 10 runs of 20. Now the engine keeps votes until it prunes their view, and a second genuine vote is let through.
+
+An offence is still unseen unless one validator is sent both votes.

@@ -67,7 +67,8 @@ impl Consensus {
             automaton: self.clone(),
             relay: self.clone(),
             reporter: Observer { consensus: self.clone(), timeouts: timeouts.clone() },
-            track_historical_votes: false,
+            // Otherwise a second vote that comes after the view's certificate leaves no proof.
+            track_historical_votes: true,
             strategy: Sequential,
             partition: Journal::PARTITION.into(),
             mailbox_size: limits::ENGINE_MAILBOX,

@@ -85,8 +85,8 @@ impl VoteFilter {
     }
 }
 
-/// Verifies only a validator's first vote of each kind in each view near this node's own, so that a
-/// liar can cause no more work than an honest validator would.
+/// Verifies only a validator's first vote of each kind in each view near this node's own, and if that is
+/// genuine one more, which may prove that it voted twice. So a liar can cause little work.
 async fn check(
     host: Host,
     spec: Arc<ChainSpec>,
@@ -94,17 +94,22 @@ async fn check(
     mut unchecked: mpsc::Receiver<(PeerId, Bytes)>,
     checked: mpsc::Sender<(PeerId, Bytes)>,
 ) {
-    let mut sound = BTreeMap::<(u64, PeerId, _), Option<Bytes>>::new();
+    let mut sound = BTreeMap::<(u64, PeerId, _), Vec<Option<Bytes>>>::new();
     while let Some((peer, bytes)) = unchecked.recv().await {
         let Some(vote) = Evidence::leading_vote(bytes.clone()) else { continue };
         let (view, key) = (view.get(), (vote.signed.view, peer, vote.signed.kind));
         let is_near = |other: u64| other.abs_diff(view) <= limits::VOTE_VIEWS_AWAY_MAX;
-        if is_near(vote.signed.view) && !sound.contains_key(&key) {
+        let is_due = match sound.get(&key).map(Vec::as_slice) {
+            None => true,
+            Some([Some(first)]) => *first != bytes,
+            Some(_) => false,
+        };
+        if is_near(vote.signed.view) && is_due {
             let is_genuine = vote.verify(&host, Priority::Intake, &spec).await;
             sound.retain(|&(other, ..), _| is_near(other));
-            sound.insert(key, is_genuine.then(|| bytes.clone()));
+            sound.entry(key).or_default().push(is_genuine.then(|| bytes.clone()));
         }
-        if sound.get(&key).is_some_and(|sound| sound.as_ref() == Some(&bytes)) {
+        if sound.get(&key).is_some_and(|sound| sound.iter().flatten().any(|it| *it == bytes)) {
             let _ = checked.try_send((peer, bytes));
         }
     }
@@ -116,6 +121,7 @@ mod tests {
 
     use commonware_codec::Encode;
     use commonware_consensus::simplex::types::Vote;
+    use tollway_protocol::Hash;
 
     use super::*;
     use crate::testbed::Testbed;
@@ -138,6 +144,21 @@ mod tests {
             let screened = filter.screen(&bed.host, &bed.spec, Watch::new(5), votes.boxed());
             let heard = screened.take_until(bed.host.sleep(Duration::from_secs(1)));
             assert_eq!(heard.collect::<Vec<_>>().await, [vote(3, 5), vote(2, 5)]);
+        });
+    }
+
+    #[test]
+    fn a_reported_validators_second_vote_reaches_the_engine_as_proof_and_its_third_does_not() {
+        Testbed::run(4, 3, async |bed| {
+            let vote = |block| {
+                (PeerId(1), Vote::Notarize(bed.votes_for(1, 5, Hash([block; 32])).0).encode())
+            };
+            let mut filter = VoteFilter::new(bed.peers(|_, _| ready(None)));
+            filter.block(filter.peers.directory().keys()[1].clone());
+            let votes = stream::iter([1, 1, 2, 3].map(vote)).chain(stream::pending());
+            let screened = filter.screen(&bed.host, &bed.spec, Watch::new(5), votes.boxed());
+            let heard = screened.take_until(bed.host.sleep(Duration::from_secs(1)));
+            assert_eq!(heard.collect::<Vec<_>>().await, [1, 1, 2].map(vote));
         });
     }
 }
