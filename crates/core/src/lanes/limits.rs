@@ -118,8 +118,11 @@ impl LaneLimits {
 
     /// The most transfers in one answer. A lane that becomes ready as fast as it may gets no further
     /// ahead of a node than this in a round of repair.
+    ///
+    /// An answer is full if the longest batch might not fit in it too. So there is room for two, or
+    /// one transfer would pass for a full answer.
     pub fn answer_length(&self) -> u64 {
-        (self.window / 4).clamp(self.batch_length, ANSWER_TRANSFERS_MAX)
+        (self.window / 4).clamp(2 * self.batch_length, ANSWER_TRANSFERS_MAX)
     }
 
     /// The least time between two frames that have no full batch.

@@ -271,3 +271,30 @@ fn a_false_end_to_an_answer_is_found_however_far_it_is_beyond_what_is_ready() {
     assert_eq!(network.disconnects, [(0, network.asked_by(0)[0])]);
     assert_eq!(network.kept(0, 3), claimed.number - 1);
 }
+
+/// A quarter of this window is less than the longest batch. An answer is taken for full if that batch
+/// might not have fitted, which must not be true of every answer.
+#[test]
+fn a_crumb_does_not_pass_for_a_full_answer_however_small_the_window() {
+    let mut network = Network::new(10, 7);
+    network.peers[0].machine.limits.window = 100;
+    let batches = network.batches(9, 40, 1);
+    let (last, cut) = (tip(&batches[39]), network.cut_to(&[(9, tip(&batches[39]))]));
+    network.route = Box::new(|_, _, message| matches!(message, Message::Frame(_)).then_some(1));
+    (1..5).for_each(|to| network.send(9, to, &batches));
+    let knows_holders =
+        |network: &Network| network.peers[0].machine.lanes[9].claims.holders(40).count() == 4;
+    network.time_until(100, knows_holders).unwrap();
+    let now = network.now();
+    network.peers[0].machine.exchanges[1..7].iter_mut().for_each(|honest| honest.failed_at = now);
+
+    network.route = Box::new(|_, _, _| Some(DELAY_MS));
+    network.lie = Box::new(move |lane, tip| {
+        let batches = vec![batches.get(tip.number as usize)?.clone()];
+        Some((Repair::Batches { lane, batches }, TICK_MS - DELAY_MS - 1))
+    });
+    (7..10).for_each(|from| network.claim(from, 9, last, 0));
+    network.seek(0, 1, &cut);
+    let took = network.time_until(2000, |network| network.named(0, &cut).is_some());
+    assert!(took.is_some_and(|ms| ms <= 3 * TICK_MS + 2 * DELAY_MS), "{took:?}");
+}
