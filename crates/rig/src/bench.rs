@@ -52,6 +52,9 @@ pub struct Bench {
     /// Followers to run beside the validators.
     #[arg(long, default_value_t = 0)]
     pub followers: usize,
+    /// Give the liars no clients, so that the waits show only what they do to honest nodes' clients.
+    #[arg(long)]
+    honest_gateways: bool,
     /// The round trip between any two nodes. Clients reach the nodes with no delay.
     #[arg(long, value_name = "MS", default_value_t = 0)]
     pub round_trip_ms: u64,
@@ -147,7 +150,9 @@ impl Bench {
 
         let process_ids = network.started().map(|node| Ok(network.process(node)?.id()));
         let liars = self.liars.among(self.setup.validators);
+        let is_gateway = |node: &usize| !(self.honest_gateways && liars.contains(node));
         let options = Options {
+            nodes: (0..network.folder().nodes()).filter(is_gateway).collect(),
             other_senders: lies::accounts(&network.folder().opening_balances()?, liars.len()),
             sign_ahead: self.sign_ahead,
             expiring_blocks: self.expiring_blocks,

@@ -30,7 +30,7 @@ impl Tactic for Repairs {
             Repair::Request { .. } => outbox.send(to, channel, bytes),
             // It could only be an ally's.
             Repair::Fork(_) => {}
-            _ if liar.tells(Lie::IgnoreRequests) => {}
+            _ if liar.tells(Lie::IgnoreRequests) || liar.lies.contains(&Lie::Decoy) => {}
             _ if liar.tells(Lie::SlowAnswers) || scatters(liar) => {
                 let (pause, outbox) = (liar.host.sleep(REQUEST_LOST - ROUND_TRIP), outbox.clone());
                 liar.host.spawn("slow_repair", async move {

@@ -19,8 +19,8 @@ use tollway_rig::{
 
 use crate::attack::Attack;
 
-pub const LIES: [Lie; 9] =
-    [Scatter, Ambush, Bury, Stuff, Hoard, BadVotes, MinorityBlock, FillPool, SlowSnapshots];
+pub const LIES: [Lie; 10] =
+    [Scatter, Ambush, Decoy, Bury, Stuff, Hoard, BadVotes, MinorityBlock, FillPool, SlowSnapshots];
 
 const ACCOUNTS: u32 = 2000;
 const MB: u64 = 1_000_000;
@@ -56,6 +56,14 @@ async fn quorums_completed_just_before_the_cut_do_not_stop_the_chain() -> Result
     let attack = Attack::start(Ambush, &setup(31, 500, &[SMALL_BLOCKS]), ACCOUNTS).await?;
     let report = attack.pay(50, 20).await?;
     ensure!(attack.told().await? >= 50, "the liars laid few ambushes");
+    ensure_served_within(&report, 5000)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn liars_that_are_all_asked_first_for_a_batch_do_not_stop_the_chain() -> Result<()> {
+    let attack = Attack::start(Decoy, &setup(31, 500, &[SMALL_BLOCKS]), ACCOUNTS).await?;
+    let report = attack.pay(50, 20).await?;
+    ensure!(attack.told().await? >= 3, "the liars showed few decoys");
     ensure_served_within(&report, 5000)
 }
 

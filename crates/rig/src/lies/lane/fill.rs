@@ -74,6 +74,7 @@ impl Filler {
             match lies[(turn as usize + liar.rank()) % lies.len()] {
                 lie if lie.part() != Part::Flood && !liar.has_seen_load.get() => {}
                 lie @ (Lie::Ambush | Lie::ForkLane) => self.ambush(lie).await,
+                Lie::Decoy => self.decoy().await,
                 lie => self.fill(lie).await,
             }
             pause.await;

@@ -4,6 +4,7 @@
 //! as if its own gateway had written it, so it holds, claims and serves the lane as usual.
 
 mod ambush;
+mod decoy;
 mod fill;
 mod scatter;
 
@@ -94,6 +95,7 @@ pub async fn follow_chain(liar: Arc<Liar>, node: Node) {
 pub fn are_lanes_denied(liar: &Liar, time: Timestamp) -> bool {
     liar.lies.iter().any(|lie| match lie {
         Lie::Ambush | Lie::ForkLane => liar.host.now() < ambush::springs_at(liar, time),
+        Lie::Decoy => !decoy::strikes_after(liar, time),
         Lie::Scatter => Stage::at(liar, time) == Stage::Discredit,
         _ => false,
     })
