@@ -59,3 +59,51 @@ Counting the others at their last rate gained too little for another rule.
 - We expected the first run to be far from working, and the rules for forks to be the hard part. The calm network worked at once. The trouble was all at the edges that the
   change was not about: recovery, and the gateway's debts ([forwarding.md](forwarding.md)).
 - We expected the code to shrink. See below.
+
+## Attacked among 100
+
+Each figure is one run. The machine has 32 cores, and other work shared it throughout. Every run's answers were checked, and none was wrong.
+
+**One machine cannot carry 100 validators,** with the old lanes or the new, so these p99s measure a shortage of cores. They do show that frames cost more: 30 to 50% more CPU for each
+transfer. The runs have 20 ms round trips, no burn and blocks of at most 2,048. "Idle" is of the whole machine, just before the run and during it.
+
+| Calm | Lanes | p99, ms | Committed a second | Busiest node: cores | Idle, % |
+|---|---|---|---|---|---|
+| 100 validators, 2,000/s | Old | 3,485 | 1,896 | 0.20 | 81, 12 |
+| | New | 15,647 | 1,406 | 0.22 | 80, 4 |
+| 100 validators, 300/s | Old | 1,556 | 303 | 0.14 | 59, 11 |
+| | New | 1,799 | 288 | 0.18 | 89, 13 |
+| 40 validators, 2,000/s | Old | 661 | 2,018 | 0.24 | 63, 39 |
+| | New | 660 | 2,016 | 0.36 | 81, 36 |
+
+So repair was attacked among 100 in simulation, for 20 to 26 s with 33 liars, and forwarding on 22 real validators.
+
+**Liars could all be asked first for one batch.** An honest answer counts as a failure if the batch has come meanwhile, and a gateway can arrange that. A voter then asked one liar every 20 ms,
+and each a second time once its request had lapsed.
+
+| Lie | Holders asked for a cut | Longest commit gap, ms | Longest wait, ms |
+|---|---|---|---|
+| `no-votes` | One more every 20 ms | 510 | 589 |
+| `scatter,deny-holdings` | The same | 930 | 1,030 |
+| `decoy,no-votes` | The same | 1,540 | 1,620 |
+| `decoy,no-votes` | **Twice as many every 20 ms** | 620 | 693 |
+| `decoy,no-votes` | One more, and the leader too after 20 ms | 550 | 625 |
+
+Asking the leader was quicker here. But the simulation's links have no limit, and it would put every short voter's repair on one link.
+
+**One transfer could pass for a full answer** if the window was 256 or less, as it is among 100 with blocks of 2,048. Liars that gave one at a time never failed, and never let the requests double.
+In the machine's own test, 40 of them took 760 ms. An answer now has room for two longest batches, and that takes at most 70 ms.
+
+**Forwarded copies overload the lanes, and this is not fixed.** Liars hand every honest lane the same transfers. A receiver does not hold forwarders to the room that it offered, and blames nobody for a copy.
+So the lanes fill to the allowance, which is more than a block, and honest transfers miss one. These runs have 7 liars of 22, 4,000/s with blocks of 4,000, and `--honest-gateways`.
+
+| Lie, with `no-votes` | p99, ms | Idle during the run, % |
+|---|---|---|
+| None | 631, 679 | 39, 27 |
+| `forward-flood` | 1,089, 1,105 | 22, 31 |
+| The same, with forwarders limited | 715 | 26 |
+| `forward-flood,junk-flood` | 1,636, 1,345 | 12, 7 |
+| The same, with forwarders limited | 1,126 | 15 |
+
+The limit was an experiment: forwarders may hold a quarter of the lane's equal part, plus what the last block ordered for them. It would slow an honest burst for its first few blocks, which was not measured.
+The last two rows were short of cores, and `junk-flood` alone had no run that was not.
