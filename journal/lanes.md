@@ -57,7 +57,7 @@ Counting the others at their last rate gained too little for another rule.
 ## The race on 16 machines
 
 Sixteen validators of 8 cores in five sites, with their delays and 1 Gbit/s each, against b7ebfdc. Each figure is one run, on the same machines.
-In calm the two are level: [the figures](../docs/performance.md#the-new-lanes-against-the-old) are of three runs each. At the limit of the CPU the new lanes are a little worse.
+In calm the new lanes are no slower: [the figures](../docs/performance.md#the-new-lanes-against-the-old) are of three runs each. At the limit of the CPU the new lanes are a little worse.
 
 | | p99 at 182,000/s, ms | 270,000/s offered: committed a second | Worst wait, s | The light client's p99, ms |
 |---|---|---|---|---|
@@ -73,12 +73,59 @@ A node that was behind asked for batches that it could not take yet, threw them 
 The last row's guess was that a lane which took more than its part of the allowance missed the end of a full block, and held up its light client. Evening the lanes out
 changed nothing, so that is not the cause. With full blocks the longest gap between commits is 750 ms, and a validator uses 2 to 3% more CPU than it did. We think that is what remains.
 
-## Two more limits, each from an attack
+## Checking only a little past what is ready
 
-- **`hoard` kept every node checking junk.** A liar sent each node two windows that nobody else had, dated to expire at the next block, and then two more. That doubled the
-  CPU that its test allows. Batches that are far from ready are of no use yet, so checks now stop W / 2 beyond what is. That opened a hole of its own, which a reviewer found: an
-  unchecked false end to a repair answer kept an honest lane from becoming ready. So what came by repair is always checked.
-- **Liars can arrange to be asked first,** and at one more holder in each tick, 33 that stall would cost 660 ms. Doubling the number asked makes that five ticks.
+**`hoard` kept every node checking junk.** A liar sent each node two windows that nobody else had, dated to expire at the next block, and then two more. That doubled the
+CPU that its test allows. Batches that are far from ready are of no use yet, so checks now stop W / 2 beyond what is. That opened a hole of its own, which a reviewer found: an
+unchecked false end to a repair answer kept an honest lane from becoming ready. So what came by repair is always checked.
+
+## Attacked among 100
+
+Each figure is one run. The machine has 32 cores, and other work shared it throughout. Every run's answers were checked, and none was wrong.
+
+**One machine cannot carry 100 validators,** with the old lanes or the new, so these p99s measure a shortage of cores. They do show that frames cost more: 30 to 50% more CPU for each
+transfer. The runs have 20 ms round trips, no burn and blocks of at most 2,048. "Idle" is of the whole machine, just before the run and during it.
+
+| Calm | Lanes | p99, ms | Committed a second | Busiest node: cores | Idle, % |
+|---|---|---|---|---|---|
+| 100 validators, 2,000/s | Old | 3,485 | 1,896 | 0.20 | 81, 12 |
+| | New | 15,647 | 1,406 | 0.22 | 80, 4 |
+| 100 validators, 300/s | Old | 1,556 | 303 | 0.14 | 59, 11 |
+| | New | 1,799 | 288 | 0.18 | 89, 13 |
+| 40 validators, 2,000/s | Old | 661 | 2,018 | 0.24 | 63, 39 |
+| | New | 660 | 2,016 | 0.36 | 81, 36 |
+
+So repair was attacked among 100 in simulation, for 20 to 26 s with 33 liars, and forwarding on 22 real validators.
+
+**Liars could all be asked first for one batch.** An honest answer counts as a failure if the batch has come meanwhile, and a gateway can arrange that. A voter then asked one liar every 20 ms,
+and each a second time once its request had lapsed.
+
+| Lie | Holders asked for a cut | Longest commit gap, ms | Longest wait, ms |
+|---|---|---|---|
+| `no-votes` | One more every 20 ms | 510 | 589 |
+| `scatter,deny-holdings` | The same | 930 | 1,030 |
+| `decoy,no-votes` | The same | 1,540 | 1,620 |
+| `decoy,no-votes` | **Twice as many every 20 ms** | 620 | 693 |
+| `decoy,no-votes` | One more, and the leader too after 20 ms | 550 | 625 |
+
+Asking the leader was quicker here. But the simulation's links have no limit, and it would put every short voter's repair on one link.
+
+**One transfer could pass for a full answer** if the window was 256 or less, as it is among 100 with blocks of 2,048. Liars that gave one at a time never failed, and never let the requests double.
+In the machine's own test, 40 of them took 760 ms. An answer now has room for two longest batches, and that takes at most 70 ms.
+
+**Forwarded copies overload the lanes, and this is not fixed.** Liars hand every honest lane the same transfers. A receiver does not hold forwarders to the room that it offered, and blames nobody for a copy.
+So the lanes fill to the allowance, which is more than a block, and honest transfers miss one. These runs have 7 liars of 22, 4,000/s with blocks of 4,000, and `--honest-gateways`.
+
+| Lie, with `no-votes` | p99, ms | Idle during the run, % |
+|---|---|---|
+| None | 631, 679 | 39, 27 |
+| `forward-flood` | 1,089, 1,105 | 22, 31 |
+| The same, with forwarders limited | 715 | 26 |
+| `forward-flood,junk-flood` | 1,636, 1,345 | 12, 7 |
+| The same, with forwarders limited | 1,126 | 15 |
+
+The limit was an experiment: forwarders may hold a quarter of the lane's equal part, plus what the last block ordered for them. It would slow an honest burst for its first few blocks, which was not measured.
+The last two rows were short of cores, and `junk-flood` alone had no run that was not.
 
 ## Wrong guesses
 
