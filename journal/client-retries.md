@@ -22,6 +22,13 @@ A fault opens a node's circuit breaker, and it is avoided, but never more than a
 comes back by a trial with one transfer, and at most one transfer in 256 is risked so. Letting it back
 in on a timer would, on paper, put about 4% of transfers behind a dead node, which is the whole p99.
 
+The pause before a trial used to double with every failed request. But when every node fails, as at a
+network's start, requests still go to them, so a node that was not ready for under a second could earn 8 s. In one
+simulated overload of 1,008 a client thus used three gateways of four, and got 0.77 of its share. We first
+suspected the gateways' fair queue, but 26 of 29 other seeds with that plan gave 1.00, and a trace of the
+requests showed one node getting none. Now a fault lengthens the pause only by the time since the last
+fault, and at most doubles it. A node that fails each trial gets the same pauses as before.
+
 Measured once, with four validators at 5,000 a second and one paused from second 10 to second 28, on 32
 cores shared with other work (load average over 200, so the figures are poor):
 

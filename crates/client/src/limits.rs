@@ -59,7 +59,8 @@ pub const HOT_TRANSFERS_MIN: u32 = 8;
 /// Transfers resent to find out whether a network that certifies nothing has room again.
 pub const PROBE_ROWS: usize = 16;
 
-/// The time from a node's fault to its trial. It doubles with each fault.
+/// The time from a node's fault to its trial. Each further fault adds the time since the last,
+/// which at most doubles it.
 pub const TRIAL_MIN: Duration = Duration::from_secs(1);
 
 /// A node that is down is soon worth another try. One that withholds certificates is not.

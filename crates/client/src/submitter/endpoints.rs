@@ -23,6 +23,8 @@ struct Breaker {
     fault: Option<Fault>,
     trips: u32,
     tripped_at: Option<Duration>,
+    /// From a fault or a trial to the next trial.
+    pause: Duration,
     trial_at: Duration,
     rests_until: Duration,
     overloaded_until: Duration,
@@ -39,8 +41,7 @@ impl Breaker {
 
     fn put_off_trial(&mut self, now: Duration) {
         let longest = if self.is_down() { limits::TRIAL_DOWN_MAX } else { limits::TRIAL_SLOW_MAX };
-        let doubling = 2_u32.saturating_pow(self.trips.saturating_sub(1));
-        self.trial_at = now + limits::TRIAL_MIN.saturating_mul(doubling).min(longest);
+        self.trial_at = now + self.pause.min(longest);
     }
 }
 
@@ -110,11 +111,16 @@ impl Endpoints {
             breaker.fault = breaker.fault.map(|known| known.max(fault));
             return;
         }
-        // A node that is still faulty fails a trial well within this time.
-        if breaker.tripped_at.is_some_and(|at| now - at > 2 * limits::TRIAL_SLOW_MAX) {
-            breaker.trips = 0;
+        match breaker.tripped_at.map(|at| now - at) {
+            // A node that is still faulty fails a trial well within this time.
+            Some(waited) if waited <= 2 * limits::TRIAL_SLOW_MAX => {
+                breaker.trips = breaker.trips.saturating_add(1);
+                // The pause doubles only if it was waited out. When no node is better, requests
+                // keep coming, and their failures do not show that the outage is a long one.
+                breaker.pause += waited.min(breaker.pause);
+            }
+            _ => (breaker.trips, breaker.pause) = (1, limits::TRIAL_MIN),
         }
-        breaker.trips = breaker.trips.saturating_add(1);
         (breaker.fault, breaker.tripped_at) = (Some(fault), Some(now));
         breaker.put_off_trial(now);
     }
@@ -174,6 +180,28 @@ mod tests {
 
         endpoints.on_proof(2, LATER);
         assert_eq!(in_use(&mut endpoints, LATER), [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn the_pause_before_a_trial_grows_with_how_long_a_node_fails_and_not_how_often() {
+        // When requests fail, and when the next trial is due.
+        let cases: [(&[u64], u64); 6] = [
+            (&[0, 100, 200, 300, 400, 500], 2000),
+            (&[0], 1000),
+            (&[0, 1000], 3000),
+            (&[0, 1000, 3000, 7000, 15_000], 23_000),
+            (&[0, 30_000], 32_000),
+            (&[0, 1000, 3000, 70_000], 71_000),
+        ];
+        for (failures_ms, due_ms) in cases {
+            let mut endpoints = Endpoints::new(4, 0);
+            for now in failures_ms.iter().copied().map(Duration::from_millis) {
+                endpoints.on_fault(2, Fault::Down, now, now);
+            }
+            let due = Duration::from_millis(due_ms);
+            let trials = [due - SOON, due].map(|now| endpoints.trial(limits::ROWS_PER_TRIAL, now));
+            assert_eq!(trials, [None, Some(2)], "{failures_ms:?}");
+        }
     }
 
     #[test]
