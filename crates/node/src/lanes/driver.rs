@@ -46,10 +46,9 @@ impl Lanes {
                 executed: tip.executed.height(),
                 accounts: tip.executed.accounts(),
             })));
-            let (load, closed) =
-                self.read(|machine, now| (machine.load(now), machine.closed().count()));
+            let load = self.read(|machine, now| machine.load(now));
             metrics.backlog.set((load.own + load.others) as i64);
-            metrics.closed_lanes.set(closed as i64);
+            self.count_closed();
         }
     }
 

@@ -130,6 +130,11 @@ impl Lanes {
         }
     }
 
+    /// Under the lock, so that an older count cannot overwrite a newer.
+    fn count_closed(&self) {
+        self.read(|machine, _| self.0.metrics.closed_lanes.set(machine.closed().count() as i64));
+    }
+
     fn carry_out(&self, action: Action) {
         let Shared { host, peers, metrics, recorder, .. } = &*self.0;
         match action {
@@ -142,6 +147,7 @@ impl Lanes {
             }
             Action::Check(check) => host.spawn("check_batches", self.clone().check(check)),
             Action::Closed(validator, proof) => {
+                self.count_closed();
                 peers.send(To::All, Channel::Gaps, encode(&Repair::Fork(proof.clone())));
                 recorder.report(validator.0, Accusation::ForkedLane(Box::new(Hex(*proof))));
             }
