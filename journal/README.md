@@ -17,6 +17,8 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [one-core.md](one-core.md) | The rules as pure machines, and a commit that is published once |
 | [engine.md](engine.md) | Why Commonware's `simplex`, and why not its marshal |
 | [data-path.md](data-path.md) | Lanes against coded blocks |
+| [lanes.md](lanes.md) | Numbered logs and derived blocks, in place of a pool and a leader's discretion |
+| [forwarding.md](forwarding.md) | Handing transfers to another lane, and three ways in which that went wrong under overload |
 | [block-log.md](block-log.md) | Writing batches ahead of the vote, and finding an old transfer |
 | [connections.md](connections.md) | Who dials, and how a dead connection is noticed |
 | [stalling-leaders.md](stalling-leaders.md) | Shortening the views that follow a skipped one |
@@ -69,4 +71,6 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [starved-cores.md](starved-cores.md) | Why the rate fell after an outage on starved cores, and why P6 breaks there |
 | [hundred-validators.md](hundred-validators.md) | The full network on separate machines |
 | [joint-lies.md](joint-lies.md) | Attacks that break no rule, and what each did to the node |
+| [proof-of-misbehaviour.md](proof-of-misbehaviour.md) | What a node keeps of a fork or of conflicting votes, and why so little |
+| [lanes-review.md](lanes-review.md) | Why tags, forks and derived blocks are safe, four faults that a review found, and what it left |
 | [unreadable-is-not-pending.md](unreadable-is-not-pending.md) | Why a look-up in a gap or a damaged block is `not_ready` |

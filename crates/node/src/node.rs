@@ -6,21 +6,21 @@ use bytes::Bytes;
 use tokio::sync::mpsc;
 use tollway_core::{
     chain::{Chain, SyncStatus, Tip, Update},
-    mempool::Load,
     sync::{CatchUp, Choice, Join},
 };
 use tollway_ledger::{DamagedKey, GenesisKeys, LiveIds, State};
-use tollway_protocol::{Batch, ChainSpec, Height, SecretKey, ValidatorSecret, api};
+use tollway_protocol::{ChainSpec, Hash, Header, Height, SecretKey, ValidatorSecret, api};
 
 use crate::{
     Host, Runtime, Watch,
     chain::ChainHandle,
-    consensus::{Consensus, Proposer, Voter},
+    consensus::{Consensus, Deriver, Proposer, Voter},
     disk,
     executor::Executor,
     lanes::{Fetcher, Lanes},
     limits,
     metrics::{Metrics, Stages},
+    misbehaviour::Recorder,
     p2p::{Link, Peers},
     store::Store,
     sync::{
@@ -62,8 +62,12 @@ pub struct Node {
     pub tip: Watch<Option<Arc<Tip>>>,
     pub stages: Stages,
     chain: ChainHandle,
-    peers: Peers,
-    lanes: Lanes,
+    pub(crate) peers: Peers,
+    pub lanes: Lanes,
+    /// Whether the gateway leaves its own lane alone, and forwards every transfer as a follower's does.
+    pub forwards_all: Watch<bool>,
+    /// On a validator: no block that it saw committed before this start is of a later view.
+    pub(crate) earlier_view: Watch<Option<u64>>,
     freshness: Freshness,
     finalized: Finalizations,
     witness: Witness,
@@ -80,10 +84,11 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     let spec = setup.spec.clone();
     let identity = setup.secret.identity.clone();
     let me = link.directory.peer_with_identity(&identity.public()).expect("a node lists itself");
-    let peers = Peers::start(host.clone(), link, me, spec.validators().len());
+    let peers = Peers::start(host.clone(), link, me, &spec);
     let metrics = Metrics::new(&host);
 
-    let store = Store::open(context.child("store"), host.clone(), spec.clone()).await;
+    let store =
+        Store::open(context.child("store"), host.clone(), spec.clone(), setup.retention).await;
     let keys = setup.genesis_keys.clone();
     let snapshots =
         Snapshots::open(context.child("snapshots"), host.clone(), spec.clone(), keys).await;
@@ -96,6 +101,8 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     let chain = Chain::new(*spec.rules(), live_ids.clone());
     let chain = ChainHandle::start(host.clone(), metrics.clone(), chain);
     let executor = Executor::start(host.clone(), metrics.clone(), chain.clone());
+    let recorder =
+        Recorder::start(context.child("misbehaviour"), host.clone(), spec.clone(), metrics.clone());
     let lanes = Lanes::start(
         host.clone(),
         spec.clone(),
@@ -103,6 +110,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         store.clone(),
         executor.clone(),
         metrics.clone(),
+        recorder.clone(),
     );
     let fetcher = Fetcher::new(&lanes);
     let folder = |name| disk::partition(context.child("conflicts"), name);
@@ -136,6 +144,8 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         chain: chain.clone(),
         peers: peers.clone(),
         lanes: lanes.clone(),
+        forwards_all: Watch::default(),
+        earlier_view: Watch::default(),
         freshness: freshness.clone(),
         finalized: finalized.clone(),
         witness: witness.clone(),
@@ -143,11 +153,20 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         join: Watch::default(),
         is_behind: Watch::default(),
     };
+    let deriver = Deriver::start(
+        host.clone(),
+        spec.clone(),
+        chain.clone(),
+        lanes.clone(),
+        peers.clone(),
+        metrics.clone(),
+    );
     let voter = Voter {
         host: host.clone(),
         spec: spec.clone(),
         chain: chain.clone(),
         lanes,
+        deriver: deriver.clone(),
         fetcher: fetcher.clone(),
         store: store.clone(),
         finalized: finalized.clone(),
@@ -175,8 +194,12 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         signer: signer.clone(),
         vote: Watch::default(),
     };
-    let server =
-        Server { source: source.clone(), snapshots: snapshots.clone(), resumer: resumer.clone() };
+    let server = Server {
+        source: source.clone(),
+        snapshots: snapshots.clone(),
+        resumer: resumer.clone(),
+        deriver,
+    };
     let upkeep = Upkeep { source: source.clone(), snapshots, retention: node.retention.clone() };
     host.spawn("serve", server.run(witness.clone(), freshness.clone()));
     host.spawn("freshness", freshness.clone().run(node.chain.clone()));
@@ -187,19 +210,30 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     host.spawn("proofs", Proofs { host: host.clone(), spec, peers, store }.run(chain));
 
     let consensus = Consensus {
-        proposer: Proposer { voter: voter.clone(), executor },
+        proposer: Proposer { voter: voter.clone(), executor, me },
         voter,
         peers: node.peers.clone(),
         freshness: freshness.clone(),
         witness: witness.clone(),
+        recorder,
     };
     let engine = context.child("engine");
     let start_engine = signer.map(|signer| {
         move |floor, certificates| consensus.start_engine(engine, signer, floor, certificates)
     });
     let (may_begin, stage) = (node.may_begin.clone(), node.join.clone());
-    let joiner =
-        Joiner { source, finalized, freshness, witness, journal, resumer, may_begin, stage };
+    let earlier_view = node.earlier_view.clone();
+    let joiner = Joiner {
+        source,
+        finalized,
+        freshness,
+        witness,
+        journal,
+        resumer,
+        may_begin,
+        stage,
+        earlier_view,
+    };
     host.spawn("join", joiner.run(context, start_engine));
     host.spawn("show_voting", node.clone().show_voting(metrics));
     node
@@ -217,17 +251,13 @@ impl Node {
         self.chain.subscribe()
     }
 
-    /// Spreads a batch whose signatures have been checked. It may be left out, or lost.
-    pub fn send(&self, batch: Arc<Batch>) {
-        self.lanes.send(batch);
+    /// The tree of recent blocks as it is now, those that are not committed included.
+    pub fn blocks(&self) -> Arc<Chain> {
+        self.chain.snapshot()
     }
 
     pub(crate) fn chain(&self) -> ChainHandle {
         self.chain.clone()
-    }
-
-    pub fn load(&self) -> Load {
-        self.lanes.load()
     }
 
     /// An answer from this height or later is fresh for a read that began before the call.
@@ -270,6 +300,15 @@ impl Node {
         self.may_begin.set(true);
     }
 
+    /// Waits until this node's tree holds a block whose hash `is_wanted`, committed or not.
+    pub async fn find_header(&self, is_wanted: impl Fn(Hash) -> bool) -> Header {
+        let find = |chain: &Chain| {
+            let mut blocks = chain.entries().map(|entry| &entry.valid.block);
+            Some(blocks.find(|block| is_wanted(block.hash()))?.header().clone())
+        };
+        self.chain.find(find).await
+    }
+
     /// Stops the node voting and answering until it has rebuilt its state.
     pub fn report_damage(&self, evidence: impl ToString) {
         self.chain.report_damage(evidence);
@@ -284,7 +323,8 @@ impl Node {
         let Self { chain, peers, lanes, .. } = self;
         let chain = chain.snapshot();
         let (executed, settled) = (chain.executed().map(State::height), chain.settled_height());
-        let (history, load, voting) = (self.store.history(), self.load(), self.is_voting());
+        let (history, load, voting) =
+            (self.store.history(), lanes.read(|machine, now| machine.load(now)), self.is_voting());
         let activity = match chain.status().clone() {
             _ if self.is_halted() => "halted".into(),
             _ if self.waits_for_choice() => "waiting for a quorum to sign the same `choice`".into(),
@@ -309,7 +349,7 @@ impl Node {
                 silent_ms: (heard.0 > 0).then(|| now.since(heard).as_millis() as u64),
                 executed_height: executed
                     .filter(|_| peer == peers.me())
-                    .or(lanes.executed_by(peer)),
+                    .or(lanes.read(|machine, _| machine.executed_by(peer))),
             }
         };
         let gaps = self.retention.gaps().into_iter().take(limits::KEPT_RUNS_MAX);

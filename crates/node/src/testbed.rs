@@ -29,7 +29,9 @@ use crate::{
     Host, Workers,
     chain::ChainHandle,
     metrics::Metrics,
-    p2p::{Channel, Directory, Link, Numbered, Outbox, PeerId, Peers, Request, Response, To},
+    p2p::{
+        Channel, Directory, Inbox, Link, Numbered, Outbox, PeerId, Peers, Request, Response, To,
+    },
 };
 
 pub const ME: PeerId = PeerId(0);
@@ -95,8 +97,24 @@ impl Testbed {
         has_follower: bool,
         script: impl Fn(PeerId, Request) -> Answer + Send + Sync + 'static,
     ) -> Peers {
-        let (responses, inbox) = mpsc::unbounded();
+        self.start_peers(me, has_follower, Channel::ALL.map(|_| stream::pending().boxed()), script)
+    }
+
+    /// Peers of [`ME`] that send these messages on one channel. They answer nothing.
+    pub fn peers_sending(&self, channel: Channel, messages: Inbox) -> Peers {
         let mut inboxes = Channel::ALL.map(|_| stream::pending().boxed());
+        inboxes[channel as usize] = messages;
+        self.start_peers(ME, false, inboxes, |_, _| async { None })
+    }
+
+    fn start_peers<Answer: Future<Output = Option<Response>> + Send + 'static>(
+        &self,
+        me: PeerId,
+        has_follower: bool,
+        mut inboxes: [Inbox; Channel::ALL.len()],
+        script: impl Fn(PeerId, Request) -> Answer + Send + Sync + 'static,
+    ) -> Peers {
+        let (responses, inbox) = mpsc::unbounded();
         inboxes[Channel::Responses as usize] = inbox.boxed();
         let outbox = Arc::new(Scripted {
             host: self.host.clone(),
@@ -107,7 +125,7 @@ impl Testbed {
         let follower = ValidatorSecret::from_seed([u8::MAX; 32]).identity.public();
         let followers = has_follower.then_some(follower);
         let directory = Directory::new(&self.spec, followers.as_slice()).unwrap();
-        Peers::start(self.host.clone(), Link { directory, outbox, inboxes }, me, self.signers.len())
+        Peers::start(self.host.clone(), Link { directory, outbox, inboxes }, me, &self.spec)
     }
 
     /// An empty chain, which never becomes current.
@@ -130,6 +148,20 @@ impl Testbed {
 
     pub fn finalize(&self, voter: usize, view: u64) -> Finalize<VoteScheme, sha256::Digest> {
         Finalize::sign(&self.signers[voter], proposal(view, block_in(view))).unwrap()
+    }
+
+    /// Both votes for a block other than the one of [`block_in`].
+    pub fn votes_for(
+        &self,
+        voter: usize,
+        view: u64,
+        block: Hash,
+    ) -> (Notarize<VoteScheme, sha256::Digest>, Finalize<VoteScheme, sha256::Digest>) {
+        let (signer, proposal) = (&self.signers[voter], proposal(view, block));
+        (
+            Notarize::sign(signer, proposal.clone()).unwrap(),
+            Finalize::sign(signer, proposal).unwrap(),
+        )
     }
 
     pub fn notarization(
@@ -187,7 +219,10 @@ struct Scripted {
 }
 
 impl Outbox for Scripted {
-    fn send(&self, to: To, _: Channel, bytes: Bytes) {
+    fn send(&self, to: To, channel: Channel, bytes: Bytes) {
+        if channel == Channel::Frames {
+            return;
+        }
         let To::One(peer) = to else { panic!("a request goes to one peer") };
         let Numbered { number, body } = decode(&bytes).unwrap();
         self.requests.fetch_add(1, Relaxed);

@@ -59,7 +59,7 @@ pub enum Event {
     Start(ValidBlock, Option<Finality>, State),
     /// What a recovering node is doing.
     Progress(String),
-    /// No later view is known to be finalized. The node is current if it [`Chain::has_reached`] it.
+    /// This was lately the last view known to be finalized. The node is current if it [`Chain::has_reached`] it.
     CaughtUp(u64),
 }
 
@@ -255,13 +255,16 @@ impl Chain {
         if let SyncStatus::Diverged(evidence) = &self.status { Some(evidence) } else { None }
     }
 
-    /// Whether a recovering node has committed up to `view`, and checked every root carried so far.
+    /// Whether a recovering node has committed up to `view` and up to every block that it has published,
+    /// checked every root carried so far, and got past the expiry of every transfer that it skipped.
     pub fn has_reached(&self, view: u64) -> bool {
         let (Some(ordered), Some(settled)) = (self.ordered(), self.settled_height()) else {
             return false;
         };
         matches!(self.status, SyncStatus::Recovering(_))
             && ordered.view >= view
+            && ordered.height >= self.published
+            && self.live_ids.remembers(ordered.time)
             && settled == self.rules.carried_height(ordered.height)
     }
 
@@ -368,6 +371,7 @@ impl Chain {
         let carrier = self.committed.get(self.rules.k as usize).and_then(|it| it.finality.clone());
         Some(Tip {
             ordered: last.header().clone(),
+            block: last.clone(),
             reserve: self.reserve(last.hash()).or_else(cautious)?,
             settled: carrier.map(|carrier| (recent[0].clone(), Finality::clone(&carrier))),
             executed,
@@ -393,9 +397,10 @@ impl ValidBlock {
         Self { summary: Summary::of(block.height(), &unsigned(&block)).into(), block }
     }
 
-    /// The same for a block with no batches, such as genesis.
+    /// The same for a block with no batches and no lanes, such as genesis.
     pub fn empty(header: Header) -> Self {
-        let block = Block::new(CompactBlock { header, entries: Vec::new() }, Vec::new());
+        let block =
+            Block::new(CompactBlock { header, entries: Vec::new(), lanes: Vec::new() }, Vec::new());
         Self::notarized(block.expect("it names no batch").into())
     }
 }

@@ -17,15 +17,16 @@ use commonware_utils::NonZeroDuration;
 use tokio::sync::oneshot;
 use tollway_core::{
     sync::{BLANK_VIEWS, ShortTimeouts},
-    voter::Objection,
+    voter::{Objection, Proposal},
 };
 use tollway_protocol::{EngineFinalization, VoteScheme};
 
-use super::{Proposer, Voter, transport::channel, vote_filter::VoteFilter};
+use super::{Proposer, Voter, transport::channel, vote_filter::VoteFilter, voter::view_timeout};
 use crate::{
     Runtime, Watch,
     leaders::elector,
     limits,
+    misbehaviour::{Accusation, Recorder},
     p2p::{Channel, Inbox, Peers},
     reclocked::Reclocked,
     sync::{Freshness, Journal, Witness},
@@ -38,6 +39,7 @@ pub struct Consensus {
     pub peers: Peers,
     pub freshness: Freshness,
     pub witness: Witness,
+    pub recorder: Recorder,
 }
 
 impl Consensus {
@@ -54,7 +56,7 @@ impl Consensus {
         // A leader waits for its block's time inside its view.
         let interval = spec.rules().block_interval();
         let leader_timeout = interval + limits::LEADER_GRACE;
-        let certification_timeout = leader_timeout + limits::VOTING_GRACE;
+        let certification_timeout = view_timeout(spec.rules());
         let timeouts = ShortTimeouts::new(interval, limits::LEADER_GRACE, spec.faults());
         let timeouts = Watch::new(timeouts);
         let filter = VoteFilter::new(self.peers.clone());
@@ -65,7 +67,8 @@ impl Consensus {
             automaton: self.clone(),
             relay: self.clone(),
             reporter: Observer { consensus: self.clone(), timeouts: timeouts.clone() },
-            track_historical_votes: false,
+            // Otherwise a second vote that comes after the view's certificate leaves no proof.
+            track_historical_votes: true,
             strategy: Sequential,
             partition: Journal::PARTITION.into(),
             mailbox_size: limits::ENGINE_MAILBOX,
@@ -136,7 +139,10 @@ impl Automaton for Consensus {
         let leader = self.peers.directory().peer(&context.leader);
         self.answer("verify", async move {
             (view > BLANK_VIEWS).then_some(())?;
-            match voter.verify(view, leader, parent.into(), payload.into()).await {
+            match voter
+                .verify(Proposal { view, parent: parent.into(), block: payload.into() })
+                .await
+            {
                 Ok(()) => Some(true),
                 Err(objection) => {
                     tracing::warn!(view, ?leader, %objection, "not voting for a proposal");
@@ -165,7 +171,7 @@ impl Relay for Consensus {
     type PublicKey = PublicKey;
     type Plan = Plan<PublicKey>;
 
-    /// A proposal is sent as soon as it is made, and a node that misses one asks for it.
+    /// A cut is sent as soon as it is made, and a node that misses one asks for it.
     fn broadcast(&mut self, _: Digest, _: Plan<PublicKey>) -> Feedback {
         Feedback::Ok
     }
@@ -182,8 +188,11 @@ impl Reporter for Observer {
     type Activity = Activity<VoteScheme, Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
-        let Voter { host, lanes, finalized, metrics, .. } = &self.consensus.voter;
+        let Voter { host, spec, lanes, finalized, metrics, .. } = &self.consensus.voter;
         self.consensus.witness.observe(&activity);
+        if let Some((voter, accusation)) = Accusation::of_votes(spec, &activity) {
+            self.consensus.recorder.report(voter, accusation);
+        }
         let view = activity.view().get();
         match &activity {
             Activity::Certification(_) => {
@@ -200,9 +209,6 @@ impl Reporter for Observer {
                 self.timeouts.update(|timeouts| timeouts.note_block(view, host.clock()));
                 finalized.learn(finalization);
             }
-            Activity::ConflictingNotarize(_)
-            | Activity::ConflictingFinalize(_)
-            | Activity::NullifyFinalize(_) => metrics.event("conflicting_votes_seen"),
             _ => {}
         }
         Feedback::Ok

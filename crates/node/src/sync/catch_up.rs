@@ -20,7 +20,7 @@ use tollway_ledger::{GenesisKeys, LiveIds, State};
 use tollway_protocol::{Amount, EngineFinalization, Finality, Finalization, Header, Height};
 
 use super::{BlockSource, Finalizations, Snapshots, source::Missing};
-use crate::{Priority, Watch, chain::ChainHandle, lanes::Urgency, limits, metrics::Metrics};
+use crate::{Host, Priority, Watch, chain::ChainHandle, lanes::Urgency, limits, metrics::Metrics};
 
 pub struct Syncer {
     pub source: BlockSource,
@@ -53,7 +53,10 @@ impl Syncer {
         self.restart_locally().await;
         // Replaying to an old top is wasted if the real one turns out to be far beyond it.
         host.timeout(limits::INFORMED_WAIT, join.until(Join::is_informed)).await;
-        host.spawn("become_current", become_current(chain.clone(), finalized.clone(), join));
+        host.spawn(
+            "become_current",
+            become_current(host.clone(), chain.clone(), finalized.clone(), join),
+        );
         loop {
             let target = select! {
                 evidence = chain.find(|chain| chain.divergence().cloned()) => {
@@ -89,8 +92,8 @@ impl Syncer {
             self.commit(ancestry).await?;
         }
         self.position.view = view;
-        self.catch_up.has_just_fetched = false;
         if self.finalized.view() == view {
+            self.catch_up.has_just_fetched = false;
             self.is_behind.set(false);
         }
         Ok(())
@@ -131,7 +134,7 @@ impl Syncer {
         let top = ancestry[0].0.height;
         let below = source.urgency_below(top);
         let save = |index: usize| {
-            let urgency = if index == 0 { Urgency::Proposal { leader: None } } else { below };
+            let urgency = if index == 0 { Urgency::Recent } else { below };
             source.save(ancestry[index].0.hash(), urgency).map(move |valid| (index, valid))
         };
         let mut blocks = stream::iter((0..ancestry.len()).rev())
@@ -163,6 +166,10 @@ impl Syncer {
     ) {
         let BlockSource { host, store, chain, .. } = &self.source;
         let Header { height, time, .. } = *valid.block.header();
+        if height > self.position.ids_height.next() {
+            // The skipped blocks are earlier than this one.
+            self.live_ids.skip_until(time.plus(self.source.spec.rules().lifetime_max()));
+        }
         if height > self.position.ids_height {
             let (live_ids, summary) = (self.live_ids.clone(), valid.summary.clone());
             host.compute(Priority::Vote, move || live_ids.commit(&summary, time)).await;
@@ -274,13 +281,18 @@ impl Syncer {
 
 /// A recovering node is current once it knows where the chain is, has committed up to there, and
 /// has checked every root that those blocks carry.
-async fn become_current(chain: ChainHandle, finalized: Finalizations, join: Watch<Join>) {
+async fn become_current(
+    host: Host,
+    chain: ChainHandle,
+    finalized: Finalizations,
+    join: Watch<Join>,
+) {
     chain.apply(Event::Progress("asking peers where the chain is".into())).await;
     join.until(Join::is_informed).await;
     loop {
         let view = finalized.view();
         select! {
-            _ = finalized.changed(view) => {},
+            _ = host.sleep(limits::CATCH_UP_TARGET_AGE) => {},
             _ = chain.until(|chain| chain.has_reached(view)) => {
                 chain.apply(Event::CaughtUp(view)).await;
                 tracing::info!(view, "caught up");

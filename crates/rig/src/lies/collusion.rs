@@ -15,16 +15,16 @@ use commonware_consensus::{
 };
 use commonware_cryptography::sha256::Digest;
 use tollway_node::p2p::{Channel, PeerId, To};
-use tollway_protocol::{Batch, Hash, VoteScheme, decode, encode};
+use tollway_protocol::{Hash, VoteScheme, decode, encode};
 
 use super::{
-    Liar,
+    Liar, Lie,
     layer::{Layer, Tactic},
 };
 
 pub type Vote = types::Vote<VoteScheme, Digest>;
 
-/// Marks a [`Whisper`] among the messages on [`Channel::Reports`].
+/// Marks a [`Whisper`] among the messages on [`Channel::Cuts`].
 const PASSWORD: &[u8] = b"between ourselves";
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -41,7 +41,7 @@ impl Whisper {
     /// Has the liar and all its allies vote as the whisper says.
     pub fn spread(&self, liar: &Liar) {
         let bytes = [PASSWORD, &encode(self)].concat();
-        liar.wire.send(To::Some(liar.allies.clone()), Channel::Reports, bytes.into());
+        liar.wire.send(To::Some(liar.allies.clone()), Channel::Cuts, bytes.into());
         self.obey(liar);
     }
 
@@ -61,7 +61,7 @@ impl Whisper {
     }
 }
 
-/// The layer next to the wire. It also keeps the liar's memory.
+/// The layer next to the wire. It also keeps samples of messages, and holds back a silent liar's votes.
 #[derive(Default)]
 pub struct Collusion {
     /// The latest view in which the liar voted on an ally's word. Its node's own vote could conflict
@@ -78,13 +78,13 @@ impl Tactic for Collusion {
         {
             let view = vote.view().get();
             liar.view.fetch_max(view, Relaxed);
-            match vote {
-                Vote::Notarize(_) if view == tactic.bought_view.load(Relaxed) => return,
-                Vote::Finalize(vote) => {
-                    liar.memory.lock().block = Some(vote.proposal.payload.into())
-                }
-                _ => {}
+            if matches!(vote, Vote::Notarize(_)) && view == tactic.bought_view.load(Relaxed) {
+                return;
             }
+        }
+        // The node counts its own vote, so a certificate from it could stand in for that vote.
+        if matches!(channel, Channel::Votes | Channel::Certificates) && is_silent(liar) {
+            return;
         }
         outbox.send(to, channel, bytes);
     }
@@ -100,12 +100,10 @@ impl Tactic for Collusion {
     }
 }
 
+fn is_silent(liar: &Liar) -> bool {
+    liar.tells(Lie::NoVotes) || (liar.lies.contains(&Lie::Scatter) && liar.has_seen_load.get())
+}
+
 fn remember(liar: &Liar, channel: Channel, bytes: &Bytes) {
-    let batch = (channel == Channel::Batches).then(|| Batch::decode(bytes.clone()));
-    let mut memory = liar.memory.lock();
-    memory.samples[channel as usize] = bytes.clone();
-    if let Some(Ok(batch)) = batch {
-        memory.remember(&batch);
-        liar.has_seen_load.set(true);
-    }
+    liar.memory.lock().samples[channel as usize] = bytes.clone();
 }

@@ -3,24 +3,28 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use tollway_core::lanes::Repair;
 use tollway_node::{
     Priority,
-    lanes::Proposal,
-    limits::{FETCH_BATCHES_MAX, FETCH_HEADERS_MAX},
+    limits::FETCH_HEADERS_MAX,
     p2p::{Channel, Numbered, Request, SnapshotRequest, To},
 };
-use tollway_protocol::{
-    AccountId, Batch, Height, Signature, SignedTransfer, Transfer, decode, encode,
-    limits::BATCH_TRANSFERS_MAX,
-};
+use tollway_protocol::{Height, encode};
 
 use super::{Liar, Lie};
 
 const WAVES_A_SECOND: u32 = 10;
 
+/// The most requests or damaged messages in a wave. The transport would drop more.
+const WAVE_MESSAGES_MAX: usize = 256;
+
 /// The engine's own channels are left out: it disconnects the sender, which ends the flood.
-const DAMAGED_CHANNELS: [Channel; 5] =
-    [Channel::Proposals, Channel::Batches, Channel::Reports, Channel::Requests, Channel::Responses];
+const DAMAGED_CHANNELS: [Channel; 4] =
+    [Channel::Cuts, Channel::Forwards, Channel::Requests, Channel::Responses];
+
+/// So may the lanes, so they get only one wave in this many. The ban is then mostly over.
+const LANE_CHANNELS: [Channel; 2] = [Channel::Frames, Channel::Gaps];
+const WAVES_A_LANE_WAVE: usize = 200;
 
 #[derive(Clone)]
 pub struct Flood {
@@ -31,7 +35,8 @@ pub struct Flood {
 }
 
 impl Flood {
-    pub fn start(liar: &Arc<Liar>, lie: Lie, rate: u32) {
+    pub fn start(liar: &Arc<Liar>, lie: Lie) {
+        let rate = liar.flood_rate.min(liar.limits.rate() as u32);
         let flood = Self { liar: liar.clone(), lie, size: rate.div_ceil(WAVES_A_SECOND) as usize };
         liar.host.spawn("flood", flood.run());
     }
@@ -43,74 +48,40 @@ impl Flood {
                 (liar.host.sleep(Duration::from_secs(1) / WAVES_A_SECOND), self.clone());
             for (channel, bytes) in liar.host.compute(Priority::Intake, move || flood.wave()).await
             {
-                liar.wire.send(self.audience(channel), channel, bytes);
+                liar.wire.send(To::Some(liar.honest.clone()), channel, bytes);
                 liar.count(*lie);
             }
             pause.await;
         }
     }
 
-    /// A leader names a batch only if a quorum holds it.
-    fn audience(&self, channel: Channel) -> To {
-        let mut audience = self.liar.honest.clone();
-        if self.lie == Lie::CrumbFlood {
-            audience.swap_remove(self.liar.roll(audience.len()));
-        } else if channel == Channel::Batches {
-            audience.extend(&self.liar.allies);
-        }
-        To::Some(audience)
-    }
-
     fn wave(&self) -> Vec<(Channel, Bytes)> {
-        let (liar, messages) = (&self.liar, 0..self.size.div_ceil(10));
-        let transfers: Vec<_> = match self.lie {
-            Lie::RequestFlood => return messages.map(|_| self.request()).collect(),
-            Lie::GarbageFlood => return messages.map(|_| self.garbage()).collect(),
-            Lie::CrumbFlood => return (0..self.size).map(|_| self.crumb()).collect(),
-            Lie::JunkFlood => (0..self.size).map(|_| liar.unpayable()).collect(),
-            Lie::ReplayFlood => self.replays(),
-            Lie::ForgeryFlood => {
-                let signature = liar.unpayable().signature;
-                (0..self.size).map(|_| liar.forgery(signature)).collect()
+        let messages = 0..self.size.div_ceil(10).min(WAVE_MESSAGES_MAX);
+        match self.lie {
+            Lie::RequestFlood => messages.filter_map(|_| self.request()).collect(),
+            Lie::GarbageFlood if self.liar.roll(WAVES_A_LANE_WAVE) == 0 => {
+                messages.map(|_| self.garbage(&LANE_CHANNELS)).collect()
             }
-            lie => unreachable!("{lie} is not a flood"),
-        };
-        let batches = transfers.chunks(BATCH_TRANSFERS_MAX).map(Batch::new);
-        batches.map(|batch| (Channel::Batches, batch.bytes().clone())).collect()
+            Lie::GarbageFlood => messages.map(|_| self.garbage(&DAMAGED_CHANNELS)).collect(),
+            Lie::ForwardFlood => self.forwards(),
+            lie => unreachable!("{lie} is not a flood of messages"),
+        }
     }
 
-    /// The latest transfers seen, in a new order so that their batch has a new digest.
-    fn replays(&self) -> Vec<SignedTransfer> {
-        let memory = self.liar.memory.lock();
-        let batches = memory.newest_first().filter_map(|(_, b)| Batch::decode(b.clone()).ok());
-        let mut transfers: Vec<_> =
-            batches.flat_map(|batch| batch.transfers().to_vec()).take(self.size).collect();
-        drop(memory);
-        transfers.sort_by_cached_key(|_| self.liar.host.random());
-        transfers
+    /// Each is payable until its block commits, so every honest lane would carry it, and none be paid.
+    fn forwards(&self) -> Vec<(Channel, Bytes)> {
+        let copies = self.liar.memory.lock().copies(&self.liar, self.size);
+        let messages = copies.chunks(self.liar.limits.batch_length as usize);
+        messages.map(|transfers| (Channel::Forwards, encode(&transfers.to_vec()).into())).collect()
     }
 
-    /// From an account that does not exist, so that it needs no signature.
-    fn crumb(&self) -> (Channel, Bytes) {
-        let transfer = Transfer { from: AccountId(u32::MAX), ..self.liar.payment() };
-        let crumb = SignedTransfer { transfer, signature: Signature([0; _]) };
-        (Channel::Batches, encode(&crumb).into())
-    }
-
-    fn request(&self) -> (Channel, Bytes) {
+    fn request(&self) -> Option<(Channel, Bytes)> {
         let liar = &self.liar;
-        let (block, proposal) = {
-            let memory = liar.memory.lock();
-            let block = memory.block.unwrap_or(liar.spec.id());
-            (block, decode::<Proposal>(&memory.samples[Channel::Proposals as usize]))
-        };
-        let top = proposal.map_or(Height(1), |proposal| proposal.header.height.minus(2));
-        let body = match liar.roll(7) {
-            0 => Request::CompactBlock(block),
-            1 => Request::Batches {
-                block,
-                wanted: vec![(0, block); 1 << liar.roll(FETCH_BATCHES_MAX.ilog2() as usize + 1)],
-            },
+        let block = liar.lane.lock().block.clone()?;
+        let (hash, top) = (block.hash(), block.height());
+        let body = match liar.roll(9) {
+            0 => Request::CompactBlock(hash),
+            1 => Request::Batches { block: hash, wanted: (0..1 << liar.roll(9)).collect() },
             2 => Request::Headers { top, count: FETCH_HEADERS_MAX },
             3 => Request::Snapshot(SnapshotRequest::Offers),
             4 => {
@@ -118,14 +89,21 @@ impl Flood {
                 Request::Snapshot(SnapshotRequest::Chunk { height, number: 0 })
             }
             5 => Request::VoteReport,
-            _ => Request::Progress,
+            6 => Request::Progress,
+            7 => Request::Cut(block.header().view),
+            _ => {
+                let lane = liar.roll(liar.spec.validators().len());
+                let after = block.compact().lane(lane);
+                let request = Repair::Request { lane: lane as u16, after };
+                return Some((Channel::Gaps, encode(&request).into()));
+            }
         };
-        (Channel::Requests, encode(&Numbered { number: liar.host.random(), body }).into())
+        Some((Channel::Requests, encode(&Numbered { number: liar.host.random(), body }).into()))
     }
 
-    fn garbage(&self) -> (Channel, Bytes) {
+    fn garbage(&self, channels: &[Channel]) -> (Channel, Bytes) {
         let liar = &self.liar;
-        let channel = DAMAGED_CHANNELS[liar.roll(DAMAGED_CHANNELS.len())];
+        let channel = channels[liar.roll(channels.len())];
         let sample = liar.memory.lock().samples[channel as usize].clone();
         let mut bytes = sample[..sample.len().min(4096)].to_vec();
         let at = liar.roll(bytes.len() + 1);

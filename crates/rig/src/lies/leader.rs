@@ -1,70 +1,44 @@
-//! A lying leader: takes the block that its node proposes, and shows the others something else.
+//! A lying leader: takes the cut that its node makes, and shows the others something else.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
+use commonware_consensus::Viewable;
 use parking_lot::Mutex;
+use tollway_core::lanes::Cut;
 use tollway_node::{
-    Priority,
-    lanes::Proposal,
-    p2p::{Channel, Numbered, PeerId, Request, Response, To},
+    Node, Priority, Watch,
+    p2p::{Channel, Numbered, PeerId, Request, To},
 };
-use tollway_protocol::{Block, Hash, decode, encode};
+use tollway_protocol::{decode, encode};
 
 use super::{
-    Liar, Lie,
-    blocks::{Draft, Showing},
+    Liar, Lie, Part,
     collusion::{Vote, Whisper},
+    cuts::{Draft, Showing},
     deadlines::Deadlines,
     layer::{Layer, Tactic},
+    stock::Stock,
 };
-use crate::limits::LIAR_BLOCKS_MAX;
 
+/// Every validator can judge this many transfers within a view.
+const MINORITY_BLOCK_TRANSFERS: u64 = 100_000;
+
+#[derive(Default)]
 pub struct Leader {
-    /// The next to be told is in front.
-    lies: Mutex<VecDeque<Lie>>,
-    /// The node's proposal, held back until its vote shows the parent's view.
-    proposal: Mutex<Option<Proposal>>,
-    /// The latest blocks that it proposed, each with what it supplies of that block on request.
-    shown: Mutex<VecDeque<(Arc<Block>, Supply)>>,
+    /// The node's cut, held back until its vote shows the parent's view.
+    cut: Mutex<Option<Cut>>,
+    /// The cut and that view, until they are lied about.
+    turn: Watch<Option<(Cut, u64)>>,
     deadlines: Deadlines,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Supply {
-    Nothing,
-    CompactBlock,
-    Everything,
-}
-
-impl Leader {
-    pub fn new(lies: Vec<Lie>) -> Self {
-        let lies = Mutex::new(lies.into());
-        Self {
-            lies,
-            proposal: Mutex::default(),
-            shown: Mutex::default(),
-            deadlines: Deadlines::default(),
-        }
-    }
-
-    fn supply(&self, block: &Arc<Block>, supply: Supply) {
-        let mut shown = self.shown.lock();
-        shown.push_front((block.clone(), supply));
-        shown.truncate(LIAR_BLOCKS_MAX);
-    }
-
-    fn find(&self, hash: Hash) -> Option<(Arc<Block>, Supply)> {
-        self.shown.lock().iter().find(|(block, _)| block.hash() == hash).cloned()
-    }
-}
-
-impl Tactic for Leader {
+impl Tactic for Arc<Leader> {
     fn send(layer: &Arc<Layer<Self>>, to: To, channel: Channel, bytes: Bytes) {
         let Layer { liar, tactic, outbox } = &**layer;
-        if channel == Channel::Proposals && !tactic.lies.lock().is_empty() {
-            *tactic.proposal.lock() = decode(&bytes).ok();
+        if channel == Channel::Cuts {
+            *tactic.cut.lock() = decode(&bytes).ok();
             return;
         }
         if channel == Channel::Certificates && liar.lies.iter().any(|&lie| is_slow(lie)) {
@@ -72,70 +46,84 @@ impl Tactic for Leader {
         }
         if channel == Channel::Votes
             && let Ok(Vote::Notarize(vote)) = Vote::decode(bytes.clone())
-            && let Some(proposal) = (tactic.proposal.lock())
-                .take_if(|proposal| proposal.header.hash() == vote.proposal.payload.into())
+            && let Some(cut) = tactic.cut.lock().take_if(|cut| cut.view == vote.view().get())
         {
-            return liar
-                .host
-                .spawn("lie", lead(layer.clone(), proposal, vote.proposal.parent.get()));
+            return tactic.turn.set(Some((cut, vote.proposal.parent.get())));
         }
         outbox.send(to, channel, bytes);
     }
 
-    fn hear(layer: &Arc<Layer<Self>>, peer: PeerId, channel: Channel, bytes: &Bytes) -> bool {
-        let request = (channel == Channel::Requests).then(|| decode::<Numbered<Request>>(bytes));
-        let Some(Ok(Numbered { number, body })) = request else { return true };
-        let (Request::CompactBlock(hash) | Request::Batches { block: hash, .. }) = &body else {
-            return true;
-        };
-        let Some((block, supply)) = layer.tactic.find(*hash) else { return true };
-        let body = match (body, supply) {
-            (Request::CompactBlock(_), Supply::CompactBlock | Supply::Everything) => {
-                Response::CompactBlock(block.compact().clone())
-            }
-            (Request::Batches { wanted, .. }, Supply::Everything) => {
-                let batches = wanted.iter().filter_map(|&(n, _)| block.batches().get(n as usize));
-                Response::Batches(batches.map(|batch| batch.bytes().clone()).collect())
-            }
-            _ => return false,
-        };
-        let response = encode(&Numbered { number, body });
-        layer.outbox.send(To::One(peer), Channel::Responses, response.into());
-        false
+    /// The node would answer with its honest cut.
+    fn hear(_: &Arc<Layer<Self>>, _: PeerId, channel: Channel, bytes: &Bytes) -> bool {
+        channel != Channel::Requests
+            || !matches!(decode(bytes), Ok(Numbered { body: Request::Cut(_), .. }))
     }
 }
 
-async fn lead(layer: Arc<Layer<Leader>>, proposal: Proposal, parent_view: u64) {
-    let Layer { liar, tactic, outbox } = &*layer;
-    let (view, forger, lie) = (proposal.header.view, liar.clone(), tactic.lies.lock()[0]);
-    let forge = move || Some(Draft::recall(&forger, proposal)?.falsify(&forger, lie));
-    // A batch too old to be remembered costs it the turn.
-    let Some(showings) = liar.host.compute(Priority::Vote, forge).await else { return };
-    let (to_propose, to_notarize) = tactic.deadlines.time_left(liar);
-    if is_slow(lie) {
-        liar.host.sleep(to_propose).await;
-    }
-    for Showing { block, audience, .. } in &showings {
-        tactic.supply(block, Supply::Nothing);
-        let audience = audience.iter().map(|peer| peer.0).collect();
-        let finalizes = lie == Lie::Equivocate;
-        let whisper = Whisper { view, parent_view, block: block.hash(), audience, finalizes };
-        if lie == Lie::SlowQuorum {
-            whisper.obey(liar);
-            liar.host
-                .spawn("slow_quorum", complete(liar.clone(), whisper, to_notarize - to_propose));
-        } else {
-            whisper.spread(liar);
+/// The lies that the liar tells in its turns as leader.
+pub fn lies_of(liar: &Liar) -> Vec<Lie> {
+    let is_told = |lie: &Lie| lie.part() == Part::Leader || *lie == Lie::MinorityBlock;
+    liar.lies.iter().copied().filter(is_told).collect()
+}
+
+impl Leader {
+    /// Tells one lie in each turn.
+    pub async fn run(self: Arc<Self>, liar: Arc<Liar>, node: Node) {
+        let most = u64::from(liar.spec.rules().block_transfers_max);
+        for lie in lies_of(&liar).into_iter().cycle() {
+            // A turn is too short to sign them in.
+            let count = match lie {
+                Lie::Oversized => most + 1,
+                Lie::MinorityBlock => most.min(MINORITY_BLOCK_TRANSFERS),
+                _ => 0,
+            };
+            let count = count.min(liar.limits.transfers_kept()) as usize;
+            let mut payments = Vec::new();
+            if count > 0 {
+                let mut stock = Stock::new(&liar, count, |liar| liar.sign(liar.own_payment()));
+                payments = stock.take(count).await;
+            }
+            let (draft, parent_view) = self.next_turn(&liar, &node).await;
+            let showings = liar.host.compute(Priority::Vote, move || draft.falsify(lie, &payments));
+            self.propose(&liar, lie, showings.await, parent_view).await;
+            liar.count(lie);
         }
     }
-    for Showing { block, audience, delay, supply } in showings {
-        liar.host.sleep(delay).await;
-        tactic.supply(&block, supply);
-        let proposal = encode(&Proposal::from(block.compact()));
-        outbox.send(To::Some(audience), Channel::Proposals, proposal.into());
+
+    async fn next_turn(&self, liar: &Arc<Liar>, node: &Node) -> (Draft, u64) {
+        loop {
+            self.turn.until(Option::is_some).await;
+            if let Some((cut, parent_view)) = self.turn.replace(None)
+                && let Some(draft) = Draft::recall(liar, node, cut)
+            {
+                return (draft, parent_view);
+            }
+        }
     }
-    liar.count(lie);
-    tactic.lies.lock().rotate_left(1);
+
+    async fn propose(&self, liar: &Arc<Liar>, lie: Lie, showings: Vec<Showing>, parent_view: u64) {
+        let (to_propose, to_notarize) = self.deadlines.time_left(liar);
+        if is_slow(lie) {
+            liar.host.sleep(to_propose).await;
+        }
+        for Showing { cut, block, audience, .. } in &showings {
+            let audience = audience.iter().map(|peer| peer.0).collect();
+            let finalizes = lie == Lie::Equivocate;
+            let whisper =
+                Whisper { view: cut.view, parent_view, block: *block, audience, finalizes };
+            if lie == Lie::SlowQuorum {
+                whisper.obey(liar);
+                let delay = to_notarize - to_propose;
+                liar.host.spawn("slow_quorum", complete(liar.clone(), whisper, delay));
+            } else {
+                whisper.spread(liar);
+            }
+        }
+        for Showing { cut, audience, delay, .. } in showings {
+            liar.host.sleep(delay).await;
+            liar.wire.send(To::Some(audience), Channel::Cuts, encode(&cut).into());
+        }
+    }
 }
 
 /// Has the allies show everyone their votes, after `delay`.

@@ -34,7 +34,7 @@ fn image(blocks: &[Arc<Block>], seed: u64) -> Image {
     let mut machine = Machine::with(Config::new().with_seed(seed));
     machine.run_with(TINY, async |store| {
         for block in blocks {
-            block.batches()[1..].iter().for_each(|batch| store.stage(batch));
+            block.batches()[1..].iter().for_each(|batch| store.stage(0, batch));
             store.settle().await;
             store.keep(std::slice::from_ref(block)).await;
         }
@@ -134,14 +134,15 @@ fn a_cut_or_deleted_file_reads_as_missing_and_can_be_repaired() {
 #[test]
 fn a_log_of_another_version_or_network_is_refused_and_left_alone() {
     let labels = [
-        (Label { version: FORMAT_VERSION + 1, network: spec().id() }, "in data format 3"),
+        (Label { version: FORMAT_VERSION + 1, network: spec().id() }, "in data format 4"),
+        (Label { version: 2, network: spec_with(999).id() }, "in data format 2"),
         (Label { version: FORMAT_VERSION, network: spec_with(999).id() }, "another network"),
     ];
     for (label, complaint) in labels {
         Machine::new().boot(async |context| {
             restore(&context, &vec![(LABEL_NAME.to_vec(), label.to_bytes())]).await;
             let (host, before) = (host(&context), context.storage_audit());
-            let opening = Store::open(context.child("store"), host.clone(), spec());
+            let opening = Store::open(context.child("store"), host.clone(), spec(), None);
             assert!(host.timeout(Duration::from_secs(60), opening).await.is_none());
             assert!(host.failure().await.contains(complaint));
             assert_eq!(context.storage_audit(), before);
@@ -165,16 +166,16 @@ fn files(folder: &Path) -> Vec<PathBuf> {
 /// Ends with a block of its own, whose sync covers the commits.
 async fn keep_now(store: &Store, blocks: &[Arc<Block>], view: u64) {
     for block in blocks {
-        block.batches().iter().for_each(|batch| store.stage(batch));
+        block.batches().iter().for_each(|batch| store.stage(0, batch));
         store.put(block.clone()).await;
         store.commit(block.header(), Some(finalization(block))).await;
     }
-    store.put(child(blocks[blocks.len() - 1].header(), view, vec![], &[])).await;
+    store.put(child(blocks[blocks.len() - 1].header(), view, vec![])).await;
 }
 
 #[test]
 fn real_files_survive_damage_even_to_the_runtimes_own_header() {
-    let sizes = Sizes { segment_bytes: 200_000, staged_write_bytes: 150_000 };
+    let sizes = Sizes { segment_bytes: 200_000, staged_write_bytes: 150_000, ..Sizes::REAL };
     let blocks = chain(8, 4, 500);
     let harms: [fn(&mut Vec<u8>); 6] = [
         |bytes| bytes[0] ^= 1,
@@ -257,7 +258,7 @@ fn files_from_another_copy_of_the_log_never_pass_for_ours() {
     let ours = chain(4, 20, 3);
     let rival = |block: &Arc<Block>| {
         let parent = Header { height: block.height().minus(1), ..block.header().clone() };
-        child(&parent, 1, batches(block.height().0 + 50, 20, 3), &[])
+        child(&parent, 1, batches(block.height().0 + 50, 20, 3))
     };
     let theirs: Vec<_> = ours.iter().map(rival).collect();
     let (our_image, their_image) = (image(&ours, 1), image(&theirs, 2));
