@@ -75,7 +75,7 @@ A second person checked these by reading the code, and ran no test. W is a lane'
 | Test | Old | New | Reason | Verdict and state |
 |---|---|---|---|---|
 | `a_lane_is_kept_up_to_its_own_bounds…`, `batches_that_come_out_of_order…` and `a_gateway_that_no_block_names…` | So many batches are checked | The same numbers are stored, checked or not | A node checks only W / 2 beyond what is ready, unless a cut names more | **Accepted.** They test what is stored, and a new test has the limit and the cut's exception. The unchanged tests of a lane written flat out, and of one released at once, show that an honest lane keeps its pace and that checks resume. The limit has a fault of its own, in the next row |
-| `a_false_answer_in_an_honest_lane_costs_its_supplier…` | Every batch from repair is checked at once | The test is unchanged, but that now holds only within W / 2 of what is ready | The same | **A fault.** To a node that is over W / 2 behind in an honest lane, a liar can give W / 2 of true batches and then unsigned ones. Honest claims then match nothing, so nothing becomes ready and the false batches are not checked. Honest peers that send headers count as having failed. It lasts until a cut or a commit reaches them, and the vote then waits for repair. **Closed.** What came by repair is always checked. `a_false_end_to_an_answer…` demands, with no cut, that the liar is disconnected and its batch dropped, and fails without that rule |
+| `a_false_answer_in_an_honest_lane_costs_its_supplier…` | Every batch from repair is checked at once | The test is unchanged, but that now holds only within W / 2 of what is ready | The same | **A fault.** To a node that is over W / 2 behind in an honest lane, a liar can give W / 2 of true batches and then unsigned ones. Honest claims then match nothing, so nothing becomes ready and the false batches are not checked. Honest peers that send headers count as having failed. It lasts until a cut or a commit reaches them, and the vote then waits for repair. What came by repair is now always checked. `a_false_end_to_an_answer…` demands, with no cut, that the liar is disconnected and its batch dropped, and fails without that rule. **Still open:** the reviewer also demanded that the whole lane then becomes ready, which the test does not show |
 | `checks_go_in_order…` | The usual window | One wide enough for all 20 batches to be checked | Nothing becomes ready in this test | **Accepted.** It tests the order of checks, and every assertion is the same |
 | `frames_are_heartbeats…` | Gaps of at most 10 ms just before a block | 12 ms | The least tick went from 2 to 4 ms, and the test's news comes every 10 | **Accepted.** 12 is three ticks, with no slack. News goes up to 2 ms later among fewer than 50 validators, and no later among more |
 | `a_node_that_is_not_current_or_has_committed_a_rival_abstains`, third case | It derives the block, and then abstains | It abstains without deriving | The block could not join the chain | The new case is **accepted,** and is stricter. But the voter still abstains after deriving, for a rival that commits meanwhile, and its tests no longer reach that. **Closed** by `a_node_that_commits_a_rival_while_it_derives_abstains` |
@@ -84,6 +84,8 @@ A second person checked these by reading the code, and ran no test. W is a lane'
 | `a_lane_of_forgeries_is_banned…` | A lane is banned | A forgery is found | There are no bans | **Accepted.** `a_forgery_blocks_only_its_own_lane…` in `core` shows the blocking |
 | `batches_shown_to_a_bare_quorum_are_fetched…` | Batches are fetched 10 times | Repair is asked for 10 times | Repair replaces fetching | **Accepted.** A request is less than an answer, but every honest node must still execute 30 more blocks, and `core` tests the answers |
 | `a_pool_full_of_liars_batches…` | | Renamed `lanes_full_of_liars_batches…` | There is no pool | **Accepted.** Its body is the same |
+| `lanes_with_backlogs_share_equally…` (9a7647d) | Backlogged lanes share the allowance equally | Deleted | The rule gained nothing, and went | **Accepted** as obsolete. The older test of a lane's room keeps every row |
+| `a_lane_of_forgeries_is_blocked_and_garbage_stops_no_node` (4e5726f) | One garbage message in 64 is on the lanes' channels | One wave in 200 is, about every 20 s | Such garbage kept the liar disconnected, which weakened its other floods | **Accepted in part.** The test never waits for such a wave, and nearly half of 15 s runs would have none. **Open** until it does |
 
 ## The two attacks
 
