@@ -18,10 +18,11 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [engine.md](engine.md) | Why Commonware's `simplex`, and why not its marshal |
 | [data-path.md](data-path.md) | Lanes against coded blocks |
 | [lanes.md](lanes.md) | Numbered logs and derived blocks, in place of a pool and a leader's discretion |
-| [forwarding.md](forwarding.md) | Handing transfers to another lane, and three ways in which that went wrong under overload |
+| [forwarding.md](forwarding.md) | Handing transfers to another lane, how that went wrong under overload, why liars could starve fares on full cores, and what forwarders are held to |
 | [block-log.md](block-log.md) | Writing batches ahead of the vote, and finding an old transfer |
 | [connections.md](connections.md) | Who dials, and how a dead connection is noticed |
-| [stalling-leaders.md](stalling-leaders.md) | Shortening the views that follow a skipped one |
+| [stalling-leaders.md](stalling-leaders.md) | Shortening the views that follow a skipped one, which terms replaced |
+| [leaders.md](leaders.md) | Long terms and one deadline, and how late an honest leader is when a third withhold their votes |
 | [attacks.md](attacks.md) | Giving each peer its own part of everything, and what attackers then found |
 | [attacks-through-honest-nodes.md](attacks-through-honest-nodes.md) | Unsigned openings, late answers and long proofs, with figures before and after |
 | [two-clocks.md](two-clocks.md) | Why timers do not read the time of day |
@@ -43,6 +44,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [junk.md](junk.md) | Forgeries, senders that race many gateways, and block space for free |
 | [waste-budget.md](waste-budget.md) | One budget for each lane in place of five defences against junk, and why it carries over between blocks |
 | [expiry.md](expiry.md) | Who may say that a transfer has expired, and transfers timed to be spread for no fee |
+| [lying-gateways.md](lying-gateways.md) | How a client tells that a gateway is late, what that costs the gateway, and how a first payment gets past 33 liars |
 | [client-retries.md](client-retries.md) | When to try another node, how a backlog drains, and what counts as a no |
 | [gaps-in-history.md](gaps-in-history.md) | A follower that was away for longer than validators keep blocks |
 | [statements-and-feed.md](statements-and-feed.md) | A feed that cannot skip, and an index by account |

@@ -9,7 +9,7 @@ Each reason is the one that the history gives.
 | Test | Old | New | Reason | Verdict and state |
 |---|---|---|---|---|
 | What the verdict on waiting prints (2dba592) | A wait, less 0.9 s for each lying gateway that was tried | A wait, less 2 s for each. `bury` printed 1.5 s where a rider had waited 10.0 s | The simulation began to use the real client, which takes longer to try another node | It hid the real wait. **Mended:** the whole wait is printed, beside the part that is judged |
-| What that verdict bounds (2dba592) | 5 s, after excusing 0.9 s for each | 5 s, after excusing 2 s for each. `bury` fails with 0.9 s | The same | **Open.** When leaders are chosen anew, the whole wait must be within 5 s, with nothing excused and five liars in a row |
+| What that verdict bounds (2dba592) | 5 s, after excusing 0.9 s for each | 5 s, after excusing 2 s for each. `bury` fails with 0.9 s | The same | **Back.** The whole wait must be within 5 s, nothing is excused, and the first five leaders lie. All 21 attacks passed at e5d080d. The longest wait was 3.6 s, and `bury`'s 2.5 s. [A run is short, though](#when-leaders-were-given-terms) |
 | Two attacks under that verdict (e8eb805, 4dc59f5) | `slow-quorum,slow-answers,bare-quorum,crumb-flood` and `scatter,crumb-flood,slow-answers` | The first with `slow-proposal` in place of `slow-answers`, and the second without `slow-answers` | None was given. [`slow-answers` was then causing gaps of over 5 s](waiting.md#what-it-found) | **Put back,** beside the changed ones. Both pass, [with these waits](#the-two-attacks) |
 | The plans of 26 seeds that had failed (a7f8bda) | Each had to pass | Deleted, for five written plans | [Most no longer reached their bugs](simulation.md#plans-that-had-stopped-reaching-their-bugs) | They are still hard schedules, and one had just caught a new bug. **Put back** unchanged, in `crates/rig/tests/past-failures`. All pass |
 | A burst at an idle gateway (cd1a6c3, 2e9efe9) | 1,600 transfers at step 8 of an interval's 10 all make the next block | 400 at step 9, and then 100 | A lane was made to ramp up, against [a flood at every gateway at once](fair-queue.md#attacks) | **Put back.** 1,600 at steps 0 and 8, and 400 at step 9, all make the next block, and none is spread twice |
@@ -32,7 +32,7 @@ differences themselves as well as the authors' lists. Only the mempool's tests w
 | `a_till_waits_only_a_few_blocks…`, second case | A fare that an attacker brought first is queued a second time, and still goes in the till's turn | The same steps, but the fare is never queued again | Copies no longer hold up their batch | **Rejected.** The code that serves a repeat after a retry remains, and has lost this test. **Closed** by two more cases, in which the fare's batch expires, with the same two blocks. One fails if a repeat is not served after a retry, and the other if it is served only once |
 | `bury` under the verdict on waiting | The liars crowd honest batches out of reports | The same plan, but the lie now drops or buries what is forwarded | There are no reports | **Rejected.** The plan has no follower and too little load for a gateway to forward, so what is left of the lie is a flood of junk. **Closed.** The plan has a follower, which takes payments like any node, and the test demands that the follower took some back. A count over all nodes would not do: with 16 validators and no follower it is 38. The test on real nodes now counts only those taken back, not all that were queued again |
 | `a_client_that_sends_only_copies…`, and `a_copy_puts_its_address_in_debt…` | 401 to 600 copies are spread in 48 blocks, and their address is in debt | 150 in every block, which is half of the lane, and nobody is blamed | [A lying lane can make a copy of anyone's transfer](forwarding.md), and the debt cost honest clients their shares | Ending the blame is **accepted.** The new number is about 14 times the old, and is a real loss that [the threats](../docs/threats.md) admit. **Open,** with the next row |
-| `junk_and_copies_are_not_named_and_paying_batches_take_their_room`, and `a_long_spare_batch_of_junk_does_not_end_the_block` | Junk takes no room from paying transfers | Junk is in no block, but takes its part of the cut | A leader no longer judges what it names | **Not as strict.** What remains is a fair share, which keeps P6. Nothing shows T7. **Open.** With copies raced through every gateway from several addresses, at twice the honest rate, the honest p99 must stay within 50 ms of a run without them |
+| `junk_and_copies_are_not_named_and_paying_batches_take_their_room`, and `a_long_spare_batch_of_junk_does_not_end_the_block` | Junk takes no room from paying transfers | Junk is in no block, but takes its part of the cut | A leader no longer judges what it names | **Not as strict.** What remains is a fair share, which keeps P6. Nothing shows T7. **Open.** With copies raced through every gateway from several addresses, at twice the honest rate, the honest p99 must stay within 50 ms of a run without them. `--junk-kinds copies,overspends` makes that load, and the run needs separate machines |
 | Racing gateways, in `load/waste.rs` | Blocks store at most 1.5 left-out transfers for each ordered | Cuts name at most 3 refused for each ordered. With 1.5 it failed, at 1.9 to 2.7. Also, a fare is in one of the next 3 blocks, and a bulk client keeps 80% of its half | Blocks store none, and the review asked for a bound on the cost to honest clients | The two bounds on that cost are **accepted.** The 3 is **rejected as a defence:** four gateways allow no more, so it passes if every copy is spread. It shows only that none is spread twice. **Closed:** their names now say that, and not "take little space" |
 | `batches_scattered_over_different_quorums…` | Blocks of the default size, and 5,000 batches of one transfer | Blocks of 4,000, and 200 longer batches. The load and the 5 s are the same | The lie now fills blocks, and 31 nodes on one machine cannot check them at the default size | **Accepted** for one machine. It does not show T4, since repair is hardest with large blocks. That takes a run on separate machines |
 
@@ -75,7 +75,7 @@ A second person checked these by reading the code, and ran no test. W is a lane'
 | Test | Old | New | Reason | Verdict and state |
 |---|---|---|---|---|
 | `a_lane_is_kept_up_to_its_own_bounds…`, `batches_that_come_out_of_order…` and `a_gateway_that_no_block_names…` | So many batches are checked | The same numbers are stored, checked or not | A node checks only W / 2 beyond what is ready, unless a cut names more | **Accepted.** They test what is stored, and a new test has the limit and the cut's exception. The unchanged tests of a lane written flat out, and of one released at once, show that an honest lane keeps its pace and that checks resume. The limit has a fault of its own, in the next row |
-| `a_false_answer_in_an_honest_lane_costs_its_supplier…` | Every batch from repair is checked at once | The test is unchanged, but that now holds only within W / 2 of what is ready | The same | **A fault.** To a node that is over W / 2 behind in an honest lane, a liar can give W / 2 of true batches and then unsigned ones. Honest claims then match nothing, so nothing becomes ready and the false batches are not checked. Honest peers that send headers count as having failed. It lasts until a cut or a commit reaches them, and the vote then waits for repair. What came by repair is now always checked. `a_false_end_to_an_answer…` demands, with no cut, that the liar is disconnected and its batch dropped, and fails without that rule. **Still open:** the reviewer also demanded that the whole lane then becomes ready, which the test does not show |
+| `a_false_answer_in_an_honest_lane_costs_its_supplier…` | Every batch from repair is checked at once | The test is unchanged, but that now holds only within W / 2 of what is ready | The same | **A fault.** To a node that is over W / 2 behind in an honest lane, a liar can give W / 2 of true batches and then unsigned ones. Honest claims then match nothing, so nothing becomes ready and the false batches are not checked. Honest peers that send headers count as having failed. It lasts until a cut or a commit reaches them, and the vote then waits for repair. What came by repair is now always checked. `a_false_end_to_an_answer…` demands, with no cut, that the liar is disconnected and its batch dropped, and fails without that rule. **Closed:** the lane is now an honest one with four honest holders, and all of it must then become ready, as the reviewer also demanded |
 | `checks_go_in_order…` | The usual window | One wide enough for all 20 batches to be checked | Nothing becomes ready in this test | **Accepted.** It tests the order of checks, and every assertion is the same |
 | `frames_are_heartbeats…` | Gaps of at most 10 ms just before a block | 12 ms | The least tick went from 2 to 4 ms, and the test's news comes every 10 | **Accepted.** 12 is three ticks, with no slack. News goes up to 2 ms later among fewer than 50 validators, and no later among more |
 | `a_node_that_is_not_current_or_has_committed_a_rival_abstains`, third case | It derives the block, and then abstains | It abstains without deriving | The block could not join the chain | The new case is **accepted,** and is stricter. But the voter still abstains after deriving, for a rival that commits meanwhile, and its tests no longer reach that. **Closed** by `a_node_that_commits_a_rival_while_it_derives_abstains` |
@@ -85,7 +85,50 @@ A second person checked these by reading the code, and ran no test. W is a lane'
 | `batches_shown_to_a_bare_quorum_are_fetched…` | Batches are fetched 10 times | Repair is asked for 10 times | Repair replaces fetching | **Accepted.** A request is less than an answer, but every honest node must still execute 30 more blocks, and `core` tests the answers |
 | `a_pool_full_of_liars_batches…` | | Renamed `lanes_full_of_liars_batches…` | There is no pool | **Accepted.** Its body is the same |
 | `lanes_with_backlogs_share_equally…` (9a7647d) | Backlogged lanes share the allowance equally | Deleted | The rule gained nothing, and went | **Accepted** as obsolete. The older test of a lane's room keeps every row |
-| `a_lane_of_forgeries_is_blocked_and_garbage_stops_no_node` (4e5726f) | One garbage message in 64 is on the lanes' channels | One wave in 200 is, about every 20 s | Such garbage kept the liar disconnected, which weakened its other floods | **Accepted in part.** The test never waits for such a wave, and nearly half of 15 s runs would have none. **Open** until it does |
+| `a_lane_of_forgeries_is_blocked_and_garbage_stops_no_node` (4e5726f) | One garbage message in 64 is on the lanes' channels | One wave in 200 is, about every 20 s | Such garbage kept the liar disconnected, which weakened its other floods | **Accepted in part.** The test never waits for such a wave, and nearly half of 15 s runs would have none. **Closed.** It is now every 200th wave, and the test waits until an honest node has disconnected the liar for one |
+
+## When leaders were given terms
+
+Every change to a test, verdict, plan, lie or planted bug since c475940 was checked by a second person, who wrote none of them and read the differences as well as the authors' lists.
+A leader used to change with every view, and now stays for longer than any test lasts. So some tests became easier without being touched.
+
+### Looser
+
+| Test | Old | New | Reason | Verdict and state |
+|---|---|---|---|---|
+| Trials and joint attacks in `rig/tests/lies` with no leader's lie | Every validator led, so each attack met honest leaders | Unchanged, but the first leader stayed, and was a liar in up to a third of runs | Nobody chose this | **Rejected.** In such a run `favour-leader` showed its batches to one who never led, and `ambush` and `decoy` had no honest leader's cut to aim at. **Closed:** lying leaders are now paused until an honest one leads |
+| `hasty-time` | Half an interval after the parent, which is invalid | Unchanged, but that is valid in a term's first view, and that is where an evicted liar's next lie comes | A new leader proposes at once | **Rejected.** The lie was counted as told when it was no lie. **Closed:** it is a millisecond before the earliest valid time, in any view |
+| `the_second_of_two_stalling_leaders_is_given_less_time` | Two stallers in a row make gaps under 1.35 s | `a_leader_that_stalls_holds_the_chain_up…`: one gap, under 1.57 s, and both are replaced | Short timeouts are gone, and a staller leads once | One gap is **accepted.** The longer bound is **rejected,** since the gap is 1.11 s. **Put back** to 1.35 s |
+| `a_proof_that_is_about_to_lapse…` | Three proofs, each dated a block later, close a lane once | The proofs are a millisecond apart, and two nodes must open the lane at the same block | The old rule let a liar close a lane at the leader alone | The new rule is **accepted.** The dates are **rejected:** a rule that allowed one closing for each block would have passed. **Put back** to a block apart |
+| `a_leader_whose_blocks_would_take_too_long…`, which is new | A block of over ten floors is committed | Some proposal is refused. The largest block is only printed | Voters now abstain on such a block | **Accepted in part.** A refusal for any reason would do, and no size was judged. **Closed:** the refusal must be for its size, and no block may be over ten floors |
+| `a_lone_trusted_node_cannot_keep_all_the_traffic` | With three of four gateways down, the fourth gets every request until the others are due a trial | That is not asserted. All four take turns | The better half are always in use, so that liars cannot become the only trusted ones | **Not as strict.** A client that can reach under half of its gateways sends most first attempts to the others, and loses a hedge's delay on each if they are silent. No test bounds that. **Open** until one in `pacing` bounds the waits with three of four paused |
+| `onset`: a node that stops while all have queues | The request is hedged within 1 s | After twice the median of the stated queues, or half of the transfer's life | Guessing queues from drips of certificates left transfers to expire | **Not as strict.** In an overload a censor may hold a transfer for seconds longer. The only bound is the unchanged `a_censor_cannot_hide_behind_a_backlog`, at 12 s against 8 s with no censor. The other cases are as exact as before. **Open** until a case bounds how long a node that stops keeps a request |
+| How long the verdict on waiting runs | One round of leaders, which was all that a liar could use | 34 s, where a liar that stays inside the deadline leads for 500 s | Nobody chose this | **Not as strict** for harm that builds up. Before 1d93ae6, `backdate` passed its test of 25 s, and in 240 s left half of the payments uncertified. It now keeps them for 240 s, with waits under 0.8 s. `lapse` and a test in `core` guard that fix. **Open** until a test runs the lies that keep their term for a whole term `backdate,pad` and `lapse` now run for 240 s, which guards that fault. `just-in-time` and `bide` do not, so this stays open |
+| `a_sender_whose_transfers_expired_in_an_outage_is_served_after_it` | Blocks of 500 ms, transfers that live 3 s, and an outage of 4 s, which is a batch's lifetime | Blocks of 1 s, transfers that live 4 s, and an outage of 5 s, inside a batch's 8 s. The assertions are the same | A new leader proposes at once. In half of the runs its block dropped the batch before a cut named it, and nobody is blamed for a dropped batch | **Accepted, as strict.** The sender must still be throttled and then served, in half as many blocks. The checker asked for a wait until the lane is open, and for a second test with the old timing and no throttle. Both were then added |
+
+### As strict, or obsolete
+
+| Test | Old | New | Reason | Why it hides nothing |
+|---|---|---|---|---|
+| The plans of the verdict on waiting | Two liars in a row, anywhere, from genesis | Five in a row, first, from 3 s on. Liars with no leader's lie stall. Nine more attacks | The review asked for it | Stricter. All twelve old attacks remain, and no honest leader may lose its term |
+| `the_whole_wait_is_printed…`; `f_validators_lie…` | Both waits are printed; the longest row is as asked | Deleted; the row must also come first | Nothing is excused | The one wait that is printed is the one that is judged |
+| `Plan::draw` | Liars and twins led in turn | Liars lead first in three seeds of four, and start late in half. More faults are aimed at the leader | Leaders no longer rotate | A test demands that liars lead, and both kinds of leader must be replaced. Twins are not placed, but had a term in 23 of their 27 seeds below 200. Open votes are excused by the same rule, a little more often |
+| Planted bugs | | One is new, and one has a renamed field | | The seven that seemed to depend most on who leads were run, and their own seeds still catch them: `too-many-twins`, `repair-refused`, `tags-alike`, `root-check-skipped`, `unchecked-batch-named`, `votes-not-synced` and `ancestors-by-height` |
+| Trials with leaders' lies, and `blocks_shown_to_a_minority…` | Liars led in turn | Honest leaders are paused until a liar leads | A liar would wait 1,000 views | The counts and verdicts are the same, and the pauses are not excused |
+| `stall`, `late`, `slow-proposal`, `slow-quorum`, `mixed` | Timed against the engine's timeouts. Two sent their cuts well after their proposals | Timed against the deadline. None holds its cut back for long | A leader with no cut gets no grace | Their costs now have lower bounds too, so a blunt lie fails. Only the simulation's delays now make a voter wait long for a cut |
+| `assert_held_up`, which is new | At least two allowances for each liar | One for each, and one more | Only the first of a row has grace | It shows only that a lie is strong. The upper bounds fell with it |
+| `a_stalling_leader_costs_distant_honest_ones_no_turn` | Each gap skips one view | The liar is replaced, and no honest leader is | Views jump by terms | The same network and seeds. Terms before the first commit are not judged, and nor were views |
+| `a_few_views_are_shortened…` | Short timeouts | Deleted | They are gone | `leaders/tests.rs` has the deadline, and `simulate/slowness.rs` the networks that suddenly slow |
+| `a_complaint_lapses…`, which is new | After a commit that is 3 s late | After one that is just late | Lateness adds up | It is still exactly 2 s, and another test has the adding up |
+| `lies_that_get_round_the_deadline…`, which is new | Waits and honest leaders' terms were not judged | The same plans under every verdict | The faults were fixed | Stricter |
+| `a_missing_block_is_taken_for_older…` | 1, 3, 4, 7, 11, 12, 13 | 1, 1, 4, 4, 4, 12, 13 | Blocks need not be an interval apart | Still exact, and each change is to the side that keeps and fetches more. The second and fifth are lower than they need be |
+| The times of cuts in `chain/tests.rs` | From `Turn` | The parent's and an interval | View 1 starts a term | The times are the same. The voter's test of a block that is 1 ms early is unchanged |
+| The fence's tests in `node` and `core` | Views below 100, and one to a leader | 5,000 views later, or with terms of one view. New tables have terms of 1,000 | The first two terms are blank | Every case and assertion remains |
+| The fence's model | `by_a_floor_of_c_plus_one` had one view to a term. The rule for terms was the model's own | It has three. Tests were merged and renamed, and they weaken the node's `Floor` | With one view, c + 1 is excluded anyway | Every weakening must still give a counterexample. The sound networks are larger, and have two more properties |
+| The tests of `endpoints.rs`, but for the one above | A doubling pause before a trial. An older request's proof restores nobody. A third may be avoided | A penalty for each spoiled request, which no proof lifts. Half may be avoided | A liar that seldom fails must pay each time | Obsolete. `pacing` is unchanged, and bounds how soon a third are left and taken back. `liars.rs` bounds what they are sent |
+| The model behind `pacing` | | Its gateways state their queues | Real ones do | No assertion changed, and `Plead` lies about its queue |
+| Four tests in `lanes/tests/repairing.rs`; garbage on the lanes' channels | | Shared set-up; the rows above that are now closed | | The same assertions, and more in `a_false_end_to_an_answer…` |
+| `a_buried_transfer_is_in_the_block_after…` | 350 ms to be ready | 250 ms | The constant was replaced | Stricter: more steps are owed the earlier block |
 
 ## The two attacks
 
@@ -98,7 +141,7 @@ These runs were on the old lanes.
 | `scatter,crumb-flood,slow-answers` | 8; 11 | 1.6; 1.4 | 4.2; **6.1** | 1.6; 2.1 |
 | `bury`, for comparison | 0 | 0.7 | **10.0** | 1.5 |
 
-So they pass only because time at lying gateways is excused.
+So they passed only because time at lying gateways was excused. With terms, five liars in a row and no excuses, the three wait 3.4, 2.5 and 2.5 s.
 
 ## Bugs that no test caught
 

@@ -7,6 +7,8 @@ worst moment, and a wrong "not paid" makes someone pay twice.
 
 ## When to try another node
 
+This section is history: [lying-gateways.md](lying-gateways.md) has the rules that replaced it.
+
 | Option | Verdict |
 |---|---|
 | A timer on each request | Every request fires it in a stall, again and again. Rejected on paper. |

@@ -40,3 +40,87 @@ forwarder most get nothing from it. The p99 fell to 1.2 s. No simulated seed had
 
 **Burying.** A receiver can make a transfer ready behind its own junk, where full blocks do not reach. Waiting for it to miss a block cost two. So it counts as carried only if
 it lies within the lane's equal part.
+
+## A broken promise, and its three causes
+
+**Problem.** `faults --seed 11019 --validators 10 --k 1 --rate 5000 --seconds 60 --liars 2 --lie bury` starved fares in about half of its runs on 8 cores. We suspected the patience of
+350 ms, and had each gateway count what became of its transfers in every block. These are the totals of the honest nodes, in thousands, for runs that ordered about 303.
+
+| | Forwarded | Taken back | Copies named: forwarded or retried | Copies named: clients' own | Budget while draining | P6 |
+|---|---|---|---|---|---|---|
+| As it was, two runs | 241; 204 | 187; 163 | 49; 56 | 7; 10 | About 3,300 | Broken; kept |
+| Reviews in place of patience | 226 | 143 | 34 | 21 | About 3,800 | Broken |
+| And junk paced by the budget, two runs | 178; 121 | 83; 79 | 18; 18 | 16; 11 | 5,000 to 9,000 | Kept; kept |
+
+1. **Retries made copies,** as suspected: two thirds of what went to *honest* validators was taken back, and then written twice. But mending that alone did not keep the promise.
+2. **Junk kept its pace as the budget fell.** An honest lane slows to five equal parts, but a liar's was still checked at a whole window, 48,000 in an interval. Checks took 2.3 to 3.1 of
+   the honest nodes' cores, so execution was slow, so the budget fell, which slowed only the honest. Now every lane is checked at the honest pace, and checks took 1.1 cores.
+   A budget of about 6,000 is right here: eleven nodes that all burn 25 µs a transfer on 8 cores could execute 9,000 in a block if they did nothing else.
+3. **Long batches took more than an equal part.** Blocks kept falling short of the budget by 1,024 or 2,048. A cut gave each lane its first batch before any had a second, and a liar's was
+   1,024 long when the equal part was 400. Putting such a batch last would starve an honest lane whose batches were written before the budget fell. So a part of its length
+   counts in advance, and that part goes round with the height.
+
+**Retries are now clocked by blocks.** One review for each committed block replaces two rules and the constant. A stall makes no retries, and the receiver drops what the forwarder has given up.
+A forwarder also leaves with one validator no more than a lane could spare. Refusals or receipts from the receiver were not tried: a liar would send false ones, so the lane has to be watched anyway.
+
+**The promise still broke in 3 runs of 10,** by 632 to 929 fares, where it had broken by up to 17,203. Other work had overloaded the rest of the machine, and these were three of the four runs in
+which the 8 cores ordered under 70,000 transfers between seconds 44 and 56. That is enough only if the backlog drains almost exactly oldest first. In two of three failures that we traced with an earlier
+build, the starved fares were waiting at the *liars'* gateways, which forward slowly, and their client did not take them elsewhere in time. In the third the cores could not carry the load.
+
+## Holding forwarders to the offer
+
+**Problem.** All forwarders were one caller, and so had half of every lane whenever they asked. Liars took it with copies, and a gateway's own clients needed more than the other half.
+
+**Choice.** A validator has a lane of its own, so as a guest it needs no turns. Its transfers wait apart, and are written only into room that was offered. Each figure is one run's p99, in ms,
+with 3 liars of 10 that cast no votes, 2,000/s in blocks of 2,000, 20 ms round trips and `--honest-gateways`.
+
+| Lie | Before | After |
+|---|---|---|
+| None | 613 | 632 |
+| `forward-flood` | 991 | 605 |
+| `junk-flood` | | 637 |
+| `forward-flood,junk-flood` | 1,165 | 967; 970 |
+
+The two together still win, and we have not found why. Blocks are then full, and guests may fill the lanes' head start, but that accounts for only 125 ms.
+
+Strict priority for clients was the first try. The simulation then found four ways for a light client to wait over three blocks:
+
+| What happened | Remedy |
+|---|---|
+| A flood reached the receiver just after its offer, and the light client's forwarded fare never had a turn. About one seed in ten of `flood-onset.ron` | An offer is kept: the room stays lent until guests use it |
+| Several forwarders took up the same offer. One seed in 60 | A validator keeps short flows for its own lane. Forwarding only just after each batch did not help, since the lane was full |
+| A restarted validator had no lane, and in an overload no spare room either (seed 8810023) | Guests together always have 1/n of an equal part |
+| A follower's fare waited at the receiver behind that follower's own backlog, which expired sooner (seed 8820098) | Forwarded transfers keep the forwarder's order |
+
+Seed 8810024 failed once too, at 3.0 blocks, though no gateway had held a light client's fare for more than 1.5. It passed after the third remedy, and we did not find the cause.
+
+## On 16 machines
+
+Sixteen validators of 8 cores in five sites, with their delays, before the last remedy above. Each figure is one run.
+
+**One gateway, as a model of T17.** With a window of 4,687 and blocks of 15,000, one gateway took 18,000/s and blocks were 60% full. The p99 was 670 to 702 ms on the five load machines,
+and the audits were clean. It forwarded 176,000 of 359,000 transfers, and took none back.
+
+**T6 is still missed.** A light client waits for its lane's head start, an interval, and a commit that full cores delay. We tried shortening the first and the last.
+
+| | Light client's p99, ms | Committed a second | Longest commit gap, ms |
+|---|---|---|---|
+| As it is, two runs | 1,190; 1,374 | 165,000; 166,000 | 683; 888 |
+| A head start of 0.1 intervals | 1,106 | 162,000 | 653 |
+| Budgets 7% lower | 1,284 | 157,000 | 551 |
+| Both | 1,060 | 157,000 | 605 |
+
+Neither was kept. These runs cannot be audited, since the light client's load and the bulk loads spend from the same accounts and each audit finds the other's transfers.
+The old lanes were not run on these machines, so the figures cannot be set against [the earlier ones](lanes.md#the-race-on-16-machines).
+
+**T7 is not shown to be met.** Without junk the p99 at 60,000/s was 641 to 664 ms. Junk from the honest clients' own addresses puts those in debt, so we tried two ways to keep honest checks from
+waiting behind forgeries. The records of only three of the five load machines were kept.
+
+| Beside 120,000/s of junk | p99 on each, ms | Mean wait for the gateway's check, ms |
+|---|---|---|
+| Forged, unfunded, replayed and expiring | 676, 700, 1,294 | 2.0, where it is 1.2 without junk |
+| The same, with each debtor's request checked at once on a core of its own | 693, 695, 712 | 3.3 |
+| The same, with no debts | 692, 697, 1,318 | 2.3 |
+| All six kinds, with races through 16 gateways | 723, 734, 734 | |
+
+So the gateway's checks are not the cause, and neither try was kept. In most runs a few honest transfers waited 1.4 to 2.6 s, though none was forwarded or queued again. That is not explained.

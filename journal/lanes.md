@@ -113,8 +113,8 @@ Asking the leader was quicker here. But the simulation's links have no limit, an
 **One transfer could pass for a full answer** if the window was 256 or less, as it is among 100 with blocks of 2,048. Liars that gave one at a time never failed, and never let the requests double.
 In the machine's own test, 40 of them took 760 ms. An answer now has room for two longest batches, and that takes at most 70 ms.
 
-**Forwarded copies overload the lanes, and this is not fixed.** Liars hand every honest lane the same transfers. A receiver does not hold forwarders to the room that it offered, and blames nobody for a copy.
-So the lanes fill to the allowance, which is more than a block, and honest transfers miss one. These runs have 7 liars of 22, 4,000/s with blocks of 4,000, and `--honest-gateways`.
+**Forwarded copies overloaded the lanes,** until [forwarders were held to the offer](forwarding.md#holding-forwarders-to-the-offer). Liars handed every honest lane the same transfers, and nobody is blamed for a copy.
+So the lanes filled to the allowance, which is more than a block, and honest transfers missed one. These runs have 7 liars of 22, 4,000/s with blocks of 4,000, and `--honest-gateways`.
 
 | Lie, with `no-votes` | p99, ms | Idle during the run, % |
 |---|---|---|

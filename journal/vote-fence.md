@@ -6,7 +6,7 @@ holds another validator's votes (read in its source: `expect` on replay, and an 
 signer).
 
 **Chosen.** Ask q - 1 others for their highest certificate, in view c, and start from a finalization
-at c + 2 or later. The proof is in `docs/recovery.md`. The engine's `Floor::Finalized` then does the
+at c + 2 or later that is not in the first view of the term after c's. The proof is in `docs/recovery.md`. The engine's `Floor::Finalized` then does the
 enforcing, so nothing has to sit between the engine and its key.
 
 **The first form of the rule was wrong for a new network.** With every disk empty, c is 0, everyone
@@ -17,7 +17,7 @@ waits for a finalization of view 2, and nobody starts. Options, weighed but not 
 - Have `init` leave a "never voted" mark in `data`. A copy of the folder taken before the first start
   carries the mark too, and restoring that copy is just the mistake that the fence is for.
 - Keep views 1 and 2 blank, so that the only vote in them is safe to repeat. Chosen. It costs two
-  empty views, once in the life of a network.
+  empty views, once in the life of a network. With terms it is the first two terms, which one nullification each skips.
 
 **Other choices.**
 
@@ -41,8 +41,50 @@ waits for a finalization of view 2, and nobody starts. Options, weighed but not 
 **As a pure machine.** The fence takes plain facts (a view, a kind, whether we signed it) and returns what to do, so it
 can be cloned, hashed and searched. Two things did not fit "one task owns it", and are changed in place under a lock:
 the record of votes seen, and the height voted for. Each must be up to date before a vote leaves the node, and a message
-to an owner would break that (property C of the proof). The machine says which evidence is worth a pairing. Verifying
+to an owner would break that (property B of the proof). The machine says which evidence is worth a pairing. Verifying
 all of it first would have made a simpler interface, at up to six pairings for each of 99 reports.
+
+## Terms
+
+**Problem.** The rule was c + 2 alone while each leader had one view. With terms a nullification skips to the next term's first
+view, s, so the step that the reports miss can be 1,000 views long. The model showed c + 2 to be unsound before any node ran
+with terms. And a *nullify* now bars its signer from finalizing the rest of the term, which a wiped validator has forgotten.
+
+| Rule | Safe | Blocks waited for, at most | |
+|---|---|---|---|
+| c + 2 or later | No | 2 | A lost vote in s + 1 is signed again |
+| The first view two terms after c's, or later | Yes | 2,000 | Up to 17 minutes as one of the f |
+| c + 2 or later, and no term's first view | Yes | No bound | If every term commits one block, nobody gets in |
+| The same, but a first view two terms after that of c + 2 | Yes | 4 | The trial's. Near a term's end it refuses one term too many |
+| c + 2 or later, and not s | Yes | 3 | Chosen |
+
+The last needs no clause for terms of one block: it refuses just the two views that can follow c. The model checks it, and finds
+the faults of the first and the third. The other two refuse all that it does, so they are safe if it is.
+
+**The forgotten nullify needs no rule of its own.** We expected to have to keep a wiped validator from finalizing until the term
+ended. But the engine lifts the bar at any finalization at or above the nullified view (`construct_finalize` in its source), and
+the fence starts it from such a finalization. The same rule frees a validator that restarts with a *nullify* in its journal.
+
+**What else assumed that views are consecutive.**
+
+- `has_gap` wanted a certificate for the view before each vote, and would have removed every journal after a skipped term.
+- A wiped validator told others that it had lost nothing once it held any certificate at c + 2. Its lost vote may rest on a
+  certificate of s, far above that. It now waits for a finalization that its floor allows. This matters only with more than f lost disks.
+- The 2^40 views between two choices of a chain were 300 years. If a term ended every second they would be 34, which is enough.
+- The test for conflicting chains, `earlier_view`, catching up and the copy of the last vote only compare views, and needed no change.
+
+**How soon it votes again.** Four simulated validators with 500 ms blocks, six seeds each (`simulate/rejoining.rs`), from the restart
+to the validator's first *finalize*:
+
+| Restart | Blocks missed | Time, ms |
+|---|---|---|
+| Wiped | 2 | 1,057 to 1,340 |
+| Wiped, and it was the leader | 2 to 3 | 1,124 to 1,449 |
+| The leader, intact | 0 to 2 | 56 to 659 |
+| All four, after a power cut | 0 | 104 to 1,115 |
+| After a lone *nullify*, while another is down | 0 | 1,446 to 1,822 |
+
+In the last case the chain stands still while the validator asks for reports, so the others end the term.
 
 ## The model check
 
@@ -56,8 +98,9 @@ as their certificate forms. A round of reports is one step, since a later report
 only in who is who are merged. Numbering reporters as they come took the largest routine search from 447,989 states to 252,766.
 
 **Searches that found nothing.** One run each, in the dev profile. The larger ones had two threads on a busy machine,
-and the most memory seen in use was 3.7 GB. Depth is that of the breadth-first search. The first two views or terms
-are blank, so the routine searches reach only two to four views with blocks.
+and the most memory seen in use was 3.7 GB. Depth is that of the breadth-first search. A term has one view unless the row says
+otherwise, and the larger searches of that kind were last run before the rule had terms. The first two terms are blank, so the routine
+searches reach only two to five views with blocks.
 
 | Validators, and what happens | Routine: views, states | Larger: views, states, depth, time |
 |---|---|---|
@@ -69,27 +112,35 @@ are blank, so the routine searches reach only two to four views with blocks.
 | 7, a liar, and one wiped | 4, 12,191 | 6, 795,409, 15, 89 s |
 | 7, a liar, and one on an old disk | | 5, 1,293,525, 15, 163 s |
 | 7, two wiped at once | | 4, 820,810, 15, 90 s |
-| 4, one wiped, terms of 2 | 8, 123,357 | 10, 3,241,764, 19, 97 s |
-| 4, one wiped, terms of 3 | 10, 133,601 | 13, 13,068,757, 21, 417 s |
-| 4, one on an old disk, terms of 2 | | 8, 2,118,958, 17, 57 s |
-| 7, a liar, one wiped, terms of 2 | | 9, 3,603,948, 17, 417 s |
+| 4, one wiped, terms of 2 | 9, 853,834 | 10, 3,269,782, 19, 127 s |
+| 4, one wiped, terms of 3 | 11, 520,137 | 13, 13,149,350, 21, 670 s |
+| 4, one wiped, terms of 4 | | 14, 1,899,529, 19, 49 s |
+| 4, one wiped twice, terms of 2 | 8, 397,311 | |
+| 4, one on an old disk, terms of 2 | 7, 395,085 | 8, 2,125,748, 17, 74 s |
+| 4, the same, restarting twice | | 7, 1,453,348, 18, 51 s |
+| 4, two wiped in turn, terms of 2 | | 7, 2,365,543, 18, 148 s |
+| 4, a liar, and one restarts intact, terms of 2 | 8, 98,705 | |
+| 7, a liar, one wiped, terms of 2 | 7, 88,308 | 9, 3,611,478, 17, 440 s |
 
 **Searches that must find something.** Each is a test, and prints its shortest run.
 
 | Taken away | What is found |
 |---|---|
-| c + 1 for c + 2 | It nullifies 4, finds c = 2, starts from 3, and finalizes 4 |
+| c + 1 for c + 2, terms of 3 | It notarizes 9, finds c = 7, starts from 8, and notarizes 9 again |
+| The same, terms of 4 | It nullifies 11, finds c = 9, starts from 10, and finalizes 12 |
+| Starting from s, terms of 2 | It notarizes 6, finds c = 3, starts from 5, and notarizes 6 again |
+| The same, terms of 3 | It nullifies 8, finds c = 4, starts from 7, and finalizes 9 |
+| Refusing s only if c is a nullification | View 7 is both notarized and nullified. It notarizes 11, starts from 10, and notarizes 11 again |
+| Refusing every first view, terms of 2 | It finds c = 5, and is still fenced when 6, 7 and 9 are finalized |
 | One report fewer | It hears only the validator that signed nothing, and notarizes 3 twice |
-| No blank view, or one | It finds c = 0, and notarizes 1, or 2, twice |
+| No blank term, or one | It finds c = 0, and notarizes the first view of term 1, or 2, twice |
 | The engine votes a view ahead | It notarizes 3 on the certificate of 1, and finds c = 0 |
-| A vote shown to it is ignored | An old disk notarizes 3 twice |
+| A vote shown to it is ignored | An old disk notarizes 3 twice. With terms, it nullifies 5 and finalizes 6 |
 | An old journal is not removed | It restarts again, is shown nothing this time, and passes for intact |
 | A liar and a wiped disk among four | The liar hides a certificate. That is f + 1 faults, which nothing promises |
 | Sound as soon as it votes from genesis | See below |
-| Terms, starting from a term's first view | It notarizes 6, finds c = 3, starts from 5, and notarizes 6 again |
-| Terms, only one blank | It finds c = 0, and notarizes 3 twice |
-| Terms, finalizing in a nullified term | It notarizes 7 on the nullification of 5, and starts from 6 |
-| Terms, with today's `has_gap` | An intact journal is removed after a skipped term, and its owner is fenced |
+| The engine finalizes in a nullified term | It notarizes 7 on the nullification of 5, and starts from 6 |
+| `has_gap` knows nothing of terms | An intact journal is removed after a skipped term, and its owner is fenced |
 
 **What we had wrong.** The documents said that a validator is one of the f "until it votes again". A votes to nullify
 view 2, is wiped, finds c = 0, and votes again from genesis. Its lost vote completes the certificate of view 2. B votes
@@ -101,3 +152,7 @@ and not the code: A is one of the f until it holds a certificate. A cannot tell 
 searches caught ten. They missed a fence that never removes an old journal, so the search with two restarts now has old
 disks, and catches it. They still miss counting the report of a validator that says it has lost votes. The proof does not
 need that rule with f faults, and the fence's own table of cases covers it.
+
+Ten more were put into the rules for terms, and the routine searches caught nine. The tenth takes s from the term of c + 1, and is no fault:
+it differs only when c ends a term, and then refuses one more view. `next-term-not-excluded` among the planted bugs keeps one such fault. Only the model is run against it,
+since a seed would have to wipe the one validator that has seen s notarized.

@@ -209,3 +209,27 @@ tests:
         exp_alerts:
           - exp_labels: { instance: ill, severity: ticket }
             exp_annotations: { summary: "The node's clock is seconds ahead of the blocks that it commits." }
+
+  # A whole term takes a little over eight minutes, and a row of dead leaders may follow each.
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_events_total{kind="leader_evicted", instance="one row"}', values: 1+0x9 10+0x10 }
+      - { series: 'tollway_events_total{kind="leader_evicted", instance="a row each term"}', values: 1+0x2 4+0x7 6+0x7 9+0x1 }
+      - { series: 'tollway_events_total{kind="leader_evicted", instance="recovered"}', values: 0+5x15 75+0x4 }
+      - { series: 'tollway_events_total{kind="complained", instance="complains alone"}', values: 0+5x20 }
+      - { series: 'tollway_events_total{kind="leader_evicted", instance="ill"}', values: _x5 1+1x15 }
+      - { series: 'tollway_events_total{kind="leader_evicted", instance="both kinds"}', values: 0+0x3 1+0x3 2+0x3 3+0x3 4+0x3 5 }
+      - { series: 'tollway_events_total{kind="term_abandoned", instance="both kinds"}', values: 0+0x1 1+0x3 2+0x3 3+0x3 4+0x3 5+0x2 }
+    alert_rule_test:
+      - alertname: EvictionsContinue
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { instance: recovered, severity: ticket }
+            exp_annotations: { summary: "For ten minutes, no leader has kept its place for three." }
+      - alertname: EvictionsContinue
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: ticket }
+            exp_annotations: { summary: "For ten minutes, no leader has kept its place for three." }
+          - exp_labels: { instance: both kinds, severity: ticket }
+            exp_annotations: { summary: "For ten minutes, no leader has kept its place for three." }

@@ -94,6 +94,15 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "Execution is using nearly all of its k blocks." }
 
+      # Dead leaders are passed over in seconds, and the next live one then serves a whole term.
+      - alert: EvictionsContinue
+        expr: >-
+          sum without (kind)
+          (increase(tollway_events_total{kind=~"leader_evicted|term_abandoned"}[3m])) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "For ten minutes, no leader has kept its place for three." }
+
       - alert: Overloaded
         expr: >-
           rate(tollway_gateway_refused_total{code="overloaded"}[2m])

@@ -1,13 +1,13 @@
 //! One request to one node, and its answers as they arrive.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::BytesMut;
 use reqwest::Response;
 use tokio::sync::{Notify, Semaphore};
 use tollway_protocol::{
     Absence, Certificate, ChainSpec, Finality, Malformed, Position, ProofError, SignedTransfer,
-    stream::{Event, Refusal, Row},
+    stream::{Event, QUEUE_HEADER, Refusal, Row},
 };
 
 use crate::Error;
@@ -40,6 +40,13 @@ impl Attempt {
     ) -> Self {
         let checker = AnswerChecker::new(verifier.spec.clone(), transfers);
         Self { verifier, checker, response, received: BytesMut::new(), has_ended: false }
+    }
+
+    /// How long the node says that the transfers which it accepted will wait in its queue.
+    pub fn queue_wait(&self) -> Duration {
+        let header = self.response.headers().get(QUEUE_HEADER);
+        let milliseconds = header.and_then(|value| value.to_str().ok()?.parse().ok());
+        Duration::from_millis(milliseconds.unwrap_or(0))
     }
 
     /// The next answer, or `None` once the node has no more to say. After an error, drop it.

@@ -41,6 +41,7 @@ mod timing;
 pub use attempt::{Answer, AnswerChecker, Attempt};
 pub use client::Client;
 pub use error::Error;
+pub use limits::SLACK_INTERVALS;
 pub use node::Node;
 pub use outcome::Outcome;
 pub use pipeline::{Delivered, Intake, Outcomes, Policy, Tag};

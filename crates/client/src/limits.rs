@@ -41,8 +41,24 @@ pub const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 /// On a faster chain than this, timings stop shrinking: they would mistake noise for faults.
 pub const INTERVAL_MIN: Duration = Duration::from_millis(160);
 
-/// How long a request goes without a certificate before another node may be tried.
+/// How long a request that nothing has overtaken waits before other nodes are tried.
 pub const HEDGE_DELAY_INTERVALS: f32 = 2.5;
+
+/// A request is late if one that left this much later was certified this much sooner. Honest gateways
+/// differ by a pause between frames and a few hops. A liar can add twice this to a wait, unnoticed.
+pub const SLACK_INTERVALS: f32 = 0.2;
+
+/// The slack grows while most gateways are late. What it has gained decays over about this long.
+pub const SLACK_MEMORY: Duration = Duration::from_secs(60);
+
+/// The longest queue that a gateway is believed to have.
+pub const QUEUE_WAIT_MAX_INTERVALS: u32 = 8;
+
+/// The least queue that `overloaded` stands for.
+pub const QUEUE_FULL_INTERVALS: u32 = 2;
+
+/// How long a gateway's word about its queue counts.
+pub const QUEUE_MEMORY_INTERVALS: u32 = 8;
 
 /// The pause after a refusal, which doubles each time.
 pub const BACKOFF_INTERVALS: RangeInclusive<f32> = 0.25..=4.0;
@@ -59,13 +75,9 @@ pub const HOT_TRANSFERS_MIN: u32 = 8;
 /// Transfers resent to find out whether a network that certifies nothing has room again.
 pub const PROBE_ROWS: usize = 16;
 
-/// The time from a node's fault to its trial. Each further fault adds the time since the last,
-/// which at most doubles it.
-pub const TRIAL_MIN: Duration = Duration::from_secs(1);
+/// The rounds that a gateway sits out for each request that it spoils. So a third of the gateways
+/// can spoil one request in about 500, which stays out of the p99.
+pub const PENALTY_ROUNDS: u32 = 256;
 
-/// A node that is down is soon worth another try. One that withholds certificates is not.
-pub const TRIAL_DOWN_MAX: Duration = Duration::from_secs(8);
-pub const TRIAL_SLOW_MAX: Duration = Duration::from_secs(30);
-
-/// At most one transfer in this many goes to a node on trial, so trials stay out of the p99.
-pub const ROWS_PER_TRIAL: usize = 256;
+/// One stumble spoils every request that is under way. This long after the last, they count as one.
+pub const PENALTY_TIME_MAX: Duration = Duration::from_secs(25);

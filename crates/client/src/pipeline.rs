@@ -17,9 +17,9 @@ use tokio::{
 use tollway_protocol::{SignedTransfer, Transfer};
 
 use crate::{
-    Answer, Client, Error, Node, Outcome,
+    Client, Error, Node, Outcome,
     limits::{CHANNEL_MESSAGES_MAX, REQUEST_ROWS_MAX},
-    submitter::{Action, End, Kind, Now, Order, RequestId, Submitter, Ticket},
+    submitter::{Action, End, Kind, Now, Order, Progress, RequestId, Submitter, Ticket},
 };
 
 /// The caller's own number for a transfer, handed back with its outcome.
@@ -127,7 +127,7 @@ enum Command {
 }
 
 /// What came of a request, and when it was verified.
-type Response = (RequestId, Result<Answer, End>, Instant);
+type Response = (RequestId, Progress, Instant);
 
 /// The task stops once every handle is dropped and every transfer has its outcome.
 #[derive(Clone)]
@@ -203,14 +203,11 @@ impl Driver {
         self.submitter.submit(order, ticketed);
     }
 
-    fn hear(&mut self, now: Now, (id, response, at): Response) {
-        match response {
-            Ok(answer) => self.submitter.on_answer(now, id, answer),
-            Err(end) => {
-                self.tasks.remove(&id);
-                self.submitter.on_end(now, id, end);
-            }
+    fn hear(&mut self, now: Now, (id, progress, at): Response) {
+        if let Progress::End(_) = progress {
+            self.tasks.remove(&id);
         }
+        self.submitter.on_progress(now, id, progress);
         self.act(at);
     }
 
@@ -255,8 +252,9 @@ async fn request(
             Kind::Submit => node.submit(transfers, wait).await?,
             Kind::LookUp => node.look_up(transfers, wait).await?,
         };
+        report(Progress::QueueWait(attempt.queue_wait())).await;
         while let Some(answer) = attempt.next().await? {
-            report(Ok(answer)).await;
+            report(Progress::Answer(answer)).await;
         }
         Ok(())
     };
@@ -268,5 +266,5 @@ async fn request(
         }
         Err(_) => End::Broken,
     };
-    report(Err(end)).await;
+    report(Progress::End(end)).await;
 }

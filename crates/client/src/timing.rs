@@ -11,12 +11,17 @@ use crate::limits;
 pub(crate) struct Timing {
     pub interval: Duration,
     pub hedge_delay: Duration,
+    pub slack: Duration,
 }
 
 impl Timing {
     pub fn new(rules: &Rules) -> Self {
         let interval = rules.block_interval().max(limits::INTERVAL_MIN);
-        Self { interval, hedge_delay: interval.mul_f32(limits::HEDGE_DELAY_INTERVALS) }
+        Self {
+            interval,
+            hedge_delay: interval.mul_f32(limits::HEDGE_DELAY_INTERVALS),
+            slack: interval.mul_f32(limits::SLACK_INTERVALS),
+        }
     }
 
     /// The pause after a failure that follows `earlier` others. Jittered, so that clients refused

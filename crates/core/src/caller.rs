@@ -18,6 +18,9 @@ pub struct Caller {
 impl Source {
     /// All nodes that forward transfers, together. No address maps to it.
     pub const FORWARDERS: Self = Self(u64::MAX);
+
+    /// The mempool gives those of them that are validators this one instead.
+    pub(crate) const GUESTS: Self = Self(u64::MAX - 1);
 }
 
 impl Caller {

@@ -7,6 +7,7 @@
 mod caller;
 pub mod chain;
 pub mod lanes;
+pub mod leaders;
 mod limit;
 pub mod mempool;
 mod peer;

@@ -7,10 +7,12 @@ use tollway_protocol::{Hash, Header, Rules, StateSummary, Timestamp};
 use crate::{
     chain::Chain,
     lanes::{Cut, Reach, Salt},
+    leaders::Term,
+    voter::earliest_time,
 };
 
 /// A block that is late by less than the block interval over this counts as on time.
-pub const LATENESS_DIVISOR: u32 = 5;
+const LATENESS_DIVISOR: u32 = 5;
 
 /// A leader halves its block for each such span that the block is overdue, up to a point.
 const HALVING_AFTER: Duration = Duration::from_secs(3);
@@ -23,7 +25,7 @@ pub struct Turn {
 }
 
 impl Turn {
-    /// `None` gives the turn up at once, which costs the network less than keeping it waiting.
+    /// `None` gives the term up at once, which costs the network less than keeping it waiting.
     pub fn take(chain: &Chain, view: u64, parent: Hash) -> Option<Self> {
         let (rules, header) = (*chain.rules(), chain.get(parent)?.header());
         // A quorum has executed this far, or it could not have voted for the parent.
@@ -34,11 +36,17 @@ impl Turn {
     }
 
     fn due(&self) -> Timestamp {
-        self.parent.time.plus(self.rules.block_interval())
+        earliest_time(&self.rules, &self.parent, self.view)
     }
 
     /// How long to wait for the block's time. A slow clock here must not use up the view.
+    ///
+    /// A new leader does not wait. Its parent may be dated as far ahead as voters allow, and waiting for
+    /// that date would use up the one bound that it has.
     pub fn delay(&self, now: Timestamp) -> Duration {
+        if Term::of(self.view) > Term::of(self.parent.view) {
+            return Duration::ZERO;
+        }
         self.due().since(now).min(self.rules.block_interval())
     }
 

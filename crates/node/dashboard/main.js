@@ -4,6 +4,7 @@ import { Problem, poll, read, readMetrics } from "./api.js";
 import { noteSizes, showBlocks } from "./blocks.js";
 import { showLag, showMetrics, showRate } from "./figures.js";
 import { showHealth, showUnreachable } from "./health.js";
+import { showLeaders } from "./leaders.js";
 import { startLookup } from "./lookup.js";
 import { write } from "./page.js";
 import { showReserves, withdrawReserves } from "./reserves.js";
@@ -25,6 +26,7 @@ async function followStatus() {
   showHealth(status, rules, isFresh);
   showBlocks(status, rules);
   showLag(status, rules);
+  showLeaders(status);
   refreshActivity(status.ordered_height);
 }
 

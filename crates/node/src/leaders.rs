@@ -1,16 +1,20 @@
-//! Who leads each view: every validator in turn, in an order shuffled by the network's id, so that
+//! Who leads each term: every validator in turn, in an order shuffled by the network's id, so that
 //! neighbours in genesis (often one site) do not fail in a row.
 
-use std::sync::Arc;
+use std::{num::NonZeroU32, sync::Arc};
 
 use commonware_consensus::{
     simplex::elector::{Config, Elector, RoundRobin},
-    types::{Epoch, Round, View},
+    types::{Epoch, Round, TermLength, View, ViewDelta},
 };
 use commonware_cryptography::certificate::Scheme;
+use tollway_core::leaders::{TERM_VIEWS, Term};
 use tollway_protocol::{ChainSpec, VoteScheme};
 
-use crate::p2p::{Directory, PeerId};
+use crate::{
+    consensus::view_timeout,
+    p2p::{Directory, PeerId},
+};
 
 #[derive(Clone)]
 pub struct Leaders(Arc<[PeerId]>);
@@ -20,8 +24,9 @@ impl Leaders {
         let participants = spec.vote_verifier().participants();
         let elector = Config::<VoteScheme>::build(elector(spec), participants);
         let directory = Directory::new(spec, &[]).expect("genesis was checked");
-        let leader = |view| {
-            let participant = elector.elect(Round::new(Epoch::zero(), View::new(view)), ());
+        let leader = |term| {
+            let view = View::new(Term(term).first_view());
+            let participant = elector.elect(Round::new(Epoch::zero(), view), ());
             directory.peer(&participants[participant.get() as usize]).expect("it is in genesis")
         };
         let turns = participants.len() as u64;
@@ -29,11 +34,22 @@ impl Leaders {
     }
 
     pub fn of(&self, view: u64) -> PeerId {
-        self.0[(view % self.0.len() as u64) as usize]
+        self.of_term(Term::of(view))
+    }
+
+    pub fn of_term(&self, term: Term) -> PeerId {
+        self.0[(term.0 % self.0.len() as u64) as usize]
+    }
+
+    /// The leader of `view`, and then those of the terms that follow.
+    pub fn from(&self, view: u64) -> impl Iterator<Item = PeerId> {
+        (Term::of(view).0..).map(|term| self.of_term(Term(term)))
     }
 }
 
 /// The same order, for the engine.
 pub fn elector(spec: &ChainSpec) -> RoundRobin {
-    RoundRobin::shuffled(&spec.id().0)
+    let length = TermLength::new(const { NonZeroU32::new(TERM_VIEWS as u32).unwrap() });
+    let (stall_timeout, optimistic_views) = (view_timeout(spec.rules()), ViewDelta::zero());
+    RoundRobin::shuffled(&spec.id().0).with_term(length, stall_timeout, optimistic_views)
 }

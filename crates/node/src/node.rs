@@ -1,20 +1,24 @@
 //! Starts a node's parts, and gives its gateway one handle on them all.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use bytes::Bytes;
 use tokio::sync::mpsc;
 use tollway_core::{
     chain::{Chain, SyncStatus, Tip, Update},
+    leaders::{Ending, Term},
     sync::{CatchUp, Choice, Join},
 };
 use tollway_ledger::{DamagedKey, GenesisKeys, LiveIds, State};
 use tollway_protocol::{ChainSpec, Hash, Header, Height, SecretKey, ValidatorSecret, api};
 
 use crate::{
-    Host, Runtime, Watch,
+    Host, Leaders, Runtime, Watch,
     chain::ChainHandle,
-    consensus::{Consensus, Deriver, Proposer, Voter},
+    consensus::{Consensus, Deriver, Oversight, Proposer, Voter},
     disk,
     executor::Executor,
     lanes::{Fetcher, Lanes},
@@ -68,6 +72,8 @@ pub struct Node {
     pub forwards_all: Watch<bool>,
     /// On a validator: no block that it saw committed before this start is of a later view.
     pub(crate) earlier_view: Watch<Option<u64>>,
+    leaders: Leaders,
+    oversight: Oversight,
     freshness: Freshness,
     finalized: Finalizations,
     witness: Witness,
@@ -146,6 +152,8 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         lanes: lanes.clone(),
         forwards_all: Watch::default(),
         earlier_view: Watch::default(),
+        leaders: Leaders::new(&spec),
+        oversight: Oversight::default(),
         freshness: freshness.clone(),
         finalized: finalized.clone(),
         witness: witness.clone(),
@@ -216,6 +224,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         freshness: freshness.clone(),
         witness: witness.clone(),
         recorder,
+        oversight: node.oversight.clone(),
     };
     let engine = context.child("engine");
     let start_engine = signer.map(|signer| {
@@ -318,6 +327,12 @@ impl Node {
         self.chain.report_damaged_key(damage);
     }
 
+    /// When the oldest work that the leader owes became owed, by the clock that never jumps.
+    pub fn owed_since(&self) -> SystemTime {
+        let since = self.lanes.read(|lanes, _| lanes.owed().since);
+        self.oversight.report.get().beat_at.map_or(since, |beat_at| beat_at.min(since))
+    }
+
     /// `pending` is left at 0: only the gateway knows it.
     pub fn status(&self) -> api::Status {
         let Self { chain, peers, lanes, .. } = self;
@@ -353,6 +368,13 @@ impl Node {
             }
         };
         let gaps = self.retention.gaps().into_iter().take(limits::KEPT_RUNS_MAX);
+        let (view, report) = (lanes.view().get(), self.oversight.report.get());
+        let describe_ending = |ending: &Ending| api::Eviction {
+            term: ending.term.0,
+            leader: self.leaders.of_term(ending.term).0,
+            time_ms: now.minus(self.host.since(ending.at)),
+            reason: ending.cause.to_string(),
+        };
         api::Status {
             network: self.spec.id(),
             validator: self.validator,
@@ -368,6 +390,10 @@ impl Node {
             pending: 0,
             backlog: load.own + load.others,
             budget: load.budget,
+            term: Term::of(view).0,
+            leaders: self.leaders.from(view).take(3).map(|leader| leader.0).collect(),
+            leader_bound_ms: report.bound.map(|bound| bound.as_millis() as u64),
+            evictions: report.endings.iter().map(describe_ending).collect(),
             peers: peers.validators().map(describe).collect(),
         }
     }
@@ -393,6 +419,7 @@ impl Node {
     async fn show_voting(self, metrics: Metrics) {
         loop {
             metrics.voting.set(self.is_voting().into());
+            metrics.leader.set(self.leaders.of(self.lanes.view().get()).0.into());
             metrics.in_touch.set(self.quorum_height().is_some().into());
             self.host.sleep(self.spec.rules().block_interval()).await;
         }

@@ -1,6 +1,7 @@
 //! The threads that compute: a pool for each [`Priority`].
 //!
-//! Each pool may use every core, and the operating system decides among them.
+//! Each pool may use every core, and the operating system decides among them. A process that is started
+//! with a negative niceness keeps it only for votes, sockets and disks, which then go ahead of signatures.
 
 use anyhow::Result;
 
@@ -21,13 +22,15 @@ impl Pools {
             let name = move |number| format!("{name}-{number}");
             rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(name)
         };
-        let background = rayon("background").start_handler(|_| give_way()).build()?;
+        let background =
+            rayon("background").start_handler(|_| give_way(BACKGROUND_NICENESS)).build()?;
         #[cfg(target_os = "linux")]
         if let Err(error) = take_short_turns() {
             tracing::warn!(%error, "could not ask for short turns on the cores");
         }
         let mut intake = futures::executor::ThreadPool::builder();
-        let intake = intake.pool_size(threads).name_prefix("intake-").create()?;
+        intake.pool_size(threads).name_prefix("intake-").after_start(|_| give_way(0));
+        let intake = intake.create()?;
         Ok(Self { threads, vote: rayon("vote").build()?, intake, background })
     }
 
@@ -44,10 +47,12 @@ impl Pools {
     }
 }
 
-fn give_way() {
+/// Drops any priority above the ordinary, and then adds `niceness`.
+fn give_way(niceness: i32) {
+    let lower = |own: i32| rustix::process::setpriority_process(None, own.max(0) + niceness);
     // Only Linux gives each thread a niceness of its own.
     if cfg!(target_os = "linux")
-        && let Err(error) = rustix::process::nice(BACKGROUND_NICENESS)
+        && let Err(error) = rustix::process::getpriority_process(None).and_then(lower)
     {
         tracing::warn!(%error, "could not lower a thread's priority");
     }

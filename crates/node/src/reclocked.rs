@@ -1,8 +1,8 @@
-//! A runtime that tells the time by another clock.
+//! A runtime that tells the time by another clock, or has an alarm that cuts one task's sleep short.
 //!
 //! Commonware's rate limits and deadlines are times on its runtime's clock, which is the wall's. Set
 //! that back a minute, and a node hears nothing from its peers for a minute. So a process runs on
-//! a clock that nobody can set, and its engine on one that short timeouts put forward.
+//! a clock that nobody can set. The alarm is how the engine is made to end a term.
 
 use std::{
     fmt::Display,
@@ -12,29 +12,52 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use commonware_macros::select;
 use commonware_runtime::{
     BlobVersion, Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, Storage,
     StreamOf, Supervisor,
     signal::Signal,
     telemetry::metrics::{Metric, Registered},
 };
+use futures::{FutureExt, future::BoxFuture};
 use rand::{TryCryptoRng, TryRng};
+
+use crate::watch::or_never;
 
 pub struct Reclocked<R> {
     runtime: R,
-    clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
+    clock: Option<Arc<dyn Fn() -> SystemTime + Send + Sync>>,
+    alarm: Option<Alarm>,
+    label: &'static str,
+}
+
+#[derive(Clone)]
+struct Alarm {
+    /// Of the context whose sleep it ends.
+    label: &'static str,
+    rings: Arc<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>,
 }
 
 impl<R> Reclocked<R> {
     /// `clock` must run at the runtime's pace. If it jumps, what is already asleep takes no notice.
     pub fn new(runtime: R, clock: impl Fn() -> SystemTime + Send + Sync + 'static) -> Self {
-        Self { runtime, clock: Arc::new(clock) }
+        Self { runtime, clock: Some(Arc::new(clock)), alarm: None, label: "" }
+    }
+
+    /// In a child context with this `label`, `sleep_until` also returns when `rings` does.
+    pub fn with_alarm<Ring: Future<Output = ()> + Send + 'static>(
+        runtime: R,
+        label: &'static str,
+        rings: impl Fn() -> Ring + Send + Sync + 'static,
+    ) -> Self {
+        let alarm = Alarm { label, rings: Arc::new(move || rings().boxed()) };
+        Self { runtime, clock: None, alarm: Some(alarm), label: "" }
     }
 }
 
 impl<R: Clock> Clock for Reclocked<R> {
     fn current(&self) -> SystemTime {
-        (self.clock)()
+        self.clock.as_ref().map_or_else(|| self.runtime.current(), |clock| clock())
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<R> {
@@ -45,7 +68,12 @@ impl<R: Clock> Clock for Reclocked<R> {
         &self,
         deadline: SystemTime,
     ) -> impl Future<Output = ()> + Send + 'static + use<R> {
-        self.runtime.sleep(deadline.duration_since(self.current()).unwrap_or_default())
+        let sleep = self.runtime.sleep(deadline.duration_since(self.current()).unwrap_or_default());
+        let alarm = self.alarm.as_ref().filter(|alarm| alarm.label == self.label);
+        let ring = or_never(alarm.map(|alarm| (alarm.rings)()));
+        async {
+            select! { () = sleep => {}, () = ring => {} }
+        }
     }
 }
 
@@ -67,7 +95,12 @@ impl<R: Supervisor> Supervisor for Reclocked<R> {
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self { runtime: self.runtime.child(label), clock: self.clock.clone() }
+        Self {
+            runtime: self.runtime.child(label),
+            clock: self.clock.clone(),
+            alarm: self.alarm.clone(),
+            label,
+        }
     }
 
     fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
@@ -90,8 +123,8 @@ impl<R: Spawner> Spawner for Reclocked<R> {
         Task: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { runtime, clock } = self;
-        runtime.spawn(|runtime| start(Self { runtime, clock }))
+        let Self { runtime, clock, alarm, label } = self;
+        runtime.spawn(move |runtime| start(Self { runtime, clock, alarm, label }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {

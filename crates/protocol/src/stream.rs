@@ -7,6 +7,10 @@ use crate::{Absence, Code, Hash, Inclusion, Malformed, SignedTransfer, decode, e
 
 pub const CONTENT_TYPE: &str = "application/octet-stream";
 
+/// A header of the answer to a submission, in either form: how many milliseconds the gateway expects
+/// this connection's transfers to wait in its queue, beyond the usual wait for a block.
+pub const QUEUE_HEADER: &str = "tollway-queue-ms";
+
 /// The longest frame that a client must accept.
 pub const FRAME_BYTES_MAX: usize = 1 << 20;
 

@@ -6,11 +6,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tollway_protocol::{
     AccountId, Amount, ChainSpec, Height, Payee, SecretKey, SignedTransfer, Timestamp, Transfer,
-    TransferId, limits::BATCH_TRANSFERS_MAX,
+    TransferId, api::Eviction, limits::BATCH_TRANSFERS_MAX,
 };
 
 use crate::{
@@ -36,6 +36,8 @@ const COPY_AFTER: Duration = Duration::from_secs(120);
 
 /// A rest after each block, so that the copying makes no spike of its own.
 const COPY_REST: Duration = Duration::from_millis(100);
+
+const LAUNCHES_MAX: usize = 8;
 
 const SIGNATURE_TRIALS: usize = 41;
 
@@ -142,14 +144,12 @@ impl Bench {
         traffic: Traffic,
         out: &Path,
     ) -> Result<Report> {
-        let launched = Instant::now();
-        self.start(network)?;
-        network.wait_until_committing().await?;
-        let launch_seconds = launched.elapsed().as_secs_f64();
+        let liars = self.liars.among(network)?;
+        let witness = (0..).find(|node| !liars.contains(node)).expect("the liars are few");
+        let launch_seconds = self.launch(network, witness).await?.as_secs_f64();
         let signature_us = time_signature_check(&network.folder().spec()?);
 
         let process_ids = network.started().map(|node| Ok(network.process(node)?.id()));
-        let liars = self.liars.among(self.setup.validators);
         let is_gateway = |node: &usize| !(self.honest_gateways && liars.contains(node));
         let options = Options {
             nodes: (0..network.folder().nodes()).filter(is_gateway).collect(),
@@ -162,7 +162,10 @@ impl Bench {
         let (trace, mut ledger) = (Trace::Generated(traffic), Ledger::starting_at(Height(1)));
         let record = tokio::select! {
             record = load::load(network.folder(), &trace, &options) => record?,
-            Err(error) = keep_copying(network.probe(0), &mut ledger) => return Err(error),
+            Err(error) = keep_copying(network.probe(witness), &mut ledger) => return Err(error),
+            Err(error) = self.liars.ensure_leading(network, witness) => {
+                return Err(error);
+            }
         };
         let report = Report::of(&record, self.window);
         if self.timeline {
@@ -171,7 +174,12 @@ impl Bench {
         print!("{}", report.tables_text());
 
         network.ensure_alive()?;
-        let ledger = audit::fetch(network.probe(0), out, Some(ledger)).await?;
+        let evictions = network.probe(witness).full_status().await?.evictions;
+        for Eviction { term, leader, reason, .. } in &evictions {
+            let kind = if liars.contains(&usize::from(*leader)) { "lying" } else { "honest" };
+            println!("term {term} of {kind} validator {leader} ended early: {reason}");
+        }
+        let ledger = audit::fetch(network.probe(witness), out, Some(ledger)).await?;
         let verdict = audit::audit(network.folder(), out, &ledger).await?;
         println!("{verdict}");
         let cpu_ratio = report.cpu_us() / signature_us;
@@ -185,6 +193,24 @@ impl Bench {
         );
         ensure!(verdict.is_clean(), "some answers were wrong");
         Ok(report)
+    }
+
+    /// Returns how long it took. While the nodes start, a leader can lose its term through no fault of
+    /// its own. If that was a liar's that is to lead, the network begins again from genesis.
+    async fn launch(&self, network: &mut LocalNetwork, witness: usize) -> Result<Duration> {
+        for _ in 0..LAUNCHES_MAX {
+            let launched = Instant::now();
+            self.start(network)?;
+            network.wait_until_committing().await?;
+            if self.liars.are_in_place(network, witness).await? {
+                return Ok(launched.elapsed());
+            }
+            for node in 0..network.folder().nodes() {
+                network.kill(node);
+                fs::remove_dir_all(network.data_path(node))?;
+            }
+        }
+        bail!("in {LAUNCHES_MAX} launches, the first leader always lost its term")
     }
 
     fn start(&self, network: &mut LocalNetwork) -> Result<()> {

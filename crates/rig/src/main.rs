@@ -4,11 +4,13 @@ use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use tollway_node::Leaders;
 use tollway_rig::{
     audit::{self, Ledger},
     bench::Bench,
     faults::Faults,
     folder::{Folder, write_json},
+    lies::{self, first_leaders},
     load,
     plot::Picture,
     probe::Probe,
@@ -76,6 +78,12 @@ enum Command {
         #[arg(long)]
         dir: PathBuf,
     },
+    /// List a new network's validators in the order in which they will lead.
+    Leaders {
+        /// The network's folder.
+        #[arg(long)]
+        dir: PathBuf,
+    },
 }
 
 #[derive(clap::Args)]
@@ -88,6 +96,9 @@ struct Load {
     trace: Option<PathBuf>,
     #[command(flatten)]
     options: load::Options,
+    /// How many validators lie. The audit then expects payments from their own accounts.
+    #[arg(long, default_value_t = 0)]
+    liars: usize,
     #[command(flatten)]
     window: Window,
     #[command(flatten, next_help_heading = "Generated traffic")]
@@ -153,6 +164,12 @@ impl Command {
             Self::Check(check) => check.run(),
             Self::Node(_) | Self::Simulate(_) => unreachable!("each makes its own runtime"),
             Self::Status { dir } => status(&Folder::open(dir)?).await,
+            Self::Leaders { dir } => {
+                let spec = Folder::open(dir)?.spec()?;
+                let order = first_leaders(&Leaders::new(&spec)).take(spec.validators().len());
+                order.for_each(|validator| println!("{validator}"));
+                Ok(())
+            }
         }
     }
 }
@@ -171,9 +188,11 @@ impl Load {
                 Trace::Generated(self.traffic)
             }
         };
-        let report = Report::of(&load::load(&folder, &trace, &self.options).await?, self.window);
+        let other_senders = lies::accounts(&folder.opening_balances()?, self.liars);
+        let options = load::Options { other_senders, ..self.options };
+        let report = Report::of(&load::load(&folder, &trace, &options).await?, self.window);
         println!("{report}");
-        write_json(&self.options.out.join(REPORT_FILE), &report)
+        write_json(&options.out.join(REPORT_FILE), &report)
     }
 }
 

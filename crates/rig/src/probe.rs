@@ -4,7 +4,7 @@ use std::{fmt, time::Duration};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, de::DeserializeOwned};
-use tollway_protocol::{Hash, Height};
+use tollway_protocol::{Hash, Height, api};
 
 /// A paused node accepts connections and then says nothing.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
@@ -53,6 +53,10 @@ impl Probe {
     }
 
     pub async fn status(&self) -> Result<Status> {
+        self.json("/v1/status").await
+    }
+
+    pub async fn full_status(&self) -> Result<api::Status> {
         self.json("/v1/status").await
     }
 

@@ -225,7 +225,7 @@ async fn gateways_go_on_admitting_while_every_leader_stalls() -> Result<()> {
         }
         last.1.elapsed() > Duration::from_secs(6)
     };
-    trial.network.until("no block has committed for six terms of a lease", has_stalled).await?;
+    trial.network.until("no block has committed for six periods of a lease", has_stalled).await?;
     for node in 0..=FOLLOWER {
         trial.network.until("it admits", async || trial.submit(node).await.is_ok()).await?;
     }

@@ -29,8 +29,16 @@ fn reached_by(plan: &str) -> impl Iterator<Item = &str> {
 /// A path that few seeds reach would be missed by chance, so it has a written plan instead.
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_every_rare_path() {
-    let tally = simulate((0..200).map(Plan::draw), None, |_| {});
+    let liars_led = Mutex::new(Vec::new());
+    let tally = simulate((0..200).map(Plan::draw), None, |Outcome { seed, events, .. }| {
+        if !Plan::draw(*seed).liars.is_empty() {
+            liars_led.lock().push(events.contains_key("liar_led"));
+        }
+    });
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+    let (led, never_led): (Vec<_>, Vec<_>) =
+        liars_led.into_inner().into_iter().partition(|&led| led);
+    assert!(led.len() > 3 * never_led.len(), "liars never led in {} seeds", never_led.len());
     let (plans, mut missed) = (files_in("tests/plans"), tally.missed_paths());
     missed.retain(|&path| !plans.iter().any(|(_, text)| reached_by(text).any(|it| it == path)));
     assert!(missed.is_empty(), "missed {missed:?}\n{tally}");

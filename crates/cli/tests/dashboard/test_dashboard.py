@@ -8,6 +8,7 @@ import signal
 import subprocess
 import time
 from contextlib import ExitStack, contextmanager
+from urllib.request import urlopen
 
 import pytest
 from selenium.webdriver.common.by import By
@@ -138,6 +139,27 @@ def test_it_fits_a_phone_and_follows_its_colour_scheme(browser):
         return int(re.search(r"\d+", colour)[0])
 
     assert brightness("dark") < 64 and brightness("light") > 192
+
+
+def test_a_paused_leader_is_shown_as_evicted_and_the_next_one_leads(browser, devnet):
+    def leaders():
+        pattern = r"Validator (\d) \| in term ([\d,]+) \| Next are validators (\d) and (\d)"
+        return list(map(number, sees(browser, "#leader, #term, #next-leaders", pattern)))
+
+    sees(browser, "#bound", r"The bound is [1-9][\d,]* ms")
+    leader, *_ = leaders()
+    address = devnet.addresses[(leader + 1) % 4]
+    browser.get(address)
+    sees(browser, "#condition", "voting")
+    leader, term, second, third = leaders()
+    with paused([devnet.pids[leader]]):
+        row = rf"Validator {leader}: ([^|]+) term {term}, \d+ s ago"
+        (reason,) = sees(browser, "#evictions li", row)
+        with urlopen(f"{address}/v1/status") as answer:
+            reasons = {each["term"]: each["reason"] for each in json.load(answer)["evictions"]}
+        assert reason == reasons[term]
+        new_leader, new_term, *_ = eventually(leaders, lambda shown: shown[1] > term)
+        assert new_leader == {term + 1: second, term + 2: third}[new_term]
 
 
 def test_a_silent_validator_and_then_a_stalled_chain_are_named(browser, devnet):

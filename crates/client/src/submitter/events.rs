@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tollway_protocol::{Code, SignedTransfer, Timestamp, Transfer};
 
-use crate::Outcome;
+use crate::{Answer, Outcome};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
@@ -41,6 +41,15 @@ pub struct Order {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub(super) u64);
+
+/// What comes of a request, in this order. It may end at any point.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Progress {
+    /// How long the node says that the transfers which it accepts will wait in its queue.
+    QueueWait(Duration),
+    Answer(Answer),
+    End(End),
+}
 
 /// How a request ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

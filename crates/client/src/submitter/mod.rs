@@ -3,38 +3,41 @@
 //! A pending transfer is in one of four places:
 //!
 //! - **ready** to be sent. A new transfer leaves at once, however many others are waiting;
-//! - in a **request**, until its node answers or `hedging` decides to ask another as well;
+//! - in a **request**, until its node answers or it is late. It is then *hedged*: sent to another as well;
 //! - **paused**, with exponential backoff, after a refusal that is about this transfer or that node;
 //! - in the **backlog**, if the whole network is full or down. That is resent oldest first.
 //!
-//! `endpoints` chooses the nodes, and `pending` holds the rules for when an outcome is certain.
+//! `gateways` chooses the nodes. `overtaking` and `request` say when one is late. `pending` holds the
+//! rules for when an outcome is certain.
 
 mod backlog;
-mod endpoints;
 mod events;
-mod hedging;
+mod gateways;
+mod overtaking;
 mod pending;
+mod request;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    mem::take,
+    mem::{replace, take},
     sync::Arc,
     time::Duration,
 };
 
-use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
+use rand::{SeedableRng, rngs::ChaCha8Rng};
 use slotmap::SlotMap;
 use tollway_protocol::{
     ChainSpec, Code, SignedTransfer,
     stream::{Refusal, Row},
 };
 
-pub use self::events::{Action, End, Kind, Now, Order, RequestId, Ticket};
+pub use self::events::{Action, End, Kind, Now, Order, Progress, RequestId, Ticket};
 use self::{
     backlog::Backlog,
-    endpoints::{Endpoints, Fault},
-    hedging::{Hedging, Request, State},
+    gateways::{Gateways, Turn},
+    overtaking::Overtaking,
     pending::{Denial, Key, Pending},
+    request::{Evidence, Purpose, Request},
 };
 use crate::{
     Answer, Outcome, Policy,
@@ -47,8 +50,8 @@ pub struct Submitter<T> {
     policy: Policy,
     timing: Timing,
     rng: ChaCha8Rng,
-    endpoints: Endpoints,
-    hedging: Hedging,
+    gateways: Gateways,
+    overtaking: Overtaking,
     pending: SlotMap<Key, Pending<T>>,
     requests: BTreeMap<RequestId, Request>,
     last_request: RequestId,
@@ -69,8 +72,8 @@ impl<T: Ticket> Submitter<T> {
     pub fn new(spec: Arc<ChainSpec>, nodes: usize, policy: &Policy, seed: u64) -> Self {
         let (timing, mut rng) = (Timing::new(spec.rules()), ChaCha8Rng::seed_from_u64(seed));
         Self {
-            endpoints: Endpoints::new(nodes, rng.random_range(0..nodes)),
-            hedging: Hedging::new(nodes, timing),
+            gateways: Gateways::new(nodes, timing, &mut rng),
+            overtaking: Overtaking::new(timing, spec.faults()),
             backlog: Backlog::default(),
             policy: *policy,
             spec,
@@ -103,32 +106,51 @@ impl<T: Ticket> Submitter<T> {
         }
     }
 
+    /// What a driver reports about each request.
+    pub fn on_progress(&mut self, now: Now, id: RequestId, progress: Progress) {
+        match progress {
+            Progress::QueueWait(wait) => {
+                if let Some(request) = self.requests.get(&id).filter(|it| it.kind == Kind::Submit) {
+                    self.gateways.on_queue_wait(request.node, wait, now.elapsed);
+                }
+            }
+            Progress::Answer(answer) => self.on_answer(now, id, answer),
+            Progress::End(end) => self.on_end(now, id, end),
+        }
+    }
+
     /// The answer must come from the request's [`crate::AnswerChecker`].
     pub fn on_answer(&mut self, now: Now, id: RequestId, answer: Answer) {
         let Some(request) = self.requests.get_mut(&id) else { return };
-        let (node, kind, is_first) = (request.node, request.kind, request.state == State::Unheard);
-        self.endpoints.on_answer(node);
-        self.hedging.on_answer(request);
+        let (kind, was_heard) = (request.kind, replace(&mut request.is_heard, true));
+        self.gateways.on_answer(request.node);
         match answer {
             Answer::Refused(refusals) => {
-                if request.is_backlog && is_first {
+                if request.purpose == Purpose::Backlog && !was_heard {
                     let no_room = refusals.iter().filter(|it| means_no_room(it.code)).count();
                     self.backlog.on_resent(request.size, no_room);
                 }
                 self.on_refusals(now, id, &refusals);
             }
             Answer::Certified { rows, positions, certificate } => {
-                let transfer = |&row: &Row| self.pending.get(request.key(row)?);
-                if kind == Kind::Submit {
-                    let is_only_copy = rows.iter().filter_map(transfer).any(Pending::has_one_copy);
-                    self.hedging.on_certified(request, is_only_copy, now.elapsed);
-                }
-                self.endpoints.on_proof(node, request.sent_at);
                 self.backlog.on_certified(rows.len());
+                if !request.is_late {
+                    self.gateways.on_certified_in_time(request.node);
+                }
                 for (row, position) in rows.into_iter().zip(positions) {
                     let Some(key) = request.take(row) else { continue };
-                    let outcome = Outcome::Certified { position, certificate: certificate.clone() };
-                    self.actions.extend(self.pending.remove(key).map(|it| it.done(outcome)));
+                    let Some(transfer) = self.pending.remove(key) else { continue };
+                    self.overtaking.on_certified(
+                        request,
+                        key,
+                        transfer.copies,
+                        self.gateways.slack(),
+                    );
+                    if let Some((node, request)) = transfer.suspect {
+                        self.gateways.on_served_elsewhere(node, request, now.elapsed);
+                    }
+                    let certificate = certificate.clone();
+                    self.actions.push(transfer.done(Outcome::Certified { position, certificate }));
                 }
             }
             Answer::Expired { rows, absence } => {
@@ -154,24 +176,22 @@ impl<T: Ticket> Submitter<T> {
         }
         let Some(request) = self.requests.remove(&id) else { return };
         let is_submission = request.kind == Kind::Submit;
-        let fault = match end {
-            End::Finished => {
-                let owes_answers = is_submission || request.is_referred;
-                (owes_answers && request.keys().next().is_some()).then_some(Fault::Slow)
+        let owes_answers = is_submission || request.is_referred;
+        match end {
+            End::Finished if owes_answers && request.keys().next().is_some() => {
+                self.gateways.on_late(request.node, id, now.elapsed);
             }
-            End::Refused { code: Code::Overloaded, .. } => None,
-            _ => Some(Fault::Down),
-        };
-        if let Some(fault) = fault {
-            self.endpoints.on_fault(request.node, fault, request.sent_at, now.elapsed);
+            End::Finished | End::Refused { code: Code::Overloaded, .. } => {}
+            _ => self.gateways.on_down(request.node, now.elapsed),
         }
-        let fails_over = end != End::Finished && self.endpoints.is_any_up();
-        let is_network_full = is_submission && self.endpoints.is_network_full(now.elapsed);
+        let fails_over = end != End::Finished && self.gateways.is_any_up();
+        let is_network_full = is_submission && self.gateways.is_network_full();
         for key in request.keys() {
             let Some(transfer) = self.pending.get_mut(key) else { continue };
             if is_submission && end == End::Unreachable {
                 transfer.forget_copy();
             }
+            transfer.note_failure(id, &request);
             match transfer.leave(id) {
                 true if fails_over => self.ready.push(key),
                 true => self.retry_later(now, key, Duration::ZERO, is_network_full),
@@ -195,7 +215,7 @@ impl<T: Ticket> Submitter<T> {
         if is_due || self.fresh.len() >= REQUEST_ROWS_MAX {
             self.send_at = now.elapsed + self.policy.linger;
             let fresh = take(&mut self.fresh);
-            self.send(now, &fresh, false);
+            self.send(now, &fresh, Purpose::First);
         }
         if now.elapsed >= self.tick_at {
             self.tick_at = now.elapsed + TICK;
@@ -220,9 +240,17 @@ impl<T: Ticket> Submitter<T> {
     /// Costs a step for each request and each transfer that moves, and none for those that wait.
     fn tick(&mut self, now: Now) {
         self.requests.values_mut().for_each(|it| it.trim(|key| self.pending.contains_key(key)));
-        self.hedging.measure_queues(self.requests.values_mut(), self.backlog.oldest(), now.elapsed);
+        self.gateways.tick(now.elapsed);
+        let evidence = Evidence {
+            overtaken_before: self.overtaking.overtaken_before,
+            scouted_before: self.overtaking.scouted_before,
+            slack: self.gateways.slack(),
+            queue_patience: self.gateways.queue_patience(),
+            oldest_in_backlog: self.backlog.oldest(),
+            hedge_delay: self.timing.hedge_delay,
+        };
         for id in Vec::from_iter(self.requests.keys().copied()) {
-            self.check(now, id);
+            self.check(now, id, evidence);
         }
 
         let retries_max =
@@ -231,17 +259,18 @@ impl<T: Ticket> Submitter<T> {
             self.retry_later(now, key, Duration::ZERO, false);
         }
         let oldest = self.backlog.take_oldest(now, self.timing, retries_max);
-        self.send(now, &oldest, true);
+        self.send(now, &oldest, Purpose::Backlog);
 
         let mut ready = take(&mut self.ready);
         let due = self.timers.extract_if(..(now.elapsed, Key::default()), |_| true);
         let is_unsent = |&key: &Key| self.pending.get(key).is_some_and(|it| it.request.is_none());
         ready.extend(due.map(|(_, key)| key).filter(is_unsent).take(retries_max - oldest.len()));
-        self.send(now, &ready, false);
+        self.send(now, &ready, Purpose::Retry);
+        self.send_scout(now);
     }
 
     /// Cancels a request that is of no more use, ends transfers at their deadline, or hedges.
-    fn check(&mut self, now: Now, id: RequestId) {
+    fn check(&mut self, now: Now, id: RequestId, evidence: Evidence) {
         let request = self.requests.get_mut(&id).expect("only this call removes it");
         let is_young = now.elapsed - request.sent_at < self.timing.hedge_delay;
         if request.is_empty() {
@@ -253,7 +282,7 @@ impl<T: Ticket> Submitter<T> {
             return;
         }
         // Giving up on a retry before its answer would turn a known refusal into a doubt.
-        let is_answer_near = is_young && !request.is_fresh && request.state == State::Unheard;
+        let is_answer_near = is_young && request.purpose != Purpose::First && !request.is_heard;
         let is_own = |&key: &Key| self.pending.get(key).is_some_and(|it| it.request == Some(id));
         if !is_answer_near && request.deadline <= now.elapsed {
             let deadline = |key: Key| self.pending[key].order.deadline;
@@ -261,50 +290,63 @@ impl<T: Ticket> Submitter<T> {
                 request.keys().filter(is_own).partition(|&key| deadline(key) <= now.elapsed);
             request.deadline = rest.into_iter().map(deadline).min().unwrap_or(Duration::MAX);
             late.into_iter().for_each(|key| self.give_up(key));
-        } else if let Some(fault) = self.hedging.judge(request, now.elapsed) {
-            self.endpoints.on_fault(request.node, fault, request.sent_at, now.elapsed);
+        } else if !request.is_late && request.is_overdue(evidence, now) {
+            request.is_late = true;
+            self.gateways.on_late(request.node, id, now.elapsed);
             let leaves = |&key: &Key| self.pending.get_mut(key).is_some_and(|it| it.leave(id));
-            self.ready.extend(request.keys().filter(leaves));
+            let hedged = Vec::from_iter(request.keys().filter(leaves));
+            if request.kind == Kind::Submit && self.gateways.is_network_full() {
+                hedged.into_iter().for_each(|key| self.retry_later(now, key, Duration::ZERO, true));
+            } else {
+                self.ready.extend(hedged);
+            }
         }
     }
 
     fn on_refusals(&mut self, now: Now, id: RequestId, refusals: &[Refusal]) {
-        let Request { node, kind, size, is_fresh, sent_at, .. } = self.requests[&id];
-        if refusals.iter().any(|refusal| refusal.code == Code::Overloaded) {
-            self.endpoints.on_overloaded(node, now.elapsed + self.timing.hedge_delay);
+        let Request { node, kind, purpose, size, .. } = self.requests[&id];
+        if kind == Kind::Submit && refusals.iter().any(|it| it.code == Code::Overloaded) {
+            self.gateways.on_overloaded(node, now.elapsed);
         }
-        let is_whole = refusals.len() == size;
-        if is_whole && refusals[0].code == Code::NotReady {
-            self.endpoints.on_fault(node, Fault::Down, sent_at, now.elapsed);
-        } else if is_whole && (is_fresh || refusals[0].code == Code::Overloaded) {
-            let rest = self.timing.hint(refusals[0].retry_after_ms).max(self.timing.interval);
-            self.endpoints.rest(node, now.elapsed + rest, now.elapsed);
+        let is_down = refusals.len() == size && refusals[0].code == Code::NotReady;
+        if is_down {
+            self.gateways.on_down(node, now.elapsed);
         }
-        let fails_over = is_whole && self.endpoints.is_any_up();
-        let is_network_full = kind == Kind::Submit && self.endpoints.is_network_full(now.elapsed);
+        let fails_over = is_down && self.gateways.is_any_up();
+        let is_network_full = kind == Kind::Submit && self.gateways.is_network_full();
         // A hint speaks for its node alone. While others have room and bring certificates, waiting
         // it out would only let a liar delay every transfer that it refuses.
-        let follows_hint = is_network_full || !self.hedging.delivers_besides(node, now.elapsed);
-        let request = self.requests.get_mut(&id).expect("it was just read");
-        let keys = Vec::from_iter(refusals.iter().map(|refusal| request.take(refusal.row)));
-        for (key, &Refusal { code, retry_after_ms, .. }) in keys.into_iter().zip(refusals) {
-            let Some(key) = key else { continue };
+        let follows_hint = is_network_full || !self.gateways.is_any_delivering_besides(node);
+        let mut referred = Vec::new();
+        for &Refusal { row, code, retry_after_ms } in refusals {
+            let request = self.requests.get_mut(&id).expect("it was just read");
+            let Some(key) = request.take(row) else { continue };
             let Some(transfer) = self.pending.get_mut(key) else { continue };
             if kind == Kind::Submit {
                 transfer.note_refusal(code);
             }
+            transfer.note_failure(id, request);
+            let refers = kind == Kind::Submit && matches!(code, Code::Duplicate | Code::Expired);
             if code == Code::BadSignature {
                 self.on_denial(now, id, key, Denial::Forged);
-            } else if transfer.leave(id) {
-                transfer.is_referred =
-                    kind == Kind::Submit && matches!(code, Code::Duplicate | Code::Expired);
-                if transfer.is_referred || (fails_over && code == Code::NotReady) {
-                    self.ready.push(key);
-                } else {
-                    let hint = self.timing.hint(if follows_hint { retry_after_ms } else { 0 });
-                    self.retry_later(now, key, hint, is_network_full && means_no_room(code));
+            } else if !transfer.leave(id) {
+                if refers && purpose == Purpose::Extra {
+                    referred.push(key);
                 }
+            } else if refers || fails_over {
+                transfer.is_referred = refers;
+                self.ready.push(key);
+            } else if !follows_hint && transfer.failures == 0 {
+                // A second opinion comes before the first pause.
+                transfer.failures = 1;
+                self.timers.insert((now.elapsed, key));
+            } else {
+                let hint = self.timing.hint(if follows_hint { retry_after_ms } else { 0 });
+                self.retry_later(now, key, hint, is_network_full && means_no_room(code));
             }
+        }
+        if !referred.is_empty() {
+            self.open(now, (node, Kind::LookUp, Purpose::Extra), &referred);
         }
     }
 
@@ -312,6 +354,7 @@ impl<T: Ticket> Submitter<T> {
     fn on_denial(&mut self, now: Now, id: RequestId, key: Key, denial: Denial) {
         let Some(transfer) = self.pending.get_mut(key) else { return };
         let (node, faults) = (self.requests[&id].node, self.spec.faults());
+        transfer.note_failure(id, &self.requests[&id]);
         let is_progress = !transfer.is_denied_by(node);
         match transfer.note_denial(node, denial, faults) {
             Some(outcome) => self.conclude(key, outcome),
@@ -332,6 +375,7 @@ impl<T: Ticket> Submitter<T> {
             (backoff, transfer.failures) = (life + TICK, 0);
         }
         if waits_for_room && unsigned.expires_at >= Backlog::expiry_min(now, self.timing) {
+            transfer.suspect = None;
             self.backlog.add(
                 key,
                 unsigned,
@@ -346,10 +390,10 @@ impl<T: Ticket> Submitter<T> {
     }
 
     /// Each request goes to the next node whole, since a node checks signatures in bulk.
-    fn send(&mut self, now: Now, keys: &[Key], is_backlog: bool) {
+    fn send(&mut self, now: Now, keys: &[Key], purpose: Purpose) {
         for keys in keys.chunks(REQUEST_ROWS_MAX) {
-            let nodes = self.endpoints.by_preference(now.elapsed);
-            let mut trial = self.endpoints.trial(keys.len(), now.elapsed);
+            let Turn { order, trusted_first, mut trial } =
+                self.gateways.next_turn(purpose, now.elapsed);
             let mut requests = BTreeMap::<_, Vec<_>>::new();
             for &key in keys {
                 let Some(transfer) = self.pending.get(key) else { continue };
@@ -357,24 +401,58 @@ impl<T: Ticket> Submitter<T> {
                     self.give_up(key);
                     continue;
                 }
-                let node = match trial.take() {
+                // Those that it trusts may all be liars, so it does not keep to them for long.
+                let is_urgent = purpose == Purpose::Retry || transfer.copies > 0;
+                let order =
+                    if is_urgent && transfer.failures <= 1 { &trusted_first } else { &order };
+                let node = match trial.take_if(|_| !is_urgent) {
                     Some(node) => transfer.next_node(&[node]),
-                    None => transfer.next_node(&nodes),
+                    None => transfer.next_node(order),
                 };
-                requests.entry((node, transfer.next_kind(now.clock))).or_default().push(key);
+                let kind = transfer.next_kind(now.clock);
+                requests.entry((node, kind, purpose)).or_default().push(key);
+                if (kind, purpose) == (Kind::Submit, Purpose::Retry) {
+                    let count = self.overtaking.fan_out(transfer.copies) - 1;
+                    for &other in order.iter().filter(|&&other| other != node).take(count) {
+                        requests.entry((other, kind, Purpose::Extra)).or_default().push(key);
+                    }
+                }
             }
-            for ((node, kind), keys) in requests {
-                self.last_request.0 += 1;
-                let id = self.last_request;
-                let mut request = Request::new(node, kind, &keys, &self.pending, now.elapsed);
-                request.is_backlog = is_backlog;
-                self.requests.insert(id, request);
-                let transfers =
-                    keys.iter().map(|&key| self.pending[key].enter(id, node, kind)).collect();
-                let wait =
-                    if kind == Kind::Submit { SUBMISSION_WAIT } else { self.timing.hedge_delay };
-                self.actions.push(Action::Send { id, node, kind, transfers, wait });
+            requests.into_iter().for_each(|(errand, keys)| self.open(now, errand, &keys));
+        }
+    }
+
+    fn open(&mut self, now: Now, (node, kind, purpose): (usize, Kind, Purpose), keys: &[Key]) {
+        self.last_request.0 += 1;
+        let (id, pending) = (self.last_request, keys.iter().map(|&key| &self.pending[key]));
+        let transfers = pending.clone().map(|pending| pending.signed).collect();
+        self.requests.insert(id, Request::new((node, kind, purpose), keys, pending, now));
+        for &key in keys {
+            if purpose != Purpose::Extra {
+                self.pending[key].enter(id, node);
             }
+            if kind == Kind::Submit {
+                self.pending[key].note_submission();
+            }
+        }
+        if kind == Kind::Submit {
+            self.overtaking.on_submitted(keys[0], now.elapsed);
+        }
+        let wait = if kind == Kind::Submit { SUBMISSION_WAIT } else { self.timing.hedge_delay };
+        self.actions.push(Action::Send { id, node, kind, transfers, wait });
+    }
+
+    fn send_scout(&mut self, now: Now) {
+        let (requests, patience) = (self.requests.values(), self.gateways.queue_patience());
+        let Some(key) = self.overtaking.scout_due(requests, &self.pending, patience, now) else {
+            return;
+        };
+        let scout = &mut self.pending[key];
+        scout.suspect = scout.request.map(|id| (self.requests[&id].node, id));
+        for _ in 0..self.overtaking.fan_out(scout.submissions) {
+            let Turn { order, .. } = self.gateways.next_turn(Purpose::Extra, now.elapsed);
+            let node = self.pending[key].next_node(&order);
+            self.open(now, (node, Kind::Submit, Purpose::Extra), &[key]);
         }
     }
 

@@ -4,7 +4,10 @@ use std::mem::discriminant;
 
 use tollway_protocol::{Code, SignedTransfer, Timestamp};
 
-use super::{Action, Kind, Order, RequestId};
+use super::{
+    Action, Kind, Now, Order, RequestId,
+    request::{Purpose, Request},
+};
 use crate::Outcome;
 
 slotmap::new_key_type! { pub(super) struct Key; }
@@ -18,9 +21,13 @@ pub(super) struct Pending<T> {
     /// The last node said that it has an answer to look up.
     pub is_referred: bool,
     pub failures: u8,
+    /// The last gateway that failed it without being late, and that request. The gateway is to blame
+    /// if the transfer is then certified, unless the whole network was full or down.
+    pub suspect: Option<(usize, RequestId)>,
+    pub submissions: u32,
     last_node: Option<usize>,
     /// Submissions that may have reached a node which has not refused them.
-    copies: u32,
+    pub copies: u32,
     last_refusal: Option<Code>,
     /// With the node that gave each.
     denials: Vec<(usize, Denial)>,
@@ -46,6 +53,8 @@ impl<T> Pending<T> {
             request: None,
             is_referred: false,
             failures: 0,
+            suspect: None,
+            submissions: 0,
             last_node: None,
             copies: 0,
             last_refusal: None,
@@ -72,21 +81,33 @@ impl<T> Pending<T> {
         if is_late || self.is_referred { Kind::LookUp } else { self.order.kind }
     }
 
-    /// Joins a request, and returns what to send.
-    pub fn enter(&mut self, id: RequestId, node: usize, kind: Kind) -> SignedTransfer {
+    /// Makes a request its own.
+    pub fn enter(&mut self, id: RequestId, node: usize) {
         assert_eq!(self.request.replace(id), None, "a transfer was ready while in a request");
         (self.last_node, self.is_referred) = (Some(node), false);
-        self.copies += u32::from(kind == Kind::Submit);
-        self.signed
+    }
+
+    /// `request` has refused it, denied it or ended without it.
+    pub fn note_failure(&mut self, id: RequestId, request: &Request) {
+        // An honest gateway may well refuse a second copy.
+        if request.kind == Kind::Submit && (request.purpose == Purpose::First || self.copies == 0) {
+            self.suspect = Some((request.node, id));
+        }
+    }
+
+    /// Whether it is too late to submit it.
+    pub fn is_over(&self, now: Now) -> bool {
+        now.clock > self.signed.transfer.expires_at || now.elapsed >= self.order.deadline
+    }
+
+    pub fn note_submission(&mut self) {
+        self.submissions = self.submissions.saturating_add(1);
+        self.copies += 1;
     }
 
     /// Whether this was its current request. If so, the caller must give it another place.
     pub fn leave(&mut self, id: RequestId) -> bool {
         self.request.take_if(|request| *request == id).is_some()
-    }
-
-    pub fn has_one_copy(&self) -> bool {
-        self.copies == 1
     }
 
     /// A submission never arrived, or its node says that it will not pass it on.

@@ -18,6 +18,8 @@ enum Node {
     Follower,
     /// Ends every look-up without an answer.
     Mute,
+    /// Accepts every submission and says no more, and is honest in look-ups.
+    Dropper(u16),
 }
 
 /// With blocks of 2 s: the outcome, how many milliseconds after the expiry, and the look-ups sent.
@@ -46,10 +48,16 @@ fn outcome(nodes: &[Node], seed: u64) -> (Outcome, u64, usize) {
             let absence = |validator| Absence { validator, signature: Signature([0; 64]) };
             let expired = |absence| Answer::Expired { rows: vec![0], absence };
             let answer = match (kind, node) {
+                (Kind::Submit, Node::Dropper(_)) => {
+                    submitter.on_answer(now, id, Answer::Refused(vec![]));
+                    continue;
+                }
                 (Kind::Submit, _) => {
                     Answer::Refused(vec![Refusal { row: 0, code, retry_after_ms: 0 }])
                 }
-                (Kind::LookUp, Node::Validator(validator)) => expired(Some(absence(validator))),
+                (Kind::LookUp, Node::Validator(validator) | Node::Dropper(validator)) => {
+                    expired(Some(absence(validator)))
+                }
                 (Kind::LookUp, Node::Follower) => expired(None),
                 (Kind::LookUp, Node::Mute) => Answer::Refused(vec![]),
             };
@@ -87,5 +95,18 @@ fn followers_cannot_settle_an_expiry_and_are_asked_again_only_with_backoff() {
         let (outcome, _, look_ups) = outcome(&nodes, 0);
         assert!(matches!(outcome, Outcome::Unknown { .. }), "{nodes:?}: {outcome:?}");
         assert!(look_ups <= 16, "{nodes:?}: {look_ups}");
+    }
+}
+
+#[test]
+fn a_node_that_keeps_a_transfer_past_its_expiry_delays_the_news_by_little_more_than_a_block() {
+    use Node::*;
+    for seed in 0..20 {
+        let (outcome, ms, _) =
+            outcome(&[Dropper(0), Validator(1), Validator(2), Validator(3)], seed);
+        assert!(
+            matches!(outcome, Outcome::Expired { .. }) && ms <= 2600,
+            "{outcome:?} after {ms} ms"
+        );
     }
 }

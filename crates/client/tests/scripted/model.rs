@@ -1,6 +1,11 @@
 //! Submitters against a model of gateways, in simulated time, with blocks of 500 ms.
 
-use std::{collections::VecDeque, mem::take, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem::take,
+    sync::Arc,
+    time::Duration,
+};
 
 use tollway_client::{Answer, Outcome, Policy, submitter::*};
 use tollway_protocol::{
@@ -28,6 +33,19 @@ pub enum Gateway {
     TakeOne(Code, u32),
     /// Calls all but the first row duplicates, and ends each look-up unanswered after so many ms.
     Refer(usize),
+    /// Holds one request in so many, for so many ms, before it queues it.
+    Hold {
+        one_in: usize,
+        ms: usize,
+    },
+    /// Holds every certificate for so many ms.
+    HoldCertificates(usize),
+    /// Accepts and drops one request in so many.
+    DropOneIn(usize),
+    /// Refuses one request in so many.
+    RefuseOneIn(usize),
+    /// Says that its queue takes so many ms, and drops what it accepts.
+    Plead(u64),
 }
 
 /// A transfer in a queue: its client, request and row.
@@ -39,6 +57,8 @@ pub struct Model {
     /// blocks' worth before it in its queue.
     pub capacity: usize,
     pub is_halted: bool,
+    /// Once so many nodes have been asked, all the others become honest.
+    pub honest_after: Option<usize>,
     /// By number: which transfers are one service's. Each of the rest is another rider's.
     pub is_service: fn(usize) -> bool,
     pub now_ms: usize,
@@ -51,7 +71,13 @@ pub struct Model {
     clients: Vec<Submitter<u64>>,
     /// By node and flow.
     queues: Vec<Vec<VecDeque<(Timestamp, Queued)>>>,
-    next_block: Vec<Queued>,
+    /// Each with its node.
+    next_block: Vec<(usize, Queued)>,
+    /// By when they are released: transfers on their way to a node's queue, and certificates.
+    held: BTreeMap<usize, Vec<(usize, Queued)>>,
+    held_certificates: BTreeMap<usize, Vec<Queued>>,
+    /// By node: how many submissions it has had.
+    requests: Vec<usize>,
     /// When each look-up ends, with its client.
     look_ups: VecDeque<(usize, usize, RequestId)>,
     /// The submitter checks no proof, so one serves for all.
@@ -72,6 +98,7 @@ impl Model {
             gateways: gateways.to_vec(),
             capacity,
             is_halted: false,
+            honest_after: None,
             is_service: |_| false,
             now_ms: 0,
             times: vec![],
@@ -80,6 +107,9 @@ impl Model {
             clients: (0..clients).map(client).collect(),
             queues: vec![vec![VecDeque::new(); 2 * clients as usize]; gateways.len()],
             next_block: vec![],
+            held: BTreeMap::new(),
+            held_certificates: BTreeMap::new(),
+            requests: vec![0; gateways.len()],
             look_ups: VecDeque::new(),
             proof: (position, chain.certificate(position).into()),
         }
@@ -126,18 +156,26 @@ impl Model {
         }
         if self.now_ms.is_multiple_of(500) {
             self.ordered += self.next_block.len();
-            for (client, id, row) in take(&mut self.next_block) {
-                let (positions, certificate) = (vec![self.proof.0], self.proof.1.clone());
-                let answer = Answer::Certified { rows: vec![row], positions, certificate };
-                self.clients[client].on_answer(now, id, answer);
+            for (node, queued) in take(&mut self.next_block) {
+                let ms =
+                    if let Gateway::HoldCertificates(ms) = self.gateways[node] { ms } else { 0 };
+                self.held_certificates.entry(self.now_ms + ms).or_default().push(queued);
             }
         }
+        for (client, id, row) in self.held_certificates.remove(&self.now_ms).unwrap_or_default() {
+            let (positions, certificate) = (vec![self.proof.0], self.proof.1.clone());
+            let answer = Answer::Certified { rows: vec![row], positions, certificate };
+            self.clients[client].on_answer(now, id, answer);
+        }
+        for (node, queued) in self.held.remove(&self.now_ms).unwrap_or_default() {
+            self.queues[node][0].push_back((now.clock, queued));
+        }
         let share = self.capacity * STEP_MS / 1000 / self.queues.len();
-        for flows in &mut self.queues {
+        for (node, flows) in self.queues.iter_mut().enumerate() {
             let (count, first) = (flows.len(), self.now_ms / STEP_MS);
             let turns =
                 (first..first + share * count).filter_map(|turn| flows[turn % count].pop_front());
-            self.next_block.extend(turns.take(share).map(|(_, queued)| queued));
+            self.next_block.extend(turns.take(share).map(|(_, queued)| (node, queued)));
         }
     }
 
@@ -174,7 +212,13 @@ impl Model {
         node: usize,
         rows: &[SignedTransfer],
     ) {
+        let asked = self.requests.iter().filter(|&&requests| requests > 0).count();
+        if self.requests[node] == 0 && self.honest_after.is_some_and(|count| asked >= count) {
+            self.gateways[node] = Gateway::Fifo;
+        }
         let (gateway, mut refusals) = (self.gateways[node], vec![]);
+        self.requests[node] += 1;
+        let is_one_in = |count| self.requests[node].is_multiple_of(count);
         for (row, SignedTransfer { transfer, .. }) in (0..).zip(rows) {
             let number = transfer.amount.0 as usize - 1;
             let (flow, rank) = match gateway {
@@ -188,7 +232,14 @@ impl Model {
             let mut refuse =
                 |code, retry_after_ms| refusals.push(Refusal { row, code, retry_after_ms });
             match gateway {
-                Gateway::Dead | Gateway::Paused => {}
+                Gateway::Dead | Gateway::Paused | Gateway::Plead(_) => {}
+                Gateway::DropOneIn(count) if is_one_in(count) => {}
+                Gateway::RefuseOneIn(count) if is_one_in(count) => {
+                    refuse(Code::InsufficientReserve, u32::MAX)
+                }
+                Gateway::Hold { one_in, ms } if is_one_in(one_in) => {
+                    self.held.entry(self.now_ms + ms).or_default().push((node, (client, id, row)));
+                }
                 Gateway::Censor(victims) if number.is_multiple_of(victims) => {}
                 Gateway::Refuse(code, hint) => refuse(code, hint),
                 Gateway::TakeOne(code, hint) if row > 0 => refuse(code, hint),
@@ -201,7 +252,23 @@ impl Model {
         match gateway {
             Gateway::Dead => self.clients[client].on_end(now, id, End::Unreachable),
             Gateway::Paused => {}
-            _ => self.clients[client].on_answer(now, id, Answer::Refused(refusals)),
+            _ => {
+                let wait = Progress::QueueWait(self.queue_wait(node, client));
+                self.clients[client].on_progress(now, id, wait);
+                self.clients[client].on_answer(now, id, Answer::Refused(refusals));
+            }
         }
+    }
+
+    /// What a node says: how long the client's longer flow takes, with every flow served in turn.
+    fn queue_wait(&self, node: usize, client: usize) -> Duration {
+        let lengths = Vec::from_iter(self.queues[node].iter().map(VecDeque::len));
+        let own = match self.gateways[node] {
+            Gateway::Plead(ms) => return Duration::from_millis(ms),
+            Gateway::Fair => lengths[2 * client].max(lengths[2 * client + 1]),
+            _ => lengths[0],
+        };
+        let ahead: usize = lengths.into_iter().map(|length| length.min(own)).sum();
+        Duration::from_millis((ahead * 1000 * self.gateways.len() / self.capacity.max(1)) as u64)
     }
 }

@@ -10,10 +10,19 @@ use crate::chain::Chain;
 const ROWS: u32 = 40;
 const END_MS: u64 = 10_000;
 
-/// Four requests go to four nodes. The first is accepted whole. Each of the others loses its oldest
-/// row to the backlog, for which there is never room. Then every block certifies one row of the
-/// first until `first_until_ms`, and one of each other, until all their rest at `others_until_ms`.
-fn hedged_at_ms(first_until_ms: u64, others_until_ms: u64) -> Option<u64> {
+struct Case {
+    /// How long the first node, and each of the others, says that its queue is.
+    queue_ms: [u64; 2],
+    /// How long the first request's transfers live.
+    life_ms: u64,
+    /// Whether each of the other requests loses a row to the backlog, for which there is never room.
+    /// That row is older than all of the first request.
+    has_backlog: bool,
+}
+
+/// A request goes to the next of four nodes every 120 ms, and every block certifies one row of each.
+/// So the first is always being served, and always overtaken.
+fn hedged_at_ms(Case { queue_ms, life_ms, has_backlog }: Case) -> Option<u64> {
     let mut chain = Chain::new(4);
     let signed = chain.payment(AccountId(1), Timestamp(0));
     chain.commit(Timestamp(0), vec![(vec![signed], vec![])]);
@@ -23,38 +32,37 @@ fn hedged_at_ms(first_until_ms: u64, others_until_ms: u64) -> Option<u64> {
     let mut submitter = Submitter::new(spec, 4, &Policy::default(), 0);
     // The submitter checks no proof, so one serves for all.
     let certificate = Arc::new(chain.certificate(position));
-    let certified = |rows: Vec<_>| {
-        let (positions, certificate) = (vec![position; rows.len()], certificate.clone());
-        Answer::Certified { rows, positions, certificate }
+    let certified = |row| {
+        let (positions, certificate) = (vec![position], certificate.clone());
+        Answer::Certified { rows: vec![row], positions, certificate }
     };
 
-    let mut requests = Vec::new();
+    let (mut requests, mut first_node) = (Vec::new(), None);
     for ms in (0..END_MS).step_by(20) {
         let now = Now { elapsed: Duration::from_millis(ms), clock: Timestamp(ms) };
-        let is_new = requests.len() < 4;
         let transfer = |row: u32| {
-            let (mut signed, expires_at) = (signed, Timestamp(30_000 + ms + u64::from(row.min(1))));
-            (signed.transfer.amount, signed.transfer.expires_at) = (Amount(ms + 1), expires_at);
+            let (mut signed, is_older) = (signed, ms > 0 && row == 0);
+            signed.transfer.expires_at =
+                Timestamp(if is_older { life_ms - 1 } else { life_ms + ms });
+            signed.transfer.amount = Amount(ms + 1);
             (0_u64, signed)
         };
         let order = Order { kind: Kind::Submit, deadline: Duration::MAX, avoided: None };
-        submitter.submit(order, (0..ROWS).filter(|_| is_new).map(transfer));
-        for (number, &id) in requests.iter().enumerate().filter(|_| ms % 500 == 0) {
-            let row = (ms / 500) as u32;
-            if ms <= if number == 0 { first_until_ms } else { others_until_ms } {
-                let is_last = number > 0 && ms == others_until_ms;
-                let rows = row..if is_last { ROWS } else { row + 1 };
-                submitter.on_answer(now, id, certified(rows.collect()));
-            }
+        submitter.submit(order, (0..ROWS).filter(|_| ms % 120 == 0).map(transfer));
+        for &(sent_ms, id) in requests.iter().filter(|_| ms % 500 == 0) {
+            submitter.on_answer(now, id, certified(1 + (ms - sent_ms) as u32 / 500));
         }
         submitter.poll(now);
         for action in Vec::from_iter(submitter.actions()) {
-            let Action::Send { id, transfers, .. } = action else { continue };
+            let Action::Send { id, node, transfers, .. } = action else { continue };
             let (code, retry_after_ms) = (Code::Overloaded, 500);
-            if is_new {
-                let refusal = (ms > 0).then_some(Refusal { row: 0, code, retry_after_ms });
+            let stated_ms = queue_ms[usize::from(*first_node.get_or_insert(node) != node)];
+            submitter.on_progress(now, id, Progress::QueueWait(Duration::from_millis(stated_ms)));
+            if transfers.iter().all(|it| it.transfer.amount == Amount(ms + 1)) {
+                let refusal =
+                    (has_backlog && ms > 0).then_some(Refusal { row: 0, code, retry_after_ms });
                 submitter.on_answer(now, id, Answer::Refused(Vec::from_iter(refusal)));
-                requests.push(id);
+                requests.push((ms, id));
             } else if transfers.iter().any(|it| it.transfer.amount == Amount(1)) {
                 return Some(ms);
             } else {
@@ -66,17 +74,27 @@ fn hedged_at_ms(first_until_ms: u64, others_until_ms: u64) -> Option<u64> {
 }
 
 #[test]
-fn a_request_is_left_with_a_node_that_works_through_it_no_slower_than_the_others() {
+fn a_request_is_left_with_a_node_for_as_long_as_most_queues_explain() {
+    let idle = || Case { queue_ms: [0, 0], life_ms: 30_000, has_backlog: false };
     let cases = [
-        ("every node is slow", END_MS, END_MS, None),
-        ("its node stops", 3000, END_MS, Some(3500..=4000)),
-        ("its node alone stays slow", END_MS, 3000, Some(3000..=3100)),
-        ("its node alone is slow", END_MS, 500, Some(1250..=1500)),
+        ("its node alone is slow", idle(), Some(600..=620)),
+        ("its node alone pleads a queue", Case { queue_ms: [4000, 0], ..idle() }, Some(600..=620)),
+        ("the others have queues", Case { queue_ms: [0, 400], ..idle() }, Some(1400..=1420)),
+        ("older transfers go first", Case { has_backlog: true, ..idle() }, None),
     ];
-    for (case, first_until_ms, others_until_ms, expected) in cases {
-        match (hedged_at_ms(first_until_ms, others_until_ms), expected) {
-            (Some(ms), Some(expected)) => assert!(expected.contains(&ms), "{case}: at {ms} ms"),
-            (found, expected) => assert_eq!((found, expected), (None, None), "{case}"),
+    for (name, case, expected) in cases {
+        match (hedged_at_ms(case), expected) {
+            (Some(ms), Some(expected)) => assert!(expected.contains(&ms), "{name}: at {ms} ms"),
+            (found, expected) => assert_eq!((found, expected), (None, None), "{name}"),
         }
+    }
+}
+
+#[test]
+fn no_queue_keeps_a_transfer_at_one_node_for_more_than_half_of_its_life() {
+    // It then takes its place in the backlog, which it leaves at the latest with four blocks to live.
+    for (has_backlog, ms_max) in [(false, 4200), (true, 6200)] {
+        let ms = hedged_at_ms(Case { queue_ms: [4000, 4000], life_ms: 8000, has_backlog });
+        assert!(ms.is_some_and(|ms| (4000..=ms_max).contains(&ms)), "{ms:?}");
     }
 }

@@ -133,7 +133,7 @@ impl Node {
         };
         let turn = Turn::take(&self.chain, view, parent).unwrap();
         turn.cut(
-            turn.time(Timestamp(0)),
+            block.header().time.plus(rules.block_interval()),
             carried,
             salt,
             tips.iter().enumerate().map(reach).collect(),

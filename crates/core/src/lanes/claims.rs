@@ -3,9 +3,12 @@
 //! A batch is ready once this node and a quorum hold it. Even if f of those claims are lies, f + 1
 //! honest validators can then supply it. Nothing is signed: a false claim costs only speed.
 
-use std::time::Duration;
+use std::{
+    collections::VecDeque,
+    time::{Duration, SystemTime},
+};
 
-use super::{Claim, LaneLimits, Salt, limits::CATCH_UP_FACTOR, log::Log, pace::Bucket};
+use super::{Claim, LaneLimits, Load, Salt, limits::CATCH_UP_FACTOR, log::Log, pace::Bucket};
 use crate::PeerId;
 
 pub struct Claims {
@@ -14,6 +17,8 @@ pub struct Claims {
     /// The number of the last ready batch.
     ready: u64,
     pace: Bucket,
+    /// Ascending: the numbers up to which a quorum has called batches ready, and since when.
+    owed: VecDeque<(u64, SystemTime)>,
 }
 
 /// What one validator holds of the lane, by the numbers of batches.
@@ -63,6 +68,7 @@ impl Claims {
             by_validator: vec![Holding::default(); limits.lanes as usize],
             ready: 0,
             pace: Bucket::new(CATCH_UP_FACTOR * limits.rate(), limits.burst()),
+            owed: VecDeque::new(),
         }
     }
 
@@ -98,6 +104,7 @@ impl Claims {
     /// The log has dropped its batches above `number`, so nothing is known of those that replace them.
     pub fn forget_above(&mut self, number: u64) {
         self.ready = self.ready.min(number);
+        self.owed.retain(|&(owed, _)| owed <= number);
         for holding in &mut self.by_validator {
             (holding.held, holding.ready) = (holding.held.min(number), holding.ready.min(number));
         }
@@ -107,7 +114,8 @@ impl Claims {
     ///
     /// It moves only a little faster than an honest lane can grow. Otherwise liars could show a whole
     /// block's worth to half of the honest validators, and complete its quorum just before the cut.
-    pub fn advance(&mut self, log: &Log, others: usize, elapsed: Duration) {
+    pub fn advance(&mut self, log: &Log, others: usize, load: &Load, elapsed: Duration) {
+        self.pace.set_pace(CATCH_UP_FACTOR * load.rate(), load.limits.burst());
         self.pace.refill_over(elapsed);
         self.ready = self.ready.max(log.committed().number);
         if self.ready == log.held().number {
@@ -120,6 +128,27 @@ impl Claims {
         let target = self.reached_by(others, |holding| holding.held).min(log.held().number);
         let waiting = log.between(self.ready, target);
         self.ready += waiting.take_while(|slot| self.pace.take(slot.batch.length())).count() as u64;
+    }
+
+    /// Starts the clock of the batches that this node and so many `others` have newly called ready.
+    pub fn note_owed(&mut self, log: &Log, others: usize, now: SystemTime) {
+        let committed = log.committed().number;
+        self.owed.retain(|&(number, _)| number > committed);
+        let last = self.owed.back().map_or(committed, |&(number, _)| number);
+        if self.ready > last {
+            let owed = self.reached_by(others, |holding| holding.ready).min(self.ready);
+            self.owed.extend((owed > last).then_some((owed, now)));
+        }
+    }
+
+    /// When the oldest batch that is not committed became owed.
+    pub fn owed_since(&self, log: &Log) -> Option<SystemTime> {
+        let open = self.owed.iter().find(|&&(number, _)| number > log.committed().number);
+        open.map(|&(_, since)| since)
+    }
+
+    pub fn restart_clock(&mut self, now: SystemTime) {
+        self.owed.iter_mut().for_each(|(_, since)| *since = now);
     }
 
     /// The last batch that this node may put in a cut: it is held here, and ready here or for so many

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::SystemTime};
 use tollway_protocol::{Batch, BatchHeader, CompactBlock};
 
 use super::{
-    Cut, Lanes, Reach, Salt,
+    Cut, Lanes, Load, Reach, Salt,
     log::{Slot, Stage},
 };
 
@@ -23,6 +23,10 @@ impl Lanes {
     /// The next batch always comes from the lane that has had least, so each gets an equal part of a
     /// full block, and whatever the others leave. The first is taken whatever its length, so that no
     /// small budget stops the chain.
+    ///
+    /// A batch that is longer than an equal part, and than any that an honest gateway would write now,
+    /// counts in part before it is taken. That part goes round with the height, so such a batch gets
+    /// into only as many full blocks as is fair.
     pub fn choose(
         &mut self,
         parent: &CompactBlock,
@@ -34,24 +38,38 @@ impl Lanes {
         let (rules, faults, count) = (self.spec.rules(), self.spec.faults(), self.lanes.len());
         let mut waiting = Vec::from_iter(self.lanes.iter().enumerate().map(|(number, lane)| {
             let start = parent.lane(number);
-            let is_usable = !lane.is_closed && lane.log.passes_through(start);
+            let is_usable = !lane.is_closed_at(self.time) && lane.log.passes_through(start);
             let last = if is_usable { lane.claims.cuttable(&lane.log, faults + 1) } else { 0 };
             let slots = lane.log.between(start.number, last);
-            slots.take_while(|slot| rules.is_batch_live(slot.birth(), parent.header.time))
+            slots
+                .take_while(|slot| rules.is_batch_live(slot.birth(), parent.header.time))
+                .peekable()
         }));
 
         let first_lane = parent.header.height.next().0 as usize % count;
-        let mut turns: BinaryHeap<_> = (0..count).map(|rank| Reverse((0, rank))).collect();
+        let load = Load { budget, ..self.load(now) };
+        let length_max = load.equal_part().max(load.batch_length_max());
+        let turn = |rank: usize, taken: u64, next: Option<&&Slot>| {
+            let too_long =
+                next.map(|slot| slot.batch.length()).filter(|&length| length > length_max);
+            Reverse((taken + too_long.unwrap_or(0) * rank as u64 / count as u64, rank, taken))
+        };
+        let first_turn = |rank| turn(rank, 0, waiting[(first_lane + rank) % count].peek());
+        let mut turns: BinaryHeap<_> = (0..count).map(first_turn).collect();
         let (mut reaches, mut total) = (vec![Reach::default(); count], 0);
-        while let Some(Reverse((taken, rank))) = turns.pop() {
+        let mut lane_max = u64::MAX;
+        while let Some(Reverse((_, rank, taken))) = turns.pop() {
             let lane = (first_lane + rank) % count;
             let Some(slot) = waiting[lane].next() else { continue };
             let length = slot.batch.length();
-            if total == 0 || total + length <= budget {
+            if total == 0 || (total + length <= budget && taken + length <= lane_max) {
                 let batches = reaches[lane].batches + 1;
                 reaches[lane] = Reach { batches, tag: salt.tag(slot.tip.hash) };
                 total += length;
-                turns.push(Reverse((taken + length, rank)));
+                turns.push(turn(rank, taken + length, waiting[lane].peek()));
+            } else {
+                // Voters take it for censorship if another lane gets more than a batch beyond this one.
+                lane_max = lane_max.min(taken + self.limits.batch_length);
             }
         }
         reaches

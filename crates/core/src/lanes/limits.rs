@@ -40,7 +40,7 @@ pub const CHECK_TOGETHER_TRANSFERS: u64 = 1024;
 /// A batch waits for others to be checked with for the pause between frames over this.
 pub const CHECK_DELAY_DIVISOR: u32 = 4;
 
-/// For how many block intervals a lane that has forked stays closed.
+/// The most block intervals for which a lane that has forked stays closed. The least is half as many.
 pub const CLOSED_INTERVALS: u32 = 7200;
 
 /// Lanes are filled this part of an interval ahead of time, to cover the batches in transit and an
@@ -56,6 +56,9 @@ pub const BATCHES_A_BUDGET_MIN: u64 = 16;
 /// All lanes together carry at most this many blocks in an interval. Gateways that are flooded at once
 /// all see the same room, and so take only a little too much before they see one another's batches.
 pub const WINDOWS_BLOCKS_MAX: u64 = 5;
+
+/// A block of more than so many budgets is overfull. Validators see the budget a little differently.
+pub const OVERFULL_BUDGETS: f64 = 1.25;
 
 /// The longest batch is the window over this, though never shorter than [`LONGEST_BATCH_MIN`].
 const BATCHES_A_WINDOW: u64 = 32;
@@ -108,12 +111,6 @@ impl LaneLimits {
     /// How many transfers of a lane may become ready at once. An honest one sends half as many.
     pub fn burst(&self) -> u64 {
         2 * self.batch_length
-    }
-
-    /// How far beyond a lane's ready batches a node checks. An honest lane needs that much only if its
-    /// batches take half an interval to become ready.
-    pub fn checked_ahead(&self) -> u64 {
-        self.window / 2
     }
 
     /// The most transfers in one answer. A lane that becomes ready as fast as it may gets no further

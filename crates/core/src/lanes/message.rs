@@ -9,6 +9,8 @@ use tollway_protocol::{
     Batch, ForkProof, Hash, Height, LaneTip, SignedBatchHeader, StateSummary, Timestamp,
 };
 
+use crate::leaders::Term;
+
 /// A batch as it travels. Nothing in it is believed until it is checked.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LaneBatch {
@@ -33,9 +35,21 @@ pub struct Frame {
     /// The next of the sender's own lane.
     pub batch: Option<LaneBatch>,
     pub capacity: Capacity,
+    pub stance: Stance,
     pub salt: Salt,
     /// One for each lane.
     pub claims: Vec<Claim>,
+}
+
+/// What a validator thinks of the leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Stance {
+    /// It is not voting yet, and so cannot lead either.
+    #[default]
+    Absent,
+    Content,
+    /// This term's leader has missed its deadline.
+    Complaining(Term),
 }
 
 /// What a validator says that it can take on.

@@ -12,6 +12,7 @@
 //! | Cut | Take ready batches up to the budget, always from the lane that has had least | `cut` |
 //! | Expire | Drop a lane back to its committed tip when its oldest batch has expired | `log`, `writer` |
 //! | Close | Ignore a lane that is proved to have forked | `repair` |
+//! | Owe | Time how long a leader leaves a batch that a quorum calls ready | `owed` |
 //!
 //! Every bound is for one lane or one peer, so none can use up another's. Whether a block is valid
 //! depends on none of these rules but expiry. Every `now` is read from a clock that never jumps.
@@ -22,6 +23,7 @@ mod cut;
 pub mod limits;
 mod log;
 mod message;
+mod owed;
 mod pace;
 mod repair;
 #[cfg(test)]
@@ -43,17 +45,21 @@ use self::{
     claims::{Claims, Mismatch},
     limits::*,
     log::{Log, Slot, Stage},
+    owed::Expectation,
     repair::{Exchange, Sought},
 };
 pub use self::{
     check::{Check, Checked},
     cut::{Forgery, Named},
     limits::LaneLimits,
-    message::{Capacity, Claim, Cut, Frame, LaneBatch, Reach, Repair, Room, Salt, ShortNumber},
+    message::{
+        Capacity, Claim, Cut, Frame, LaneBatch, Reach, Repair, Room, Salt, ShortNumber, Stance,
+    },
+    owed::Owed,
     pace::{Load, Queued},
     writer::{Ended, Writer},
 };
-use crate::PeerId;
+use crate::{PeerId, leaders::Term};
 
 pub struct Config {
     pub spec: Arc<ChainSpec>,
@@ -75,6 +81,8 @@ pub enum Event {
     Budget(u32),
     /// `None` if this node's lane cannot be written, or it is taking no more transfers.
     Queued(Option<Queued>),
+    /// What this node thinks of the leader has changed.
+    Stance(Stance),
     /// The next batch of this node's lane. Its gateway has checked the transfers.
     Written(LaneBatch, Arc<Batch>),
     Frame(PeerId, Frame),
@@ -110,6 +118,8 @@ pub enum Action {
     Check(Check),
     /// This validator's lane has forked. Save the proof, and send it to every node.
     Closed(PeerId, Box<ForkProof>),
+    /// Another validator has changed its stance.
+    StanceChanged,
     /// The peer has sent something that no honest node would.
     Disconnect(PeerId, &'static str),
 }
@@ -124,11 +134,13 @@ pub struct Lanes {
     lanes: Vec<Lane>,
     /// By node.
     exchanges: Vec<Exchange>,
-    /// What each other validator last said that it can take on, and when.
-    capacities: BTreeMap<PeerId, (Capacity, SystemTime)>,
+    /// What each other validator last said of itself.
+    heard: BTreeMap<PeerId, Heard>,
     actions: Vec<Action>,
 
     is_current: bool,
+    /// Whether the last cut was this node's own.
+    is_leading: bool,
     /// The last committed block's time, and when that was by this node's clock.
     time: Timestamp,
     began_at: SystemTime,
@@ -137,6 +149,8 @@ pub struct Lanes {
     accounts: u32,
     own_budget: u32,
     queued: Option<Queued>,
+    stance: Stance,
+    expectation: Expectation,
 
     checks_free: usize,
     /// The lane whose turn it is to have a batch checked.
@@ -153,10 +167,17 @@ pub struct Lanes {
     last_frame: Option<(News, SystemTime)>,
 }
 
+#[derive(Clone, Copy)]
+struct Heard {
+    capacity: Capacity,
+    stance: Stance,
+    at: SystemTime,
+}
+
 struct Lane {
     log: Log,
     claims: Claims,
-    is_closed: bool,
+    /// A time of the chain, in the past unless the lane has forked.
     closed_until: Timestamp,
     sought: Option<Sought>,
     /// The last batch that was worth asking for a tick ago, and so is not just on its way.
@@ -167,9 +188,16 @@ struct Lane {
     unanswered: usize,
 }
 
-/// All that makes a frame worth sending: what kind of room the sender has, if any, and what it holds and
-/// calls ready.
-type News = (Room, Vec<(LaneTip, u64)>);
+impl Lane {
+    /// `time` is that of the last committed block.
+    fn is_closed_at(&self, time: Timestamp) -> bool {
+        time < self.closed_until
+    }
+}
+
+/// All that makes a frame worth sending: what kind of room the sender has, if any, its stance, and what
+/// it holds and calls ready.
+type News = (Room, Stance, Vec<(LaneTip, u64)>);
 
 /// A validator to which transfers can be forwarded.
 #[derive(Clone, Copy, Debug)]
@@ -187,7 +215,6 @@ impl Lanes {
         let lane = |_| Lane {
             log: Log::new(*spec.rules(), limits),
             claims: Claims::new(&limits),
-            is_closed: false,
             closed_until: Timestamp(0),
             sought: None,
             overdue: 0,
@@ -201,9 +228,10 @@ impl Lanes {
             limits,
             me,
             rng: ChaCha8Rng::seed_from_u64(seed),
-            capacities: BTreeMap::new(),
+            heard: BTreeMap::new(),
             actions: Vec::new(),
             is_current: false,
+            is_leading: false,
             time: Timestamp(0),
             began_at: now,
             next_block_at: now,
@@ -211,6 +239,8 @@ impl Lanes {
             accounts: 0,
             own_budget: 0,
             queued: None,
+            stance: Stance::Absent,
+            expectation: Expectation::new(now),
             checks_free: checks_max,
             check_turn: 0,
             unchecked: 0,
@@ -228,7 +258,11 @@ impl Lanes {
             Event::Tip(Some(tip)) => self.follow(tip, now),
             Event::Tip(None) => self.is_current = false,
             Event::BlockDue(delay) => self.next_block_at = now + delay.min(self.limits.interval),
-            Event::Budget(budget) => self.own_budget = budget,
+            Event::Budget(budget) => {
+                self.own_budget = budget;
+                self.expectation.note_budget(budget);
+            }
+            Event::Stance(stance) => (self.stance, self.frame_at) = (stance, now),
             Event::Queued(queued) => self.queued = queued,
             Event::Written(batch, checked) => {
                 self.receive(Slot::new(batch.clone(), self.me, Stage::Checked(checked)), now);
@@ -247,7 +281,7 @@ impl Lanes {
                 self.request_missing(now);
             }
             while self.next_check_at().is_some_and(|at| at <= now) {
-                self.start_check();
+                self.start_check(self.load_to_receive(now).checked_ahead());
             }
             if self.next_frame_at() <= now {
                 self.send_frame(None, now);
@@ -261,12 +295,12 @@ impl Lanes {
         (self.is_current, self.executed, self.accounts) = (true, executed, accounts);
         if std::mem::replace(&mut self.time, time) != time {
             self.began_at = now.checked_sub(age).unwrap_or(now);
+            self.settle(block.compact(), now);
             for (number, lane) in self.lanes.iter_mut().enumerate() {
                 let tip = block.compact().lane(number);
                 if lane.log.commit(tip, time) {
                     lane.claims.forget_above(tip.number);
                 }
-                lane.is_closed = time < lane.closed_until;
             }
         }
         // Batches may have been waiting for this block, or for an account that it opened.
@@ -274,12 +308,15 @@ impl Lanes {
     }
 
     fn on_frame(&mut self, from: PeerId, frame: Frame, now: SystemTime) {
-        let Frame { batch, capacity, salt, claims } = frame;
+        let Frame { batch, capacity, stance, salt, claims } = frame;
         if from.index() >= self.lanes.len() || claims.len() != self.lanes.len() {
             return self.actions.push(Action::Disconnect(from, "a frame that fits no validator"));
         }
-        self.capacities.insert(from, (capacity, now));
-        if let Some(batch) = batch.filter(|_| !self.lanes[from.index()].is_closed) {
+        let before = self.heard.insert(from, Heard { capacity, stance, at: now });
+        if before.is_none_or(|before| before.stance != stance) {
+            self.actions.push(Action::StanceChanged);
+        }
+        if let Some(batch) = batch.filter(|_| !self.lanes[from.index()].is_closed_at(self.time)) {
             self.receive(Slot::new(batch, from, Stage::Unchecked), now);
         }
         let (mut mismatches, mut is_lacking) = (0, false);
@@ -287,7 +324,7 @@ impl Lanes {
             let end = lane.log.end().number;
             is_lacking |= claim.held.near(end) > end;
             if let Err(Mismatch) = lane.claims.record(from, claim, salt, &lane.log)
-                && !lane.is_closed
+                && !lane.is_closed_at(self.time)
             {
                 // One of them at random, so that many forks at once are all found.
                 mismatches += 1;
@@ -327,6 +364,7 @@ impl Lanes {
     }
 
     fn seek(&mut self, leader: PeerId, cut: &Cut, parent: &Block, now: SystemTime) {
+        self.is_leading = leader == self.me;
         for (index, (lane, reach)) in self.lanes.iter_mut().zip(&cut.reaches).enumerate() {
             let number = parent.compact().lane(index).number + u64::from(reach.batches);
             let sought = Sought { number, salt: cut.salt, tag: reach.tag };
@@ -343,7 +381,7 @@ impl Lanes {
     /// Beyond those it goes only a little way past what is ready. Otherwise a liar could keep this node
     /// checking two windows that nobody else has, and date them to expire at every block. What came
     /// by repair is always checked: it was asked for, and a false end would keep the lane from being ready.
-    fn start_check(&mut self) {
+    fn start_check(&mut self, checked_ahead: u64) {
         let (mut jobs, mut transfers) = (Vec::new(), 0);
         for is_any_taken in [false, true] {
             let mut idle_lanes = 0;
@@ -353,7 +391,7 @@ impl Lanes {
                 let is_relayed = |slot: &Slot| slot.from.index() != self.check_turn;
                 let is_near = |number| {
                     let ahead = log.between(claims.ready(), number - 1);
-                    ahead.map(|slot| slot.batch.length()).sum::<u64>() < self.limits.checked_ahead()
+                    ahead.map(|slot| slot.batch.length()).sum::<u64>() < checked_ahead
                         || log.slot(log.end().number).is_some_and(is_relayed)
                 };
                 let is_due = |slot: &&Slot| {
@@ -423,7 +461,7 @@ impl Lanes {
             Room::Closed => Room::Closed,
         };
         let holdings = self.lanes.iter().map(|lane| (lane.log.held(), lane.claims.ready()));
-        let news: News = (kind, holdings.collect());
+        let news: News = (kind, self.stance, holdings.collect());
         let is_told = |(told, at): &(News, SystemTime)| *told == news && now < *at + HEARTBEAT;
         if !self.is_validator()
             || (batch.is_none() && self.last_frame.as_ref().is_some_and(is_told))
@@ -431,13 +469,13 @@ impl Lanes {
             return;
         }
         let salt = Salt(self.rng.random());
-        let claims = news.1.iter().map(|&(held, ready)| Claim {
+        let claims = news.2.iter().map(|&(held, ready)| Claim {
             held: ShortNumber::of(held.number),
             ready: ShortNumber::of(ready),
             tag: salt.tag(held.hash),
         });
         let capacity = Capacity { budget: self.own_budget, room, executed: self.executed };
-        let frame = Frame { batch, capacity, salt, claims: claims.collect() };
+        let frame = Frame { batch, capacity, stance: self.stance, salt, claims: claims.collect() };
         self.actions.push(Action::Broadcast(frame));
         self.last_frame = Some((news, now));
     }
@@ -445,10 +483,11 @@ impl Lanes {
     fn advance_ready(&mut self, now: SystemTime) {
         let others = self.spec.quorum() - usize::from(self.is_validator());
         let elapsed = now.duration_since(std::mem::replace(&mut self.advanced_at, now));
-        let elapsed = elapsed.unwrap_or_default();
-        for lane in self.lanes.iter_mut().filter(|lane| !lane.is_closed) {
+        let (elapsed, load) = (elapsed.unwrap_or_default(), self.load_to_receive(now));
+        for lane in self.lanes.iter_mut().filter(|lane| !lane.is_closed_at(self.time)) {
             let before = lane.claims.ready();
-            lane.claims.advance(&lane.log, others, elapsed);
+            lane.claims.advance(&lane.log, others, &load, elapsed);
+            lane.claims.note_owed(&lane.log, others, now);
             if lane.claims.ready() > before && lane.log.next_unchecked(self.accounts).is_some() {
                 self.check_at.get_or_insert(now);
             }
@@ -466,25 +505,28 @@ impl Lanes {
     }
 
     pub fn load(&self, now: SystemTime) -> Load {
-        let open = self.lanes.iter().filter(|lane| !lane.is_closed);
+        let open = self.lanes.iter().filter(|lane| !lane.is_closed_at(self.time));
         let all: u64 = open.map(|lane| lane.log.transfers()).sum();
         let lane = self.lanes.get(self.me.index());
-        let own = lane.filter(|lane| !lane.is_closed).map_or(0, |lane| lane.log.transfers());
+        let own = lane
+            .filter(|lane| !lane.is_closed_at(self.time))
+            .map_or(0, |lane| lane.log.transfers());
         let elapsed = now.duration_since(self.began_at).unwrap_or_default();
         Load {
             limits: self.limits,
             budget: self.budget(now),
             own,
             others: all - own,
+            time: self.time,
             intervals: elapsed.div_duration_f64(self.limits.interval),
             next_frame_in: self.frame_at.duration_since(now).unwrap_or_default(),
-            is_closed: lane.is_some_and(|lane| lane.is_closed),
+            is_closed: lane.is_some_and(|lane| lane.is_closed_at(self.time)),
         }
     }
 
     /// The size of block that the validators can keep up with, by those that have lately been heard.
     pub fn budget(&self, now: SystemTime) -> u64 {
-        let others = self.recent_capacities(now).map(|(_, capacity)| capacity.budget);
+        let others = self.lately_heard(now).map(|(_, heard)| heard.capacity.budget);
         let mut budgets: Vec<u32> = others.collect();
         if self.is_validator() || budgets.is_empty() {
             budgets.push(self.own_budget);
@@ -494,11 +536,12 @@ impl Lanes {
 
     /// What the other validators whose lanes are open have lately offered.
     pub fn offers(&self, now: SystemTime) -> Vec<Offer> {
-        let offer = |(id, capacity): (PeerId, Capacity)| {
-            let lane = Some(&self.lanes[id.index()]).filter(|lane| !lane.is_closed)?;
+        let offer = |(id, Heard { capacity, .. }): (PeerId, Heard)| {
+            let lane =
+                Some(&self.lanes[id.index()]).filter(|lane| !lane.is_closed_at(self.time))?;
             Some(Offer { lane: id, room: capacity.room, end: lane.log.end().number })
         };
-        self.recent_capacities(now).filter_map(offer).collect()
+        self.lately_heard(now).filter_map(offer).collect()
     }
 
     /// The lane's batches numbered above `after` that even a full block would take now: they are ready,
@@ -522,21 +565,50 @@ impl Lanes {
 
     /// The validators whose lanes are closed.
     pub fn closed(&self) -> impl Iterator<Item = PeerId> {
-        (0..).map(PeerId).zip(&self.lanes).filter(|(_, lane)| lane.is_closed).map(|(id, _)| id)
+        (0..)
+            .map(PeerId)
+            .zip(&self.lanes)
+            .filter(|(_, lane)| lane.is_closed_at(self.time))
+            .map(|(id, _)| id)
     }
 
     /// How far a validator last said that it had executed.
     pub fn executed_by(&self, validator: PeerId) -> Option<Height> {
-        Some(self.capacities.get(&validator)?.0.executed)
+        Some(self.heard.get(&validator)?.capacity.executed)
+    }
+
+    /// When a validator last sent a frame, if it was then voting.
+    pub fn voter_heard_at(&self, validator: PeerId, now: SystemTime) -> Option<SystemTime> {
+        if validator == self.me {
+            return Some(now);
+        }
+        self.heard
+            .get(&validator)
+            .filter(|heard| heard.stance != Stance::Absent)
+            .map(|heard| heard.at)
+    }
+
+    /// How many other validators are complaining of this term's leader.
+    pub fn complaints(&self, term: Term, now: SystemTime) -> usize {
+        self.lately_heard(now)
+            .filter(|(_, heard)| heard.stance == Stance::Complaining(term))
+            .count()
     }
 
     pub fn next_block_in(&self, now: SystemTime) -> Duration {
         self.next_block_at.duration_since(now).unwrap_or_default()
     }
 
-    fn recent_capacities(&self, now: SystemTime) -> impl Iterator<Item = (PeerId, Capacity)> {
-        let recent = self.capacities.iter().filter(move |(_, (_, at))| now < *at + FRAME_MEMORY);
-        recent.map(|(&validator, &(capacity, _))| (validator, capacity))
+    /// Other lanes are checked and made ready at the pace of the budget, or of this node's own if that is
+    /// more. So what peers tell this node alone cannot make it slower than it is.
+    fn load_to_receive(&self, now: SystemTime) -> Load {
+        let load = self.load(now);
+        Load { budget: load.budget.max(self.own_budget.into()), ..load }
+    }
+
+    fn lately_heard(&self, now: SystemTime) -> impl Iterator<Item = (PeerId, Heard)> {
+        let heard = self.heard.iter().map(|(&validator, &heard)| (validator, heard));
+        heard.filter(move |(_, heard)| now < heard.at + FRAME_MEMORY)
     }
 
     /// Only what is said just before a block has to be quick. Once the block is due, frequent frames

@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use tollway_protocol::Timestamp;
+
 use super::{
     LaneLimits, Room,
     limits::{
@@ -23,7 +25,8 @@ pub struct Load {
     /// What waits in this node's lane, and in all the others.
     pub own: u64,
     pub others: u64,
-    /// Block intervals since the time of the last committed block.
+    /// The time of the last committed block, and the block intervals since then.
+    pub time: Timestamp,
     pub intervals: f64,
     /// The time until this node's next frame, for which a batch that is not full waits.
     pub next_frame_in: Duration,
@@ -35,11 +38,11 @@ pub struct Load {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Queued {
     pub transfers: u64,
-    /// Those of them that other nodes have forwarded.
+    /// Those of them that followers have forwarded.
     pub forwarded: u64,
-    /// How many addresses take turns, counting all forwarders as one whether or not any is waiting.
+    /// How many addresses take turns, counting all followers as one whether or not any is waiting.
     pub addresses: u64,
-    /// How many nodes share the forwarders' turns.
+    /// How many followers share those turns.
     pub forwarders: u64,
 }
 
@@ -57,16 +60,44 @@ impl Load {
         most.min(self.limits.transfers_written()).saturating_sub(self.own)
     }
 
-    /// The most transfers a second that this node's lane sends: a window in each interval, or less if
-    /// the budget is far below the largest block.
+    /// The most transfers that an honest lane carries in an interval: a window, or less if the budget
+    /// is far below the largest block. No lane is checked or becomes ready much faster. Otherwise junk
+    /// would take the same cores however small the budget, and make it smaller still.
+    pub fn window(&self) -> u64 {
+        self.limits.window.min(WINDOWS_BLOCKS_MAX * self.equal_part())
+    }
+
+    /// How far beyond a lane's ready batches a node checks. An honest lane needs that much only if its
+    /// batches take half an interval to become ready.
+    pub fn checked_ahead(&self) -> u64 {
+        self.window() / 2
+    }
+
+    /// The most transfers a second that this node's lane sends.
     pub fn rate(&self) -> f64 {
-        let window = self.limits.window.min(WINDOWS_BLOCKS_MAX * self.equal_part());
-        window as f64 / self.limits.interval.as_secs_f64()
+        self.window() as f64 / self.limits.interval.as_secs_f64()
     }
 
     /// How many the pace allows in the longest pause between frames.
     pub fn paced(&self) -> u64 {
         ((self.rate() * FRAME_PAUSE_MAX.as_secs_f64()) as u64).max(self.batch_length_max())
+    }
+
+    /// How many more transfers the lane may hold within its equal part, which even a full block takes.
+    /// Only this is lent to other validators. Every lane sees the rest of the allowance, and would lend it too.
+    pub fn spare(&self) -> u64 {
+        Self { others: u64::MAX, ..*self }.room()
+    }
+
+    /// How many more places other validators may take even in a full lane, if they have so many `held`.
+    /// In all lanes together that is one lane's worth, for those that cannot write their own.
+    pub fn guaranteed(&self, held: u64) -> u64 {
+        Self { budget: self.equal_part(), own: held, ..*self }.spare()
+    }
+
+    /// The spare room that the lane can soon fill, less what so many `queued` transfers will take.
+    pub fn to_lend(&self, queued: u64) -> u64 {
+        self.spare().min(self.paced()).saturating_sub(queued)
     }
 
     /// How many the lane can send before the longest pause between frames is over.
@@ -77,14 +108,18 @@ impl Load {
     /// What to offer forwarders. Offering more than they can soon be served would only have them give
     /// up, and hand the same transfers to another lane.
     pub fn offer(&self, queued: Queued) -> Room {
-        // Only its own equal part is offered. Every lane sees the rest, and would offer it too.
-        let spare = Self { others: u64::MAX, ..*self }.room_soon().saturating_sub(queued.transfers);
+        let spare = self.to_lend(queued.transfers);
         if spare > 0 {
             return Room::Spare(spare as u32);
         }
         let soon = self.equal_part() as f64 * FORWARDED_WAIT.div_duration_f64(self.limits.interval);
         let turns = (soon.ceil() as u64).div_ceil(queued.addresses.max(1));
         Room::Turns(turns.saturating_sub(queued.forwarded).div_ceil(queued.forwarders.max(1)) as u32)
+    }
+
+    /// How long ago the last committed block's time was.
+    pub fn age(&self) -> Duration {
+        self.limits.interval.mul_f64(self.intervals)
     }
 
     /// One lane's part of a block, if all are full.

@@ -106,8 +106,12 @@ impl Lanes {
         let (is_behind, mut is_lacking) = (awaiting > self.spec.faults(), false);
         for (gateway, lane) in (0..).map(PeerId).zip(&mut self.lanes) {
             let worth = lane.claims.worth_repairing(gateway, self.spec.faults() + 1);
-            lane.overdue =
-                if lane.is_closed || (is_behind && lane.log.awaits_block()) { 0 } else { worth };
+            lane.overdue = if lane.is_closed_at(self.time) || (is_behind && lane.log.awaits_block())
+            {
+                0
+            } else {
+                worth
+            };
             is_lacking |= lane.needs().next().is_some();
         }
         for peer in (0..self.lanes.len() as u16).map(PeerId) {
@@ -126,8 +130,8 @@ impl Lanes {
     /// Asks one more holder for each lane that is short: first those that the cut names, and then
     /// those that were asked for longest ago.
     ///
-    /// For the cut it asks twice as many each time. Liars can see to it that they are asked first, and
-    /// f of them would otherwise cost f ticks.
+    /// For the cut it asks twice as many each time, and so does a leader for what it may soon owe. Liars
+    /// can see to it that they are asked first, and f of them would otherwise cost f ticks.
     pub(super) fn request_missing(&mut self, now: SystemTime) {
         let is_due = |(_, lane): &(_, &Lane)| now >= lane.ask_at && lane.needs().next().is_some();
         let due = (0..).map(PeerId).zip(&self.lanes).filter(is_due);
@@ -136,7 +140,9 @@ impl Lanes {
         due.sort_unstable();
         for (_, _, id) in due {
             let lane = &self.lanes[id.index()];
-            for _ in 0..=if lane.unfound().is_some() { lane.unanswered } else { 0 } {
+            for _ in
+                0..=if lane.unfound().is_some() || self.is_leading { lane.unanswered } else { 0 }
+            {
                 let Some(holder) = self.pick_holder(id, now) else { break };
                 let lane = &mut self.lanes[id.index()];
                 (lane.ask_at, lane.unanswered) = (now + REPAIR_TICK, lane.unanswered + 1);
@@ -249,7 +255,8 @@ impl Lanes {
         if headers.len() as u64 > self.limits.batches_kept {
             return false;
         }
-        let fork = if lane.is_closed { None } else { lane.find_fork(&self.spec, headers) };
+        let fork =
+            if lane.is_closed_at(self.time) { None } else { lane.find_fork(&self.spec, headers) };
         let version = lane.unfound().map_or(&[][..], |sought| leading_to(sought, headers));
         let version = lane.log.rival_part(version);
         // Each header names the one before, so the last signature covers them all.
@@ -274,8 +281,8 @@ impl Lanes {
 
     fn on_fork(&mut self, from: PeerId, proof: ForkProof) {
         let lane = self.spec.validator_number(&proof.0[0].header.gateway);
-        let is_known = lane.is_some_and(|lane| self.lanes[usize::from(lane)].is_closed);
-        if is_known || self.closed_until(proof.birth()) <= self.time {
+        let known = lane.map(|lane| self.lanes[usize::from(lane)].closed_until).unwrap_or_default();
+        if self.closed_until(&proof) <= known.max(self.time) {
             return;
         }
         match proof.verify(&self.spec) {
@@ -288,15 +295,19 @@ impl Lanes {
     fn close(&mut self, proof: ForkProof) {
         let gateway = self.spec.validator_number(&proof.0[0].header.gateway);
         let gateway = PeerId(gateway.expect("the proof convicts a validator"));
-        // Otherwise a liar could date its proofs to lapse at once, and have all pass one on for each block.
-        let until = self.closed_until(proof.birth().max(self.time));
-        let lane = &mut self.lanes[gateway.index()];
-        (lane.is_closed, lane.closed_until) = (true, until);
+        let until = self.closed_until(&proof);
+        let closed_until = &mut self.lanes[gateway.index()].closed_until;
+        *closed_until = until.max(*closed_until);
         self.actions.push(Action::Closed(gateway, Box::new(proof)));
     }
 
-    fn closed_until(&self, since: Timestamp) -> Timestamp {
-        since.plus(self.limits.interval * CLOSED_INTERVALS)
+    /// The end of the period after that of the fork.
+    ///
+    /// It is the same at every node, or a liar could close its lane for the leader alone, and have it
+    /// evicted for leaving that lane out. It is round, so that all need pass on only one proof a period.
+    fn closed_until(&self, proof: &ForkProof) -> Timestamp {
+        let period_ms = (self.limits.interval * CLOSED_INTERVALS / 2).as_millis() as u64;
+        Timestamp((proof.birth().min(self.time).0 / period_ms + 2) * period_ms)
     }
 }
 

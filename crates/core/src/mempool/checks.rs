@@ -3,7 +3,7 @@
 //! Nothing waits for a batch to fill: a batch is whatever arrived while the last was being checked.
 //! One forgery fails a whole batch, so each submission from an address in debt is checked alone.
 
-use std::{hint::black_box, sync::Arc};
+use std::{hint::black_box, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use tollway_ledger::{DamagedKey, State};
@@ -25,6 +25,8 @@ pub struct Submission<R> {
     pub submitter: R,
     pub verdict: Verdict,
     pub caller: Caller,
+    /// When it reached the mempool, if another node forwarded it.
+    pub(super) handed_at: Option<Timestamp>,
     pub(super) undecided: Vec<Candidate>,
 }
 
@@ -47,9 +49,18 @@ pub struct Verdict {
     pub bases: Vec<State>,
     /// If a key is damaged, no row was accepted.
     pub damage: Option<DamagedKey>,
+    /// What the caller is told of its queue.
+    pub queue_wait: Duration,
 }
 
 impl Verdict {
+    pub(super) fn repeat(&mut self, row: Row, signed: SignedTransfer, outcome: Result<(), Code>) {
+        match outcome {
+            Ok(()) => self.repeated.push((row, signed)),
+            Err(code) => self.refuse(row, code),
+        }
+    }
+
     pub(super) fn refuse(&mut self, row: Row, code: Code) {
         self.refused.push((row, code));
         if code == Code::Overloaded {
@@ -63,7 +74,7 @@ impl<R> Submission<R> {
         assert!((1..=SIGNATURE_BATCH_MAX).contains(&rows.len()), "a request is split in parts");
         let candidate = |(row, &signed)| Candidate { row, signed, debit: Amount::ZERO };
         let undecided = (first_row..).zip(rows).map(candidate).collect();
-        Self { submitter, verdict: Verdict::default(), caller, undecided }
+        Self { submitter, verdict: Verdict::default(), caller, handed_at: None, undecided }
     }
 
     pub fn refuse_all(&mut self, limit: Limit) {

@@ -1,18 +1,17 @@
 //! Handing other validators what this gateway's own lane cannot take.
 //!
 //! One link cannot send a large client's transfers to every node, and a follower has no lane at all.
-//! The receiver treats what it is handed as a client's, and answers nothing. The forwarder watches the
-//! receiver's lane instead, and takes back whatever is not ready in time, lies too deep in that lane,
-//! or misses a block.
+//! The receiver answers nothing. The forwarder looks in the receiver's lane instead, at each
+//! [review](super::review), and takes back what the next block would not order from there.
 
-use std::{cmp::Reverse, collections::VecDeque, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use foldhash::{HashMap, HashSet};
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use tollway_protocol::{Batch, SignedTransfer, Timestamp};
 
 use super::{
-    limits::{FORWARD_LOSSES_DECAY_BLOCKS, FORWARD_PATIENCE},
+    limits::FORWARD_LOSSES_DECAY_BLOCKS,
     pending::{Key, key_of},
 };
 use crate::{
@@ -20,11 +19,21 @@ use crate::{
     lanes::{Load, Offer, Room, limits::FRAME_PAUSE_MAX},
 };
 
+/// What a forwarder may take of a lane that has nothing spare.
+#[derive(Clone, Copy)]
+pub(super) enum Role {
+    /// Nothing, so it forwards nothing in an overload.
+    Validator,
+    /// Its part of what [that lane guarantees](Load::guaranteed) to validators. Its own is closed, or waits after a start.
+    ValidatorWithoutLane,
+    /// The turns that are offered.
+    Follower,
+}
+
 pub(super) struct Forwarder {
     rng: ChaCha8Rng,
-    /// Oldest first: those not yet looked for in their lanes, and those that were ready in time.
-    handed: VecDeque<Handover>,
-    ready: Vec<Handover>,
+    /// Oldest first.
+    handovers: Vec<Handover>,
     /// How many transfers each validator has lately failed to carry.
     losses: HashMap<PeerId, u64>,
 }
@@ -34,49 +43,69 @@ struct Handover {
     /// The last batch of that lane when they were handed over.
     after: u64,
     at: Timestamp,
-    keys: Vec<Key>,
+    /// The transfers that no review has found in that lane, and those that the last one found ready.
+    awaited: Vec<Key>,
+    ready: Vec<Key>,
+}
+
+impl Handover {
+    fn len(&self) -> u64 {
+        (self.awaited.len() + self.ready.len()) as u64
+    }
 }
 
 impl Forwarder {
     pub fn new(seed: u64) -> Self {
-        let (handed, ready, losses) = Default::default();
-        Self { rng: ChaCha8Rng::seed_from_u64(seed), handed, ready, losses }
+        let (handovers, losses) = Default::default();
+        Self { rng: ChaCha8Rng::seed_from_u64(seed), handovers, losses }
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.handovers.is_empty()
     }
 
     /// Each offer with how many transfers to hand over at most, those that have failed least first.
-    /// A gateway that has a lane takes only spare room, so it forwards nothing in an overload.
     ///
-    /// The f that have failed most get nothing. Otherwise a liar could offer room just when no honest
-    /// lane has any, and hold up the head of every queue again and again.
+    /// Whatever it offers, no validator is left with more than its lane could have spare. And the f that
+    /// have failed most get nothing. Otherwise a liar could offer room just when no honest lane has
+    /// any, and hold up the head of every queue again and again.
     pub fn rank(
         &mut self,
         offers: Vec<Offer>,
-        has_lane: bool,
+        role: Role,
         load: &Load,
         now: Timestamp,
     ) -> Vec<(Offer, u64)> {
-        // A frame cannot yet show what was handed over since the one before it.
-        let mut unseen = HashMap::<PeerId, u64>::default();
-        let lately = now.minus(FRAME_PAUSE_MAX)..=now;
-        for handover in
-            self.handed.iter().rev().take_while(|handover| lately.contains(&handover.at))
-        {
-            *unseen.entry(handover.to).or_default() += handover.keys.len() as u64;
+        // By lane: what is not yet ordered, and the part of it that is too new for a frame to show.
+        let mut handed = vec![(0, 0); load.limits.lanes as usize];
+        for handover in &self.handovers {
+            let (unordered, unseen) = &mut handed[handover.to.index()];
+            *unordered += handover.len();
+            if (now.minus(FRAME_PAUSE_MAX)..=now).contains(&handover.at) {
+                *unseen += handover.len();
+            }
         }
         let mut failed =
             Vec::from_iter(self.losses.iter().map(|(&lane, &losses)| (Reverse(losses), lane)));
         failed.sort_unstable();
         failed.truncate((load.limits.lanes as usize - 1) / 3);
         let is_avoided = |offer: &Offer| failed.iter().any(|&(_, lane)| lane == offer.lane);
+        let without_lanes =
+            1 + offers.iter().filter(|offer| offer.room == Room::Closed).count() as u64;
         let with_room = |offer: Offer| {
-            let room = match offer.room {
-                Room::Spare(room) => room,
-                Room::Turns(room) if !has_lane => room,
-                Room::Turns(_) | Room::Closed => 0,
+            let (unordered, unseen) = handed[offer.lane.index()];
+            let room = match (offer.room, role) {
+                (Room::Spare(room), _) | (Room::Turns(room), Role::Follower) => {
+                    u64::from(room).min(load.paced()).saturating_sub(unseen)
+                }
+                (Room::Turns(_), Role::ValidatorWithoutLane) => {
+                    load.guaranteed(unordered * without_lanes).div_ceil(without_lanes)
+                }
+                (Room::Turns(_), Role::Validator) | (Room::Closed, _) => 0,
             };
-            let unseen = unseen.get(&offer.lane).copied().unwrap_or(0);
-            let room = u64::from(room).min(load.paced()).saturating_sub(unseen);
-            (room > 0 && !is_avoided(&offer)).then_some((offer, room.min(load.limits.batch_length)))
+            let room =
+                room.min(Load { own: unordered, ..*load }.spare()).min(load.limits.batch_length);
+            (room > 0 && !is_avoided(&offer)).then_some((offer, room))
         };
         let mut offers: Vec<_> = offers.into_iter().filter_map(with_room).collect();
         offers.sort_by_cached_key(|(offer, _)| {
@@ -86,53 +115,56 @@ impl Forwarder {
     }
 
     pub fn hand(&mut self, offer: Offer, transfers: &[SignedTransfer], now: Timestamp) {
-        let keys = transfers.iter().map(key_of).collect();
-        self.handed.push_back(Handover { to: offer.lane, after: offer.end, at: now, keys });
+        let (awaited, ready) = (transfers.iter().map(key_of).collect(), Vec::new());
+        self.handovers.push(Handover { to: offer.lane, after: offer.end, at: now, awaited, ready });
     }
 
-    pub fn wake_at(&self) -> Option<Timestamp> {
-        Some(self.handed.front()?.at.plus(FORWARD_PATIENCE))
-    }
-
-    /// The transfers that are not ready in time, each with the validator that had it.
-    /// `ready_batches` gives those of a lane after a number.
-    pub fn take_late(
-        &mut self,
-        now: Timestamp,
-        ready_batches: impl Fn(PeerId, u64) -> Vec<Arc<Batch>>,
-    ) -> Vec<(PeerId, Key)> {
-        let mut late = Vec::new();
-        // A time in the future shows that the clock has been set back.
-        let is_over = |handover: &mut Handover| {
-            !(handover.at..handover.at.plus(FORWARD_PATIENCE)).contains(&now)
-        };
-        while let Some(mut handover) = self.handed.pop_front_if(is_over) {
-            let mut missing: HashSet<Key> = handover.keys.iter().copied().collect();
-            for batch in ready_batches(handover.to, handover.after) {
-                batch.transfers().iter().for_each(|signed| _ = missing.remove(&key_of(signed)));
-                if missing.is_empty() {
-                    break;
-                }
-            }
-            let missing = handover.keys.extract_if(.., |key| missing.contains(key));
-            late.extend(missing.map(|key| (handover.to, key)));
-            self.ready.push(handover);
-        }
-        late
-    }
-
-    /// The transfers that were ready in time for a block of this `time`.
-    pub fn take_due(&mut self, time: Timestamp) -> Vec<(PeerId, Key)> {
+    /// Follows a committed block, after which only some transfers are still `forwarded`.
+    pub fn follow(&mut self, is_forwarded: impl Fn(&Key) -> bool) {
+        self.handovers.retain_mut(|handover| {
+            handover.awaited.retain(&is_forwarded);
+            handover.ready.retain(&is_forwarded);
+            handover.len() > 0
+        });
         self.losses.retain(|_, losses| {
             *losses -= losses.div_ceil(FORWARD_LOSSES_DECAY_BLOCKS);
             *losses > 0
         });
-        let due = self.ready.extract_if(.., |handover| handover.at.plus(FORWARD_PATIENCE) <= time);
-        due.flat_map(|Handover { to, keys, .. }| keys.into_iter().map(move |key| (to, key)))
-            .collect()
     }
 
-    pub fn blame(&mut self, validator: PeerId) {
-        *self.losses.entry(validator).or_default() += 1;
+    /// The transfers to take back: those that are overdue and not ready, and those that were ready at
+    /// the last review and have missed a block since. `ready_batches` gives a lane's, after a number.
+    pub fn review(
+        &mut self,
+        is_overdue: impl Fn(Timestamp) -> bool,
+        ready_batches: impl Fn(PeerId, u64) -> Vec<Arc<Batch>>,
+    ) -> Vec<Key> {
+        // A lane that has expired goes back, so the oldest handover need not have the lowest number.
+        let mut first_batches = BTreeMap::new();
+        for &Handover { to, after, .. } in &self.handovers {
+            let first = first_batches.entry(to).or_insert(after);
+            *first = after.min(*first);
+        }
+        let mut in_lanes = HashSet::default();
+        for (lane, after) in first_batches {
+            for batch in ready_batches(lane, after) {
+                in_lanes.extend(batch.transfers().iter().map(|signed| (lane, key_of(signed))));
+            }
+        }
+        let mut failed = Vec::new();
+        self.handovers.retain_mut(|handover| {
+            let is_ready = |key: &mut Key| in_lanes.contains(&(handover.to, *key));
+            let ready = handover.awaited.extract_if(.., is_ready).collect();
+            let mut lost = std::mem::replace(&mut handover.ready, ready);
+            if is_overdue(handover.at) {
+                lost.append(&mut handover.awaited);
+            }
+            if !lost.is_empty() {
+                *self.losses.entry(handover.to).or_default() += lost.len() as u64;
+            }
+            failed.append(&mut lost);
+            handover.len() > 0
+        });
+        failed
     }
 }

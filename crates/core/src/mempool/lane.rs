@@ -95,11 +95,12 @@ impl Lane {
         self.is_open(load).then(|| self.writer.room_in_time(load))
     }
 
-    /// How many of the `queued` transfers to write now. Large batches are cheap and small ones are
-    /// quick, so one that is half full goes at once and a shorter one with the next frame.
-    pub fn due(&mut self, queued: u64, load: &Load, now: Timestamp) -> u64 {
+    /// How many transfers to write now, of so many `queued` of which so many `may_go`. Large batches are
+    /// cheap and small ones are quick, so one that is half full goes at once and a shorter one with the
+    /// next frame.
+    pub fn due(&mut self, queued: u64, may_go: u64, load: &Load, now: Timestamp) -> u64 {
         let room = self.writer.room(load, now).filter(|_| queued > 0 && !self.is_batching);
-        let Some(count) = room.map(|room| room.min(queued)) else {
+        let Some(count) = room.map(|room| room.min(may_go)) else {
             self.write_at = None;
             return 0;
         };
@@ -118,8 +119,11 @@ impl Lane {
 
     /// Whether the address may take one more place in a lane that has so many `free`.
     pub fn may_hold(&self, source: Source, free: u64) -> bool {
-        let count = |counts: &HashMap<Source, u64>| counts.get(&source).copied().unwrap_or(0);
-        count(&self.held) < free + count(&self.paid)
+        self.held_by(source) < free + self.paid.get(&source).copied().unwrap_or(0)
+    }
+
+    pub fn held_by(&self, source: Source) -> u64 {
+        self.held.get(&source).copied().unwrap_or(0)
     }
 
     pub fn hold(&mut self, source: Source) {

@@ -28,9 +28,9 @@ pub const SIGNATURE_BATCH_MAX: usize = 512;
 /// Fewer signatures than this wait for the batch being checked, rather than take another core.
 pub const SIGNATURE_BATCH_WORTH_A_CORE: u64 = 128;
 
-/// How long forwarded transfers have to become ready. That takes three hops, and up to three pauses
-/// between frames. What is then handed to another lane still misses only one block of half a second.
-pub const FORWARD_PATIENCE: Duration = Duration::from_millis(350);
+/// How many intervals after a block's time forwarded transfers are reviewed. One that was handed over
+/// just before that block has had as long to become ready as its retry has before the next.
+pub const REVIEW_INTERVALS: f64 = 0.5;
 
 /// The least time between two rounds of forwarding.
 pub const FORWARD_TICK: Duration = Duration::from_millis(4);

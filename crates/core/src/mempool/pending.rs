@@ -19,6 +19,8 @@ pub struct Entry<R> {
     pub caller: Caller,
     pub submitter: R,
     pub row: Row,
+    /// When it was last forwarded here, unless a client has brought it too.
+    pub handed_at: Option<Timestamp>,
     /// Ascends in the order of acceptance.
     pub serial: u64,
     /// How many times it has been queued again.
@@ -62,6 +64,10 @@ impl<R> Pending<R> {
 
     pub fn get(&self, key: Key) -> Option<&Entry<R>> {
         self.entries.get(&key)
+    }
+
+    pub fn get_mut(&mut self, key: Key) -> Option<&mut Entry<R>> {
+        self.entries.get_mut(&key)
     }
 
     /// Whether these very bytes are pending.

@@ -24,6 +24,13 @@ impl Flow {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Flows {
+    All,
+    /// Passes over each that one turn would empty, unless those beside it are on average as short.
+    Backlogged,
+}
+
 pub struct FairQueue<T> {
     root: Node<T>,
     /// In transfers, however many flows there are. An address gets no more of it than it leaves free.
@@ -67,6 +74,14 @@ impl<T> FairQueue<T> {
     /// How many of an address's connections have something queued.
     pub fn connections(&self, source: Source) -> u64 {
         self.root.children.get(&source.0).map_or(0, |address| address.children.len() as u64)
+    }
+
+    /// How many transfers are served until a connection's last has been, if all take equal turns.
+    pub fn ahead_of(&self, Caller { source, port }: Caller) -> u64 {
+        let Some(address) = self.root.children.get(&source.0) else { return 0 };
+        let own = address.children.get(&port.into()).map_or(0, |connection| connection.size);
+        let at_address = address.size.min(own * address.children.len() as u64);
+        self.root.size.min(at_address * self.root.children.len() as u64)
     }
 
     /// Whether a queue of this `depth` admits a transfer, after `extra` more of its flow.
@@ -117,7 +132,11 @@ impl<T> FairQueue<T> {
 
     /// The next item. `quantum` gives the length of each address's turn: with 0 it is passed over.
     pub fn pop(&mut self, quantum: impl Fn(Source) -> i64) -> Option<T> {
-        self.root.pop(&|address| quantum(Source(address))).map(|(_, item)| item)
+        self.pop_from(Flows::All, quantum)
+    }
+
+    pub fn pop_from(&mut self, flows: Flows, quantum: impl Fn(Source) -> i64) -> Option<T> {
+        self.root.pop(flows, &|address| quantum(Source(address))).map(|(_, item)| item)
     }
 }
 
@@ -127,9 +146,9 @@ impl<T> Node<T> {
         Self { size: 0, deficit: 0, children, turns, steps }
     }
 
-    fn pop(&mut self, quantum: &dyn Fn(u64) -> i64) -> Option<(u64, T)> {
+    fn pop(&mut self, flows: Flows, quantum: &dyn Fn(u64) -> i64) -> Option<(u64, T)> {
         let (size, item) = match self.steps.first_entry() {
-            None => self.pop_child(quantum)?,
+            None => self.pop_child(flows, quantum)?,
             Some(mut step) => {
                 let (step_size, items) = step.get_mut();
                 let (size, item) = items.pop_front().expect("no step is empty");
@@ -144,14 +163,17 @@ impl<T> Node<T> {
         Some((size, item))
     }
 
-    fn pop_child(&mut self, quantum: &dyn Fn(u64) -> i64) -> Option<(u64, T)> {
+    fn pop_child(&mut self, flows: Flows, quantum: &dyn Fn(u64) -> i64) -> Option<(u64, T)> {
+        let turn = QUANTUM_TRANSFERS as u64;
+        let skips_short = flows == Flows::Backlogged && self.size > turn * self.turns.len() as u64;
         let mut passed_over = 0;
         while passed_over < self.turns.len() {
             let key = self.turns[0];
             let child = self.children.get_mut(&key).expect("every turn is a child's");
-            let quantum = quantum(key);
+            let quantum = if skips_short && child.size <= turn { 0 } else { quantum(key) };
             if quantum > 0 && child.deficit > 0 {
-                let (size, item) = child.pop(&|_| QUANTUM_TRANSFERS).expect("no child is empty");
+                let (size, item) =
+                    child.pop(flows, &|_| QUANTUM_TRANSFERS).expect("no child is empty");
                 child.deficit -= size as i64;
                 if child.size == 0 {
                     self.children.remove(&key);

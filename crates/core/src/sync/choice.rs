@@ -8,7 +8,8 @@ use std::num::NonZeroU8;
 
 use tollway_protocol::{ChainSpec, Hash, Header, Height, StateSummary};
 
-/// More views than a chain with the shortest block interval uses in 300 years.
+/// A term that ends early skips the rest of its views. If one ended every second, this many would last
+/// 34 years.
 const VIEWS_BETWEEN_CHOICES: u64 = 1 << 40;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]

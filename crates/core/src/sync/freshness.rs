@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollway_protocol::{Height, Rules};
 
-use super::limits::{LEASE_ROUNDS_A_TERM, QUORUM_TIMEOUT};
+use super::limits::{LEASE_ROUNDS_A_PERIOD, QUORUM_TIMEOUT};
 use crate::PeerId;
 
 /// A validator's answer.
@@ -85,7 +85,7 @@ impl ReadRound {
 
 /// Whether a node is in touch with a quorum, and how far that quorum had lately committed.
 ///
-/// An answer shows that messages get through both ways. It counts for one term from when the question
+/// An answer shows that messages get through both ways. It counts for one period from when the question
 /// *left*, by the monotonic clock, so neither a late answer nor a pause can stretch it. The lease is
 /// held while a quorum's answers count.
 ///
@@ -95,24 +95,24 @@ impl ReadRound {
 #[derive(Clone, Debug)]
 pub struct Lease {
     quorum: usize,
-    term: Duration,
+    period: Duration,
     /// For each validator, when the latest question that it answered left, and its committed height.
     latest: Vec<Option<(SystemTime, Height)>>,
 }
 
 impl Lease {
     pub fn new(rules: &Rules, quorum: usize, faults: usize) -> Self {
-        let term = (rules.block_interval() * rules.k as u32).max(QUORUM_TIMEOUT);
-        Self { quorum, term, latest: vec![None; quorum + faults] }
+        let period = (rules.block_interval() * rules.k as u32).max(QUORUM_TIMEOUT);
+        Self { quorum, period, latest: vec![None; quorum + faults] }
     }
 
-    pub fn term(&self) -> Duration {
-        self.term
+    pub fn period(&self) -> Duration {
+        self.period
     }
 
     /// The longest time from one round of questions to the next.
     pub fn renewal_interval(&self) -> Duration {
-        self.term / LEASE_ROUNDS_A_TERM
+        self.period / LEASE_ROUNDS_A_PERIOD
     }
 
     pub fn record(&mut self, validator: PeerId, asked_at: SystemTime, answer: Progress) {
@@ -125,7 +125,7 @@ impl Lease {
     /// The lowest height that a quorum had not gone beyond when last asked. A liar can raise it only
     /// while some honest validator's answer does not count. `None` if the lease is not held.
     pub fn quorum_height(&self, now: SystemTime) -> Option<Height> {
-        let counted = self.latest.iter().flatten().filter(|(asked, _)| now < *asked + self.term);
+        let counted = self.latest.iter().flatten().filter(|(asked, _)| now < *asked + self.period);
         let mut heights: Vec<_> = counted.map(|&(_, height)| height).collect();
         (heights.len() >= self.quorum).then(|| *heights.select_nth_unstable(self.quorum - 1).1)
     }
@@ -136,7 +136,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_lease_is_held_while_a_quorum_has_answered_questions_of_the_last_term() {
+    fn the_lease_is_held_while_a_quorum_has_answered_questions_of_the_last_period() {
         const HIGH: u64 = u64::MAX;
         // Each answer is a validator, when it was asked and its height. The time is 2,000.
         type Heard<'a> = &'a [(u16, u64, u64)];
@@ -160,8 +160,8 @@ mod tests {
             }
             assert_eq!(lease.quorum_height(at(2000)), expected.map(Height), "{case}");
         }
-        let term = |k| Lease::new(&Rules { k, ..Rules::default() }, 3, 1).term();
-        assert_eq!([0, 3].map(term), [1000, 1500].map(Duration::from_millis));
+        let period = |k| Lease::new(&Rules { k, ..Rules::default() }, 3, 1).period();
+        assert_eq!([0, 3].map(period), [1000, 1500].map(Duration::from_millis));
     }
 
     #[test]

@@ -3,13 +3,15 @@
 
 use tollway_protocol::Height;
 
+use super::Floor;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Join {
     /// It does not know where the chain is.
     #[default]
     Asking,
-    /// It waits for others to finalize this view or a later one.
-    Fenced(u64),
+    /// It waits for others to finalize a view that the floor allows.
+    Fenced(Floor),
     /// It waits to be current with a block of this view or a later one.
     CatchingUp(u64),
     Voting,
@@ -24,7 +26,7 @@ impl Join {
     /// if the node is current.
     pub fn next(self, finalized_view: u64, current_view: Option<u64>) -> Self {
         match self {
-            Self::Fenced(floor_view) if finalized_view >= floor_view => {
+            Self::Fenced(floor) if floor.allows(finalized_view) => {
                 Self::CatchingUp(finalized_view).next(finalized_view, current_view)
             }
             Self::CatchingUp(view) if current_view >= Some(view) => Self::Voting,
@@ -48,15 +50,21 @@ impl Join {
 #[cfg(test)]
 mod tests {
     use super::{Join::*, *};
+    use crate::leaders::TermLength;
 
     #[test]
     fn a_validator_votes_only_past_its_floor_and_once_current() {
+        let fenced = Fenced(Floor::above(40, TermLength(1000)));
         for (stage, finalized_view, current_view, expected) in [
             (Asking, 50, Some(50), Asking),
-            (Fenced(0), 0, Some(0), Voting),
-            (Fenced(0), 0, None, CatchingUp(0)),
-            (Fenced(42), 41, Some(41), Fenced(42)),
-            (Fenced(42), 45, Some(42), CatchingUp(45)),
+            (Fenced(Floor::GENESIS), 0, Some(0), Voting),
+            (Fenced(Floor::GENESIS), 0, None, CatchingUp(0)),
+            (fenced, 41, Some(41), fenced),
+            (fenced, 45, Some(42), CatchingUp(45)),
+            (fenced, 1001, Some(1001), fenced),
+            (fenced, 1002, Some(1002), Voting),
+            (fenced, 2001, Some(2001), Voting),
+            (CatchingUp(45), 1001, Some(1001), Voting),
             (CatchingUp(45), 90, Some(45), Voting),
             (Halted, 50, Some(50), Halted),
         ] {

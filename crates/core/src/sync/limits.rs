@@ -1,4 +1,4 @@
-//! Bounds on the vote fence, on questions about freshness, and on short timeouts.
+//! Bounds on the vote fence, and on questions about freshness.
 
 use std::time::Duration;
 
@@ -20,12 +20,5 @@ pub const QUORUM_TIMEOUT: Duration = Duration::from_secs(1);
 /// node to 1,000 such requests a second, however many reads it serves.
 pub const READ_GAP_A_VALIDATOR: Duration = Duration::from_millis(1);
 
-/// With three, the lease outlasts one lost round, or round trips of up to two thirds of a term.
-pub const LEASE_ROUNDS_A_TERM: u32 = 3;
-
-/// How many views may get a short timeout after one that ended on schedule. A network that has
-/// suddenly become slow loses that many views.
-pub const SHORT_VIEWS_MAX: u32 = 8;
-
-/// The largest part of a leader's timeout that a short timeout takes away.
-pub const SHORT_TIMEOUT_CUT: f32 = 0.6;
+/// With three, the lease outlasts one lost round, or round trips of up to two thirds of a period.
+pub const LEASE_ROUNDS_A_PERIOD: u32 = 3;

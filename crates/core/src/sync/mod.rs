@@ -7,19 +7,19 @@ mod catch_up;
 mod choice;
 mod conflict;
 mod fence;
+mod floor;
 mod freshness;
 mod join;
 pub mod limits;
-mod timeouts;
 mod votes;
 
 pub use self::{
     catch_up::{CatchUp, is_snapshot_due},
     choice::Choice,
     conflict::Conflict,
-    fence::{BLANK_VIEWS, Fence, FenceAction, FenceEvent, PeerStatus},
+    fence::{BLANK_TERMS, Fence, FenceAction, FenceEvent, PeerStatus},
+    floor::Floor,
     freshness::{Lease, Progress, ReadRound, VotedHeight},
     join::Join,
-    timeouts::ShortTimeouts,
     votes::{Kind, SeenVotes, Signed, VoteLog},
 };

@@ -2,6 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use super::Floor;
+use crate::leaders::TermLength;
+
 /// What a signature says of its view. A validator signs each at most once in a view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Kind {
@@ -22,6 +25,16 @@ impl Signed {
     fn is_finalization(self) -> bool {
         self.is_certificate && self.kind == Kind::Finalize
     }
+
+    /// Whether the engine, holding this certificate, has what it needs to cast `vote`.
+    fn is_basis_of(self, vote: Signed, term_length: TermLength) -> bool {
+        match (self.kind, vote.kind) {
+            (Kind::Nullify, Kind::Finalize) => false,
+            (Kind::Nullify, _) => vote.view == term_length.next_term_view(self.view),
+            (_, Kind::Finalize) => vote.view == self.view,
+            (_, _) => vote.view == self.view.saturating_add(1),
+        }
+    }
 }
 
 /// What the engine's journal holds: this validator's own votes, and certificates.
@@ -40,12 +53,11 @@ impl VoteLog {
     }
 
     /// Whether it has a vote without the certificate that the engine needed in order to cast it.
-    pub fn has_gap(&self) -> bool {
+    pub fn has_gap(&self, term_length: TermLength) -> bool {
         let (certificates, votes): (Vec<Signed>, _) = self.0.iter().partition(|s| s.is_certificate);
         let first_open_view = self.finalized_view().saturating_add(1);
-        votes.iter().filter(|vote| vote.view > first_open_view).any(|vote| {
-            let needed = if vote.kind == Kind::Finalize { vote.view } else { vote.view - 1 };
-            certificates.iter().all(|certificate| certificate.view != needed)
+        votes.iter().filter(|vote| vote.view > first_open_view).any(|&vote| {
+            !certificates.iter().any(|certificate| certificate.is_basis_of(vote, term_length))
         })
     }
 }
@@ -59,8 +71,9 @@ pub struct SeenVotes<P> {
     /// For each signer, its vote of each kind and then a certificate. Votes arrive unverified, but
     /// only from their signer's own connection, so a forgery displaces only the forger's votes.
     by_signer: Vec<[Latest<P>; 4]>,
-    /// This node may have held certificates up to this view and lost them.
-    pub lost_up_to: u64,
+    /// This node may have lost certificates above any that it can show, until it has seen a
+    /// finalization that this allows. A certificate of another kind does not rule that out.
+    floor: Floor,
 }
 
 type Latest<P> = Option<(u64, P)>;
@@ -69,9 +82,13 @@ impl<P: Clone> SeenVotes<P> {
     /// The most that [`Self::evidence_for`] gives.
     pub const EVIDENCE_MAX: usize = 5;
 
-    pub fn new(validators: usize, lost_up_to: u64) -> Self {
+    pub fn new(validators: usize, floor: Floor) -> Self {
         let by_signer = vec![Default::default(); validators];
-        Self { certificate: None, finalization: None, by_signer, lost_up_to }
+        Self { certificate: None, finalization: None, by_signer, floor }
+    }
+
+    pub fn set_floor(&mut self, floor: Floor) {
+        self.floor = if floor.allows(self.finalized_view()) { Floor::GENESIS } else { floor };
     }
 
     pub fn record(&mut self, signed: Signed, signers: impl Iterator<Item = usize>, proof: &P) {
@@ -85,6 +102,7 @@ impl<P: Clone> SeenVotes<P> {
         }
         if signed.is_finalization() {
             keep(&mut self.finalization);
+            self.set_floor(self.floor);
         }
         for signer in signers {
             let Some([votes @ .., certificate]) = self.by_signer.get_mut(signer) else { continue };
@@ -113,7 +131,7 @@ impl<P: Clone> SeenVotes<P> {
 
     /// Whether this node may once have held a higher certificate than it can show.
     pub fn has_lost_votes(&self) -> bool {
-        view(&self.certificate) < self.lost_up_to
+        self.floor != Floor::GENESIS
     }
 }
 

@@ -14,12 +14,13 @@ mod tests;
 use std::{sync::Arc, time::Duration};
 
 use tollway_ledger::{Damaged, Reserve};
-use tollway_protocol::{Block, ChainSpec, Hash, Header, Timestamp};
+use tollway_protocol::{Block, ChainSpec, Hash, Header, Rules, Timestamp};
 
 pub use self::derive::{Body, derive};
 use crate::{
     chain::{Chain, ValidBlock},
     lanes::{Cut, Forgery, Named},
+    leaders::Term,
 };
 
 /// A cut, and how far this node has got with it.
@@ -28,6 +29,8 @@ pub struct Ballot {
     pub cut: Arc<Cut>,
     pub named: Option<Result<Named, Forgery>>,
     pub derived: Option<Result<ValidBlock, Objection>>,
+    /// The largest block that gets this node's vote, if it knows what the validators can execute.
+    pub transfers_max: Option<u64>,
 }
 
 /// What a leader has asked the engine's votes for.
@@ -84,6 +87,8 @@ pub enum Doubt {
     Digest,
     #[error("its time will not come, by this node's clock, before the view ends")]
     Early,
+    #[error("it is far larger than the validators can execute in time")]
+    Overfull,
     #[error("its leader did not supply its cut in time")]
     Withheld,
     #[error("this node is not current, or the chain has moved on")]
@@ -102,7 +107,7 @@ pub enum Objection {
 
 impl Ballot {
     pub fn new(cut: Arc<Cut>) -> Self {
-        Self { cut, named: None, derived: None }
+        Self { cut, named: None, derived: None, transfers_max: None }
     }
 
     /// Whether the cut makes a valid block. The first rule that applies decides. Each call starts from
@@ -165,8 +170,13 @@ impl Ballot {
             return Invalid(Fault::Field("view or parent"));
         }
         let early_by = self.cut.time.since(now.plus(spec.rules().clock_tolerance()));
+        let is_overfull = |block| {
+            let sizes = chain.get(block).zip(self.transfers_max);
+            sizes.is_some_and(|(entry, most)| u64::from(entry.header().transfers) > most)
+        };
         match self.verdict(spec, chain) {
             Valid(derived) if derived != proposal.block => Abstain(Doubt::Digest),
+            Valid(derived) if is_overfull(derived) => Abstain(Doubt::Overfull),
             Valid(_) if early_by > view_timeout => Abstain(Doubt::Early),
             Valid(_) if !early_by.is_zero() => Wait(Need::Time(early_by)),
             verdict => verdict,
@@ -175,14 +185,26 @@ impl Ballot {
 
     /// All that can be said of a cut without its batches.
     fn wrong_field(&self, spec: &ChainSpec, parent: &Header) -> Option<&'static str> {
-        let (rules, Cut { time, carried, reaches, .. }) = (spec.rules(), &*self.cut);
+        let (rules, Cut { view, time, carried, reaches, .. }) = (spec.rules(), &*self.cut);
         let batches: u32 = reaches.iter().map(|reach| u32::from(reach.batches)).sum();
         let checks = [
-            ("time", *time >= parent.time.plus(rules.block_interval())),
+            ("time", *time >= earliest_time(rules, parent, *view)),
             ("carried height", carried.height == rules.carried_height(parent.height.next())),
             ("number of lanes", reaches.len() == spec.validators().len()),
             ("number of batches", batches <= rules.block_batches_max),
         ];
         checks.into_iter().find(|(_, holds)| !holds).map(|(field, _)| field)
+    }
+}
+
+/// The earliest time of a child of `parent` in `view`: an interval later, unless its leader is new.
+///
+/// A new leader proposes at once. Otherwise each liar in a row could leave a block that is dated ahead
+/// and not committed, and hold the chain up for another interval.
+pub fn earliest_time(rules: &Rules, parent: &Header, view: u64) -> Timestamp {
+    if view == Term::of(view).first_view() {
+        parent.time.plus(Duration::from_millis(1))
+    } else {
+        parent.time.plus(rules.block_interval())
     }
 }

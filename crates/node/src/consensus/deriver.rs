@@ -10,6 +10,7 @@ use futures::StreamExt;
 use tollway_core::{
     chain::{Chain, Event},
     lanes::{Cut, Named},
+    leaders::is_near,
     voter::{Ballot, Body, Doubt, Need, Objection, Verdict, derive},
 };
 use tollway_ledger::Reserve;
@@ -165,7 +166,7 @@ impl Deriver {
         let current = self.lanes.view().get();
         self.cuts.update(|cuts| {
             cuts.entry(cut.view).or_insert_with(|| Arc::new(cut));
-            cuts.retain(|view, _| view.abs_diff(current) <= limits::CUT_VIEWS_AWAY_MAX);
+            cuts.retain(|&view, _| is_near(view, current, limits::CUT_VIEWS_AWAY_MAX));
         });
     }
 

@@ -1,5 +1,7 @@
 //! Starts the consensus engine, and turns its questions into ours.
 
+use std::time::Duration;
+
 use commonware_actor::Feedback;
 use commonware_consensus::{
     Automaton, CertifiableAutomaton, Relay, Reporter, Viewable,
@@ -16,14 +18,17 @@ use commonware_runtime::Handle;
 use commonware_utils::NonZeroDuration;
 use tokio::sync::oneshot;
 use tollway_core::{
-    sync::{BLANK_VIEWS, ShortTimeouts},
+    leaders::Term,
+    sync::BLANK_TERMS,
     voter::{Objection, Proposal},
 };
 use tollway_protocol::{EngineFinalization, VoteScheme};
 
-use super::{Proposer, Voter, transport::channel, vote_filter::VoteFilter, voter::view_timeout};
+use super::{
+    Oversight, Proposer, Voter, transport::channel, vote_filter::VoteFilter, voter::view_timeout,
+};
 use crate::{
-    Runtime, Watch,
+    Runtime,
     leaders::elector,
     limits,
     misbehaviour::{Accusation, Recorder},
@@ -31,6 +36,10 @@ use crate::{
     reclocked::Reclocked,
     sync::{Freshness, Journal, Witness},
 };
+
+/// The engine's task that casts votes. Its only timer is the view's, and whenever that fires it votes to
+/// end the term.
+const VOTER_LABEL: &str = "voter";
 
 #[derive(Clone)]
 pub struct Consensus {
@@ -40,6 +49,7 @@ pub struct Consensus {
     pub freshness: Freshness,
     pub witness: Witness,
     pub recorder: Recorder,
+    pub oversight: Oversight,
 }
 
 impl Consensus {
@@ -53,12 +63,10 @@ impl Consensus {
     ) -> Handle<()> {
         let Voter { host, spec, lanes, .. } = &self.voter;
         let genesis = Floor::Genesis(spec.genesis_header().hash().into());
-        // A leader waits for its block's time inside its view.
-        let interval = spec.rules().block_interval();
-        let leader_timeout = interval + limits::LEADER_GRACE;
-        let certification_timeout = view_timeout(spec.rules());
-        let timeouts = ShortTimeouts::new(interval, limits::LEADER_GRACE, spec.faults());
-        let timeouts = Watch::new(timeouts);
+        // The engine insists that its timeouts differ. The stall timeout, in `elector`, is the longest.
+        let (view_timeout, step) = (view_timeout(spec.rules()), Duration::from_millis(1));
+        self.oversight.note_view(floor.as_ref().map_or(0, |floor| floor.view().get()) + 1);
+        host.spawn("watchdog", self.clone().watch_leaders());
         let filter = VoteFilter::new(self.peers.clone());
         let config = Config {
             scheme: signer,
@@ -66,7 +74,7 @@ impl Consensus {
             blocker: filter.clone(),
             automaton: self.clone(),
             relay: self.clone(),
-            reporter: Observer { consensus: self.clone(), timeouts: timeouts.clone() },
+            reporter: self.clone(),
             // Otherwise a second vote that comes after the view's certificate leaves no proof.
             track_historical_votes: true,
             strategy: Sequential,
@@ -77,14 +85,11 @@ impl Consensus {
             replay_buffer: limits::JOURNAL_BUFFER_BYTES,
             write_buffer: limits::JOURNAL_BUFFER_BYTES,
             page_cache: Journal::page_cache(),
-            leader_timeout,
-            certification_timeout,
+            leader_timeout: view_timeout - 2 * step,
+            certification_timeout: view_timeout - step,
             timeout_retry: limits::NULLIFY_RETRY,
             view_retention: ViewDelta::new(limits::VIEWS_RETAINED),
-            skip: SkipPolicy::Enabled {
-                timeout: certification_timeout + limits::SKIP_GRACE,
-                budget: SkipBudget::Participants,
-            },
+            skip: SkipPolicy::Enabled { timeout: view_timeout, budget: SkipBudget::Participants },
             fetch_timeout: NonZeroDuration::new_panic(limits::HISTORY_HEDGE_DELAY),
             fetch_retry_delay: limits::FETCH_RETRY,
             forward: ForwardPolicy::Disabled,
@@ -97,9 +102,10 @@ impl Consensus {
         let votes = channel(&self.peers, Channel::Votes, votes);
         let (storage, sent) = (context.child("last_vote"), votes.0.last_sent.clone());
         host.spawn("last_vote", Journal::keep_last_vote(storage, host.clone(), sent));
-        let host = host.clone();
-        let clock = move || host.clock() + timeouts.read(ShortTimeouts::clock_lead);
-        Engine::new(Reclocked::new(context, clock), config).start(votes, certificates, repairs)
+        let oversight = self.oversight.clone();
+        let context =
+            Reclocked::with_alarm(context, VOTER_LABEL, move || oversight.clone().alarm());
+        Engine::new(context, config).start(votes, certificates, repairs)
     }
 
     /// Works on an answer for as long as the engine wants one. `None` declines to give any.
@@ -129,7 +135,7 @@ impl Automaton for Consensus {
     async fn propose(&mut self, context: Self::Context) -> oneshot::Receiver<Digest> {
         let (proposer, view) = (self.proposer.clone(), context.view().get());
         self.answer("propose", async move {
-            (view > BLANK_VIEWS).then_some(())?;
+            (Term::of(view).0 > BLANK_TERMS).then_some(())?;
             proposer.propose(view, context.parent.1.into()).await.map(Digest::from)
         })
     }
@@ -138,7 +144,7 @@ impl Automaton for Consensus {
         let (voter, view, parent) = (self.voter.clone(), context.view().get(), context.parent.1);
         let leader = self.peers.directory().peer(&context.leader);
         self.answer("verify", async move {
-            (view > BLANK_VIEWS).then_some(())?;
+            (Term::of(view).0 > BLANK_TERMS).then_some(())?;
             match voter
                 .verify(Proposal { view, parent: parent.into(), block: payload.into() })
                 .await
@@ -161,6 +167,7 @@ impl CertifiableAutomaton for Consensus {
         self.answer("certify", async move {
             let block = consensus.voter.certify(payload.into()).await;
             consensus.freshness.voted.update(|voted| voted.raise(block.height()));
+            consensus.oversight.note_saved(consensus.voter.host.clock());
             Some(true)
         })
     }
@@ -177,40 +184,35 @@ impl Relay for Consensus {
     }
 }
 
-/// Is told of every vote and certificate that the engine handles.
-#[derive(Clone)]
-struct Observer {
-    consensus: Consensus,
-    timeouts: Watch<ShortTimeouts>,
-}
-
-impl Reporter for Observer {
+/// The engine reports every vote and certificate that it handles.
+impl Reporter for Consensus {
     type Activity = Activity<VoteScheme, Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
-        let Voter { host, spec, lanes, finalized, metrics, .. } = &self.consensus.voter;
-        self.consensus.witness.observe(&activity);
+        let Self { voter, witness, recorder, oversight, .. } = self;
+        let Voter { host, spec, lanes, finalized, metrics, .. } = voter;
+        witness.observe(&activity);
         if let Some((voter, accusation)) = Accusation::of_votes(spec, &activity) {
-            self.consensus.recorder.report(voter, accusation);
+            recorder.report(voter, accusation);
         }
         let view = activity.view().get();
-        match &activity {
+        let next_view = match &activity {
             Activity::Certification(_) => {
-                self.timeouts.update(|timeouts| timeouts.note_block(view, host.clock()));
-                lanes.enter(view + 1);
+                oversight.note_synced(host.clock());
+                view + 1
             }
             Activity::Nullification(_) => {
                 metrics.event("view_skipped");
-                let due_in = lanes.next_block_in();
-                self.timeouts.update(|timeouts| timeouts.note_skip(view, host.clock(), due_in));
-                lanes.enter(view + 1);
+                Term::of(view).next().first_view()
             }
             Activity::Finalization(finalization) => {
-                self.timeouts.update(|timeouts| timeouts.note_block(view, host.clock()));
                 finalized.learn(finalization);
+                view + 1
             }
-            _ => {}
-        }
+            _ => return Feedback::Ok,
+        };
+        oversight.note_view(next_view);
+        lanes.enter(next_view);
         Feedback::Ok
     }
 }

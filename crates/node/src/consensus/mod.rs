@@ -17,5 +17,12 @@ mod proposer;
 mod transport;
 mod vote_filter;
 mod voter;
+mod watchdog;
 
-pub use self::{deriver::Deriver, engine::Consensus, proposer::Proposer, voter::Voter};
+pub use self::{
+    deriver::Deriver,
+    engine::Consensus,
+    proposer::Proposer,
+    voter::{Voter, view_timeout},
+    watchdog::Oversight,
+};

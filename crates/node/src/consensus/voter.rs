@@ -49,7 +49,9 @@ impl Voter {
         let vote = |ballot: &Ballot, chain: &Chain| {
             ballot.vote(spec, chain, proposal, host.now(), view_timeout)
         };
-        deriver.decide(&mut deriver.ballot(proposal.view).await, vote).await.map(drop)
+        let ballot = deriver.ballot(proposal.view).await;
+        let transfers_max = self.lanes.read(|lanes, now| lanes.largest_honest_block(now));
+        deriver.decide(&mut Ballot { transfers_max, ..ballot }, vote).await.map(drop)
     }
 
     /// Returns a notarized block once this node may vote to *finalize* it: when it is on disk.
@@ -119,5 +121,5 @@ impl Voter {
 
 /// The longest that a view lasts. A leader waits for its block's time inside its view.
 pub fn view_timeout(rules: &Rules) -> Duration {
-    rules.block_interval() + limits::LEADER_GRACE + limits::VOTING_GRACE
+    rules.block_interval() + limits::VIEW_GRACE
 }

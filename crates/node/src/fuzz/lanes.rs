@@ -64,7 +64,13 @@ fn frame(batch: Option<&LaneBatch>, held: LaneTip) -> Frame {
     let mut claims = vec![claim(LaneTip::default()); 4];
     claims[LIAR.index()] = claim(held);
     let capacity = Capacity { budget: 1000, room: Room::Spare(100), ..Capacity::default() };
-    Frame { batch: batch.cloned(), capacity, salt: SALT, claims }
+    Frame {
+        batch: batch.cloned(),
+        capacity,
+        stance: tollway_core::lanes::Stance::Content,
+        salt: SALT,
+        claims,
+    }
 }
 
 /// Takes the first batch of the liar's lane, and of the honest one.
@@ -149,7 +155,7 @@ impl Node<'_> {
                 }
                 Action::Disconnect(peer, _) => assert_eq!(peer, LIAR),
                 Action::Send(peer, Repair::Request { .. }) => self.asked.push(peer),
-                Action::Send(..) | Action::Broadcast(_) => {}
+                Action::Send(..) | Action::Broadcast(_) | Action::StanceChanged => {}
             }
         }
         assert!(self.lanes.wake_at().is_some_and(|at| at > self.now), "the timer would spin");

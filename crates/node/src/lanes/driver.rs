@@ -38,8 +38,13 @@ impl Lanes {
     }
 
     async fn follow_commits(self, mut updates: mpsc::Receiver<Update>) {
-        let Shared { host, metrics, .. } = &*self.0;
-        while let Some(Update { tip, .. }) = updates.recv().await {
+        let Shared { host, spec, metrics, .. } = &*self.0;
+        while let Some(Update { tip, commit, .. }) = updates.recv().await {
+            if tip.is_some() && commit.is_some() {
+                let owed_for = host.since(self.read(|machine, _| machine.owed().since));
+                let lateness = owed_for.saturating_sub(spec.rules().block_interval());
+                metrics.stages.observe("leader_lateness", lateness);
+            }
             self.apply(Event::Tip(tip.map(|tip| ChainTip {
                 block: tip.block.clone(),
                 age: host.now().since(tip.ordered.time),

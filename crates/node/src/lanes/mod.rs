@@ -4,10 +4,7 @@
 mod driver;
 mod fetch;
 
-use std::{
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{sync::Arc, time::SystemTime};
 
 use tollway_core::lanes::{self, Action, Check, Config, Cut, Event, Forgery, Named, Repair};
 use tollway_protocol::{Block, ChainSpec, api::Hex, encode};
@@ -35,6 +32,8 @@ struct Shared {
     recorder: Recorder,
     /// The view that consensus is in.
     view: Watch<u64>,
+    /// Counts the times that another validator has changed its stance.
+    stance_changes: Watch<u64>,
     /// Whoever has an event applies it, so that a cut never queues behind peers' messages.
     machine: Watch<lanes::Lanes>,
     /// The machine's own, apart so that the timer is woken only when it changes.
@@ -59,7 +58,7 @@ impl Lanes {
             seed: host.random(),
         };
         let machine = Watch::new(lanes::Lanes::new(config, host.clock()));
-        let (view, wake_at) = Default::default();
+        let (view, stance_changes, wake_at) = Default::default();
         let shared = Shared {
             host,
             spec,
@@ -69,6 +68,7 @@ impl Lanes {
             metrics,
             recorder,
             view,
+            stance_changes,
             machine,
             wake_at,
         };
@@ -114,13 +114,12 @@ impl Lanes {
         self.0.machine.find(|machine| machine.named(&cut, parent.compact())).await
     }
 
-    /// The time until the next block is due, by this node's clock.
-    pub fn next_block_in(&self) -> Duration {
-        self.read(lanes::Lanes::next_block_in)
-    }
-
     pub fn view(&self) -> Watch<u64> {
         self.0.view.clone()
+    }
+
+    pub fn stance_changes(&self) -> Watch<u64> {
+        self.0.stance_changes.clone()
     }
 
     /// Notes that consensus has reached `view`.
@@ -151,6 +150,7 @@ impl Lanes {
                 peers.send(To::All, Channel::Gaps, encode(&Repair::Fork(proof.clone())));
                 recorder.report(validator.0, Accusation::ForkedLane(Box::new(Hex(*proof))));
             }
+            Action::StanceChanged => self.0.stance_changes.update(|count| *count += 1),
             Action::Disconnect(peer, offence) => peers.block(peer, offence),
         }
     }

@@ -4,14 +4,9 @@ use std::{num::NonZeroUsize, time::Duration};
 
 // The engine and its blocks
 
-/// How much longer than the block interval a leader has to propose. A dead one costs this much.
-pub const LEADER_GRACE: Duration = Duration::from_millis(300);
-
-/// How much longer than that its block has to be notarized and saved.
-pub const VOTING_GRACE: Duration = Duration::from_millis(700);
-
-/// A validator silent for a whole view and this much more loses its turns without any wait.
-pub const SKIP_GRACE: Duration = Duration::from_millis(100);
+/// How much longer than the block interval the engine lets a view last. It is only a backstop: a slow
+/// leader is evicted far sooner, by `tollway_core::leaders`.
+pub const VIEW_GRACE: Duration = Duration::from_millis(1500);
 
 /// How often a validator repeats its vote to give up a view.
 pub const NULLIFY_RETRY: Duration = Duration::from_secs(1);

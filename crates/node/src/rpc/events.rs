@@ -32,6 +32,8 @@ pub enum Notice {
 }
 
 pub struct Events {
+    /// In a submission: how long the accepted rows are expected to wait in the gateway's queue.
+    pub queue_wait: Option<Duration>,
     lookup: Arc<Lookup>,
     ready: VecDeque<Event>,
     /// Rows that were found in the ledger. Their certificates are made only once `ready` is empty.
@@ -59,6 +61,7 @@ impl Events {
     ) -> Self {
         Self {
             deadline: lookup.node.host.clock() + wait,
+            queue_wait: None,
             lookup,
             ready: VecDeque::new(),
             located: VecDeque::new(),

@@ -67,16 +67,19 @@ impl Intake {
         // While this holds the submitter the channel stays open. So if the node is stopping the
         // request never ends, which is better than a wrong verdict.
         let (mut refused, mut repeated, mut limit) = (Vec::new(), Vec::new(), None);
+        let mut queue_wait = Duration::ZERO;
         for _ in 0..parts.len() {
             let mut verdict = decided.next().await.expect("the submitter is held");
             self.confirm(&mut verdict, transfers);
             refused.append(&mut verdict.refused);
             repeated.append(&mut verdict.repeated);
             limit = limit.or(verdict.limit);
+            queue_wait = queue_wait.max(verdict.queue_wait);
         }
         self.node.stages.observe("intake", self.node.host.since(arrived_at));
 
         let mut events = Events::new(self.lookup.clone(), inbox, wait);
+        events.queue_wait = Some(queue_wait);
         if !repeated.is_empty() {
             match self.watched.take(caller.source, repeated.len()) {
                 Ok(permit) => events.watch(repeated, permit),

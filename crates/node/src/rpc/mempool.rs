@@ -238,10 +238,10 @@ impl Task {
                 let work = move || Input::Checked(check.run(&spec, now));
                 jobs.push(host.compute(Priority::Intake, work).boxed());
             }
-            mempool.recall(now, |lane, after| {
+            let load = load();
+            mempool.recall(&load, now, |lane, after| {
                 node.lanes.read(|lanes, now| lanes.ready_batches(lane, after, now))
             });
-            let load = load();
             if let Some(batching) = mempool.batch(&load, now) {
                 let node = node.clone();
                 let work = move || Input::Batched(batching.run(&node.spec, &node.identity));
@@ -258,7 +258,10 @@ impl Task {
             }
             pause = mempool.wake_at(&load, now).map(|at| at.since(now));
             self.show(&mempool);
-            decided.into_iter().for_each(answer);
+            for mut submission in decided {
+                submission.verdict.queue_wait = mempool.queue_wait(submission.caller, &load);
+                answer(submission);
+            }
         }
     }
 

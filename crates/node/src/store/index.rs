@@ -3,7 +3,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::{Range, RangeInclusive},
-    time::Duration,
 };
 
 use rangemap::RangeSet;
@@ -216,12 +215,11 @@ impl Index {
 
     /// The lowest height whose block, kept or not, may have the time `time` or a later one.
     ///
-    /// Blocks are at least `interval` apart, which bounds how many such blocks a gap can hold.
-    pub fn lowest_since(&self, time: Timestamp, interval: Duration) -> Height {
+    /// A new leader's block can follow its parent at once, so the times on either side of a gap say
+    /// nothing of how many of its blocks are that recent.
+    pub fn lowest_since(&self, time: Timestamp) -> Height {
         let Some(kept) = self.height_at(time) else { return self.top.next() };
-        let room = self.commits[&kept].time.since(time).as_millis() / interval.as_millis().max(1);
-        let older = self.commits.range(..kept).next_back().map(|(&height, _)| height);
-        kept.minus(room as u64).max(older.unwrap_or_default().next())
+        self.commits.range(..kept).next_back().map_or(Height::GENESIS, |(&older, _)| older).next()
     }
 
     /// The first kept commit whose time is `time` or later. Time never falls as height rises.

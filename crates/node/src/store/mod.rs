@@ -250,7 +250,7 @@ impl Store {
 
     /// The lowest height whose block, kept or not, may have the time `time` or a later one.
     pub fn lowest_since(&self, time: Timestamp) -> Height {
-        self.log.state.lock().index.lowest_since(time, self.log.spec.rules().block_interval())
+        self.log.state.lock().index.lowest_since(time)
     }
 
     /// The time of the last block of [`Self::history`].

@@ -1,6 +1,6 @@
 //! Takes a network past its operators' [`Choice`] of one chain.
 //!
-//! The engine moves one view at a time, so the block that leaps to the choice's view is finalized
+//! The engine moves at most one term at a time, so the block that leaps to the choice's view is finalized
 //! without it. Each validator signs that block, and collects the others' votes. The result is an
 //! ordinary finalization, from which the engines start.
 

@@ -6,6 +6,7 @@ use commonware_macros::select;
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use tokio::sync::oneshot;
 use tollway_core::chain::Chain;
+use tollway_core::leaders::Delay;
 use tollway_core::sync::{
     Lease, Progress, ReadRound, VotedHeight,
     limits::{QUORUM_TIMEOUT, READ_GAP_A_VALIDATOR},
@@ -27,6 +28,8 @@ pub struct Freshness {
     /// Changed in place, not by a message: it must be raised before a vote can leave.
     pub voted: Watch<VotedHeight>,
     lease: Watch<Lease>,
+    /// How long a quorum takes to answer.
+    round_trip: Watch<Delay>,
     /// Reads for which nobody has been asked yet.
     reads: Watch<Vec<oneshot::Sender<Height>>>,
 }
@@ -42,7 +45,7 @@ impl Freshness {
     ) -> Self {
         let lease = Watch::new(Lease::new(spec.rules(), spec.quorum(), spec.faults()));
         let (committed, voted, reads) = (Arc::new(committed), Watch::default(), Watch::default());
-        Self { host, peers, spec, committed, voted, lease, reads }
+        Self { host, peers, spec, committed, voted, lease, round_trip: Watch::default(), reads }
     }
 
     /// This validator's own answer. It has none until it has joined.
@@ -68,6 +71,11 @@ impl Freshness {
         self.lease.read(|lease| lease.quorum_height(now))
     }
 
+    /// How long a quorum has lately taken to answer.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip.read(Delay::median)
+    }
+
     /// Starts a round when a read waits, or when the lease is due and the node is current. Rounds
     /// overlap, so that a validator that never answers delays no later one.
     pub async fn run(self, chain: ChainHandle) {
@@ -91,19 +99,26 @@ impl Freshness {
     /// Asks every validator once. All of `reads` began before any question leaves.
     async fn round(self, reads: Vec<oneshot::Sender<Height>>) {
         let Self { host, peers, spec, lease, .. } = &self;
-        let (asked_at, term) = (host.clock(), lease.read(Lease::term));
+        let (asked_at, period) = (host.clock(), lease.read(Lease::period));
         let ask = async |peer| {
             if peer == peers.me() {
                 return Some((peer, self.answer()?));
             }
-            match peers.ask(peer, Request::Progress, term).await? {
+            match peers.ask(peer, Request::Progress, period).await? {
                 Response::Progress(answer) => Some((peer, answer)),
                 _ => None,
             }
         };
+        let mut answered = 0;
         let mut answers = FuturesUnordered::from_iter(peers.validators().map(ask))
             .filter_map(ready)
-            .inspect(|&(peer, answer)| lease.update(|lease| lease.record(peer, asked_at, answer)));
+            .inspect(|&(peer, answer)| {
+                lease.update(|lease| lease.record(peer, asked_at, answer));
+                answered += 1;
+                if answered == spec.quorum() {
+                    self.round_trip.update(|delay| delay.record(host.since(asked_at)));
+                }
+            });
 
         let mut round = ReadRound::new(spec.quorum(), spec.faults());
         let tighten = async {

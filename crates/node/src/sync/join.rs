@@ -88,14 +88,14 @@ impl Joiner {
                 finalized.learn(&finalization);
             }
         };
-        let fence::Cleared { floor_view, earlier_view } = select! {
+        let fence::Cleared { floor, earlier_view } = select! {
             cleared = fence::clear(context, journal, witness, host, peers, may_begin) => cleared,
             never = follow_reports => never,
         };
         witness.finalization_after(0).now_or_never().inspect(|tip| finalized.learn(tip));
 
         self.earlier_view.set(Some(earlier_view));
-        let mut stage = Join::Fenced(floor_view);
+        let mut stage = Join::Fenced(floor);
         let ordered = loop {
             self.stage.set(stage);
             let (view, seen) = (finalized.view(), chain.snapshot());

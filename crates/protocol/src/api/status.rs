@@ -38,7 +38,25 @@ pub struct Status {
     pub backlog: u64,
     /// Transfers a block that it can execute.
     pub budget: u64,
+    /// The term that it takes consensus to be in.
+    pub term: u64,
+    /// The numbers of that term's leader and of the next two.
+    pub leaders: Vec<u16>,
+    /// How late a leader may be before this node complains. Null unless it has begun to vote.
+    pub leader_bound_ms: Option<u64>,
+    /// The last 16 terms that ended early while it was voting, oldest first.
+    pub evictions: Vec<Eviction>,
     pub peers: Vec<Peer>,
+}
+
+/// A term that ended before its last view.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Eviction {
+    pub term: u64,
+    pub leader: u16,
+    pub time_ms: Timestamp,
+    /// What this node saw of the cause, in a few words.
+    pub reason: String,
 }
 
 /// A run of missing blocks, both ends included.

@@ -1,6 +1,9 @@
 //! What honest validators signed.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use foldhash::HashMap;
+use tollway_core::leaders::TERM_VIEWS;
 use tollway_protocol::{Hash, Header};
 
 use super::{
@@ -20,6 +23,8 @@ struct Ballot {
     has_nullified: bool,
 }
 
+type Ballots = HashMap<(NodeNumber, u64), Ballot>;
+
 #[derive(Clone, Copy)]
 enum VotingState {
     Starting,
@@ -27,7 +32,7 @@ enum VotingState {
     WithdrawnSince(Moment),
 }
 
-pub fn check(model: &Model, findings: &mut Findings) {
+pub fn check(model: &Model, faults: usize, findings: &mut Findings) {
     let history = model.history;
     let seen =
         history.vote_logs.iter().flat_map(|log| &log.acts).filter_map(|(_, act)| match act {
@@ -40,16 +45,57 @@ pub fn check(model: &Model, findings: &mut Findings) {
     for log in history.vote_logs.iter().filter(|log| history.binds(Some(log.validator))) {
         check_log(model, log, &headers, &mut ballots, findings);
     }
+    check_terms(&ballots, faults, findings);
+}
+
+/// A nullification skips the rest of its term. So a validator that has voted to nullify a view may vote
+/// to finalize a later view of that term only once a view from the first on has been finalized.
+///
+/// The logs do not show what a validator saw. They do show that a view was never finalized, if more
+/// than f validators were barred from voting for it.
+fn check_terms(ballots: &Ballots, faults: usize, findings: &mut Findings) {
+    let mut by_view: BTreeMap<u64, BTreeMap<NodeNumber, &Ballot>> = BTreeMap::new();
+    for (&(validator, view), ballot) in ballots {
+        by_view.entry(view).or_default().insert(validator, ballot);
+    }
+    let (mut barred, mut barred_in) = (BTreeSet::new(), 0);
+    for (view, ballots) in by_view {
+        if term_of(view) != barred_in {
+            (barred, barred_in) = (BTreeSet::new(), term_of(view));
+        }
+        for (validator, ballot) in ballots {
+            if ballot.finalized.is_some() {
+                findings.require(Votes, !barred.contains(&validator), || {
+                    format!(
+                        "validator {validator} signed to finalize view {view} after it signed to \
+                         nullify an earlier view of that term, with no finalization between"
+                    )
+                });
+            }
+            if ballot.has_nullified {
+                barred.insert(validator);
+            }
+        }
+        if barred.len() <= faults {
+            barred.clear();
+        }
+    }
+}
+
+fn term_of(view: u64) -> u64 {
+    view.div_ceil(TERM_VIEWS)
 }
 
 fn check_log(
     model: &Model,
     &VoteLog { validator, ref acts }: &VoteLog,
     headers: &HashMap<Hash, &Header>,
-    ballots: &mut HashMap<(NodeNumber, u64), Ballot>,
+    ballots: &mut Ballots,
     findings: &mut Findings,
 ) {
     let mut state = VotingState::Starting;
+    // The highest view that it has voted to finalize in each term.
+    let mut finalized: HashMap<u64, u64> = HashMap::default();
     for &(at, ref act) in acts {
         let view = match *act {
             Act::Notarize { view, .. } | Act::Nullify { view } | Act::Finalize { view, .. } => view,
@@ -71,6 +117,19 @@ fn check_log(
                     format!("validator {validator} vouched for a wrong root: {:?}", headers[&block])
                 });
             }
+        }
+        let finalized_view = finalized.entry(term_of(view)).or_default();
+        match act {
+            Act::Finalize { .. } => *finalized_view = view.max(*finalized_view),
+            Act::Nullify { .. } if !ballot.has_nullified => {
+                findings.require(Votes, *finalized_view <= view, || {
+                    format!(
+                        "validator {validator} signed {act:?} after it signed to finalize view \
+                         {finalized_view} of that term"
+                    )
+                });
+            }
+            _ => {}
         }
         findings.require(Votes, ballot.cast(act), || {
             format!("validator {validator} signed {act:?}, and has {ballot:?} in that view")

@@ -79,8 +79,8 @@ impl Faults {
 
     async fn record(&self, root: &Path) -> Result<(History, Timeline)> {
         let validators = self.setup.validators;
-        let liars: BTreeSet<_> = self.liars.among(validators).collect();
-        let mut network = self.launch(root, &liars).await?;
+        let mut network = self.launch(root).await?;
+        let liars = BTreeSet::from_iter(self.liars.among(&network)?);
         let numbers = liars.iter().map(|&liar| liar as NodeNumber).collect();
         let recording = Recording::start(network.folder(), &self.workload, numbers)?;
 
@@ -103,7 +103,7 @@ impl Faults {
         Ok((history, timeline))
     }
 
-    async fn launch(&self, root: &Path, liars: &BTreeSet<usize>) -> Result<LocalNetwork> {
+    async fn launch(&self, root: &Path) -> Result<LocalNetwork> {
         let mut setup = self.setup.clone();
         setup.threads.get_or_insert(2);
         setup.init_arguments.extend([
@@ -118,6 +118,7 @@ impl Faults {
         }
         self.liars.plant(&mut network)?;
         network.start_all()?;
+        let liars = self.liars.among(&network)?;
         for node in (0..setup.validators).filter(|node| !liars.contains(node)) {
             network.wait_for(node, |status| status.voting).await?;
         }

@@ -126,12 +126,12 @@ impl<'a> Saboteur<'a> {
 
     fn begin(&mut self, Fault { during, mut kind, aim, degree, seed }: Fault) -> Result<()> {
         let next_view = self.recorder.highest_view() + 1;
-        let leader = |view| self.leaders.of(view).index();
         let (mut victims, mut remarks): (BTreeSet<_>, _) = match aim {
             Aim::Nodes(nodes) => (nodes.into_iter().collect(), Vec::new()),
-            Aim::Leaders(count) => {
-                ((next_view..).take(count).map(leader).collect(), vec!["next to lead".to_owned()])
-            }
+            Aim::Leaders(count) => (
+                self.leaders.from(next_view).take(count).map(|leader| leader.index()).collect(),
+                vec!["next to lead".to_owned()],
+            ),
         };
         if kind.loses_data() {
             match self.may_lose_data(&victims) {

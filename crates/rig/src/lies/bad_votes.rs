@@ -47,7 +47,10 @@ impl Tactic for BadVotes {
 
     fn hear(layer: &Arc<Layer<Self>>, peer: PeerId, channel: Channel, bytes: &Bytes) -> bool {
         let Layer { liar, tactic, .. } = &**layer;
-        if channel != Channel::Votes || !liar.has_seen_load.get() {
+        if channel != Channel::Votes
+            || !liar.has_seen_load.get()
+            || !liar.lies.contains(&Lie::BadVotes)
+        {
             return true;
         }
         let Ok(Vote::Notarize(Notarize { proposal, .. })) = Vote::decode(bytes.clone()) else {

@@ -1,6 +1,6 @@
 //! False answers to clients: the node's HTTP API, with its true answers spoiled on their way out.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
@@ -11,32 +11,73 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::BytesMut;
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use serde::{Serialize, de::DeserializeOwned};
 use tollway_protocol::{
-    Absence, Amount, Code, Hash, Inclusion,
+    Absence, Amount, Hash, Inclusion,
     api::{Account, Hex, TransferReport},
     decode,
     limits::LEAF_BALANCES,
-    stream::{self, Event, Refusal, Row, Submission},
+    stream::{self, Event, Row, Submission},
 };
 
-use super::{Liar, Lie};
+use super::{CertificateHold, Fate, Handling, Liar, Lie, refuse_all};
 
 const POSTED_LIES: [Lie; 3] = [Lie::FalseCertificates, Lie::FalseRefusals, Lie::FalseAbsences];
 
 impl Liar {
     /// Puts the lies between a node and its clients.
     pub fn corrupt_api(self: &Arc<Self>, router: Router) -> Router {
-        router.layer(from_fn_with_state(self.clone(), answer))
+        let router = router.layer(from_fn_with_state(self.clone(), answer));
+        router.layer(from_fn_with_state(self.clone(), mishandle))
     }
+}
+
+fn is_binary_post(request: &Request) -> bool {
+    let content_type = request.headers().get(CONTENT_TYPE);
+    request.method() == Method::POST && content_type.is_some_and(|t| t == stream::CONTENT_TYPE)
+}
+
+async fn mishandle(State(liar): State<Arc<Liar>>, request: Request, node: Next) -> Response {
+    if !is_binary_post(&request) || request.uri().path() != "/v1/transfers" {
+        return node.run(request).await;
+    }
+    let Handling { delay, fate, certificate_delay } = liar.handle_submission();
+    if !delay.is_zero() {
+        liar.host.sleep(delay).await;
+    }
+    match fate {
+        Fate::Served => hold_certificates(liar, node.run(request).await, certificate_delay),
+        Fate::Dropped => {
+            let accepted = Ok::<_, Infallible>(Event::Refused(Vec::new()).frame());
+            let frames = futures::stream::iter([accepted]).chain(futures::stream::pending());
+            Body::from_stream(frames).into_response()
+        }
+        Fate::Refused(code) => {
+            let body = to_bytes(request.into_body(), usize::MAX).await.unwrap_or_default();
+            let rows = decode(&body).map_or(0, |body: Submission| body.transfers.len());
+            Event::Refused(refuse_all(rows, code)).frame().into_response()
+        }
+    }
+}
+
+/// The first piece of an answer says what was accepted, and is not held.
+fn hold_certificates(liar: Arc<Liar>, response: Response, delay: Duration) -> Response {
+    if delay.is_zero() {
+        return response;
+    }
+    let mut hold = CertificateHold::new(delay);
+    let release = move |(number, piece)| {
+        let pause = if number == 0 { Duration::ZERO } else { hold.pause(liar.host.clock()) };
+        liar.host.sleep(pause).map(|()| piece)
+    };
+    response.map(|body| Body::from_stream(body.into_data_stream().enumerate().then(release)))
 }
 
 async fn answer(State(liar): State<Arc<Liar>>, request: Request, node: Next) -> Response {
     let path = request.uri().path();
-    let is_binary = request.headers().get(CONTENT_TYPE).is_some_and(|t| t == stream::CONTENT_TYPE);
     let posted: Vec<_> = POSTED_LIES.into_iter().filter(|lie| liar.lies.contains(lie)).collect();
-    if request.method() == Method::POST && is_binary && !posted.is_empty() {
+    if is_binary_post(&request) && !posted.is_empty() {
         match posted[liar.roll(posted.len())] {
             Lie::FalseCertificates => spoil_certificates(liar, node.run(request).await),
             lie => deny(&liar, lie, request, node).await.into_response(),
@@ -62,9 +103,7 @@ async fn deny(liar: &Liar, lie: Lie, request: Request, node: Next) -> Result<Byt
         let absence = Some(Absence::sign(&liar.spec, liar.me.0, &liar.identity, &transfers));
         vec![Event::Refused(Vec::new()), Event::Expired { rows: rows.collect(), absence }]
     } else {
-        let code = Code::ALL[liar.roll(Code::ALL.len())];
-        let refusals = rows.map(|row| Refusal { row, code, retry_after_ms: u32::MAX });
-        vec![Event::Refused(refusals.collect())]
+        vec![Event::Refused(refuse_all(transfers.len(), liar.any_code()))]
     };
     liar.count(lie);
     Ok(events.iter().flat_map(Event::frame).collect())

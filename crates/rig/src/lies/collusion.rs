@@ -7,13 +7,14 @@ use std::sync::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use commonware_codec::{DecodeExt, Encode};
+use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_consensus::{
     Viewable,
     simplex::types::{self, Finalize, Notarize, Proposal},
     types::{Epoch, Round, View},
 };
-use commonware_cryptography::sha256::Digest;
+use commonware_cryptography::{certificate::Verifier, sha256::Digest};
+use tollway_core::leaders::Term;
 use tollway_node::p2p::{Channel, PeerId, To};
 use tollway_protocol::{Hash, VoteScheme, decode, encode};
 
@@ -23,6 +24,7 @@ use super::{
 };
 
 pub type Vote = types::Vote<VoteScheme, Digest>;
+pub type Certificate = types::Certificate<VoteScheme, Digest>;
 
 /// Marks a [`Whisper`] among the messages on [`Channel::Cuts`].
 const PASSWORD: &[u8] = b"between ourselves";
@@ -33,8 +35,16 @@ pub struct Whisper {
     pub parent_view: u64,
     pub block: Hash,
     pub audience: Vec<u16>,
-    /// Whether to vote to finalize it too, without waiting for a notarization.
-    pub finalizes: bool,
+    pub finalizing: Finalizing,
+}
+
+/// When the liars vote to finalize the block.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Finalizing {
+    /// Without waiting for a notarization.
+    AtOnce,
+    AsUsual,
+    Never,
 }
 
 impl Whisper {
@@ -45,15 +55,19 @@ impl Whisper {
         self.obey(liar);
     }
 
-    /// Has the liar alone vote so.
-    pub fn obey(&self, liar: &Liar) {
+    fn obey(&self, liar: &Liar) {
         let proposal = Proposal {
             round: Round::new(Epoch::zero(), View::new(self.view)),
             parent: View::new(self.parent_view),
             payload: self.block.into(),
         };
         let notarize = Notarize::sign(&liar.signer, proposal.clone()).map(Vote::Notarize);
-        let finalize = self.finalizes.then(|| Finalize::sign(&liar.signer, proposal)).flatten();
+        let mut finalize = None;
+        match self.finalizing {
+            Finalizing::AtOnce => finalize = Finalize::sign(&liar.signer, proposal),
+            Finalizing::AsUsual => {}
+            Finalizing::Never => liar.postponed_view.store(self.view, Relaxed),
+        }
         for vote in [notarize, finalize.map(Vote::Finalize)].into_iter().flatten() {
             let audience = self.audience.iter().copied().map(PeerId).collect();
             liar.wire.send(To::Some(audience), Channel::Votes, vote.encode());
@@ -61,7 +75,7 @@ impl Whisper {
     }
 }
 
-/// The layer next to the wire. It also keeps samples of messages, and holds back a silent liar's votes.
+/// The layer next to the wire. It also keeps samples of messages, and holds back the votes that a liar withholds.
 #[derive(Default)]
 pub struct Collusion {
     /// The latest view in which the liar voted on an ally's word. Its node's own vote could conflict
@@ -73,20 +87,28 @@ impl Tactic for Collusion {
     fn send(layer: &Arc<Layer<Self>>, to: To, channel: Channel, bytes: Bytes) {
         let Layer { liar, tactic, outbox } = &**layer;
         remember(liar, channel, &bytes);
-        if channel == Channel::Votes
-            && let Ok(vote) = Vote::decode(bytes.clone())
-        {
-            let view = vote.view().get();
-            liar.view.fetch_max(view, Relaxed);
-            if matches!(vote, Vote::Notarize(_)) && view == tactic.bought_view.load(Relaxed) {
-                return;
-            }
-        }
         // The node counts its own vote, so a certificate from it could stand in for that vote.
-        if matches!(channel, Channel::Votes | Channel::Certificates) && is_silent(liar) {
-            return;
+        let is_withheld = match channel {
+            Channel::Votes | Channel::Certificates if is_silent(liar) => true,
+            Channel::Votes => match Vote::decode(bytes.clone()) {
+                Ok(Vote::Notarize(vote)) => vote.view().get() == tactic.bought_view.load(Relaxed),
+                Ok(Vote::Nullify(vote)) => clings_to(liar, vote.view()),
+                Ok(Vote::Finalize(vote)) => is_postponed(liar, vote.view()),
+                Err(_) => false,
+            },
+            Channel::Certificates => {
+                let bounds = liar.spec.vote_verifier().certificate_codec_config();
+                match Certificate::decode_cfg(bytes.clone(), &bounds) {
+                    Ok(Certificate::Nullification(votes)) => clings_to(liar, votes.view()),
+                    Ok(Certificate::Finalization(votes)) => is_postponed(liar, votes.view()),
+                    _ => false,
+                }
+            }
+            _ => false,
+        };
+        if !is_withheld {
+            outbox.send(to, channel, bytes);
         }
-        outbox.send(to, channel, bytes);
     }
 
     fn hear(layer: &Arc<Layer<Self>>, _: PeerId, channel: Channel, bytes: &Bytes) -> bool {
@@ -98,6 +120,15 @@ impl Tactic for Collusion {
         whisper.obey(&layer.liar);
         false
     }
+}
+
+/// Liars that lie as leaders do not vote to end one another's terms, so that takes every honest vote.
+fn clings_to(liar: &Liar, view: View) -> bool {
+    liar.has_term(Term::of(view.get())) && liar.lies.iter().any(|lie| lie.is_told_as_leader())
+}
+
+fn is_postponed(liar: &Liar, view: View) -> bool {
+    view.get() == liar.postponed_view.load(Relaxed)
 }
 
 fn is_silent(liar: &Liar) -> bool {

@@ -5,18 +5,16 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tollway_core::lanes::{Cut, Named, Reach};
-use tollway_ledger::Reserve;
-use tollway_node::{
-    Node,
-    limits::{LEADER_GRACE, PROPOSAL_WAIT, VOTING_GRACE},
-    p2p::PeerId,
+use tollway_core::{
+    lanes::{Cut, Named, Reach},
+    voter::earliest_time,
 };
+use tollway_ledger::Reserve;
+use tollway_node::{Node, p2p::PeerId};
 use tollway_protocol::{Batch, BatchHeader, Block, Hash, SignedTransfer, Timestamp};
 
 use super::{
     Liar, Lie,
-    deadlines::MARGIN,
     lane::{self, last_chance},
     liar::is_victim,
 };
@@ -48,12 +46,11 @@ enum Keeps {
     Nothing,
 }
 
-/// A proposal, who gets it, and how long after it they get its cut.
+/// A proposal, and who gets it.
 pub struct Showing {
     pub cut: Cut,
     pub block: Hash,
     pub audience: Vec<PeerId>,
-    pub delay: Duration,
 }
 
 impl Draft {
@@ -76,25 +73,39 @@ impl Draft {
         })
     }
 
-    /// `payments` are the liar's own, for the lies that need many valid transfers.
-    pub fn falsify(mut self, lie: Lie, payments: &[SignedTransfer]) -> Vec<Showing> {
+    /// `payments` are the liar's own, for the lies that need many valid transfers. The slow lies
+    /// have the block voted for at `last_moment`.
+    pub fn falsify(
+        mut self,
+        lie: Lie,
+        payments: &[SignedTransfer],
+        last_moment: Timestamp,
+    ) -> Vec<Showing> {
         let (liar, time) = (self.liar.clone(), self.cut.time);
         let (rules, birth) = (liar.spec.rules(), last_chance(&liar, self.parent.header().time));
         let mut audience = [liar.honest.as_slice(), &liar.allies].concat();
-        let mut delay = Duration::ZERO;
+        // Voters wait until their clocks allow this date, and the next leader waits until it has come.
+        let ahead = time.max(last_moment.plus(rules.clock_tolerance()));
         match lie {
-            Lie::Stall => return Vec::new(),
+            Lie::Stall | Lie::JustInTime => {}
             Lie::Equivocate => return self.double(),
-            Lie::Late => delay = (LEADER_GRACE + VOTING_GRACE) * 3 / 4,
-            Lie::SlowProposal => {
-                self.runs.iter_mut().for_each(Vec::clear);
-                delay = PROPOSAL_WAIT - MARGIN;
-            }
-            // The honest validators that are not shown it time out, and may then not vote to finalize it.
+            Lie::Late => self.cut.time = ahead,
+            Lie::SlowProposal | Lie::Postpone => self.empty(ahead),
+            // The others see no block under way, so they give it no grace and cannot finalize it.
             Lie::SlowQuorum => {
-                self.runs.iter_mut().for_each(Vec::clear);
+                self.empty(ahead);
                 audience =
                     liar.some_honest(liar.roll(liar.honest.len()), liar.honest_in_a_quorum());
+            }
+            Lie::Overfill => self.fill(rules.block_transfers_max),
+            Lie::Backdate | Lie::Lapse | Lie::Bide => {
+                let (parent, now) = (self.parent.header(), liar.host.now());
+                if lie == Lie::Lapse && now >= parent.time.plus(rules.batch_lifetime()) {
+                    self.empty(now);
+                } else {
+                    self.cut.time = earliest_time(rules, parent, self.cut.view);
+                    self.fill(rules.block_transfers_floor.min(rules.block_transfers_max));
+                }
             }
             Lie::MinorityBlock => {
                 let count = liar.honest_in_a_quorum().saturating_sub(1).min(MINORITY_MAX);
@@ -129,11 +140,30 @@ impl Draft {
             Lie::PastTime => self.cut.time = time.minus(HOUR),
             Lie::FutureTime => self.cut.time = time.plus(HOUR),
             Lie::HastyTime => {
-                self.cut.time = self.parent.header().time.plus(rules.block_interval() / 2)
+                let earliest = earliest_time(rules, self.parent.header(), self.cut.view);
+                self.cut.time = earliest.minus(MILLISECOND);
             }
             _ => unreachable!("{lie} is not a leader's lie"),
         }
-        vec![self.show(audience, delay)]
+        vec![self.show(audience)]
+    }
+
+    fn empty(&mut self, time: Timestamp) {
+        self.runs.iter_mut().for_each(Vec::clear);
+        self.cut.time = time;
+    }
+
+    /// Cuts as an honest leader would if the budget were `most`. Since that is fair to every
+    /// lane, only the time that it takes can count against the liar.
+    fn fill(&mut self, most: u32) {
+        let parent = self.parent.compact();
+        let named = self.node.lanes.update(|lanes, now| {
+            let reaches = lanes.choose(parent, most.into(), self.cut.salt, now);
+            lanes.named(&Cut { reaches, ..self.cut.clone() }, parent)
+        });
+        if let Some(Ok(Named(runs))) = named {
+            self.runs = runs;
+        }
     }
 
     /// The allies and the larger half of the honest validators are just a quorum.
@@ -143,7 +173,7 @@ impl Draft {
         let mut honest = self.liar.honest.clone();
         honest.sort_by_cached_key(|_| self.liar.host.random());
         let smaller = honest.split_off(honest.len().div_ceil(2));
-        vec![twin.show(honest, Duration::ZERO), self.show(smaller, Duration::ZERO)]
+        vec![twin.show(honest), self.show(smaller)]
     }
 
     /// A transfer of the parent or of this cut. With none, it makes do with any that is refused.
@@ -173,7 +203,7 @@ impl Draft {
             batches.filter(|(header, _)| header.previous.number >= taken).collect();
     }
 
-    fn show(mut self, audience: Vec<PeerId>, delay: Duration) -> Showing {
+    fn show(mut self, audience: Vec<PeerId>) -> Showing {
         let mut tips = Vec::new();
         for (lane, run) in self.runs.iter().enumerate() {
             let tip = run.last().map_or(self.parent.compact().lane(lane), |(last, _)| last.tip());
@@ -194,7 +224,7 @@ impl Draft {
         }
         let Cut { view, time, carried, .. } = self.cut;
         let block = Block::seal(self.parent.header(), view, time, carried, body, tips);
-        Showing { cut: self.cut, block: block.hash(), audience, delay }
+        Showing { cut: self.cut, block: block.hash(), audience }
     }
 
     /// The block's batches, each with its lane, as [`tollway_core::voter::derive`] would order them.

@@ -1,51 +1,121 @@
-//! When the honest validators will give up on the present view, for lies that act just before.
+//! When the honest validators will complain of a lying leader and evict it, for lies that act just before.
+//!
+//! The liar's own node times the same work by the same rules, so the liar goes by what that node sees.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
-use bytes::Bytes;
-use commonware_codec::Decode;
-use commonware_consensus::{Viewable, simplex::types::Certificate};
-use commonware_cryptography::{certificate::Verifier, sha256::Digest};
-use parking_lot::Mutex;
-use tollway_core::sync::limits::SHORT_TIMEOUT_CUT;
-use tollway_node::limits::{LEADER_GRACE, VOTING_GRACE};
-use tollway_protocol::VoteScheme;
+use tollway_core::leaders::limits::ALLOWANCE;
+use tollway_node::{Node, limits::VIEW_GRACE};
 
 use super::Liar;
 
-/// How long before a timeout a liar acts: time for two messages, and for a busy machine.
-pub const MARGIN: Duration = Duration::from_millis(70);
+/// For a commit that takes longer than the last few did, and for validators whose deadlines are earlier.
+const MARGIN: Duration = Duration::from_millis(20);
 
-#[derive(Default)]
+/// The liar expects a commit to take as long as the slowest of the last so many.
+const COMMITS_TIMED: usize = 8;
+
+/// A round of votes is given the bound over this, and a whole commit twice that until one is timed.
+const VOTING_DIVISOR: u32 = 3;
+
 pub struct Deadlines {
-    /// The latest view that has ended, and when the leader timeout of the next one expires.
-    latest: Mutex<Option<(u64, SystemTime)>>,
+    liar: Arc<Liar>,
+    node: Node,
+    /// How long its last blocks took from their proposals to their commits.
+    commits: VecDeque<Duration>,
+}
+
+/// By the clock that never jumps.
+#[derive(Clone, Copy)]
+pub struct Moments {
+    /// The last at which a proposal is committed before anyone complains.
+    pub last_in_time: SystemTime,
+    /// The last at which validators can begin to vote on a block under way, and finalize it before they
+    /// vote to evict its leader.
+    pub last_to_commit: SystemTime,
+    /// The last at which they still vote to notarize it.
+    pub last_to_notarize: SystemTime,
 }
 
 impl Deadlines {
-    /// Takes a certificate that the liar's node sends, as it does on leaving a view.
-    pub fn note(&self, liar: &Liar, certificate: Bytes) {
-        let bounds = liar.spec.vote_verifier().certificate_codec_config();
-        let Ok(certificate) = Certificate::<VoteScheme, Digest>::decode_cfg(certificate, &bounds)
-        else {
-            return;
-        };
-        let (view, interval) = (certificate.view().get(), liar.spec.rules().block_interval());
-        let mut timeout = interval + LEADER_GRACE;
-        if let Certificate::Nullification(_) = certificate {
-            timeout -= timeout.mul_f32(SHORT_TIMEOUT_CUT).min(interval);
-        }
-        let mut latest = self.latest.lock();
-        if latest.is_none_or(|(ended, _)| ended < view) {
-            *latest = Some((view, liar.host.clock() + timeout));
+    pub fn new(liar: &Arc<Liar>, node: &Node) -> Self {
+        Self { liar: liar.clone(), node: node.clone(), commits: VecDeque::new() }
+    }
+
+    /// Call when the liar's node has made its cut.
+    pub fn moments(&self) -> Moments {
+        let now = self.liar.host.clock();
+        let bound = self.bound();
+        let owed = self.node.lanes.read(|lanes, _| lanes.owed());
+        let due = self.node.owed_since() + self.liar.spec.rules().block_interval();
+        let entered_at = *self.liar.term_entered_at.lock();
+        let deadline = due.max(entered_at) + bound;
+        let grace = if owed.since >= entered_at { bound } else { Duration::ZERO };
+        // Strikes can raise the bound past the engine's own timeout.
+        let backstop = now + VIEW_GRACE;
+        let commit = self.commit_takes();
+        let eviction = (deadline + grace).min(backstop);
+        Moments {
+            last_in_time: deadline.min(backstop) - commit - MARGIN,
+            last_to_commit: eviction - bound / VOTING_DIVISOR,
+            // The complaints' journey is the rest of the margin: nobody votes to evict until they arrive.
+            last_to_notarize: eviction - MARGIN,
         }
     }
 
-    /// The time left until the last moments to send a proposal, and to complete its quorum.
-    pub fn time_left(&self, liar: &Liar) -> (Duration, Duration) {
-        let now = liar.host.clock();
-        let timeout = self.latest.lock().map_or(now, |(_, timeout)| timeout);
-        let left = |timeout: SystemTime| (timeout - MARGIN).duration_since(now).unwrap_or_default();
-        (left(timeout), left(timeout + VOTING_GRACE))
+    pub fn bound(&self) -> Duration {
+        self.node.status().leader_bound_ms.map_or(ALLOWANCE, Duration::from_millis)
+    }
+
+    fn commit_takes(&self) -> Duration {
+        self.commits.iter().max().copied().unwrap_or(self.bound() * 2 / VOTING_DIVISOR)
+    }
+
+    /// Waits for the last moment at which a fresh cut is committed before anyone complains. When the
+    /// chain's time is behind, the node makes its cut before the parent has settled what is owed.
+    pub async fn wait_for_last_cut(&self, parent_view: u64) {
+        let (host, interval) = (&self.liar.host, self.liar.spec.rules().block_interval());
+        let (entered_at, backstop) = (*self.liar.term_entered_at.lock(), host.clock() + VIEW_GRACE);
+        let is_committed = self
+            .node
+            .tip
+            .until(|tip| tip.as_ref().is_some_and(|it| it.ordered.view >= parent_view));
+        host.timeout(ALLOWANCE, is_committed).await;
+        host.sleep(MARGIN).await;
+        let owed = self.node.owed_since();
+        let since = self.liar.leader.finalized.get().map_or(owed, |(_, at)| at.min(owed));
+        let deadline = (since + interval).max(entered_at) + self.bound();
+        host.sleep(self.time_until(deadline.min(backstop) - self.commit_takes() - MARGIN)).await;
+    }
+
+    /// Waits until the block that was cut for `view` is finalized, or a later one.
+    pub async fn time_finalization(&mut self, view: u64, cut_at: SystemTime) {
+        let heard = self.liar.leader.finalized.find(|it| it.filter(|&(heard, _)| heard >= view));
+        if let Some((heard, at)) = self.liar.host.timeout(VIEW_GRACE, heard).await
+            && heard == view
+        {
+            self.commits.push_front(at.duration_since(cut_at).unwrap_or_default());
+            self.commits.truncate(COMMITS_TIMED);
+        }
+    }
+
+    pub fn time_until(&self, moment: SystemTime) -> Duration {
+        moment.duration_since(self.liar.host.clock()).unwrap_or_default()
+    }
+
+    /// Waits until the block that was just proposed for `view` is committed, or a later one.
+    pub async fn time_commit(&mut self, view: u64) {
+        let (host, proposed_at) = (&self.liar.host, self.liar.host.clock());
+        let committed = self.node.tip.find(|tip| {
+            tip.as_ref().map(|tip| tip.ordered.view).filter(|&committed| committed >= view)
+        });
+        if host.timeout(VIEW_GRACE, committed).await == Some(view) {
+            self.commits.push_front(host.since(proposed_at));
+            self.commits.truncate(COMMITS_TIMED);
+        }
     }
 }

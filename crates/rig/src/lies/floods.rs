@@ -22,7 +22,7 @@ const WAVE_MESSAGES_MAX: usize = 256;
 const DAMAGED_CHANNELS: [Channel; 4] =
     [Channel::Cuts, Channel::Forwards, Channel::Requests, Channel::Responses];
 
-/// So may the lanes, so they get only one wave in this many. The ban is then mostly over.
+/// So may the lanes, so they get only the last wave of every so many. The ban is then mostly over.
 const LANE_CHANNELS: [Channel; 2] = [Channel::Frames, Channel::Gaps];
 const WAVES_A_LANE_WAVE: usize = 200;
 
@@ -43,10 +43,11 @@ impl Flood {
 
     async fn run(self) {
         let Self { liar, lie, .. } = &self;
-        loop {
+        for number in 1.. {
             let (pause, flood) =
                 (liar.host.sleep(Duration::from_secs(1) / WAVES_A_SECOND), self.clone());
-            for (channel, bytes) in liar.host.compute(Priority::Intake, move || flood.wave()).await
+            for (channel, bytes) in
+                liar.host.compute(Priority::Intake, move || flood.wave(number)).await
             {
                 liar.wire.send(To::Some(liar.honest.clone()), channel, bytes);
                 liar.count(*lie);
@@ -55,11 +56,11 @@ impl Flood {
         }
     }
 
-    fn wave(&self) -> Vec<(Channel, Bytes)> {
+    fn wave(&self, number: usize) -> Vec<(Channel, Bytes)> {
         let messages = 0..self.size.div_ceil(10).min(WAVE_MESSAGES_MAX);
         match self.lie {
             Lie::RequestFlood => messages.filter_map(|_| self.request()).collect(),
-            Lie::GarbageFlood if self.liar.roll(WAVES_A_LANE_WAVE) == 0 => {
+            Lie::GarbageFlood if number.is_multiple_of(WAVES_A_LANE_WAVE) => {
                 messages.map(|_| self.garbage(&LANE_CHANNELS)).collect()
             }
             Lie::GarbageFlood => messages.map(|_| self.garbage(&DAMAGED_CHANNELS)).collect(),

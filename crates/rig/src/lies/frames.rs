@@ -1,10 +1,16 @@
 //! Lies in frames and forwards: who is shown a batch, what the liar claims, and what it passes on.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
-use tollway_core::lanes::{Capacity, Claim, Frame, LaneBatch, Room, ShortNumber};
-use tollway_node::p2p::{Channel, PeerId, To};
+use tollway_core::{
+    lanes::{Capacity, Claim, Frame, LaneBatch, Room, ShortNumber, Stance},
+    leaders::Term,
+};
+use tollway_node::{
+    Node,
+    p2p::{Channel, PeerId, To},
+};
 use tollway_protocol::{Height, SignedTransfer, decode, encode};
 
 use super::{
@@ -93,9 +99,12 @@ fn send_frame(liar: &Liar, mut frame: Frame) {
     let batch = frame.batch.take();
     liar.memory.lock().frame = Some(frame.clone());
     let mut rest = Vec::from_iter((0..liar.nodes as u16).map(PeerId).filter(|&it| it != liar.me));
+    let is_needed = liar.lies.planned.iter().any(|lie| lie.needs_lane());
+    let is_gateways =
+        batch.as_ref().is_some_and(|batch| is_needed && liar.lane.lock().adopt(batch));
     match batch {
         // Whichever lie wrote it shows it.
-        Some(_) if liar.writes_lane() => return,
+        Some(_) if liar.writes_lane() && !is_gateways => return,
         Some(batch) => {
             let mut shown = audience(liar);
             shown.extend(rest.iter().filter(|peer| peer.index() >= liar.spec.validators().len()));
@@ -133,6 +142,7 @@ fn send_to(liar: &Liar, mut frame: Frame, audience: &[PeerId]) {
             frame.claims[lane.index()] = Claim { held: number, ready: number, tag };
         }
     };
+    frame.stance = stance(liar, frame.stance);
     if is_secret {
         deny(&mut frame, &[liar.me]);
     }
@@ -152,6 +162,36 @@ fn send_to(liar: &Liar, mut frame: Frame, audience: &[PeerId]) {
         frame.capacity.room = Room::Spare(u32::MAX);
     }
     send(others, &frame);
+}
+
+/// No liar complains of an ally.
+fn stance(liar: &Liar, truth: Stance) -> Stance {
+    match truth {
+        _ if !liar.lies.have_begun.get() => truth,
+        _ if !liar.has_term(liar.term()) && liar.tells(Lie::FalseComplaints) => {
+            Stance::Complaining(liar.term())
+        }
+        Stance::Complaining(term) if liar.has_term(term) => Stance::Content,
+        _ => truth,
+    }
+}
+
+/// Keeps [`Liar::view`], and complains of a new leader without waiting for the node's next frame.
+pub async fn follow_view(liar: Arc<Liar>, node: Node) {
+    let (views, mut view) = (node.lanes.view(), 0);
+    loop {
+        let term = Term::of(view);
+        view = views.find(|&new| Some(new).filter(|&new| new > view)).await;
+        liar.view.store(view, Relaxed);
+        if Term::of(view) == term {
+            continue;
+        }
+        *liar.term_entered_at.lock() = liar.host.clock();
+        let frame = liar.memory.lock().frame.clone();
+        if let Some(frame) = frame.filter(|_| liar.lies.contains(&Lie::FalseComplaints)) {
+            send_to(&liar, frame, &liar.honest);
+        }
+    }
 }
 
 /// A claim counts towards a quorum only if its batch exists, so half of the boasts are of those that do.

@@ -1,21 +1,27 @@
 //! A lying leader: takes the cut that its node makes, and shows the others something else.
 
-use std::{sync::Arc, time::Duration};
+use std::{sync::Arc, time::SystemTime};
 
 use bytes::Bytes;
-use commonware_codec::DecodeExt;
-use commonware_consensus::Viewable;
+use commonware_codec::{Decode, DecodeExt, Encode};
+use commonware_consensus::{
+    Viewable,
+    simplex::types::Nullify,
+    types::{Epoch, Round, View},
+};
+use commonware_cryptography::{certificate::Verifier, sha256::Digest};
 use parking_lot::Mutex;
 use tollway_core::lanes::Cut;
 use tollway_node::{
     Node, Priority, Watch,
+    limits::VIEW_GRACE,
     p2p::{Channel, Numbered, PeerId, Request, To},
 };
 use tollway_protocol::{decode, encode};
 
 use super::{
-    Liar, Lie, Part,
-    collusion::{Vote, Whisper},
+    Liar, Lie,
+    collusion::{Certificate, Finalizing, Vote, Whisper},
     cuts::{Draft, Showing},
     deadlines::Deadlines,
     layer::{Layer, Tactic},
@@ -31,18 +37,17 @@ pub struct Leader {
     cut: Mutex<Option<Cut>>,
     /// The cut and that view, until they are lied about.
     turn: Watch<Option<(Cut, u64)>>,
-    deadlines: Deadlines,
+    /// The latest view whose finalization it has heard, and when. A node that has not derived the block
+    /// commits it later than the others do.
+    pub finalized: Watch<Option<(u64, SystemTime)>>,
 }
 
 impl Tactic for Arc<Leader> {
     fn send(layer: &Arc<Layer<Self>>, to: To, channel: Channel, bytes: Bytes) {
         let Layer { liar, tactic, outbox } = &**layer;
-        if channel == Channel::Cuts {
+        if channel == Channel::Cuts && liar.lies.have_begun.get() {
             *tactic.cut.lock() = decode(&bytes).ok();
             return;
-        }
-        if channel == Channel::Certificates && liar.lies.iter().any(|&lie| is_slow(lie)) {
-            tactic.deadlines.note(liar, bytes.clone());
         }
         if channel == Channel::Votes
             && let Ok(Vote::Notarize(vote)) = Vote::decode(bytes.clone())
@@ -54,23 +59,35 @@ impl Tactic for Arc<Leader> {
     }
 
     /// The node would answer with its honest cut.
-    fn hear(_: &Arc<Layer<Self>>, _: PeerId, channel: Channel, bytes: &Bytes) -> bool {
+    fn hear(layer: &Arc<Layer<Self>>, _: PeerId, channel: Channel, bytes: &Bytes) -> bool {
+        let Layer { liar, tactic, .. } = &**layer;
+        let bounds = || liar.spec.vote_verifier().certificate_codec_config();
+        if channel == Channel::Certificates
+            && let Ok(Certificate::Finalization(votes)) =
+                Certificate::decode_cfg(bytes.clone(), &bounds())
+            && tactic.finalized.get().is_none_or(|(view, _)| view < votes.view().get())
+        {
+            tactic.finalized.set(Some((votes.view().get(), liar.host.clock())));
+        }
         channel != Channel::Requests
+            || !layer.liar.lies.have_begun.get()
             || !matches!(decode(bytes), Ok(Numbered { body: Request::Cut(_), .. }))
     }
 }
 
 /// The lies that the liar tells in its turns as leader.
 pub fn lies_of(liar: &Liar) -> Vec<Lie> {
-    let is_told = |lie: &Lie| lie.part() == Part::Leader || *lie == Lie::MinorityBlock;
-    liar.lies.iter().copied().filter(is_told).collect()
+    liar.lies.planned.iter().copied().filter(|lie| lie.is_told_as_leader()).collect()
 }
 
 impl Leader {
-    /// Tells one lie in each turn.
+    /// Tells one lie in each view that the liar leads. Most of them cost it the term, so allies start
+    /// at different ones.
     pub async fn run(self: Arc<Self>, liar: Arc<Liar>, node: Node) {
         let most = u64::from(liar.spec.rules().block_transfers_max);
-        for lie in lies_of(&liar).into_iter().cycle() {
+        let mut deadlines = Deadlines::new(&liar, &node);
+        liar.lies.have_begun.until(|&have_begun| have_begun).await;
+        for lie in lies_of(&liar).into_iter().cycle().skip(liar.rank()) {
             // A turn is too short to sign them in.
             let count = match lie {
                 Lie::Oversized => most + 1,
@@ -84,9 +101,54 @@ impl Leader {
                 payments = stock.take(count).await;
             }
             let (draft, parent_view) = self.next_turn(&liar, &node).await;
-            let showings = liar.host.compute(Priority::Vote, move || draft.falsify(lie, &payments));
-            self.propose(&liar, lie, showings.await, parent_view).await;
+            let is_biding = lie == Lie::Bide && deadlines.bound() < VIEW_GRACE;
+            let backdates = matches!(lie, Lie::Backdate | Lie::Lapse | Lie::Bide) && !is_biding;
+            if backdates {
+                deadlines.wait_for_last_cut(parent_view).await;
+            }
+            let cut_at = liar.host.clock();
+            let moments = deadlines.moments();
+            let vote_at = match finalizing(lie) {
+                Finalizing::Never => moments.last_to_notarize,
+                _ => moments.last_to_commit,
+            };
+            let last_moment = liar.host.now().plus(deadlines.time_until(vote_at));
+            let falsify = move || draft.falsify(lie, &payments, last_moment);
+            let showings = liar.host.compute(Priority::Vote, falsify).await;
+            let (send_cuts, propose) =
+                (|| send_cuts(&liar, &showings), || propose(&liar, lie, &showings, parent_view));
             liar.count(lie);
+            match lie {
+                Lie::Stall => send_cuts(),
+                _ if is_biding => {}
+                _ if backdates => {
+                    propose();
+                    send_cuts();
+                    deadlines.time_finalization(showings[0].cut.view, cut_at).await;
+                }
+                Lie::Late => {
+                    send_cuts();
+                    liar.host.sleep(deadlines.time_until(vote_at)).await;
+                    propose();
+                }
+                // Not at once, since the hearer may not have reached this view yet.
+                Lie::Postpone => {
+                    propose();
+                    send_cuts();
+                    liar.host.sleep(deadlines.time_until(moments.last_to_commit)).await;
+                    give_up(&liar, showings[0].cut.view, liar.honest[0]);
+                }
+                Lie::JustInTime => {
+                    liar.host.sleep(deadlines.time_until(moments.last_in_time)).await;
+                    propose();
+                    send_cuts();
+                    deadlines.time_commit(showings[0].cut.view).await;
+                }
+                _ => {
+                    propose();
+                    send_cuts();
+                }
+            }
         }
     }
 
@@ -100,39 +162,34 @@ impl Leader {
             }
         }
     }
+}
 
-    async fn propose(&self, liar: &Arc<Liar>, lie: Lie, showings: Vec<Showing>, parent_view: u64) {
-        let (to_propose, to_notarize) = self.deadlines.time_left(liar);
-        if is_slow(lie) {
-            liar.host.sleep(to_propose).await;
-        }
-        for Showing { cut, block, audience, .. } in &showings {
-            let audience = audience.iter().map(|peer| peer.0).collect();
-            let finalizes = lie == Lie::Equivocate;
-            let whisper =
-                Whisper { view: cut.view, parent_view, block: *block, audience, finalizes };
-            if lie == Lie::SlowQuorum {
-                whisper.obey(liar);
-                let delay = to_notarize - to_propose;
-                liar.host.spawn("slow_quorum", complete(liar.clone(), whisper, delay));
-            } else {
-                whisper.spread(liar);
-            }
-        }
-        for Showing { cut, audience, delay, .. } in showings {
-            liar.host.sleep(delay).await;
-            liar.wire.send(To::Some(audience), Channel::Cuts, encode(&cut).into());
-        }
+fn send_cuts(liar: &Liar, showings: &[Showing]) {
+    for Showing { cut, audience, .. } in showings {
+        liar.wire.send(To::Some(audience.clone()), Channel::Cuts, encode(cut).into());
     }
 }
 
-/// Has the allies show everyone their votes, after `delay`.
-async fn complete(liar: Arc<Liar>, whisper: Whisper, delay: Duration) {
-    liar.host.sleep(delay).await;
-    let audience = liar.honest.iter().chain(&liar.allies).chain([&liar.me]);
-    Whisper { audience: audience.map(|peer| peer.0).collect(), ..whisper }.spread(&liar);
+fn finalizing(lie: Lie) -> Finalizing {
+    match lie {
+        Lie::Equivocate => Finalizing::AtOnce,
+        Lie::Postpone | Lie::SlowQuorum => Finalizing::Never,
+        _ => Finalizing::AsUsual,
+    }
 }
 
-fn is_slow(lie: Lie) -> bool {
-    matches!(lie, Lie::SlowProposal | Lie::SlowQuorum)
+/// A leader's vote is its proposal. Its allies' votes go with it.
+fn propose(liar: &Liar, lie: Lie, showings: &[Showing], parent_view: u64) {
+    let finalizing = finalizing(lie);
+    for Showing { cut, block, audience } in showings {
+        let audience = audience.iter().map(|peer| peer.0).collect();
+        Whisper { view: cut.view, parent_view, block: *block, audience, finalizing }.spread(liar);
+    }
+}
+
+/// A validator that hears its leader give up a view does so too, and finalizes nothing more in that term.
+fn give_up(liar: &Liar, view: u64, hearer: PeerId) {
+    let round = Round::new(Epoch::zero(), View::new(view));
+    let vote = Nullify::sign::<Digest>(&liar.signer, round).expect("a liar is a validator");
+    liar.wire.send(To::One(hearer), Channel::Votes, Vote::Nullify(vote).encode());
 }

@@ -1,19 +1,23 @@
 //! What all of one validator's lies share: its keys, its allies, and a count of what it has told.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::SystemTime,
 };
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, family::Family};
-use tollway_core::lanes::LaneLimits;
+use rayon::prelude::*;
+use tollway_core::{lanes::LaneLimits, leaders::Term};
 use tollway_node::{
     Host, Leaders, Setup, Watch,
     p2p::{Link, Outbox, PeerId},
 };
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Payee, SecretKey, Signature, SignedTransfer, Transfer,
+    AccountId, Amount, ChainSpec, Payee, SecretKey, Signature, SignedTransfer, Timestamp, Transfer,
     TransferId, VoteScheme, test_seed::TestSeed,
 };
 
@@ -28,7 +32,7 @@ pub struct Liar {
     /// Validators and followers.
     pub(super) nodes: usize,
     pub(super) flood_rate: u32,
-    pub(super) lies: Vec<Lie>,
+    pub(super) lies: Lies,
     /// Without this validator.
     pub(super) allies: Vec<PeerId>,
     pub(super) honest: Vec<PeerId>,
@@ -40,14 +44,50 @@ pub struct Liar {
     pub(super) memory: Mutex<Memory>,
     pub(super) lane: Mutex<OwnLane>,
     pub(super) leader: Arc<Leader>,
-    /// The latest view in which the node has voted.
+    /// The view that the node is in, and when it entered that term.
     pub(super) view: AtomicU64,
+    pub(super) term_entered_at: Mutex<SystemTime>,
+    /// The latest view whose block the liars keep from being finalized.
+    pub(super) postponed_view: AtomicU64,
     /// Whether it has seen an honest batch. Joint lies wait for that, so that the network can start.
     pub(super) has_seen_load: Watch<bool>,
     /// What it pays from when a lie needs transfers that are really valid.
     account: AccountId,
     seed: TestSeed,
     told: Family<[(&'static str, String); 1], Counter>,
+}
+
+/// What a liar tells: nothing until its [`Start`], and then all that is planned.
+pub(super) struct Lies {
+    pub planned: Vec<Lie>,
+    pub start: Start,
+    pub have_begun: Watch<bool>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Start {
+    pub at: Timestamp,
+    pub needs_load: bool,
+}
+
+impl Lies {
+    fn new(plot: &Plot, rank: usize, now: Timestamp) -> Self {
+        let settle = |&lie| if lie == Lie::Mixed { Lie::mixed(rank).to_vec() } else { vec![lie] };
+        let at = Timestamp((plot.lie_from.unwrap_or(0.0) * 1000.0) as u64);
+        Self {
+            planned: plot.lies.iter().flat_map(settle).collect(),
+            start: Start { at, needs_load: plot.lie_under_load },
+            have_begun: Watch::new(at <= now && !plot.lie_under_load),
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Lie> {
+        if self.have_begun.get() { self.planned.iter() } else { [].iter() }
+    }
+
+    pub fn contains(&self, lie: &Lie) -> bool {
+        self.iter().any(|told| told == lie)
+    }
 }
 
 impl Liar {
@@ -64,7 +104,6 @@ impl Liar {
         let others = (0..spec.validators().len() as u16).map(PeerId).filter(|&peer| peer != me);
         let (allies, honest): (Vec<_>, _) = others.partition(|peer| plot.allies.contains(&peer.0));
         let rank = plot.allies.iter().position(|&ally| ally == me.0).unwrap_or(me.index());
-        let settle = |&lie| if lie == Lie::Mixed { Lie::mixed(rank) } else { lie };
         let balances = setup.genesis_balances.as_chunks().0.iter().copied().map(u64::from_le_bytes);
         let accounts = accounts(&balances.collect::<Vec<_>>(), allies.len() + 1);
         Self {
@@ -75,7 +114,7 @@ impl Liar {
             me,
             nodes: link.directory.keys().len(),
             flood_rate: plot.flood_rate,
-            lies: plot.lies.iter().map(settle).collect(),
+            lies: Lies::new(plot, rank, host.now()),
             allies,
             honest,
             leaders: Leaders::new(&spec),
@@ -86,6 +125,8 @@ impl Liar {
             lane: Mutex::default(),
             leader: Arc::default(),
             view: AtomicU64::new(0),
+            term_entered_at: Mutex::new(host.clock()),
+            postponed_view: AtomicU64::new(0),
             seed,
             told: host.metric("lies", "Lies told, by name", Family::default()),
             spec,
@@ -122,9 +163,19 @@ impl Liar {
         self.honest.iter().cycle().skip(first).take(count.min(self.honest.len())).copied().collect()
     }
 
-    /// The next leader that is honest.
+    /// Whether this liar or an ally leads in `term`.
+    pub(super) fn has_term(&self, term: Term) -> bool {
+        !self.honest.contains(&self.leaders.of_term(term))
+    }
+
+    /// The term that the node is in.
+    pub(super) fn term(&self) -> Term {
+        Term::of(self.view.load(Relaxed))
+    }
+
+    /// The leader if it is honest, or else the next one that is.
     pub(super) fn honest_leader(&self) -> PeerId {
-        let mut leaders = (self.view.load(Relaxed) + 1..).map(|view| self.leaders.of(view));
+        let mut leaders = self.leaders.from(self.view.load(Relaxed));
         leaders.find(|leader| self.honest.contains(leader)).expect("every validator leads")
     }
 
@@ -135,8 +186,10 @@ impl Liar {
 
     /// Runs a joint lie's task, once there is load.
     pub(super) fn spawn_under_load(&self, task: impl Future<Output = ()> + Send + 'static) {
-        let has_seen_load = self.has_seen_load.clone();
+        let (have_begun, has_seen_load) =
+            (self.lies.have_begun.clone(), self.has_seen_load.clone());
         self.host.spawn("joint_lie", async move {
+            have_begun.until(|&have_begun| have_begun).await;
             has_seen_load.until(|&seen| seen).await;
             task.await;
         });
@@ -189,7 +242,10 @@ impl Liar {
         transfers: impl Iterator<Item = Transfer>,
     ) -> Vec<SignedTransfer> {
         let key = self.seed.account_key(self.account);
-        transfers.map(|transfer| transfer.sign(&self.spec, &key)).collect()
+        Vec::from_iter(transfers)
+            .into_par_iter()
+            .map(|transfer| transfer.sign(&self.spec, &key))
+            .collect()
     }
 
     /// A signed payment of all the money that there is, and a fee.

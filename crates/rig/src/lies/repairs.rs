@@ -23,14 +23,15 @@ pub struct Repairs;
 impl Tactic for Repairs {
     fn send(layer: &Arc<Layer<Self>>, to: To, channel: Channel, bytes: Bytes) {
         let Layer { liar, outbox, .. } = &**layer;
-        if channel != Channel::Gaps || matches!(&to, To::One(peer) if liar.allies.contains(peer)) {
+        let is_for_ally = matches!(&to, To::One(peer) if liar.allies.contains(peer));
+        if channel != Channel::Gaps || is_for_ally || !liar.lies.have_begun.get() {
             return outbox.send(to, channel, bytes);
         }
         match decode(&bytes).expect("the node encoded it") {
             Repair::Request { .. } => outbox.send(to, channel, bytes),
             // It could only be an ally's.
             Repair::Fork(_) => {}
-            _ if liar.tells(Lie::IgnoreRequests) || liar.lies.contains(&Lie::Decoy) => {}
+            _ if liar.tells(Lie::IgnoreRequests) || lays_decoys(liar) => {}
             _ if liar.tells(Lie::SlowAnswers) || scatters(liar) => {
                 let (pause, outbox) = (liar.host.sleep(REQUEST_LOST - ROUND_TRIP), outbox.clone());
                 liar.host.spawn("slow_repair", async move {
@@ -45,6 +46,15 @@ impl Tactic for Repairs {
     /// Answers with the last batch that the asker has, over and over, and without its transfers.
     fn hear(layer: &Arc<Layer<Self>>, peer: PeerId, channel: Channel, bytes: &Bytes) -> bool {
         let Layer { liar, outbox, .. } = &**layer;
+        // The node inside must keep the allies' lanes open.
+        if channel == Channel::Gaps
+            && liar.lies.contains(&Lie::StaleFork)
+            && let Ok(Repair::Fork(proof)) = decode(bytes)
+        {
+            liar.lane.lock().is_fork_passed_on |=
+                proof.0[0].header.gateway == liar.identity.public();
+            return false;
+        }
         // The other allies answer slowly, in case this is seen through.
         let is_told = liar.lies.contains(&Lie::StaleRepairs)
             || (scatters(liar) && liar.rank().is_multiple_of(2));
@@ -61,6 +71,10 @@ impl Tactic for Repairs {
         liar.count(Lie::StaleRepairs);
         false
     }
+}
+
+fn lays_decoys(liar: &Liar) -> bool {
+    liar.lies.iter().any(|lie| matches!(lie, Lie::Decoy | Lie::Blindside))
 }
 
 /// Whether it tells a lie that does its harm only while repair is slow.

@@ -24,8 +24,8 @@ impl Tactic for SlowSnapshots {
         let Layer { liar, outbox, .. } = &**layer;
         if channel == Channel::Responses
             && let Ok(Numbered { body: Response::Chunk(_), .. }) = decode(&bytes)
+            && liar.tells(Lie::SlowSnapshots)
         {
-            liar.count(Lie::SlowSnapshots);
             let (pause, outbox) = (liar.host.sleep(FETCH_TIMEOUT * 7 / 8), outbox.clone());
             return liar.host.spawn("slow_chunk", async move {
                 pause.await;

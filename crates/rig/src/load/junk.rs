@@ -1,4 +1,4 @@
-//! Sends what a good client would not: invalid terms, forgeries and repeats.
+//! Sends what a good client would not: invalid terms, forgeries, repeats and races.
 //!
 //! They travel in requests of their own, as an attacker's would.
 
@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tollway_client::{Answer, Client, Error, Node};
 use tollway_protocol::Code;
 
-use super::{script::Part, signer::Signed, tally::Tally};
+use super::{signer::Signed, tally::Tally};
 use crate::limits::{JUNK_ATTEMPTS_MAX, JUNK_WAIT};
 
 /// A row, and what the nodes have said of it.
@@ -22,12 +22,23 @@ struct Junk {
     unrefused: u32,
 }
 
-/// Tries one node after another, from `first_node`, until each row has a real answer.
-pub async fn send(client: Client, first_node: usize, rows: Vec<Signed>, tally: Arc<Mutex<Tally>>) {
+/// The nodes that a request goes to.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Route {
+    /// One after another from this one, until each row has a real answer.
+    From(usize),
+    /// A race's loser may never be answered, and trying again would multiply the rate of junk.
+    Only(usize),
+}
+
+pub async fn send(client: Client, route: Route, rows: Vec<Signed>, tally: Arc<Mutex<Tally>>) {
     let junk = |signed| Junk { signed, is_answered: false, put_off: None, unrefused: 0 };
     let mut rows: Vec<_> = rows.into_iter().map(junk).collect();
-    let nodes = client.nodes().iter().cycle().skip(first_node);
-    for node in nodes.take(JUNK_ATTEMPTS_MAX.max(client.spec().faults() + 1)) {
+    let (first_node, attempts) = match route {
+        Route::From(node) => (node, JUNK_ATTEMPTS_MAX.max(client.spec().faults() + 1)),
+        Route::Only(node) => (node, 1),
+    };
+    for node in client.nodes().iter().cycle().skip(first_node).take(attempts) {
         let mut waiting: Vec<_> = rows.iter_mut().filter(|row| !row.is_answered).collect();
         waiting.iter_mut().for_each(|row| row.unrefused += 1);
         let hint_ms = match timeout(JUNK_WAIT, attempt(node, &mut waiting, &tally)).await {
@@ -56,7 +67,7 @@ pub async fn send(client: Client, first_node: usize, rows: Vec<Signed>, tally: A
         put_off.inspect(|&code| tally.refuse(signed.slot, code));
     }
     for row in rows.iter().filter(|row| row.unrefused == 0) {
-        if let Part::Repeat { original, .. } = row.signed.part {
+        if let Some((original, _)) = row.signed.part.original() {
             tally.refuse_repeat(original);
         }
     }
@@ -88,7 +99,7 @@ async fn attempt(node: &Node, rows: &mut [&mut Junk], tally: &Mutex<Tally>) -> R
                     let row = &mut rows[row as usize];
                     row.is_answered = true;
                     tally.certify(row.signed.slot, position, at);
-                    if let Part::Repeat { original, .. } = row.signed.part {
+                    if let Some((original, _)) = row.signed.part.original() {
                         tally.certify(original, position, at);
                     }
                 }

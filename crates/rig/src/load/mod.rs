@@ -275,6 +275,7 @@ fn write_outcomes(
             Part::Expiring => report::Class::Expiring,
             Part::Forgery => report::Class::Forged,
             Part::Repeat { .. } => report::Class::Repeat,
+            Part::Raced { .. } => report::Class::Raced,
         };
         record.add(class, line.row.at_us, outcome);
     }

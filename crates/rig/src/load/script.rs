@@ -30,11 +30,33 @@ pub struct Line {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Part {
-    Payment { prospect: Prospect, is_repeated: bool },
+    Payment {
+        prospect: Prospect,
+        is_repeated: bool,
+    },
     Invalid,
     Forgery,
     Expiring,
-    Repeat { original: Slot, original_at_us: u64 },
+    Repeat {
+        original: Slot,
+        original_at_us: u64,
+    },
+    /// A `raced` row, which is its own original, or a repeat of one.
+    Raced {
+        original: Slot,
+        original_at_us: u64,
+    },
+}
+
+impl Part {
+    /// For signed bytes that several rows may send: the first such row, and when it was due.
+    pub fn original(self) -> Option<(Slot, u64)> {
+        match self {
+            Self::Repeat { original, original_at_us }
+            | Self::Raced { original, original_at_us } => Some((original, original_at_us)),
+            _ => None,
+        }
+    }
 }
 
 /// Whether the sender has the money, going by the trace.
@@ -123,8 +145,8 @@ struct Purse {
 }
 
 struct Original {
-    slot: Slot,
-    at_us: u64,
+    /// What a repeat of it is.
+    repeat: Part,
     id_of: Slot,
 }
 
@@ -133,7 +155,7 @@ pub struct Lines {
     rows: std::iter::Zip<std::ops::RangeFrom<u64>, Rows>,
     purses: Vec<Purse>,
     young_credits: VecDeque<Row>,
-    /// The latest `pay` row with each of the terms that get repeated.
+    /// The latest `pay` or `raced` row with each of the terms that get repeated.
     originals: HashMap<Terms, Original>,
     /// Forgeries that no equal `pay` row has followed yet. The next one takes the same id.
     forgeries: HashMap<Terms, Slot>,
@@ -167,15 +189,23 @@ impl Lines {
             Kind::Expiring => (Part::Expiring, slot),
             Kind::Repeat => {
                 let original = self.originals.get(&terms);
-                let &Original { slot: original, at_us: original_at_us, id_of } =
+                let &Original { repeat, id_of } =
                     original.with_context(|| format!("row {number} repeats no earlier row"))?;
-                (Part::Repeat { original, original_at_us }, id_of)
+                (repeat, id_of)
+            }
+            Kind::Raced => {
+                let part = Part::Raced { original: slot, original_at_us: row.at_us };
+                if self.script.repeated.contains(&terms) {
+                    self.originals.insert(terms, Original { repeat: part, id_of: slot });
+                }
+                (part, slot)
             }
             Kind::Pay => {
                 let id_of = self.forgeries.remove(&terms).unwrap_or(slot);
                 let is_repeated = self.script.repeated.contains(&terms);
                 if is_repeated {
-                    self.originals.insert(terms, Original { slot, at_us: row.at_us, id_of });
+                    let repeat = Part::Repeat { original: slot, original_at_us: row.at_us };
+                    self.originals.insert(terms, Original { repeat, id_of });
                 }
                 let part = prospect.map(|prospect| Part::Payment { prospect, is_repeated });
                 (part.unwrap_or(Part::Invalid), id_of)

@@ -15,7 +15,12 @@ use tokio::{
 };
 use tollway_client::{Client, Intake, Tag};
 
-use super::{junk, script::Part, signer::Signed, tally::Tally};
+use super::{
+    junk::{self, Route},
+    script::Part,
+    signer::Signed,
+    tally::Tally,
+};
 use crate::limits::{JUNK_REQUESTS_MAX, REPEAT_TURN_US, TICK_ROWS_MAX, TICK_US};
 
 pub struct Sender {
@@ -50,7 +55,7 @@ impl Sender {
     async fn send(&self, tick: Vec<Signed>, junk_room: &Arc<Semaphore>) {
         let mut payments = BTreeMap::<_, Vec<_>>::new();
         let mut junk = BTreeMap::<_, Vec<_>>::new();
-        let junk_node = rand::random_range(0..self.client.nodes().len());
+        let any_node = Route::From(rand::random_range(0..self.client.nodes().len()));
         for row in tick {
             match row.part {
                 Part::Payment { prospect, is_repeated } => {
@@ -60,18 +65,24 @@ impl Sender {
                 }
                 Part::Repeat { original, original_at_us } => {
                     self.tally.lock().begin_repeat(original);
-                    junk.entry(self.node_for_repeats(original_at_us)).or_default().push(row);
+                    let route = Route::From(self.node_for_repeats(original_at_us));
+                    junk.entry(route).or_default().push(row);
+                }
+                Part::Raced { original, .. } => {
+                    self.tally.lock().begin_repeat(original);
+                    let route = Route::Only(row.slot % self.client.nodes().len());
+                    junk.entry(route).or_default().push(row);
                 }
                 Part::Expiring => drop(self.expiring.send(row)),
-                Part::Invalid | Part::Forgery => junk.entry(junk_node).or_default().push(row),
+                Part::Invalid | Part::Forgery => junk.entry(any_node).or_default().push(row),
             }
         }
         for ((prospect, avoided), transfers) in payments {
             self.intakes[prospect].send_avoiding(avoided, transfers).await;
         }
-        for (node, rows) in junk {
+        for (route, rows) in junk {
             let room = junk_room.clone().acquire_owned().await;
-            let request = junk::send(self.client.clone(), node, rows, self.tally.clone());
+            let request = junk::send(self.client.clone(), route, rows, self.tally.clone());
             tokio::spawn(async move { (request.await, drop(room)) });
         }
     }

@@ -95,10 +95,7 @@ impl Signer {
 
     fn sign_line(&self, line: &Line, zero: Timestamp) -> Signed {
         let &Line { slot, row, part, id_of, .. } = line;
-        let due_us = match part {
-            Part::Repeat { original_at_us, .. } => original_at_us,
-            _ => row.at_us,
-        };
+        let due_us = part.original().map_or(row.at_us, |(_, at_us)| at_us);
         let due = zero.plus(Duration::from_micros(due_us));
         let mut transfer = self.sign(row.terms, self.id(id_of), due);
         if part == Part::Forgery {

@@ -5,7 +5,7 @@ use std::time::Instant;
 use foldhash::HashMap;
 use tollway_protocol::{Code, Height, Position};
 
-use super::script::{Line, Part, Slot};
+use super::script::{Line, Slot};
 use crate::{outcomes::Outcome, report::Waits};
 
 /// The one thing kept for every row, so it is kept small.
@@ -99,10 +99,10 @@ impl Tally {
     }
 
     pub fn outcome(&self, line: &Line) -> Outcome {
-        let slot = match (line.part, self.fates[line.slot]) {
+        let slot = match (line.part.original(), self.fates[line.slot]) {
             (_, Fate::Certified { .. }) => line.slot,
             // A refusal of a repeat says nothing of whether those bytes are in the ledger.
-            (Part::Repeat { original, .. }, _) => original,
+            (Some((original, _)), _) => original,
             _ => line.slot,
         };
         let may_be_taken = || self.unrefused_repeats.get(&slot).is_some_and(|&count| count > 0);

@@ -1,10 +1,15 @@
 //! Which validators of a local network lie.
 
-use std::{env, ops::Range};
+use std::env;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use tollway_node::Leaders;
 
-use super::LocalNetwork;
+use super::{LocalNetwork, POLL_INTERVAL};
+use crate::lies::first_leaders;
+
+/// With `--liars-lead`, the leader and the next two.
+const LEADING_LIARS: usize = 3;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Liars {
@@ -14,21 +19,54 @@ pub struct Liars {
     /// How they lie: the value of `tollway-rig node --lie`.
     #[arg(long)]
     lie: Option<String>,
+    /// Have the first leader and the next two among them. They all behave until the load starts.
+    #[arg(long = "liars-lead", requires = "lie")]
+    lead: bool,
 }
 
 impl Liars {
-    pub fn among(&self, validators: usize) -> Range<usize> {
-        validators.saturating_sub(self.count)..validators
+    /// Those that lead come first, in their order.
+    pub fn among(&self, network: &LocalNetwork) -> Result<Vec<usize>> {
+        let mut liars = Vec::new();
+        if self.lead {
+            let leaders = first_leaders(&Leaders::new(&network.folder().spec()?));
+            liars.extend(leaders.take(LEADING_LIARS.min(self.count)));
+        }
+        let others = (0..network.validators).rev().filter(|node| !liars.contains(node));
+        let others = Vec::from_iter(others.take(self.count - liars.len()));
+        liars.extend(others.into_iter().rev());
+        Ok(liars)
     }
 
     /// Has them lie from their next start.
     pub fn plant(&self, network: &mut LocalNetwork) -> Result<()> {
         let Some(lie) = &self.lie else { return Ok(()) };
-        let (liars, rig) = (self.among(network.validators), env::current_exe()?);
-        let allies = liars.clone().map(|liar| liar.to_string()).collect::<Vec<_>>().join(",");
-        for liar in liars {
-            network.set_command(liar, &rig, &["node", "--lie", lie, "--allies", &allies]);
-        }
+        let (liars, rig) = (self.among(network)?, env::current_exe()?);
+        let allies = liars.iter().map(|liar| liar.to_string()).collect::<Vec<_>>().join(",");
+        let mut arguments = vec!["node", "--lie", lie, "--allies", &allies];
+        arguments.extend(self.lead.then_some("--lie-under-load"));
+        liars.into_iter().for_each(|liar| network.set_command(liar, &rig, &arguments));
         Ok(())
+    }
+
+    /// Whether they lead as `--liars-lead` asks, by what the honest node `witness` sees.
+    pub async fn are_in_place(&self, network: &LocalNetwork, witness: usize) -> Result<bool> {
+        let (liars, status) = (self.among(network)?, network.probe(witness).full_status().await?);
+        let mut leaders = status.leaders.into_iter().map(usize::from).take(self.count);
+        Ok(!self.lead || leaders.all(|leader| liars.contains(&leader)))
+    }
+
+    /// Waits for a load to reach `witness`, and fails unless the liars were in place until then.
+    pub async fn ensure_leading(&self, network: &LocalNetwork, witness: usize) -> Result<()> {
+        loop {
+            let were_in_place = self.are_in_place(network, witness).await?;
+            if !self.lead
+                || network.probe(witness).count("tollway_gateway_accepted_total").await? > 0
+            {
+                return Ok(());
+            }
+            ensure!(were_in_place, "a liar lost its term before the load: is the machine busy?");
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 }

@@ -7,6 +7,7 @@ mod program;
 
 use std::{
     fs,
+    ops::Range,
     path::{Path, PathBuf},
     process::{Command, ExitStatus},
     time::{Duration, Instant},
@@ -214,6 +215,34 @@ impl LocalNetwork {
 
     pub fn resume(&self, node: usize) -> Result<()> {
         self.process(node)?.resume()
+    }
+
+    /// Pauses the leader, unless it is `wanted`, until another has taken over. A term lasts for minutes,
+    /// so this is how a test gets a chosen validator to lead. Only wanted validators are asked who leads.
+    pub async fn depose_unless(&self, wanted: &Range<usize>) -> Result<()> {
+        let leader = async || {
+            let status = self.probe(wanted.start).full_status().await.ok()?;
+            Some(usize::from(status.leaders[0])).filter(|_| status.voting)
+        };
+        let Some(unwanted) = leader().await.filter(|leader| !wanted.contains(leader)) else {
+            return Ok(());
+        };
+        self.pause(unwanted)?;
+        self.until("the leader is replaced", async || leader().await != Some(unwanted)).await?;
+        self.resume(unwanted)
+    }
+
+    /// Deposes leaders until one that is `wanted` leads. Whoever leads first would otherwise do so for
+    /// a whole test, and if that were a liar, its allies would have no honest leader to attack.
+    pub async fn have_one_lead(&self, wanted: &Range<usize>) -> Result<()> {
+        loop {
+            self.wait_for(wanted.start, |status| status.executed_height > Height::GENESIS).await?;
+            let leader = self.probe(wanted.start).full_status().await?.leaders[0];
+            if wanted.contains(&leader.into()) {
+                return Ok(());
+            }
+            self.depose_unless(wanted).await?;
+        }
     }
 
     pub fn process(&self, node: usize) -> Result<&Process> {

@@ -42,6 +42,7 @@ pub enum Class {
     Forged,
     Repeat,
     Expiring,
+    Raced,
 }
 
 /// One node at one moment. What it did not answer is missing.
@@ -157,6 +158,7 @@ impl Class {
             Self::Forged => "forged",
             Self::Repeat => "repeat",
             Self::Expiring => "expiring",
+            Self::Raced => "raced",
         }
     }
 }

@@ -11,8 +11,8 @@ use futures::{
 };
 use rand::RngExt;
 use tollway_client::{
-    Answer, Outcome, Policy,
-    submitter::{self, Action, End, Kind, Now, Order, RequestId, Submitter},
+    Outcome, Policy,
+    submitter::{self, Action, Kind, Now, Order, Progress, RequestId, Submitter},
 };
 use tollway_node::rpc::Caller;
 use tollway_protocol::SignedTransfer;
@@ -22,9 +22,6 @@ use crate::check::{Exchange, Heard, Moment, Ticket, moment};
 
 /// How long after a transfer expires its client goes on asking what became of it.
 const OUTCOME_WAIT: Duration = Duration::from_secs(10);
-
-/// How many block intervals a lying node may cost a payment before the client must try another.
-const FAILOVER_BLOCKS: u32 = 4;
 
 /// It runs until every clone is dropped and every transfer has an outcome.
 #[derive(Clone)]
@@ -36,15 +33,6 @@ struct Waiter {
     payment: oneshot::Sender<Payment>,
 }
 
-/// How a transfer has been offered so far.
-struct Offers {
-    ticket: Ticket,
-    offered_at: Moment,
-    /// When its wait began to count: see [`Payment::excused`].
-    since: Moment,
-    has_reached_honest_node: bool,
-}
-
 impl submitter::Ticket for Waiter {}
 
 struct Driver {
@@ -53,9 +41,10 @@ struct Driver {
     submitter: Submitter<Waiter>,
     /// The machine that each node's address leads to. Of twins, a client knows one.
     machines: Vec<usize>,
-    offers: HashMap<SignedTransfer, Offers>,
+    /// Each transfer's ticket, and when it was handed over.
+    offers: HashMap<SignedTransfer, (Ticket, Moment)>,
     requests: BTreeMap<RequestId, AbortHandle>,
-    responses: mpsc::UnboundedSender<(RequestId, Result<Answer, End>)>,
+    responses: mpsc::UnboundedSender<(RequestId, Progress)>,
 }
 
 impl Client {
@@ -100,7 +89,7 @@ impl Driver {
     async fn run(
         mut self,
         mut inbox: mpsc::UnboundedReceiver<Vec<Waiter>>,
-        mut answers: mpsc::UnboundedReceiver<(RequestId, Result<Answer, End>)>,
+        mut answers: mpsc::UnboundedReceiver<(RequestId, Progress)>,
     ) {
         let (world, mut is_open) = (self.world.clone(), true);
         while is_open || !self.submitter.is_idle() {
@@ -110,12 +99,11 @@ impl Driver {
                     Some(order) => self.submit(order),
                     None => is_open = false,
                 },
-                (id, response) = answers.select_next_some() => match response {
-                    Ok(answer) => self.submitter.on_answer(self.now(), id, answer),
-                    Err(end) => {
+                (id, progress) = answers.select_next_some() => {
+                    if let Progress::End(_) = progress {
                         self.requests.remove(&id);
-                        self.submitter.on_end(self.now(), id, end);
                     }
+                    self.submitter.on_progress(self.now(), id, progress);
                 },
                 _ = or_never(wake_at.map(|at| world.sleep_until(at))) => {},
             }
@@ -130,12 +118,9 @@ impl Driver {
     }
 
     fn submit(&mut self, waiters: Vec<Waiter>) {
-        let (Now { elapsed, clock }, since) = (self.now(), self.world.moment());
+        let Now { elapsed, clock } = self.now();
         for &Waiter { ticket, signed, .. } in &waiters {
-            self.offers.insert(
-                signed,
-                Offers { ticket, offered_at: since, since, has_reached_honest_node: false },
-            );
+            self.offers.insert(signed, (ticket, self.world.moment()));
         }
         self.world.undecided.update(|undecided| *undecided += waiters.len());
         let life = waiters.iter().map(|it| it.signed.transfer.expires_at.since(clock)).max();
@@ -149,30 +134,17 @@ impl Driver {
         match action {
             Action::Send { id, node, kind, transfers, wait } => {
                 let machine = self.machines[node];
-                let rows = transfers.into_iter().map(|it| (self.offer(&it, machine), it)).collect();
+                let rows = transfers.into_iter().map(|it| (self.offers[&it].0, it)).collect();
                 self.send(id, machine, Request { caller: self.caller, kind, rows, wait });
             }
             Action::Cancel(id) => self.requests.remove(&id).iter().for_each(AbortHandle::abort),
             Action::Done { ticket: Waiter { ticket, signed, payment }, outcome, .. } => {
                 let certified_at = outcome.position().map(|_| self.world.moment());
-                let Offers { offered_at, since, .. } = self.offers[&signed];
-                _ = payment.send(Payment { offered_at, excused: since - offered_at, certified_at });
+                _ = payment.send(Payment { offered_at: self.offers[&signed].1, certified_at });
                 self.note(ticket, outcome);
                 self.world.undecided.update(|undecided| *undecided -= 1);
             }
         }
-    }
-
-    fn offer(&mut self, signed: &SignedTransfer, machine: usize) -> Ticket {
-        let (world, offers) = (&self.world, self.offers.get_mut(signed).expect("it was submitted"));
-        if !offers.has_reached_honest_node {
-            offers.since = offers.since.min(world.moment());
-            offers.has_reached_honest_node = world.plan.is_honest(world.machines[machine].peer);
-            if !offers.has_reached_honest_node {
-                offers.since += moment(world.interval() * FAILOVER_BLOCKS);
-            }
-        }
-        offers.ticket
     }
 
     fn send(&mut self, id: RequestId, machine: usize, request: Request) {
@@ -181,9 +153,9 @@ impl Driver {
         self.requests.insert(id, handle);
         let exchange = async move {
             let answers = responses.clone();
-            let listen = move |answer| _ = answers.unbounded_send((id, Ok(answer)));
+            let listen = move |progress| _ = answers.unbounded_send((id, progress));
             let end = request.send(&world, &world.machines[machine], listen).await;
-            _ = responses.unbounded_send((id, Err(end)));
+            _ = responses.unbounded_send((id, Progress::End(end)));
         };
         self.world.spawn(Abortable::new(exchange, registration).map(drop));
     }

@@ -14,7 +14,7 @@ use tollway_node::{
     p2p::{Channel, Link, Outbox, PeerId, To},
     rpc::Gateway,
 };
-use tollway_protocol::ValidatorSecret;
+use tollway_protocol::{Timestamp, ValidatorSecret};
 
 use super::{
     disk::Image,
@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     check::{Act, Heard, moment},
-    lies::Plot,
+    lies::{Liar, Plot},
     tap::act_of,
 };
 
@@ -34,6 +34,8 @@ pub struct Machine {
     pub number: usize,
     pub peer: PeerId,
     pub ailments: Arc<Mutex<Ailments>>,
+    /// While a liar runs on it.
+    pub liar: Mutex<Weak<Liar>>,
     running: Mutex<Option<Running>>,
 }
 
@@ -56,7 +58,13 @@ struct Tap {
 
 impl Machine {
     pub fn new(number: usize, peer: PeerId) -> Self {
-        Self { number, peer, ailments: Arc::default(), running: Mutex::default() }
+        Self {
+            number,
+            peer,
+            ailments: Arc::default(),
+            liar: Mutex::default(),
+            running: Mutex::default(),
+        }
     }
 
     pub fn process(&self) -> Option<Arc<Process>> {
@@ -148,9 +156,12 @@ async fn run_node(
     let mut liar = None;
     if world.plan.liars.contains(&peer.index()) {
         let allies = world.plan.liars.iter().map(|&liar| liar as u16).collect();
-        let plot =
-            Plot { lies: world.plan.lies.clone(), allies, flood_rate: world.plan.flood_rate };
+        let Plan { lies, flood_rate, lies_from, .. } = world.plan.clone();
+        let lie_from =
+            lies_from.map(|after| Timestamp::from(start_time() + after).0 as f64 / 1000.0);
+        let plot = Plot { lies, allies, flood_rate, lie_from, lie_under_load: false };
         let corrupted = plot.corrupt(link, &host, &setup, world.seed);
+        *world.machines[context.process.machine].liar.lock() = Arc::downgrade(&corrupted.1);
         (link, liar) = (corrupted.0, Some(corrupted.1));
     }
     let serve = async {

@@ -16,10 +16,15 @@ mod payers;
 mod plan;
 mod process;
 mod readers;
+#[cfg(test)]
+mod rejoining;
 mod request;
 mod run;
 mod runtime;
+#[cfg(test)]
+mod slowness;
 mod tally;
+mod terms;
 #[cfg(test)]
 mod tests;
 mod waiting;
@@ -61,8 +66,7 @@ pub struct Simulate {
     #[arg(long)]
     plan: Option<PathBuf>,
     /// In place of faults, have f validators lie in a calm network with 20 ms round trips, and fail
-    /// if a commit gap or a funded transfer's wait passes 5 s. Each lying gateway that a client tries
-    /// excuses up to 2 s of a wait, and the whole wait is printed too.
+    /// if a commit gap or a funded transfer's wait passes 5 s.
     #[arg(long, conflicts_with = "plan")]
     waiting: bool,
     /// Draw overload for every seed, and not for one in twenty, and print how clients were served.

@@ -144,7 +144,7 @@ fn oldest_first(payments: &[Payment]) -> Vec<Payment> {
     let mut certificates: Vec<_> = payments.iter().filter_map(|it| it.certified_at).collect();
     offers.sort_unstable();
     certificates.sort_unstable();
-    let payment = |(offered_at, at)| Payment { offered_at, excused: 0, certified_at: Some(at) };
+    let payment = |(offered_at, at)| Payment { offered_at, certified_at: Some(at) };
     offers.into_iter().zip(certificates).map(payment).collect()
 }
 
@@ -200,9 +200,7 @@ mod tests {
 
     /// Two offers in each of the first ten blocks. `certified_at` gives the block of each by number.
     fn payments(certified_at: impl Fn(u64) -> Option<u64>) -> Vec<Payment> {
-        (0..20)
-            .map(|n| Payment { offered_at: n / 2, excused: 0, certified_at: certified_at(n) })
-            .collect()
+        (0..20).map(|n| Payment { offered_at: n / 2, certified_at: certified_at(n) }).collect()
     }
 
     /// The verdicts that are broken, without their figures.

@@ -11,7 +11,10 @@ use std::{
 
 use futures::future::join_all;
 use rand::RngExt;
-use tollway_client::{Answer, submitter::Kind};
+use tollway_client::{
+    Answer,
+    submitter::{Kind, Progress},
+};
 use tollway_node::rpc::{Caller, Gateway, Source};
 use tollway_protocol::{AccountId, Amount, Payee, SecretKey, SignedTransfer, Transfer, TransferId};
 
@@ -294,7 +297,9 @@ impl World {
         let caller = Caller { source: Source(self.roll(0..FIRST_BULK_ADDRESS)), port: 0 };
         let is_certified = Arc::new(AtomicBool::new(false));
         let flag = is_certified.clone();
-        let listen = move |it| _ = flag.fetch_or(matches!(it, Answer::Certified { .. }), Relaxed);
+        let listen = move |it| {
+            _ = flag.fetch_or(matches!(it, Progress::Answer(Answer::Certified { .. })), Relaxed)
+        };
         Request { caller, kind, rows, wait: self.wait() }.send(self, machine, listen).await;
         is_certified.load(Relaxed)
     }

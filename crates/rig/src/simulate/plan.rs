@@ -10,7 +10,9 @@ use rand::{
 };
 use ron::ser::PrettyConfig;
 use serde::{Deserialize, Serialize};
+use tollway_core::lanes::limits::HEARTBEAT;
 use tollway_node::{
+    Leaders,
     limits::RETENTION_SLACK,
     p2p::{Channel, PeerId},
 };
@@ -20,8 +22,9 @@ use super::{
     overload::{Bulk, Overload},
     process::{Fuse, Step},
     wires::{Group, Traffic},
+    world::spec_of,
 };
-use crate::lies::{Lie, Part};
+use crate::lies::{Lie, Part, first_leaders};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -35,6 +38,9 @@ pub struct Plan {
     /// Validators that tell all of `lies`, together.
     pub liars: BTreeSet<usize>,
     pub lies: Vec<Lie>,
+    /// The liars behave until then.
+    #[serde(default, with = "humantime_serde")]
+    pub lies_from: Option<Duration>,
     /// Transfers a second in each of the liars' floods.
     #[serde(default = "light_flood")]
     pub flood_rate: u32,
@@ -148,7 +154,7 @@ pub enum Fault {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Aim {
     Machine(usize),
-    /// Of the view after the latest in which anyone voted.
+    /// Of the view after the latest in which anyone voted, and so nearly always of the present term.
     NextLeader,
 }
 
@@ -172,7 +178,7 @@ impl Plan {
     pub fn draw(seed: u64) -> Self {
         match seed % OVERLOADED_ONE_IN == OVERLOADED_ONE_IN - 1 {
             true => Self::draw_overloaded(seed),
-            false => Self::draw_at(seed, None),
+            false => Self::draw_at(seed, None).with_liars_placed(),
         }
     }
 
@@ -200,7 +206,7 @@ impl Plan {
         };
         let clients = addresses.iter().copied().map(client).collect();
         plan.overload = Some(Overload { during: start..start + interval * 10, clients });
-        plan
+        plan.with_liars_placed()
     }
 
     fn draw_at(seed: u64, block_interval_ms: Option<u64>) -> Self {
@@ -227,6 +233,7 @@ impl Plan {
             twins,
             liars: BTreeSet::new(),
             lies: Vec::new(),
+            lies_from: None,
             flood_rate: light_flood(),
             rules,
             snapshot_interval: draw.one_of([1, 2, 3, 4, 8, 32]),
@@ -253,6 +260,10 @@ impl Plan {
         }
         plan.episodes.extend(plan.aftershock(&mut draw));
         plan.episodes.extend(plan.late_wipe(&mut draw));
+        plan.episodes.extend(plan.successions(&mut draw));
+        if !plan.liars.is_empty() && draw.rng.random() {
+            plan.lies_from = Some(draw.up_to(plan.storm / 2));
+        }
         plan.episodes.sort_by_key(|episode| episode.during.start);
         plan
     }
@@ -303,6 +314,44 @@ impl Plan {
         self.lies = lies.sample(&mut draw.rng, count);
         // Some lies fill a block.
         self.rules.block_transfers_max = BATCH_TRANSFERS_MAX as u32;
+    }
+
+    /// In three seeds of four the liars are the first leaders. A run is far shorter than a term, so
+    /// otherwise few would ever lead. The order depends on all of genesis, so this has to come last.
+    fn with_liars_placed(mut self) -> Self {
+        if !self.liars.is_empty() && !self.seed.is_multiple_of(4) {
+            self.liars = self.leaders().take(self.liars.len()).collect();
+        }
+        self
+    }
+
+    /// The validators in the order that they lead, from the first that may propose.
+    pub fn leaders(&self) -> impl Iterator<Item = usize> + use<> {
+        first_leaders(&Leaders::new(&spec_of(self)))
+    }
+
+    /// Faults of whoever leads, most of them long enough to cost it the term. With liars there are
+    /// more, so that the order comes round to them again.
+    fn successions(&self, draw: &mut Draw) -> Vec<Episode> {
+        let most = if self.liars.is_empty() { 2 } else { 5 };
+        let count = draw.rng.random_range(0..=most);
+        let succession = |_| {
+            let (victim, is_deaf) = (Aim::NextLeader, draw.rng.random());
+            let fault = match draw.rng.random_range(0..3) {
+                0 => Fault::Pause(victim),
+                1 => Fault::Isolate { victim, is_deaf, is_mute: true },
+                _ => Fault::Crash {
+                    victim,
+                    fuse: draw.fuse(),
+                    loses_power: true,
+                    disk: Fate::Intact,
+                },
+            };
+            let length = HEARTBEAT + draw.up_to(Duration::from_secs(1));
+            let start = draw.up_to(self.storm - length);
+            Episode { during: start..start + length, fault }
+        };
+        (0..count).map(succession).collect()
     }
 
     /// A power cut just as the network gets over something else, when most is in the air.

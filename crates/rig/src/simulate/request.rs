@@ -6,16 +6,19 @@ use commonware_macros::select;
 use futures::channel::oneshot;
 use tollway_client::{
     Answer, AnswerChecker,
-    submitter::{End, Kind},
+    submitter::{End, Kind, Progress},
 };
 use tollway_node::rpc::{Caller, Gateway, Rejection};
 use tollway_protocol::{
     Code, SignedTransfer,
-    stream::{Refusal, Row},
+    stream::{Event, Refusal, Row},
 };
 
-use super::{machine::Machine, payers::HOT_SENDER, world::World};
-use crate::check::{Heard, Moment, NodeNumber, Ticket};
+use super::{machine::Machine, payers::HOT_SENDER, start_time, world::World};
+use crate::{
+    check::{Heard, Moment, NodeNumber, Ticket},
+    lies::{CertificateHold, Fate, Handling, refuse_all},
+};
 
 /// How much longer than it was asked to wait a node may take.
 pub const WAIT_GRACE: Duration = Duration::from_secs(1);
@@ -33,22 +36,26 @@ struct Call {
     world: Arc<World>,
     node: NodeNumber,
     began: Moment,
+    /// What its node does with it, if that is a liar.
+    handling: Handling,
 }
 
 impl Request {
-    /// `listen` gets each answer once it is verified. Dropping the future hangs up.
+    /// `listen` gets all but the end, and each answer once it is verified. Dropping the future hangs up.
     pub async fn send(
         self,
         world: &Arc<World>,
         machine: &Machine,
-        listen: impl FnMut(Answer) + Send + 'static,
+        listen: impl FnMut(Progress) + Send + 'static,
     ) -> End {
         if machine.gateway().is_none() {
             return End::Unreachable;
         }
         let (timeout, (_connection, closed)) = (self.wait + WAIT_GRACE, oneshot::channel::<()>());
         let (node, began) = (machine.peer.0, world.moment());
-        let call = Call { request: self, world: world.clone(), node, began };
+        let liar = machine.liar.lock().upgrade().filter(|_| self.kind == Kind::Submit);
+        let handling = liar.map(|liar| liar.handle_submission()).unwrap_or_default();
+        let call = Call { request: self, world: world.clone(), node, began, handling };
         let run = async |gateway| {
             select! {
                 end = call.run(gateway, listen) => end,
@@ -60,10 +67,13 @@ impl Request {
 }
 
 impl Call {
-    async fn run(self, gateway: Gateway, mut listen: impl FnMut(Answer)) -> End {
+    async fn run(self, gateway: Gateway, mut listen: impl FnMut(Progress)) -> End {
         let Request { caller, kind, ref rows, wait } = self.request;
         let transfers: Vec<_> = rows.iter().map(|row| row.1).collect();
         let mut checker = AnswerChecker::new(self.world.spec.clone(), transfers.clone());
+        if let Some(end) = self.mishandle(&mut listen).await {
+            return end;
+        }
         self.hear_status(&gateway);
         let events = match kind {
             Kind::Submit => gateway.submit(caller, transfers, wait).await,
@@ -76,9 +86,14 @@ impl Call {
                 return End::Refused { code, retry_after_ms };
             }
         };
+        listen(Progress::QueueWait(events.queue_wait.unwrap_or_default()));
+        let mut hold = CertificateHold::new(self.handling.certificate_delay);
         let mut unanswered: BTreeSet<_> = (0..rows.len() as Row).collect();
         let mut awaits_acceptance = kind == Kind::Submit;
         while let Some(event) = events.next().await {
+            if let Event::Certified { .. } = event {
+                self.pause(hold.pause(start_time() + self.world.elapsed())).await;
+            }
             let answer = match checker.check(event) {
                 Ok(answer) => answer,
                 Err(error) => {
@@ -91,12 +106,32 @@ impl Call {
                 self.hear(Heard::Accepted(self.tickets(&unanswered)));
                 self.hear_status(&gateway);
             }
-            listen(answer);
+            listen(Progress::Answer(answer));
         }
         if kind == Kind::LookUp {
             self.hear(Heard::Pending(self.tickets(&unanswered)));
         }
         End::Finished
+    }
+
+    /// Does what a liar does before the node inside sees the request. `None` if it then gets it.
+    async fn mishandle(&self, listen: &mut impl FnMut(Progress)) -> Option<End> {
+        self.pause(self.handling.delay).await;
+        let (refusals, silence) = match self.handling.fate {
+            Fate::Served => return None,
+            Fate::Dropped => (Vec::new(), self.request.wait),
+            Fate::Refused(code) => (refuse_all(self.request.rows.len(), code), Duration::ZERO),
+        };
+        listen(Progress::Answer(Answer::Refused(refusals)));
+        self.pause(silence).await;
+        Some(End::Finished)
+    }
+
+    /// A pause of no length does not yield, so an honest node's request runs as if there were none.
+    async fn pause(&self, length: Duration) {
+        if !length.is_zero() {
+            self.world.sleep(length).await;
+        }
     }
 
     /// Returns the rows that it answers.

@@ -20,6 +20,7 @@ use super::{
     overload::Service,
     plan::Plan,
     readers, start_time,
+    terms::Terms,
     waiting::Waits,
     world::{Record, World},
 };
@@ -82,6 +83,8 @@ fn run_and_check(plan: Plan) -> Outcome {
     let omissions = check_cuts(&record.history, &spec, &record.blocks, &record.lanes.batches);
     failures.extend(omissions.as_ref().err().cloned());
     failures.extend(record.lanes.failures(&plan, &spec));
+    let terms = Terms::of(&plan, &spec, &record);
+    failures.extend(terms.failure(&plan));
     failures.extend(unjudged_vote(&record));
     let mut disconnections = record.disconnections.iter();
     if let Some((by, of, at)) =
@@ -120,6 +123,7 @@ fn run_and_check(plan: Plan) -> Outcome {
     let counts = counts
         .into_iter()
         .chain(record.lanes.events(&spec, &record.blocks))
+        .chain(terms.events())
         .chain(service.iter().flat_map(Service::events));
     events.extend(counts.filter(|count| count.1 > 0).map(|(a, b)| (a.into(), b)));
     let digest = Hash::of(&[&encode(&record.history), schedule.as_bytes()]);

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use super::Outcome;
 
 /// A range of seeds that misses one of these has not tested what it is there to test.
-pub const RARE_PATHS: [&str; 19] = [
+pub const RARE_PATHS: [&str; 23] = [
     "executed_block_rolled_back",
     "more_than_k_unfinalized",
     "leader_changed_with_hot_sender_at_limit",
@@ -21,6 +21,10 @@ pub const RARE_PATHS: [&str; 19] = [
     "lane_closed",
     "transfer_forwarded",
     "forwarded_transfer_recalled",
+    "leader_evicted",
+    "term_abandoned",
+    "honest_leader_replaced",
+    "lying_leader_replaced",
     "client_got_refusal",
     "client_got_expiry",
     "overload_judged_without_faults",

@@ -1,30 +1,22 @@
 //! The verdict on waiting: in a calm network, f liars hold up neither the chain nor a payment for
 //! longer than a bound.
 //!
-//! Leaders take turns in a fixed order, and a liar can use 1.5 s of its turn to order nothing. So
-//! no bound holds for every order, and a plan says how many liars lead in a row.
+//! The first leaders are a row of liars, who behave until the network is under way. Their lies then cost
+//! them their terms one after another, unless they stay inside the deadline, and an honest leader follows.
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use anyhow::{Result, ensure};
-use rand::{
-    RngExt, SeedableRng,
-    rngs::ChaCha8Rng,
-    seq::{IndexedRandom, IteratorRandom},
-};
-use tollway_node::Leaders;
+use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng, seq::IteratorRandom};
 use tollway_protocol::Rules;
 
-use super::{
-    plan::{Plan, Workload},
-    world::spec_of,
-};
+use super::plan::{Plan, Workload};
 use crate::{
     check::Moment,
     lies::{Lie, Lie::*, Part},
 };
 
-/// The longest commit gap, and the longest wait of a funded transfer, less [`Payment::excused`].
+/// The longest commit gap, and the longest wait of a funded transfer, with the time lost at lying gateways.
 pub const WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// The lies of the first seeds. Each later seed draws its own.
@@ -41,9 +33,19 @@ pub const ATTACKS: &[&[Lie]] = &[
     &[SlowQuorum, SlowAnswers, BareQuorum],
     &[SlowQuorum, SlowAnswers, BareQuorum, CrumbFlood],
     &[Scatter, CrumbFlood, SlowAnswers],
+    &[Late],
+    &[Postpone],
+    &[Censor],
+    &[JustInTime],
+    &[FalseComplaints, Ambush, NoVotes],
+    &[Postpone, FalseComplaints, NoVotes],
+    &[DropAll],
+    &[RefuseAll],
+    &[JustInTime, DropSometimes, DelaySometimes, RefuseSometimes],
 ];
 
 const VALIDATORS: usize = 31;
+const LIARS_IN_A_ROW: usize = 5;
 
 /// A forwarder avoids only the validators that have failed it, so `bury` is worse with more liars.
 const VALIDATORS_FOR_BURY: usize = 49;
@@ -51,40 +53,44 @@ const VALIDATORS_FOR_BURY: usize = 49;
 /// Each way, a message takes between half of this and all of it: 20 ms there and back, on average.
 const LATENCY: Duration = Duration::from_micros(13_333);
 
+/// By then every node has committed a block, so all that the liars do is judged.
+const LIES_FROM: Duration = Duration::from_secs(3);
+
 /// Enough for a flood of tiny batches to keep its lane at the limit.
 const FLOOD_RATE: u32 = 150;
 
 /// A calm network in which f validators lie.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 pub struct Attack {
     /// With `--waiting`: the size of the network. The default is 31, or 49 for `bury`.
     #[arg(long, requires = "waiting")]
     pub validators: Option<usize>,
-    /// With `--waiting`: the longest row of liars in the leaders' order. There is at least one such.
-    #[arg(long, requires = "waiting", default_value_t = Self::default().liars_in_a_row)]
-    pub liars_in_a_row: usize,
-    /// With `--waiting`: the lies to tell, in place of those that each seed would choose.
+    /// With `--waiting`: how many liars lead in a row, from the first leader on. No other row is longer.
+    /// The default is five, or all the liars if they are fewer.
+    #[arg(long, requires = "waiting")]
+    pub liars_in_a_row: Option<usize>,
+    /// With `--waiting`: the lies to tell, in place of those that each seed would choose. Liars
+    /// with no lie to tell as leaders stall.
     #[arg(long = "lie", requires = "waiting", value_delimiter = ',')]
     pub lies: Vec<Lie>,
-}
-
-impl Default for Attack {
-    fn default() -> Self {
-        Self { validators: None, liars_in_a_row: 2, lies: Vec::new() }
-    }
 }
 
 impl Attack {
     pub fn check(&self) -> Result<()> {
         let liars = liars_among(self.validators.unwrap_or(VALIDATORS));
         ensure!(liars > 0, "it takes 4 validators for one to lie");
-        ensure!((1..=liars).contains(&self.liars_in_a_row), "a row has 1 to {liars} liars");
+        let is_possible = self.liars_in_a_row.is_none_or(|row| (1..=liars).contains(&row));
+        ensure!(is_possible, "a row has 1 to {liars} liars");
         Ok(())
     }
 
     pub fn plan(&self, seed: u64) -> Plan {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let lies = self.lies_of(seed, &mut rng);
+        let mut lies = self.lies_of(seed, &mut rng);
+        // Otherwise the first would lead well for the whole run, and no honest leader be attacked.
+        if !lies.iter().any(|lie| lie.is_told_as_leader()) {
+            lies.push(Stall);
+        }
         let is_burying = lies.contains(&Bury);
         let fewest = if is_burying { VALIDATORS_FOR_BURY } else { VALIDATORS };
         let validators = self.validators.unwrap_or(fewest);
@@ -96,6 +102,7 @@ impl Attack {
             twins: [].into(),
             liars: [].into(),
             lies,
+            lies_from: Some(LIES_FROM),
             flood_rate: FLOOD_RATE,
             rules: Rules::default(),
             snapshot_interval: 32,
@@ -103,14 +110,13 @@ impl Attack {
             latency: LATENCY,
             workload: Workload { accounts: 300, rides: 10, hot_debits: 4, reads: 1, stunts: 1 },
             overload: None,
-            // Every validator leads once in this time, even if each liar uses all of its turn.
-            storm: Duration::from_secs(validators as u64),
+            // Time for any row of liars to be evicted, and for the next leader to be attacked.
+            storm: LIES_FROM + Duration::from_secs(validators as u64),
             episodes: Vec::new(),
             wait_max: Some(WAIT_MAX),
         };
-        let leaders = Leaders::new(&spec_of(&plan));
-        let turns = self.lying_turns(validators, &mut rng);
-        plan.liars = turns.into_iter().map(|turn| leaders.of(turn).index()).collect();
+        let turns = plan.leaders().zip(self.lying_turns(validators, &mut rng));
+        plan.liars = turns.filter_map(|(leader, lies)| lies.then_some(leader)).collect();
         plan
     }
 
@@ -128,18 +134,17 @@ impl Attack {
         lies.sample(rng, count)
     }
 
-    /// The views of one round of leaders in which a liar leads.
-    fn lying_turns(&self, validators: usize, rng: &mut ChaCha8Rng) -> Vec<u64> {
+    /// For each term of the first round of leaders, whether a liar leads.
+    fn lying_turns(&self, validators: usize, rng: &mut ChaCha8Rng) -> Vec<bool> {
+        let longest = self.liars_in_a_row.unwrap_or(LIARS_IN_A_ROW.min(liars_among(validators)));
         // The row of liars before each honest leader.
         let mut rows = vec![0; validators - liars_among(validators)];
-        let indexes: Vec<_> = (0..rows.len()).collect();
-        rows[*indexes.choose(rng).expect("most are honest")] = self.liars_in_a_row;
-        for _ in self.liars_in_a_row..liars_among(validators) {
-            let short = rows.iter_mut().filter(|row| **row < self.liars_in_a_row);
+        rows[0] = longest;
+        for _ in longest..liars_among(validators) {
+            let short = rows.iter_mut().filter(|row| **row < longest);
             *short.choose(rng).expect("there are more rows than liars") += 1;
         }
-        let lies = rows.into_iter().flat_map(|row| std::iter::repeat_n(true, row).chain([false]));
-        (0..).zip(lies).filter_map(|(turn, lies)| lies.then_some(turn)).collect()
+        rows.into_iter().flat_map(|row| std::iter::repeat_n(true, row).chain([false])).collect()
     }
 }
 
@@ -161,9 +166,6 @@ pub struct Timings {
 pub struct Payment {
     /// When it was handed to its client.
     pub offered_at: Moment,
-    /// The microseconds that it lost at lying gateways before it reached an honest one, up to a
-    /// limit for each. The verdict does not count them.
-    pub excused: Moment,
     pub certified_at: Option<Moment>,
 }
 
@@ -171,9 +173,9 @@ pub struct Payment {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Waits {
     pub commit_gap: Duration,
-    /// Of the payments that were certified: the whole wait, and the wait that the verdict counts.
+    /// The longest wait of the payments that were certified, and their 99th percentile.
     pub payment: Duration,
-    pub payment_less_excused: Duration,
+    pub payment_p99: Duration,
     pub payments: usize,
     pub uncertified: usize,
 }
@@ -187,16 +189,16 @@ impl Timings {
             let nexts = commits[1..].iter().chain([&end]);
             commits.iter().zip(nexts).map(|(&commit, &next)| next.saturating_sub(commit.max(start)))
         });
-        let is_judged = |payment: &&Payment| payment.offered_at + payment.excused >= start;
-        let payments: Vec<_> = self.payments.iter().filter(is_judged).collect();
-        let longest_wait = |since: fn(&Payment) -> Moment| {
-            let wait = |paid: &&Payment| Some(paid.certified_at?.saturating_sub(since(paid)));
-            Duration::from_micros(payments.iter().filter_map(wait).max().unwrap_or(0))
-        };
+        let payments: Vec<_> = self.payments.iter().filter(|it| it.offered_at >= start).collect();
+        let wait = |paid: &&Payment| Some(paid.certified_at?.saturating_sub(paid.offered_at));
+        let mut waits: Vec<_> = payments.iter().filter_map(wait).collect();
+        waits.sort_unstable();
+        let longest_but =
+            |longer| Duration::from_micros(*waits.iter().nth_back(longer).unwrap_or(&0));
         Some(Waits {
             commit_gap: Duration::from_micros(gaps.max()?),
-            payment: longest_wait(|payment| payment.offered_at),
-            payment_less_excused: longest_wait(|payment| payment.offered_at + payment.excused),
+            payment: longest_but(0),
+            payment_p99: longest_but(waits.len() / 100),
             payments: payments.len(),
             uncertified: payments.iter().filter(|it| it.certified_at.is_none()).count(),
         })
@@ -205,18 +207,18 @@ impl Timings {
 
 impl Waits {
     pub fn are_within(&self, bound: Duration) -> bool {
-        let longest = self.commit_gap.max(self.payment_less_excused);
+        let longest = self.commit_gap.max(self.payment);
         longest <= bound && self.payments > 0 && self.uncertified == 0
     }
 }
 
 impl fmt::Display for Waits {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { commit_gap, payment, payment_less_excused, payments, uncertified } = self;
+        let Self { commit_gap, payment, payment_p99, payments, uncertified } = self;
         write!(
             formatter,
             "longest commit gap {commit_gap:.2?}, longest wait {payment:.2?} \
-             ({payment_less_excused:.2?} without the time excused at lying gateways), \
+             (p99 {payment_p99:.2?}), \
              {uncertified} of {payments} payments never certified"
         )
     }
@@ -233,7 +235,6 @@ mod tests {
         let moments = |seconds: &&[u64]| seconds.iter().map(|second| second * SECOND).collect();
         let payment = |&(offered, certified): &(u64, Option<u64>)| Payment {
             offered_at: offered * SECOND,
-            excused: 0,
             certified_at: certified.map(|second| second * SECOND),
         };
         let timings = Timings {
@@ -259,23 +260,19 @@ mod tests {
     }
 
     #[test]
-    fn the_whole_wait_is_printed_though_the_verdict_excuses_part_of_it() {
-        let payment =
-            Payment { offered_at: SECOND, excused: 8 * SECOND, certified_at: Some(11 * SECOND) };
-        let commits = [(0, (1..12).map(|second| second * SECOND).collect())].into();
-        let timings = Timings { commits, payments: vec![payment], bulk: Vec::new() };
-        let waits = timings.waits(12 * SECOND).unwrap();
-        assert!(waits.to_string().contains("longest wait 10.00s (2.00s without"), "{waits}");
-    }
-
-    #[test]
-    fn f_validators_lie_and_their_longest_row_is_the_one_asked_for() {
+    fn f_validators_lie_and_their_first_and_longest_row_is_the_one_asked_for() {
         for (seed, liars_in_a_row) in (0..20).zip((1..=10).cycle()) {
-            let plan = Attack { validators: Some(31), liars_in_a_row, lies: Vec::new() }.plan(seed);
-            let leaders = Leaders::new(&spec_of(&plan));
-            let honest: Vec<_> = (0..62).map(|view| plan.is_honest(leaders.of(view))).collect();
+            let plan = Attack {
+                validators: Some(31),
+                liars_in_a_row: Some(liars_in_a_row),
+                lies: Vec::new(),
+            }
+            .plan(seed);
+            let honest = plan.leaders().take(62).map(|leader| !plan.liars.contains(&leader));
+            let honest = Vec::from_iter(honest);
             let longest = honest.split(|&is_honest| is_honest).map(<[_]>::len).max();
             assert_eq!((plan.liars.len(), longest), (10, Some(liars_in_a_row)));
+            assert_eq!(honest.iter().position(|&is_honest| is_honest), Some(liars_in_a_row));
         }
     }
 }

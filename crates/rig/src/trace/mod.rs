@@ -45,10 +45,12 @@ pub enum Kind {
     Pay,
     /// Sent with a corrupt signature.
     Forged,
-    /// The signed bytes of the nearest earlier equal `Pay` row.
+    /// The signed bytes of the nearest earlier equal `Pay` or `Raced` row.
     Repeat,
     /// Sent once, with an expiry that no block can meet.
     Expiring,
+    /// Sent to one node, with the next `Raced` row or repeat of one going to the next node.
+    Raced,
 }
 
 /// A trace that can be read any number of times, and is never in memory all at once.
@@ -98,7 +100,7 @@ impl Terms {
 impl Kind {
     /// Whether the row is a transfer of its own that a block may hold, if its terms allow.
     pub fn may_commit(self) -> bool {
-        matches!(self, Self::Pay | Self::Expiring)
+        matches!(self, Self::Pay | Self::Expiring | Self::Raced)
     }
 }
 
@@ -109,6 +111,7 @@ impl fmt::Display for Kind {
             Self::Forged => "forged",
             Self::Repeat => "repeat",
             Self::Expiring => "expiring",
+            Self::Raced => "raced",
         })
     }
 }
@@ -126,6 +129,7 @@ fn in_order() -> impl FnMut(&mut Fields<'_>) -> Result<Row> {
             "forged" => Kind::Forged,
             "repeat" => Kind::Repeat,
             "expiring" => Kind::Expiring,
+            "raced" => Kind::Raced,
             other => bail!("`{other}` is no kind of row"),
         };
         Ok(Row { at_us, terms, kind })

@@ -39,6 +39,8 @@ const FARE_SHARE: f64 = 0.45;
 const RETURNING_SHARE: f64 = 0.1;
 /// Of forgeries, those that run ahead of the real transfer to spoil its id.
 const SHADOW_SHARE: f64 = 0.1;
+/// How many gateways a race goes through, unless the traffic says otherwise.
+const RACE_GATEWAYS: u32 = 16;
 const REMEMBERED_ROWS: usize = 1 << 18;
 /// The rate is taken as constant for this long.
 const STEP_US: u64 = 1000;
@@ -62,6 +64,9 @@ pub struct Traffic {
     /// The kinds of junk, which come in equal parts.
     #[arg(long, value_delimiter = ',', default_value = "replayed,unfunded,forged")]
     pub junk_kinds: Vec<JunkKind>,
+    /// The gateways that a race of `copies` or `overspends` goes through. Each counts towards --junk.
+    #[arg(long, default_value_t = RACE_GATEWAYS, value_parser = clap::value_parser!(u32).range(2..))]
+    pub race_gateways: u32,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
 }
@@ -74,12 +79,17 @@ pub enum JunkKind {
     Forged,
     /// Funded, each from another rider, and expiring just before a block could hold it.
     Expiring,
+    /// One funded transfer, sent to many gateways at once.
+    Copies,
+    /// A transfer for each of many gateways at once, from a sender that can pay only one of them.
+    Overspends,
 }
 
 impl Traffic {
     pub fn steady(accounts: u32, rate: u32, seconds: u32) -> Self {
         let junk_kinds = vec![JunkKind::Replayed, JunkKind::Unfunded, JunkKind::Forged];
-        Self { accounts, rate, seconds, plan: None, junk: 0, junk_kinds, seed: 1 }
+        let race_gateways = RACE_GATEWAYS;
+        Self { accounts, rate, seconds, plan: None, junk: 0, junk_kinds, race_gateways, seed: 1 }
     }
 
     /// Depends on the number of accounts alone, so one network serves any traffic of its size.
@@ -96,10 +106,12 @@ impl Traffic {
             plan: self.plan.clone().unwrap_or_else(|| Plan::steady(self.seconds, self.rate)),
             junk_rate: self.junk.into(),
             junk_kinds: self.junk_kinds.clone(),
+            race_gateways: self.race_gateways,
+            overspend_races: 0,
             city: City::of(self.accounts),
             random: Xoshiro256PlusPlus::seed_from_u64(self.seed),
             now_us: 0.0,
-            bulk_rows_left: 0,
+            due: VecDeque::new(),
             topped_up: VecDeque::new(),
             shadowed: None,
             recent: VecDeque::new(),
@@ -110,6 +122,8 @@ impl Traffic {
 struct City {
     shops: Range<u32>,
     riders: Range<u32>,
+    /// Funded like riders. They only overspend, so that no honest row loses its funds.
+    racers: Range<u32>,
     /// Start with nothing, and get topped up.
     newcomers: Range<u32>,
     /// Never have anything.
@@ -119,10 +133,12 @@ struct City {
 impl City {
     fn of(accounts: u32) -> Self {
         let first_rider = FIRST_SHOP + accounts.div_ceil(1000);
+        let first_racer = accounts / 100 * 93;
         let (first_newcomer, first_penniless) = (accounts / 100 * 94, accounts / 100 * 98);
         Self {
             shops: FIRST_SHOP..first_rider,
-            riders: first_rider..first_newcomer,
+            riders: first_rider..first_racer,
+            racers: first_racer..first_newcomer,
             newcomers: first_newcomer..first_penniless,
             penniless: first_penniless..accounts,
         }
@@ -141,10 +157,13 @@ struct Generator {
     plan: Plan,
     junk_rate: f64,
     junk_kinds: Vec<JunkKind>,
+    race_gateways: u32,
+    overspend_races: u32,
     city: City,
     random: Xoshiro256PlusPlus,
     now_us: f64,
-    bulk_rows_left: u32,
+    /// The rows of the last arrival that are still to come.
+    due: VecDeque<(Terms, Kind)>,
     /// Newcomers yet to pay their first fare, each with the time from which they will.
     topped_up: VecDeque<(u64, u32)>,
     /// A fare that was forged, and is still to be paid.
@@ -157,20 +176,17 @@ impl Iterator for Generator {
     type Item = Row;
 
     fn next(&mut self) -> Option<Row> {
-        let (terms, kind) = if self.bulk_rows_left > 0 {
-            self.bulk_rows_left -= 1;
-            (self.fare(), Kind::Pay)
-        } else {
+        while self.due.is_empty() {
             match self.next_arrival()? {
-                Arrival::TopUp => (self.top_up(), Kind::Pay),
-                Arrival::Single => (self.single(), Kind::Pay),
+                Arrival::TopUp => self.pay(Self::top_up),
+                Arrival::Single => self.pay(Self::single),
                 Arrival::Bulk => {
-                    self.bulk_rows_left = self.random.random_range(BULK_ROWS) - 1;
-                    (self.fare(), Kind::Pay)
+                    (0..self.random.random_range(BULK_ROWS)).for_each(|_| self.pay(Self::fare));
                 }
                 Arrival::Junk => self.junk(),
             }
-        };
+        }
+        let (terms, kind) = self.due.pop_front()?;
         Some(Row { at_us: self.now_us as u64, terms, kind })
     }
 }
@@ -201,6 +217,11 @@ impl Generator {
                 }
             }
         }
+    }
+
+    fn pay(&mut self, draw: fn(&mut Self) -> Terms) {
+        let terms = draw(self);
+        self.due.push_back((terms, Kind::Pay));
     }
 
     fn top_up(&mut self) -> Terms {
@@ -246,9 +267,11 @@ impl Generator {
         terms
     }
 
-    fn junk(&mut self) -> (Terms, Kind) {
+    fn junk(&mut self) {
         let drawn = self.random.random_range(0..self.junk_kinds.len() as u32);
-        match (self.junk_kinds[drawn as usize], self.recall()) {
+        let row = match (self.junk_kinds[drawn as usize], self.recall()) {
+            (JunkKind::Copies, _) => return self.race(Self::raced_fare, Kind::Repeat),
+            (JunkKind::Overspends, _) => return self.race(Self::half_a_balance, Kind::Raced),
             (JunkKind::Replayed, Some(earlier)) => (earlier, Kind::Repeat),
             (JunkKind::Expiring, _) => {
                 let sender = self.random.random_range(self.city.riders.clone());
@@ -266,7 +289,33 @@ impl Generator {
                 }
                 (fare, Kind::Forged)
             }
+        };
+        self.due.push_back(row);
+    }
+
+    /// A race has a row for each of its gateways, so only one arrival in that many starts one.
+    fn race(&mut self, draw: fn(&mut Self) -> Terms, rivals: Kind) {
+        if self.random.random_ratio(1, self.race_gateways) {
+            let terms = draw(self);
+            self.due.push_back((terms, Kind::Raced));
+            self.due.extend((1..self.race_gateways).map(|_| (terms, rivals)));
         }
+    }
+
+    fn raced_fare(&mut self) -> Terms {
+        let sender = self.random.random_range(self.city.riders.clone());
+        self.terms(sender, COLLECTOR, FARE)
+    }
+
+    /// Racers take turns. Each offers half of what its earlier races have left, which with the fee it
+    /// can pay only once. After some 20 races it has nothing.
+    fn half_a_balance(&mut self) -> Terms {
+        let Range { start, end } = self.city.racers;
+        let (round, turn) =
+            (self.overspend_races / (end - start), self.overspend_races % (end - start));
+        self.overspend_races += 1;
+        let half = RIDER_BALANCE.unbounded_shr(round + 1).max(1);
+        Terms::new(start + turn, COLLECTOR, half, FEE_LIMIT.start)
     }
 
     fn recall(&mut self) -> Option<Terms> {

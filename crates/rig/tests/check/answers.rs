@@ -34,7 +34,8 @@ fn told_status(conflicting_chain: bool) -> Heard {
     let status = serde_json::json!({
         "network": Hash::ZERO, "ordered_height": 20, "executed_height": 20, "settled_height": 17,
         "voting": false, "activity": "", "conflicting_chain": conflicting_chain, "time_ms": 0,
-        "pending": 0, "backlog": 0, "budget": 0, "peers": [],
+        "pending": 0, "backlog": 0, "budget": 0, "term": 3, "leaders": [], "evictions": [],
+        "peers": [],
     });
     Heard::from(&serde_json::from_value::<api::Status>(status).unwrap())
 }

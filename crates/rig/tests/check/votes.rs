@@ -1,5 +1,5 @@
 use tollway_protocol::{Hash, Header};
-use tollway_rig::check::{Act, Promise, Promise::*};
+use tollway_rig::check::{Act, Promise, Promise::*, VoteLog};
 
 use crate::story::Story;
 
@@ -30,6 +30,38 @@ fn votes_conflict_across_restarts_too() {
         story.life([Act::Voting(true), first]).life([Act::Voting(true), second]).breaks(broken);
         story.history.liars.insert(0);
         story.breaks(&[]);
+    }
+}
+
+/// With two of four barred, no view can be finalized until the term ends. With one, the other three
+/// may finalize the view, which frees it.
+#[test]
+fn a_nullify_bars_finalizing_the_rest_of_its_term_unless_a_finalization_may_have_come_between() {
+    let table: [(u64, Option<u64>, u64, &[Promise]); 7] = [
+        (5003, Some(5003), 5004, &[Votes]),
+        (5003, Some(5003), 6000, &[Votes]),
+        (5003, Some(5003), 6001, &[]),
+        (5003, Some(5003), 5002, &[]),
+        (5003, Some(5002), 5004, &[]),
+        (5003, Some(5004), 5005, &[]),
+        (5003, None, 5004, &[]),
+    ];
+    for (nullified, other_nullified, finalized, broken) in table {
+        let mut story = Story::new();
+        story.life([Act::Nullify { view: nullified }]).life([finalize(finalized, 1)]);
+        let acts = other_nullified.map(|view| (0, Act::Nullify { view })).into_iter().collect();
+        story.history.vote_logs.push(VoteLog { validator: 1, acts });
+        story.breaks(broken);
+        story.history.liars.insert(1);
+        story.breaks(&[]);
+    }
+}
+
+#[test]
+fn a_finalize_bars_nullifying_earlier_views_of_its_term() {
+    for (view, broken) in [(5000, &[][..]), (5001, &[Votes]), (5003, &[Votes]), (5005, &[])] {
+        let acts = [finalize(5004, 1), Act::Started, Act::Nullify { view }];
+        Story::new().life(acts).breaks(broken);
     }
 }
 

@@ -1,6 +1,7 @@
 //! What the consensus engine may sign, as far as the fence relies on it.
 //!
-//! A term is a run of views with one leader. With one view to a term, these are today's rules.
+//! A term is a run of views with one leader. Nothing here uses the node's arithmetic on views, so a
+//! mistake in that is not made twice.
 
 use tollway_core::sync::{Kind, Signed};
 
@@ -45,6 +46,10 @@ impl Engine {
         view - (view - 1) % self.term_length
     }
 
+    pub fn is_term_start(self, view: u64) -> bool {
+        view > 0 && view == self.term_start(view)
+    }
+
     pub fn is_blank(self, view: u64) -> bool {
         view <= self.blank_terms * self.term_length
     }
@@ -65,7 +70,7 @@ impl Engine {
             find(vote.view, Kind::Notarize)
         } else if previous == 0 {
             Some(certificate(0, Kind::Finalize))
-        } else if vote.view == self.term_start(vote.view) {
+        } else if self.is_term_start(vote.view) {
             (self.term_start(previous)..=previous)
                 .find_map(|view| find(view, Kind::Nullify))
                 .or(find(previous, Kind::Notarize))

@@ -11,18 +11,18 @@ mod validator;
 use std::time::Instant;
 
 use stateright::{Checker, HasDiscoveries, Model};
-use tollway_core::sync::BLANK_VIEWS;
+use tollway_core::sync::BLANK_TERMS;
 
 use crate::{
     engine::Engine,
     network::{Network, Weakening},
-    properties::{INTACT_IS_FREE, NO_CONFLICT},
+    properties::{BACK_IN_THREE, INTACT_IS_FREE, NO_CONFLICT, NULLIFY_BINDS},
 };
 
-/// Four validators, of which one restarts once, intact or wiped.
+/// Four validators, of which one restarts once, intact or wiped. A term has one view.
 fn four(views: u64) -> Network {
     Network {
-        engine: Engine { views, term_length: 1, blank_terms: BLANK_VIEWS },
+        engine: Engine { views, term_length: 1, blank_terms: BLANK_TERMS },
         faults: 1,
         liars: 0,
         restarters: 1,
@@ -32,7 +32,7 @@ fn four(views: u64) -> Network {
     }
 }
 
-/// The rule for terms: two blank terms, and a floor that is not a term's first view.
+/// The same with longer terms. With three views, a term has a first, a middle and a last.
 fn with_terms(term_length: u64, views: u64) -> Network {
     let network = four(views);
     Network { engine: Engine { term_length, ..network.engine }, ..network }
@@ -100,12 +100,32 @@ mod sound {
 
     #[test]
     fn with_terms_of_two_views() {
-        assert_sound(with_terms(2, 8));
+        assert_sound(with_terms(2, 9));
     }
 
     #[test]
     fn with_terms_of_three_views() {
-        assert_sound(with_terms(3, 10));
+        assert_sound(with_terms(3, 11));
+    }
+
+    #[test]
+    fn with_terms_on_an_old_disk() {
+        assert_sound(Network { tracked_votes: 2, ..with_terms(2, 7) });
+    }
+
+    #[test]
+    fn with_terms_on_a_disk_that_is_wiped_twice() {
+        assert_sound(Network { restarts: 2, ..with_terms(2, 8) });
+    }
+
+    #[test]
+    fn with_terms_on_an_intact_disk_beside_a_liar() {
+        assert_sound(Network { liars: 1, ..with_terms(2, 8) });
+    }
+
+    #[test]
+    fn with_terms_on_a_wiped_disk_beside_a_liar_among_seven() {
+        assert_sound(Network { faults: 2, liars: 1, ..with_terms(2, 7) });
     }
 }
 
@@ -168,6 +188,24 @@ mod sound_at_larger_bounds {
 
     #[test]
     #[ignore = "takes minutes"]
+    fn with_terms_of_four_views() {
+        assert_sound(with_terms(4, 14));
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn with_terms_on_an_old_disk_that_restarts_twice() {
+        assert_sound(Network { tracked_votes: 2, restarts: 2, ..with_terms(2, 7) });
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn with_terms_when_two_validators_are_wiped_in_turn() {
+        assert_sound(Network { restarters: 2, ..with_terms(2, 7) });
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
     fn with_terms_on_an_old_disk() {
         assert_sound(Network { tracked_votes: 2, ..with_terms(2, 8) });
     }
@@ -184,66 +222,95 @@ mod broken {
 
     #[test]
     fn by_a_floor_of_c_plus_one() {
-        assert_broken(NO_CONFLICT, weakened(FloorOneViewLower, four(4)));
+        assert_broken(NO_CONFLICT, weakened(FloorOneViewLower, with_terms(3, 9)));
+    }
+
+    #[test]
+    fn by_a_floor_of_c_plus_one_after_a_lost_nullify() {
+        assert_broken(NULLIFY_BINDS, weakened(FloorOneViewLower, with_terms(4, 12)));
+    }
+
+    #[test]
+    fn by_starting_from_the_next_terms_first_view() {
+        assert_broken(NO_CONFLICT, weakened(NoViewExcluded, with_terms(2, 7)));
+    }
+
+    #[test]
+    fn by_starting_from_the_next_terms_first_view_after_a_lost_nullify() {
+        assert_broken(NULLIFY_BINDS, weakened(NoViewExcluded, with_terms(3, 9)));
+    }
+
+    #[test]
+    fn by_excluding_that_view_only_after_a_nullification() {
+        assert_broken(NO_CONFLICT, weakened(NoViewExcludedAfterNotarization, with_terms(3, 11)));
+    }
+
+    #[test]
+    fn by_excluding_every_first_view_when_terms_have_one_block() {
+        assert_broken(BACK_IN_THREE, weakened(EveryFirstViewExcluded, with_terms(2, 9)));
     }
 
     #[test]
     fn by_one_report_fewer() {
-        assert_broken(NO_CONFLICT, weakened(OneReportFewer, four(4)));
+        for network in [four(4), with_terms(2, 6)] {
+            assert_broken(NO_CONFLICT, weakened(OneReportFewer, network));
+        }
     }
 
     #[test]
-    fn by_fewer_blank_views() {
-        for blank_views in 0..BLANK_VIEWS {
-            assert_broken(NO_CONFLICT, with_blank_terms(blank_views, four(4)));
+    fn by_fewer_blank_terms() {
+        for blank_terms in 0..BLANK_TERMS {
+            for network in [four(4), with_terms(2, 7)] {
+                assert_broken(NO_CONFLICT, with_blank_terms(blank_terms, network));
+            }
         }
     }
 
     #[test]
     fn by_an_engine_that_votes_ahead() {
-        assert_broken(NO_CONFLICT, weakened(VotingAhead, four(4)));
+        for network in [four(4), with_terms(2, 7)] {
+            assert_broken(NO_CONFLICT, weakened(VotingAhead, network));
+        }
     }
 
     #[test]
-    fn by_ignoring_a_vote_that_the_journal_lacks() {
-        let old = Network { tracked_votes: 2, ..four(4) };
-        assert_broken(NO_CONFLICT, weakened(OwnVotesIgnored, old));
-    }
-
-    #[test]
-    fn by_keeping_an_old_journal_through_a_second_restart() {
-        let old = Network { tracked_votes: 2, restarts: 2, ..four(3) };
-        assert_broken(NO_CONFLICT, weakened(OldJournalKept, old));
-    }
-
-    #[test]
-    fn by_a_wiped_disk_beside_a_liar_among_four() {
-        assert_broken(NO_CONFLICT, weakened(OneFaultTooMany, Network { liars: 1, ..four(4) }));
-    }
-
-    #[test]
-    fn by_a_second_wipe_before_the_first_validator_holds_a_certificate() {
-        let two = Network { restarters: 2, ..four(3) };
-        assert_broken(NO_CONFLICT, weakened(SoundWithoutCertificate, two));
-    }
-
-    #[test]
-    fn with_terms_by_a_floor_in_a_terms_first_view() {
-        assert_broken(NO_CONFLICT, weakened(FloorAtTermStart, with_terms(2, 7)));
-    }
-
-    #[test]
-    fn with_terms_by_one_blank_term() {
-        assert_broken(NO_CONFLICT, with_blank_terms(1, with_terms(2, 7)));
-    }
-
-    #[test]
-    fn with_terms_by_an_engine_that_finalizes_in_a_nullified_term() {
+    fn by_an_engine_that_finalizes_in_a_nullified_term() {
         assert_broken(NO_CONFLICT, weakened(FinalizationAfterNullification, with_terms(2, 7)));
     }
 
     #[test]
-    fn with_terms_by_the_present_check_for_gaps_in_the_journal() {
-        assert_broken(INTACT_IS_FREE, weakened(GapCheckWithTerms, with_terms(2, 7)));
+    fn by_ignoring_a_vote_that_the_journal_lacks() {
+        for (property, network) in [(NO_CONFLICT, four(4)), (NULLIFY_BINDS, with_terms(2, 6))] {
+            let old = Network { tracked_votes: 2, ..network };
+            assert_broken(property, weakened(OwnVotesIgnored, old));
+        }
+    }
+
+    #[test]
+    fn by_keeping_an_old_journal_through_a_second_restart() {
+        for network in [four(3), with_terms(2, 5)] {
+            let old = Network { tracked_votes: 2, restarts: 2, ..network };
+            assert_broken(NO_CONFLICT, weakened(OldJournalKept, old));
+        }
+    }
+
+    #[test]
+    fn by_a_wiped_disk_beside_a_liar_among_four() {
+        for network in [four(4), with_terms(2, 6)] {
+            assert_broken(NO_CONFLICT, weakened(OneFaultTooMany, Network { liars: 1, ..network }));
+        }
+    }
+
+    #[test]
+    fn by_a_second_wipe_before_the_first_validator_holds_a_certificate() {
+        for network in [four(3), with_terms(2, 5)] {
+            let two = Network { restarters: 2, ..network };
+            assert_broken(NO_CONFLICT, weakened(SoundWithoutCertificate, two));
+        }
+    }
+
+    #[test]
+    fn by_taking_a_skipped_term_for_a_gap_in_the_journal() {
+        assert_broken(INTACT_IS_FREE, weakened(GapCheckWithoutTerms, with_terms(2, 7)));
     }
 }

@@ -8,7 +8,10 @@ use std::hash::{BuildHasher, Hash, Hasher};
 
 use foldhash::quality::FixedState;
 use stateright::{Model, Property};
-use tollway_core::sync::{Fence, FenceAction, FenceEvent, Kind, Signed};
+use tollway_core::{
+    leaders::TermLength,
+    sync::{Fence, FenceAction, FenceEvent, Floor, Kind, Signed},
+};
 
 use crate::{
     engine::{Certificates, Engine, certificate, vote},
@@ -42,20 +45,32 @@ pub enum Weakening {
     OneFaultTooMany,
     /// A wiped validator stops counting among the f when it votes, even if it holds no certificate.
     SoundWithoutCertificate,
-    /// With terms, a fenced validator may start from a term's first view.
-    FloorAtTermStart,
-    /// With terms, a view may be finalized although an earlier one of its term was nullified.
+    /// A fenced validator may start from the first view of the term after the highest certificate's.
+    NoViewExcluded,
+    /// It may do so if that certificate is a notarization.
+    NoViewExcludedAfterNotarization,
+    /// It may never start from a term's first view.
+    EveryFirstViewExcluded,
+    /// A view may be finalized although an earlier one of its term was nullified.
     FinalizationAfterNullification,
-    /// With terms, a journal must still hold a certificate for the view before each vote.
-    GapCheckWithTerms,
+    /// A journal must hold a certificate for the view before each vote, even after a skipped term.
+    GapCheckWithoutTerms,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct State {
     pub formed: Certificates,
     pub validators: Vec<Validator>,
-    /// The disk of a validator that has signed two conflicting votes. Nothing follows that.
-    pub conflict: Option<Disk>,
+    /// Nothing follows a conflict.
+    pub conflict: Option<Conflict>,
+}
+
+/// A validator has signed two conflicting votes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Conflict {
+    pub disk: Disk,
+    /// Whether they are a *nullify* and a *finalize* in a later view of its term.
+    pub spans_views: bool,
 }
 
 /// The checker knows a state by its hash, so this merges states that differ only in who is who.
@@ -115,7 +130,12 @@ impl Model for Network {
                 self.restarts(state, who, steps);
                 match validator.stage {
                     Stage::Asking(_) => self.reports(state, who, &sets, steps),
-                    Stage::Fenced(floor_view) => self.starts(state, who, floor_view, steps),
+                    Stage::Fenced(floor) => {
+                        let views = self.start_views(state, validator, floor);
+                        steps.extend(
+                            views.map(|finalized_view| Step::Start { who, finalized_view }),
+                        );
+                    }
                     _ => self.tracked_votes(state, who, steps),
                 }
             }
@@ -136,8 +156,11 @@ impl Model for Network {
             }
             Step::Sign { who, vote } => {
                 let (basis, me) = (self.basis(vote, state.formed)?, &mut state.validators[who]);
-                state.conflict =
-                    me.contradicts(self.engine, me.signed.iter(), vote).then_some(me.disk);
+                if me.contradicts(self.engine, me.signed.iter(), vote) {
+                    let elsewhere = me.signed.iter().filter(|earlier| earlier.view != vote.view);
+                    let spans_views = me.contradicts(self.engine, elsewhere, vote);
+                    state.conflict = Some(Conflict { disk: me.disk, spans_views });
+                }
                 me.hold(basis);
                 me.write(basis);
                 me.write(vote);
@@ -148,7 +171,7 @@ impl Model for Network {
             Step::Start { who, finalized_view } => {
                 let (me, floor) =
                     (&mut state.validators[who], certificate(finalized_view, Kind::Finalize));
-                me.stage = Stage::Voting(finalized_view);
+                (me.stage, me.shown_view) = (Stage::Voting(finalized_view), 0);
                 me.hold(floor);
                 me.write(floor);
             }
@@ -248,17 +271,28 @@ impl Network {
         }
     }
 
-    fn starts(&self, state: &State, who: usize, floor_view: u64, steps: &mut Vec<Step>) {
-        let is_allowed = |view| {
-            floor_view == 0
-                || self.engine.term_length == 1
-                || view != self.engine.term_start(view)
-                || self.is(Weakening::FloorAtTermStart)
+    /// The views of the finalizations that a fenced validator may start from. It may have heard of
+    /// any earlier one first.
+    pub fn start_views(
+        &self,
+        state: &State,
+        me: &Validator,
+        floor: Floor,
+    ) -> impl Iterator<Item = u64> {
+        let (formed, lowest) = (state.formed, me.vote_log().finalized_view());
+        let is_excluded = move |view| {
+            self.is(Weakening::EveryFirstViewExcluded)
+                && floor != Floor::GENESIS
+                && self.engine.is_term_start(view)
         };
-        let views = (state.validators[who].vote_log().finalized_view()..=self.engine.views)
-            .filter(|&view| view == 0 || state.formed.has(view, Kind::Finalize))
-            .filter(|&view| may_start(floor_view, view) && is_allowed(view));
-        steps.extend(views.map(|finalized_view| Step::Start { who, finalized_view }));
+        let finalized_up_to = move |highest| {
+            (lowest..=highest)
+                .filter(move |&view| view == 0 || formed.has(view, Kind::Finalize))
+                .filter(move |&view| !is_excluded(view))
+        };
+        finalized_up_to(self.engine.views).filter(move |&view| {
+            finalized_up_to(view).any(|heard_view| may_start(floor, heard_view, view))
+        })
     }
 
     pub fn castable(&self, state: &State, me: &Validator) -> impl Iterator<Item = Signed> {
@@ -302,14 +336,17 @@ impl Network {
         } else if !self.is_faulty(me) {
             me.disk = Disk::Intact;
         }
-        let checks_gaps = self.engine.term_length == 1 || self.is(Weakening::GapCheckWithTerms);
-        if checks_gaps && me.vote_log().has_gap() {
+        let term_length = TermLength(self.engine.term_length);
+        let checked_length =
+            if self.is(Weakening::GapCheckWithoutTerms) { TermLength(1) } else { term_length };
+        if me.vote_log().has_gap(checked_length) {
             me.journal.clear();
         }
         let fewer = usize::from(self.is(Weakening::OneReportFewer));
         let others: Vec<_> = (0..self.size() - 1).map(peer).collect();
-        let fence = Fence::new(self.quorum() - fewer, self.faults + fewer, &others, me.vote_log());
-        me.stage = Stage::Asking(Box::new(fence));
+        let (quorum, faults) = (self.quorum() - fewer, self.faults + fewer);
+        let fence = Fence::new(quorum, faults, term_length, &others, me.vote_log());
+        (me.stage, me.shown_view) = (Stage::Asking(Box::new(fence)), 0);
         me.restarts += 1;
     }
 
@@ -320,10 +357,12 @@ impl Network {
         reporters: u8,
         extra: Option<FenceEvent>,
     ) -> Option<()> {
-        // The fence looks only at the view of a certificate that its validator did not sign.
-        let highest = |of: &Validator| FenceEvent::Evidence {
-            signed: certificate(of.certified_view, Kind::Nullify),
-            is_ours: false,
+        // Of a view's certificates, a notarization gives no hint that its term has ended.
+        let formed = state.formed;
+        let is_notarized = |view| formed.has(view, Kind::Notarize);
+        let highest = |of: &Validator| {
+            let kind = if is_notarized(of.certified_view) { Kind::Notarize } else { Kind::Nullify };
+            FenceEvent::Evidence { signed: certificate(of.certified_view, kind), is_ours: false }
         };
         let mut events = vec![highest(&state.validators[who])];
         events.extend(extra.filter(|_| !self.is(Weakening::OwnVotesIgnored) || !is_ours(extra)));
@@ -333,6 +372,7 @@ impl Network {
         }
 
         let me = &mut state.validators[who];
+        me.shown_view = events.iter().filter_map(certified_view).fold(me.shown_view, u64::max);
         if let Some(FenceEvent::Evidence { signed, is_ours: true }) = extra
             && me.disk == Disk::Old
             && !self.engine.is_blank(signed.view)
@@ -343,12 +383,26 @@ impl Network {
         }
         let Stage::Asking(fence) = &mut me.stage else { return None };
         match run(fence, events.into_iter())? {
-            FenceAction::Start { floor_view, is_journal_old } => {
+            FenceAction::Start { mut floor, is_journal_old } => {
                 if is_journal_old && !self.is(Weakening::OldJournalKept) {
                     me.journal.clear();
                 }
-                let lower = u64::from(self.is(Weakening::FloorOneViewLower));
-                me.stage = Stage::Fenced(floor_view.saturating_sub(lower));
+                match self.weakening {
+                    Some(Weakening::FloorOneViewLower) => {
+                        floor.lowest_view = floor.lowest_view.saturating_sub(1);
+                    }
+                    Some(Weakening::NoViewExcluded) => floor.excluded_view = None,
+                    Some(Weakening::NoViewExcludedAfterNotarization)
+                        if is_notarized(me.shown_view) =>
+                    {
+                        floor.excluded_view = None;
+                    }
+                    _ => {}
+                }
+                if floor == Floor::GENESIS {
+                    me.shown_view = 0;
+                }
+                me.stage = Stage::Fenced(floor);
             }
             _ => drop(fence.step(FenceEvent::MayBegin)),
         }
@@ -370,6 +424,13 @@ impl Network {
 
 fn is_ours(event: Option<FenceEvent>) -> bool {
     matches!(event, Some(FenceEvent::Evidence { is_ours: true, .. }))
+}
+
+fn certified_view(event: &FenceEvent) -> Option<u64> {
+    match event {
+        FenceEvent::Evidence { signed, .. } if signed.is_certificate => Some(signed.view),
+        _ => None,
+    }
 }
 
 fn members(set: u8) -> impl Iterator<Item = usize> {

@@ -3,7 +3,7 @@
 use tollway_core::{
     PeerId,
     sync::{
-        Fence, FenceAction, FenceEvent, Join, PeerStatus, Signed, VoteLog,
+        Fence, FenceAction, FenceEvent, Floor, Join, PeerStatus, Signed, VoteLog,
         limits::FENCE_SPARE_ROUNDS_STOPPED,
     },
 };
@@ -13,8 +13,8 @@ use crate::engine::Engine;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Stage {
     Asking(Box<Fence>),
-    /// It waits for a finalization in this view or a later one.
-    Fenced(u64),
+    /// It waits for a finalization that the floor allows.
+    Fenced(Floor),
     /// Its engine started from the finalization of this view.
     Voting(u64),
     /// It signs anything, and reports that it has seen nothing and lost nothing.
@@ -39,6 +39,8 @@ pub struct Validator {
     pub restarts: usize,
     /// The view of its highest certificate, which is what it reports.
     pub certified_view: u64,
+    /// While it asks or is fenced, the view of the highest certificate that it has been shown.
+    pub shown_view: u64,
     /// Its tracked votes, whether or not the journal still has them.
     pub signed: Vec<Signed>,
     /// In the order written: tracked votes, each after its basis, and the floors of its starts.
@@ -48,11 +50,23 @@ pub struct Validator {
 impl Validator {
     pub fn new(stage: Stage) -> Self {
         let (signed, journal) = (Vec::new(), Vec::new());
-        Self { stage, disk: Disk::Intact, restarts: 0, certified_view: 0, signed, journal }
+        Self {
+            stage,
+            disk: Disk::Intact,
+            restarts: 0,
+            certified_view: 0,
+            shown_view: 0,
+            signed,
+            journal,
+        }
     }
 
     pub fn vote_log(&self) -> VoteLog {
         VoteLog(self.journal.iter().copied().collect())
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        matches!(self.stage, Stage::Fenced(floor) if floor != Floor::GENESIS)
     }
 
     pub fn lost_votes(&self) -> impl Iterator<Item = &Signed> {
@@ -92,7 +106,7 @@ impl Validator {
     pub fn status(&self) -> PeerStatus {
         let has_lost_votes = match &self.stage {
             Stage::Asking(fence) => fence.has_lost_votes(),
-            Stage::Fenced(floor_view) => self.certified_view < *floor_view,
+            Stage::Fenced(_) => self.is_fenced(),
             Stage::Voting(_) | Stage::Lying => false,
         };
         let is_voting = matches!(self.stage, Stage::Voting(_) | Stage::Lying);
@@ -109,9 +123,11 @@ pub fn run(fence: &mut Fence, events: impl Iterator<Item = FenceEvent>) -> Optio
     })
 }
 
-/// Whether a validator that has caught up with this finalization starts its engine from it.
-pub fn may_start(floor_view: u64, finalized_view: u64) -> bool {
-    Join::Fenced(floor_view).next(finalized_view, Some(finalized_view)) == Join::Voting
+/// Whether a validator that hears of the finalization of `heard_view`, and then catches up with that of
+/// `finalized_view`, starts its engine from the second.
+pub fn may_start(floor: Floor, heard_view: u64, finalized_view: u64) -> bool {
+    let stage = Join::Fenced(floor).next(heard_view, None);
+    stage.next(finalized_view, Some(finalized_view)) == Join::Voting
 }
 
 pub fn peer(index: usize) -> PeerId {

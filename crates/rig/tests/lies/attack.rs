@@ -49,6 +49,9 @@ impl Attack {
         }
         network.start_all()?;
         network.wait_until_committing().await?;
+        if !lie.is_told_as_leader() {
+            network.have_one_lead(&honest).await?;
+        }
         Ok(Self { network, honest, liars, lie, root })
     }
 
@@ -90,10 +93,16 @@ impl Attack {
         Ok(told)
     }
 
-    /// Waits until they have told it so many more times.
+    /// Waits until they have told it so many more times. If that takes leading, they are given the terms.
     pub async fn until_told(&self, times: u64) -> Result<()> {
         let goal = self.told().await? + times;
-        let is_told = async || self.told().await.is_ok_and(|told| told >= goal);
+        let is_told = async || {
+            let is_told = self.told().await.is_ok_and(|told| told >= goal);
+            if self.lie.is_told_as_leader() && !is_told {
+                self.network.depose_unless(&self.liars).await.expect("a paused leader is replaced");
+            }
+            is_told
+        };
         self.network.until("the lie is told", is_told).await
     }
 

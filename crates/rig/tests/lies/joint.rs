@@ -19,8 +19,19 @@ use tollway_rig::{
 
 use crate::attack::Attack;
 
-pub const LIES: [Lie; 10] =
-    [Scatter, Ambush, Decoy, Bury, Stuff, Hoard, BadVotes, MinorityBlock, FillPool, SlowSnapshots];
+pub const LIES: [Lie; 11] = [
+    Scatter,
+    Ambush,
+    Decoy,
+    Bury,
+    Stuff,
+    Hoard,
+    BadVotes,
+    MinorityBlock,
+    Overfill,
+    FillPool,
+    SlowSnapshots,
+];
 
 const ACCOUNTS: u32 = 2000;
 const MB: u64 = 1_000_000;
@@ -152,6 +163,31 @@ async fn blocks_shown_to_a_minority_do_not_fill_their_disks() -> Result<()> {
     let allowed = STORE_STAGING_CREDIT_BYTES as u64 + 20 * MB;
     ensure!(wasted <= allowed, "the victim stored {wasted} bytes for nothing");
     Ok(())
+}
+
+/// A node executes about 2,000 transfers in an interval, and the largest block takes it ten times as long.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_whose_blocks_would_take_too_long_to_execute_loses_its_term() -> Result<()> {
+    const FLOOR: u64 = 1000;
+    let arguments = ["--block-transfers-max=20000", &format!("--block-transfers-floor={FLOOR}")];
+    let setup = Setup { burn_us: 250, ..setup(4, 500, &arguments) };
+    let attack = Attack::start(Overfill, &setup, ACCOUNTS).await?;
+    let (report, told) = tokio::join!(attack.pay(50, 40), attack.until_told(1));
+    let (report, probe) = (told.and(report)?, attack.network.probe(0));
+
+    let status = probe.full_status().await?;
+    let mut largest = 0;
+    for height in 1..=status.ordered_height.0 {
+        let block: api::Block = probe.json(&format!("/v1/blocks/{height}")).await?;
+        largest = largest.max(u64::from(block.transfers));
+    }
+    println!("the largest block had {largest} transfers: {:?}", status.evictions);
+    ensure!(largest <= 10 * FLOOR, "a block of {largest} transfers was committed");
+    let was_refused = attack.network.log(0).contains("far larger than the validators can execute");
+    ensure!(was_refused, "no block was too large for a vote");
+    let last = status.evictions.last().context("no term ended")?;
+    ensure!(attack.liars.contains(&last.leader.into()), "{:?}", status.evictions);
+    ensure_served_within(&report, 5000)
 }
 
 /// One gateway gets more at once than a lane's equal part of a block, and no lane has more to spare.

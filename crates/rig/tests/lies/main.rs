@@ -22,9 +22,14 @@ const SCARCE_BATCHES: [Lie; 4] = [BareQuorum, BoastHoldings, IgnoreRequests, NoV
 const FALSE_RECOVERY: [Lie; 4] = [FalseHistory, FalseSnapshots, FalseTestimony, FalseFreshness];
 const FALSE_ANSWERS: [Lie; 5] =
     [FalseCertificates, FalseRefusals, FalseAbsences, FalseBalances, FalseReceipts];
-const SLOWNESS: [Lie; 3] = [SlowProposal, SlowQuorum, SlowAnswers];
+const BAD_SERVICE: [Lie; 2] = [DropAll, RefuseAll];
+const FITFUL_SERVICE: [Lie; 4] = [DropSometimes, DelaySometimes, RefuseSometimes, DropInSpells];
+const SLOWNESS: [Lie; 5] = [SlowProposal, SlowQuorum, Postpone, SlowAnswers, FalseComplaints];
 const FORKS: [Lie; 2] = [ForkLane, StaleRepairs];
 const CROWDING: [Lie; 2] = [CrumbFlood, DenyHoldings];
+
+/// These need exact timing, so `simulate/tests/leaders.rs` tells them.
+const SIMULATED: [Lie; 6] = [Backdate, Lapse, Bide, Pad, StaleFork, Blindside];
 
 #[test]
 fn every_lie_is_in_some_test() {
@@ -38,10 +43,14 @@ fn every_lie_is_in_some_test() {
         &FALSE_RECOVERY,
         &[BareHeaders],
         &FALSE_ANSWERS,
+        &BAD_SERVICE,
+        &FITFUL_SERVICE,
         &CROWDING,
         &SLOWNESS,
+        &[JustInTime],
         &FORKS,
         &joint::LIES,
+        &SIMULATED,
     ];
     let mut tested = tested.concat();
     tested.sort();
@@ -81,6 +90,13 @@ async fn a_liar_that_stays_just_inside_each_timeout_starves_no_one() -> Result<(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_that_is_always_just_in_time_starves_no_one() -> Result<()> {
+    let trial = Trial::start(4, 1, &[JustInTime]).await?;
+    trial.until_told(JustInTime, 10).await?;
+    trial.judge().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn three_equivocators_of_ten_cannot_fork_the_chain() -> Result<()> {
     let trial = Trial::start(10, 3, &[Equivocate]).await?;
     trial.until_told(Equivocate, 6).await?;
@@ -105,6 +121,7 @@ async fn a_lane_of_crumbs_crowds_no_one_out() -> Result<()> {
 async fn a_lane_of_forgeries_is_blocked_and_garbage_stops_no_node() -> Result<()> {
     let trial = Trial::start(4, 1, &GARBAGE).await?;
     trial.until_counted(r#"tollway_events_total{kind="lane_forged"}"#, 1).await?;
+    trial.until_logged("a malformed message about the lanes").await?;
     trial.judge().await
 }
 
@@ -155,4 +172,19 @@ async fn a_validator_given_headers_without_finalizations_fetches_them() -> Resul
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn clients_believe_no_false_answer_and_are_served_elsewhere() -> Result<()> {
     Trial::start(4, 1, &FALSE_ANSWERS).await?.judge().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_that_serves_nobody_starves_no_one() -> Result<()> {
+    for lie in BAD_SERVICE {
+        Trial::start(4, 1, &[lie]).await?.judge().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_that_fails_only_now_and_then_starves_no_one() -> Result<()> {
+    let trial = Trial::start(4, 1, &FITFUL_SERVICE).await?;
+    trial.until_told_to_a_stranger().await?;
+    trial.judge().await
 }

@@ -1,9 +1,10 @@
 //! A network whose last validators lie, with recording clients at work on it.
 
-use std::{fs, ops::Range};
+use std::{fs, ops::Range, time::Duration};
 
 use anyhow::{Result, ensure};
 use tempfile::TempDir;
+use tollway_client::Client;
 use tollway_node::limits::PROOF_DESCENDANTS_TOLERATED;
 use tollway_protocol::api;
 use tollway_rig::{
@@ -14,7 +15,6 @@ use tollway_rig::{
     record::{Recording, Workload},
 };
 
-/// Every leader has several turns in this many.
 const BLOCKS_AFTER_THE_LIES: u64 = 30;
 
 /// In the line that a node logs when it closes a lane, or sees two votes that conflict.
@@ -59,6 +59,9 @@ impl Trial {
         for node in honest.clone() {
             network.wait_for(node, |status| status.voting).await?;
         }
+        if !lies.iter().any(|lie| lie.is_told_as_leader()) {
+            network.have_one_lead(&honest).await?;
+        }
         let workload = Workload { seed: 1, rate: 100, seconds: 0, retention_s: 600 };
         let numbers = liars.clone().map(|liar| liar as NodeNumber).collect();
         let recording = Recording::start(network.folder(), &workload, numbers)?;
@@ -80,7 +83,22 @@ impl Trial {
 
     /// Waits until the liars have told `lie` so many times between them.
     pub async fn until_told(&self, lie: Lie, times: u64) -> Result<()> {
-        self.network.until(&format!("{lie} is told"), async || self.told(lie).await >= times).await
+        self.until(&format!("{lie} is told"), async || self.told(lie).await >= times).await
+    }
+
+    /// Sends a liar empty submissions until it has told every lie. Clients that avoid it would give it
+    /// few chances to tell a rare one.
+    pub async fn until_told_to_a_stranger(&self) -> Result<()> {
+        let folder = self.network.folder();
+        let client = Client::new(folder.spec()?.into(), [folder.api(self.liars.start)])?;
+        for &lie in &self.lies {
+            let is_told = async || {
+                _ = client.nodes()[0].submit(Vec::new(), Duration::ZERO).await;
+                self.told(lie).await > 0
+            };
+            self.network.until(&format!("{lie} is told"), is_told).await?;
+        }
+        Ok(())
     }
 
     /// Waits until the node proves each of its blocks so far through only a few descendants.
@@ -101,7 +119,7 @@ impl Trial {
     /// Waits until a metric reaches `count` on some honest validator.
     pub async fn until_counted(&self, series: &str, count: u64) -> Result<()> {
         let highest = async || self.counts(self.honest.clone(), series).await.into_iter().max();
-        self.network.until(series, async || highest().await >= Some(count)).await
+        self.until(series, async || highest().await >= Some(count)).await
     }
 
     /// Waits until a metric is `count` on every honest validator.
@@ -115,7 +133,7 @@ impl Trial {
     /// Waits until some honest validator has logged these words.
     pub async fn until_logged(&self, words: &str) -> Result<()> {
         let has_logged = |node| self.network.log(node).contains(words);
-        self.network.until(words, async || self.honest.clone().any(has_logged)).await
+        self.until(words, async || self.honest.clone().any(has_logged)).await
     }
 
     /// Waits until every lie is told and the chain has gone well past it, then checks the record.
@@ -141,6 +159,19 @@ impl Trial {
         ensure!(was_caught || !can_be_caught, "no client noticed a false proof");
         self.root.disable_cleanup(false);
         Ok(())
+    }
+
+    /// Liars that lie as leaders are given one term after another meanwhile.
+    async fn until(&self, what: &str, holds: impl AsyncFn() -> bool) -> Result<()> {
+        let must_lead = self.lies.iter().any(|lie| lie.is_told_as_leader());
+        let step = async || {
+            let holds = holds().await;
+            if must_lead && !holds {
+                self.network.depose_unless(&self.liars).await.expect("a paused leader is replaced");
+            }
+            holds
+        };
+        self.network.until(what, step).await
     }
 
     async fn ensure_no_honest_lane_was_closed(&self) -> Result<()> {

@@ -25,8 +25,8 @@ fn sign(payer: &Payer, count: usize, lifetime: Duration) -> Vec<SignedTransfer> 
 }
 
 /// A node can be voting before it takes transfers, and these have no time to wait for that.
-async fn launch() -> Site {
-    let site = Site::launch(&Setup::default(), &Funding::uniform(2, 1_000_000)).await;
+async fn launch(setup: &Setup) -> Site {
+    let site = Site::launch(setup, &Funding::uniform(2, 1_000_000)).await;
     for node in Payer::new(&site).client.nodes() {
         site.network.until("it is ready", async || node.ready().await.is_ok()).await.unwrap();
     }
@@ -64,7 +64,7 @@ async fn transfers_that_expire_before_the_next_block_are_not_spread() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_lifetime_of_three_seconds_is_enough_at_any_moment_between_blocks() {
-    let site = launch().await;
+    let site = launch(&Setup::default()).await;
     let payer = &Payer::new(&site);
     let pay = async |turn| {
         tokio::time::sleep(Duration::from_millis(70) * turn).await;
@@ -76,7 +76,7 @@ async fn a_lifetime_of_three_seconds_is_enough_at_any_moment_between_blocks() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_client_is_told_when_its_lifetime_was_too_short() {
-    let site = launch().await;
+    let site = launch(&Setup::default()).await;
     let payer = Payer::new(&site);
     let transfers = sign(&payer, 1, Duration::from_millis(900));
     let outcomes = payer.client.deliver(&transfers, LONG_LIFETIME).await;
@@ -88,7 +88,7 @@ async fn a_client_is_told_when_its_lifetime_was_too_short() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_whose_clock_is_fast_does_not_call_a_live_transfer_expired() {
     const FAST: usize = 3;
-    let mut site = launch().await;
+    let mut site = launch(&Setup::default()).await;
     let fast_clock = Disturbance { clock_ahead_ms: 4000, ..Disturbance::default() };
     fast_clock.write(&site.network.folder().node_path(FAST)).unwrap();
     site.network.kill(FAST);
@@ -113,7 +113,7 @@ async fn a_node_whose_clock_is_fast_does_not_call_a_live_transfer_expired() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_whose_clock_makes_it_refuse_ordinary_transfers_is_not_ready() {
     const FAST: usize = 3;
-    let mut site = launch().await;
+    let mut site = launch(&Setup::default()).await;
     let folder = site.network.folder().node_path(FAST);
     Disturbance { clock_ahead_ms: 40_000, ..Disturbance::default() }.write(&folder).unwrap();
     site.network.kill(FAST);
@@ -139,23 +139,46 @@ async fn a_node_whose_clock_makes_it_refuse_ordinary_transfers_is_not_ready() {
     network.until("it is ready again", async || node.ready().await.is_ok()).await.unwrap();
 }
 
+const DOOMED_TRANSFERS: usize = 500;
+
+/// Gives the first node transfers that expire while the other validators are paused.
+async fn expire_in_an_outage(site: &Site, lifetime: Duration) {
+    let (payer, network, others) = (Payer::new(site), &site.network, 1..4);
+    let doomed = sign(&payer, DOOMED_TRANSFERS, lifetime);
+    others.clone().for_each(|node| network.pause(node).unwrap());
+    assert_eq!(offer(&payer.client.nodes()[0], doomed).await, Some(Vec::new()));
+    tokio::time::sleep(lifetime + Duration::from_secs(1)).await;
+    others.for_each(|node| network.resume(node).unwrap());
+}
+
+async fn assert_first_node_serves_sender(site: &Site) {
+    let payer = Payer::new(site);
+    let gateway = payer.client.nodes()[0].url();
+    let alone = tollway_client::Client::new(payer.client.spec().clone(), [gateway]);
+    let transfers = sign(&payer, 2 * DOOMED_TRANSFERS, LONG_LIFETIME);
+    assert!(are_certified(&alone.unwrap().deliver(&transfers, LONG_LIFETIME).await));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sender_whose_transfers_expired_in_an_outage_is_served_after_it() {
-    const TRANSFERS: usize = 500;
-    let site = launch().await;
-    let (payer, network) = (Payer::new(&site), &site.network);
-    let (gateway, others) = (&payer.client.nodes()[0], 1..4);
+    // Their batch has to outlive the outage, or they are taken back and nobody is blamed for them.
+    let site = launch(&Setup { block_interval_ms: 1000, ..Setup::default() }).await;
+    let (network, probe) = (&site.network, site.network.probe(0));
+    // A node that starts after the first block keeps its lane shut for a batch's lifetime of 8 blocks.
+    let height = async || probe.status().await.unwrap().ordered_height;
+    let open_at = height().await.plus(10);
+    network.until("its lane is open", async || height().await >= open_at).await.unwrap();
 
-    let doomed = sign(&payer, TRANSFERS, SHORT_LIFETIME);
-    others.clone().for_each(|node| network.pause(node).unwrap());
-    assert_eq!(offer(gateway, doomed).await, Some(Vec::new()));
-    tokio::time::sleep(SHORT_LIFETIME + Duration::from_secs(1)).await;
-    others.for_each(|node| network.resume(node).unwrap());
-    let count = async |series| network.probe(0).count(series).await.unwrap();
-    let is_throttled = async || count("tollway_gateway_throttled_senders").await == 1;
+    expire_in_an_outage(&site, Duration::from_secs(4)).await;
+    let is_throttled =
+        async || probe.count("tollway_gateway_throttled_senders").await.unwrap() == 1;
     network.until("the expiries count against their sender", is_throttled).await.unwrap();
+    assert_first_node_serves_sender(&site).await;
+}
 
-    let alone = tollway_client::Client::new(payer.client.spec().clone(), [gateway.url()]);
-    let transfers = sign(&payer, 2 * TRANSFERS, LONG_LIFETIME);
-    assert!(are_certified(&alone.unwrap().deliver(&transfers, LONG_LIFETIME).await));
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sender_is_served_after_an_outage_that_outlasts_its_batch() {
+    let site = launch(&Setup::default()).await;
+    expire_in_an_outage(&site, SHORT_LIFETIME).await;
+    assert_first_node_serves_sender(&site).await;
 }

@@ -5,6 +5,7 @@ mod expiry;
 mod fairness;
 mod forwarding;
 mod overload;
+mod races;
 mod repeats;
 mod reserve;
 mod tampering;

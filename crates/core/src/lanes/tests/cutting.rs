@@ -133,6 +133,24 @@ fn a_cut_gives_each_lane_an_equal_part_of_the_budget_and_what_the_others_leave()
 }
 
 #[test]
+fn under_a_small_budget_the_longest_batches_get_a_lane_little_more_than_its_equal_part() {
+    let mut network = Network::new(4, 1);
+    let (budget, mut taken) = (100, 0);
+    for _ in 0..4 {
+        for (lane, length) in [(1, 5), (2, 5), (3, LONGEST)] {
+            let waiting = network.kept(0, lane) - network.log(0, lane).committed().number;
+            network.fill(lane, (12 - waiting as usize).min(128 / length), length);
+        }
+        network.run(500);
+        let cut = network.choose(0, budget);
+        taken += u64::from(cut.reaches[3].batches) * LONGEST as u64;
+        network.commit(0, &cut);
+        network.show_all();
+    }
+    assert!((1..=2 * LONGEST as u64).contains(&taken), "{taken} of 400");
+}
+
+#[test]
 fn lanes_take_turns_at_blocks_that_have_room_for_only_one_batch() {
     let mut network = Network::new(4, 1);
     (1..4).for_each(|lane| _ = network.fill(lane, 5, LONGEST));
@@ -243,4 +261,19 @@ fn a_lane_that_never_becomes_ready_is_checked_for_half_a_window_unless_a_cut_nam
     network.seek(0, 1, &network.cut_to(&[(3, last)]));
     network.run(50);
     assert_eq!(network.log(0, 3).held(), last);
+}
+
+/// Junk that kept its pace would take the cores whose shortage had lowered the budget.
+#[test]
+fn under_a_small_budget_a_lane_is_checked_and_made_ready_no_faster_than_an_honest_one_sends() {
+    let mut network = Network::new(4, 3);
+    (0..3).for_each(|node| network.apply(node, Event::Budget(4 * 16)));
+    network.run(300);
+    let batches = network.batches(3, WINDOW as usize / 16, 32);
+    (0..3).for_each(|node| network.send(3, node, &batches));
+    network.run(500);
+    // An honest lane sends five equal parts in an interval. Half as many may be checked beyond those.
+    let ready_max = 88 + network.limits.burst();
+    assert!((88..=ready_max).contains(&(32 * network.ready(0, 3))), "{}", network.ready(0, 3));
+    assert!(network.held(0, 3) <= network.ready(0, 3) + 2);
 }

@@ -60,8 +60,8 @@ fn a_closed_lane_is_not_kept_cut_or_counted_until_it_opens_again() {
     assert_eq!(network.choose(1, 1000).reaches[3].batches, 0);
     assert_eq!(network.peers[1].machine.load(network.now()).others, 0);
 
-    let (top, mut cut) = (network.top(), Cut::clone(&network.cut_to(&[])));
-    cut.time = top.header().time.plus(network.limits.interval * (CLOSED_INTERVALS - 1));
+    let mut cut = Cut::clone(&network.cut_to(&[]));
+    cut.time = Timestamp(0).plus(network.limits.interval * (CLOSED_INTERVALS - 1));
     network.commit(0, &cut);
     network.show_all();
     for (closed, held) in [(vec![3], 0), (vec![], 1)] {
@@ -74,23 +74,31 @@ fn a_closed_lane_is_not_kept_cut_or_counted_until_it_opens_again() {
 }
 
 /// Each closing is a message from every node to every other, so a liar must not get one for each block.
+/// And a leader that alone kept a lane closed would be evicted for leaving it out.
 #[test]
-fn a_proof_that_is_about_to_lapse_closes_its_lane_for_as_long_as_any() {
-    let mut network = Network::new(4, 1);
-    let term = network.limits.interval * CLOSED_INTERVALS;
+fn a_lane_opens_again_at_a_round_time_that_does_not_depend_on_when_its_proof_came() {
+    let mut network = Network::new(4, 2);
+    let period = network.limits.interval * CLOSED_INTERVALS / 2;
     let mut cut = Cut::clone(&network.cut_to(&[]));
-    cut.time = cut.time.plus(term);
+    cut.time = Timestamp(0).plus(period * 3 - network.limits.interval * 4);
     network.commit(0, &cut);
-    for _ in 0..3 {
+    network.route = Box::new(|_, _, _| None);
+    // The first node is shown a later proof at each block. The second gets one, just before it lapses.
+    for (block, nodes) in [(1, 0..1), (2, 0..1), (3, 0..2)] {
         network.pass_blocks(1);
-        let birth = network.top().header().time.minus(term - Duration::from_millis(1));
+        let birth = Timestamp(0).plus(period + network.limits.interval * block);
         let proof = ForkProof([(); 2].map(|()| {
             let fares = network.fares(1);
             network.node.batch(3, LaneTip::default(), birth, &fares).signed
         }));
-        network.apply(0, Event::Repair(PeerId(3), Repair::Fork(proof.into())));
+        for node in nodes {
+            network.apply(node, Event::Repair(PeerId(3), Repair::Fork(proof.into())));
+        }
     }
-    assert_eq!(network.closings, [(0, 3)]);
+    assert_eq!(network.closings, [(0, 3), (1, 3)]);
+    assert_eq!([0, 1].map(|node| network.closed(node)), [[3], [3]]);
+    network.pass_blocks(1);
+    assert!(network.closed(0).is_empty() && network.closed(1).is_empty());
 }
 
 #[test]

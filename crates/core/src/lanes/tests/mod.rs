@@ -3,6 +3,7 @@
 mod cutting;
 mod forks;
 mod network;
+mod owing;
 mod random;
 mod repairing;
 mod writing;

@@ -183,7 +183,7 @@ impl Network {
             Claim { held: ShortNumber::of(held.number), ready: ShortNumber::of(ready), tag }
         };
         let claims = (0..self.limits.lanes as usize).map(claim).collect();
-        Frame { batch, capacity: Capacity::default(), salt, claims }
+        Frame { batch, capacity: Capacity::default(), stance: Stance::Content, salt, claims }
     }
 
     /// The batches arrive at once, each in a frame of their gateway's.
@@ -224,6 +224,7 @@ impl Network {
                     self.broadcast(me, Message::Repair(Repair::Fork(proof)));
                 }
                 Action::Disconnect(peer, _) => self.disconnects.push((me, peer.index())),
+                Action::StanceChanged => {}
             }
         }
     }

@@ -1,11 +1,35 @@
 //! Getting what a node lacks, among liars, and serving it to others.
 
+use std::ops::Range;
+
 use super::*;
 
 const TICK_MS: u64 = REPAIR_TICK.as_millis() as u64;
 
 fn after(batches: &[LaneBatch], tip: LaneTip) -> Vec<LaneBatch> {
     batches[tip.number as usize..].to_vec()
+}
+
+impl Network {
+    /// The last validator shows its `batches` to so many honest ones after the first, which hears of it
+    /// but cannot yet ask. Returns a cut that names them all.
+    fn show_to_some(&mut self, batches: &[LaneBatch], holders: usize) -> Arc<Cut> {
+        let (lane, last) = (self.limits.lanes as usize - 1, tip(batches.last().unwrap()));
+        self.route = Box::new(|_, _, message| matches!(message, Message::Frame(_)).then_some(1));
+        (1..=holders).for_each(|to| self.send(lane, to, batches));
+        let knows_holders = |network: &Self| {
+            network.peers[0].machine.lanes[lane].claims.holders(last.number).count() == holders
+        };
+        self.time_until(100, knows_holders).unwrap();
+        self.route = Box::new(|_, _, _| Some(DELAY_MS));
+        self.cut_to(&[(lane, last)])
+    }
+
+    /// As if each of these had just failed one of the first node's requests.
+    fn ask_last(&mut self, peers: Range<usize>) {
+        let now = self.now();
+        self.peers[0].machine.exchanges[peers].iter_mut().for_each(|peer| peer.failed_at = now);
+    }
 }
 
 #[test]
@@ -96,16 +120,7 @@ fn each_liar_delays_the_repair_of_a_cut_by_at_most_a_tick_however_it_answers() {
         for seed in 0..30 {
             let mut network = Network::seeded(10, 7, seed);
             let batches = network.batches(9, 40, 8);
-            let (last, cut) = (tip(&batches[39]), network.cut_to(&[(9, tip(&batches[39]))]));
-            network.route =
-                Box::new(|_, _, message| matches!(message, Message::Frame(_)).then_some(1));
-            (1..5).for_each(|to| network.send(9, to, &batches));
-            network
-                .time_until(100, |network| {
-                    network.peers[0].machine.lanes[9].claims.holders(40).count() == 4
-                })
-                .unwrap();
-            network.route = Box::new(|_, _, _| Some(DELAY_MS));
+            let (last, cut) = (tip(&batches[39]), network.show_to_some(&batches, 4));
             network.lie = Box::new(move |lane, tip| {
                 let rest = Some(after(&batches, tip)).filter(|rest| !rest.is_empty())?;
                 answer(rest).map(|(batches, delay)| (Repair::Batches { lane, batches }, delay))
@@ -131,17 +146,9 @@ fn each_liar_delays_the_repair_of_a_cut_by_at_most_a_tick_however_it_answers() {
 fn batches_that_the_asker_has_already_do_not_pass_for_an_answer() {
     let mut network = Network::new(10, 7);
     let batches = network.batches(9, 40, 8);
-    let (last, cut) = (tip(&batches[39]), network.cut_to(&[(9, tip(&batches[39]))]));
-    network.route = Box::new(|_, _, message| matches!(message, Message::Frame(_)).then_some(1));
     network.send(9, 0, &batches[..1]);
-    (1..4).for_each(|to| network.send(9, to, &batches));
-    let knows_holders =
-        |network: &Network| network.peers[0].machine.lanes[9].claims.holders(40).count() == 3;
-    network.time_until(100, knows_holders).unwrap();
-    let now = network.now();
-    network.peers[0].machine.exchanges[1..7].iter_mut().for_each(|honest| honest.failed_at = now);
-
-    network.route = Box::new(|_, _, _| Some(DELAY_MS));
+    let (last, cut) = (tip(&batches[39]), network.show_to_some(&batches, 3));
+    network.ask_last(1..7);
     let stale = vec![batches[0].clone(); 40];
     network.lie =
         Box::new(move |lane, _| Some((Repair::Batches { lane, batches: stale.clone() }, 1)));
@@ -258,18 +265,35 @@ fn liars_that_are_all_asked_first_and_stall_cost_a_tick_for_each_doubling_of_the
 /// Honest claims match nothing in a log with a false end, so readiness alone would never lead there.
 #[test]
 fn a_false_end_to_an_answer_is_found_however_far_it_is_beyond_what_is_ready() {
-    let mut network = Network::new(4, 1);
-    let mut answer = network.batches(3, WINDOW as usize / 32, 32);
+    let (gateway, liar) = (5, 6);
+    let mut network = Network::new(7, 5);
+    let mut answer = network.batches(gateway, WINDOW as usize / 32, 32);
+    (1..5).for_each(|to| network.send(gateway, to, &answer));
     let claimed = tip(&answer.pop().unwrap());
+    network.claim(gateway, gateway, claimed, 0);
+    let is_ready_at =
+        |node| move |network: &Network| network.ready(node, gateway) == claimed.number;
+    network.time_until(2000, |network| (1..5).all(|node| is_ready_at(node)(network))).unwrap();
+
+    network.peers[0] = network.start(0, network.top().header().view);
+    network.show_all();
+    network.run(1);
+    network.ask_last(1..liar);
     let fares = network.fares(1);
-    answer.push(unsigned(network.batch(3, tip(answer.last().unwrap()), &fares)));
+    answer.push(unsigned(network.batch(gateway, tip(answer.last().unwrap()), &fares)));
     network.lie = Box::new(move |lane, tip| {
         (tip.number == 0).then(|| (Repair::Batches { lane, batches: answer.clone() }, 1))
     });
-    (1..3).for_each(|from| network.claim(from, 3, claimed, 0));
-    network.run(200);
-    assert_eq!(network.disconnects, [(0, network.asked_by(0)[0])]);
-    assert_eq!(network.kept(0, 3), claimed.number - 1);
+    [gateway, liar].into_iter().for_each(|from| network.claim(from, gateway, claimed, 0));
+    network.time_until(200, |network| !network.disconnects.is_empty());
+    assert_eq!(network.disconnects, [(0, liar)]);
+    assert_eq!(network.kept(0, gateway), claimed.number - 1);
+
+    // A window takes an interval to become ready, however soon it is held.
+    let took = network.time_until(1000, is_ready_at(0));
+    assert!(took.is_some(), "only {} are ready", network.ready(0, gateway));
+    assert_eq!(network.log(0, gateway).held(), claimed);
+    assert_eq!((&network.disconnects, &network.closings), (&vec![(0, liar)], &vec![]));
 }
 
 /// A quarter of this window is less than the longest batch. An answer is taken for full if that batch
@@ -279,16 +303,8 @@ fn a_crumb_does_not_pass_for_a_full_answer_however_small_the_window() {
     let mut network = Network::new(10, 7);
     network.peers[0].machine.limits.window = 100;
     let batches = network.batches(9, 40, 1);
-    let (last, cut) = (tip(&batches[39]), network.cut_to(&[(9, tip(&batches[39]))]));
-    network.route = Box::new(|_, _, message| matches!(message, Message::Frame(_)).then_some(1));
-    (1..5).for_each(|to| network.send(9, to, &batches));
-    let knows_holders =
-        |network: &Network| network.peers[0].machine.lanes[9].claims.holders(40).count() == 4;
-    network.time_until(100, knows_holders).unwrap();
-    let now = network.now();
-    network.peers[0].machine.exchanges[1..7].iter_mut().for_each(|honest| honest.failed_at = now);
-
-    network.route = Box::new(|_, _, _| Some(DELAY_MS));
+    let (last, cut) = (tip(&batches[39]), network.show_to_some(&batches, 4));
+    network.ask_last(1..7);
     network.lie = Box::new(move |lane, tip| {
         let batches = vec![batches.get(tip.number as usize)?.clone()];
         Some((Repair::Batches { lane, batches }, TICK_MS - DELAY_MS - 1))

@@ -76,7 +76,7 @@ fn a_till_waits_only_a_few_blocks_whatever_came_before_its_fare() {
     for (case, mut network, blocks, attack) in cases {
         let fare = network.payment(PAYER, 1, 2);
         attack(&mut network, fare);
-        if network.gateways[0].repeats.size() == 0 {
+        if network.gateways[0].backlog.repeats() == 0 {
             assert_eq!(network.offer(0, TILL, &[fare]), [], "{case}");
         }
         let is_ordered = (0..blocks).any(|block| {
@@ -208,6 +208,6 @@ fn one_transfer_submitted_again_and_again_does_not_cost_work_after_every_block()
         while network.submit(caller, &[signed]).unwrap().verdict.refused.is_empty() {}
     }
     network.run();
-    let repeats = network.gateways[0].repeats.size();
+    let repeats = network.gateways[0].backlog.repeats();
     assert!(repeats <= 2 * limits::REPEATS_MAX, "{repeats}");
 }

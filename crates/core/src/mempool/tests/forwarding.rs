@@ -108,7 +108,7 @@ fn a_validator_that_drops_or_buries_what_it_is_handed_costs_one_block_and_is_the
         }
         assert_eq!(ordered, 1200, "lie {number}");
         assert!(handed[0] > 0 && handed[2..] == [0; 10], "lie {number}: {handed:?}");
-        assert_eq!(network.gateways[follower].waste.throttled_senders(), 0);
+        assert_eq!(network.gateways[follower].backlog.waste.throttled_senders(), 0);
     }
 }
 
@@ -119,7 +119,7 @@ fn a_buried_transfer_is_in_the_block_after_the_first_that_it_had_time_to_be_read
         (0..step).for_each(|_| network.step());
         assert_eq!(network.offer(network.follower(), TILL, &network.fares(10..11)), []);
         network.step();
-        let ready_by = network.now.plus(limits::FORWARD_PATIENCE);
+        let ready_by = network.now.plus(network.limits.interval.mul_f64(limits::REVIEW_INTERVALS));
         network.burying.push(network.forwarded[0].1);
         (step + 1..STEPS_A_BLOCK).for_each(|_| network.step());
         if network.lead().header().time < ready_by {
@@ -167,4 +167,136 @@ fn in_an_overload_a_validator_that_alone_offers_room_and_drops_all_is_soon_hande
         network.forwarded.drain(..).filter(|&(_, to)| to == 3).count()
     });
     assert!(handed[0] > 0 && handed[1..] == [0; 3], "{handed:?}");
+}
+
+#[test]
+fn while_a_block_is_late_nothing_is_taken_back_and_no_lane_is_sent_a_copy() {
+    let mut network = Network::new(4);
+    network.budget = 400;
+    let follower = network.follower();
+    (0..4).for_each(|gateway| network.flood(gateway, TILL, gateway as u32));
+    (0..2).for_each(|_| network.wait_for_block());
+    // The lanes are full, so what the follower hands over waits in their queues.
+    assert_eq!(network.offer(follower, TILL, &network.fares(1000..1100)), []);
+    (0..6).for_each(|_| network.wait_for_block());
+    assert!(!network.forwarded.is_empty());
+    assert_eq!(network.gateways[follower].counts().recalled, 0);
+
+    let ordered: u32 = (0..12).map(|_| network.run().header().transfers).sum();
+    assert!(network.gateways.iter().all(|mempool| mempool.counts().pending == 0));
+    assert_eq!(network.spread, ordered as usize);
+}
+
+#[test]
+fn a_validator_that_offers_room_for_ever_is_left_with_no_more_than_a_lane_could_spare() {
+    let mut network = Network::new(4);
+    (network.budget, network.silent, network.dropping) = (400, vec![0, 1, 2], vec![3]);
+    assert_eq!(network.offer(network.follower(), TILL, &network.fares(10..810)), []);
+    (0..6).for_each(|_| network.wait_for_block());
+    assert_eq!(network.forwarded.len() as u64, network.load(3).spare());
+}
+
+#[test]
+fn a_receiver_drops_what_its_forwarder_has_given_up_unless_a_client_has_brought_it_too() {
+    let mut network = Network::new(4);
+    (network.budget, network.silent) = (400, vec![0, 1, 2, 3]);
+    let fares = network.fares(1000..1002);
+    assert_eq!(network.offer(0, TILL, &network.fares(10..700)), []);
+    // The lane is full, and stays so for three blocks.
+    (0..2).for_each(|_| network.wait_for_block());
+    assert_eq!(network.offer(0, Caller::forwarder(PeerId(3)), &fares), []);
+    assert_eq!(network.offer(0, TILL, &fares[..1]), []);
+    (0..3).for_each(|_| network.run_elsewhere(&[]));
+    let blocks = Vec::from_iter((0..10).map(|_| network.run()));
+    let is_ordered = |fare| blocks.iter().any(|block| block.transfers().any(|other| other == fare));
+    assert!(fares.iter().map(is_ordered).eq([true, false]));
+    assert_eq!(network.gateways[0].counts().pending, 0);
+}
+
+/// The clients fill nine tenths of each honest lane's equal part.
+#[test]
+fn copies_that_a_validator_forwards_to_every_lane_keep_no_client_out_of_the_next_block() {
+    let mut network = Network::new(4);
+    network.budget = 400;
+    let mut riders = 10..;
+    let mut fares = |network: &Network, count| {
+        Vec::from_iter(riders.by_ref().take(count).map(|rider| network.payment(rider, 0, 2)))
+    };
+    for block in 1..=6 {
+        for _ in 0..STEPS_A_BLOCK {
+            let copies = fares(&network, 100);
+            for gateway in 0..3 {
+                network.offer(gateway, Caller::forwarder(PeerId(3)), &copies);
+                assert_eq!(network.offer(gateway, TILL, &fares(&network, 9)), []);
+            }
+            network.step();
+        }
+        network.lead();
+        assert_eq!(network.ordered.len(), 270 * block);
+    }
+    assert!(network.spread > network.ordered.len(), "no room was lent");
+}
+
+#[test]
+fn a_validator_forwards_a_bulk_clients_backlog_and_keeps_a_light_clients_fare_for_its_own_lane() {
+    let mut network = Network::with_window(4, 64);
+    network.dropping = vec![1, 2, 3];
+    let bulk = Caller { source: Source(2), ..TILL };
+    assert_eq!(network.offer(0, bulk, &network.fares(10..1010)), []);
+    for rider in 2000..2008 {
+        assert_eq!(network.offer(0, TILL, &network.fares(rider..rider + 1)), []);
+        network.step();
+    }
+    (0..2).for_each(|_| network.step());
+    let light = network.lead().transfers().filter(|signed| signed.transfer.from.0 >= 2000).count();
+    assert!(light == 8 && network.forwarded.len() > 100, "{light} were ordered");
+}
+
+#[test]
+fn in_an_overload_a_validator_whose_lane_is_not_yet_open_still_serves_a_light_client() {
+    let mut network = Network::new(4);
+    network.budget = 400;
+    network.restart(3);
+    let fares = network.fares(1000..1006);
+    for (block, fare) in (0..).zip(fares) {
+        (0..4).for_each(|gateway| network.flood(gateway, TILL, 4 * block + gateway as u32));
+        network.step();
+        assert_eq!(network.offer(3, Caller { source: Source(2), ..TILL }, &[fare]), []);
+        (1..STEPS_A_BLOCK).for_each(|_| network.step());
+        network.lead();
+        let waiting = |from| network.gateways[3].get(AccountId(from), fare.transfer.id).is_some();
+        assert!(!(1000..1000 + block).any(waiting), "after block {block}");
+    }
+    assert_eq!(network.gateways[3].counts().recalled, 0);
+}
+
+/// A tenth of the peak, with blocks 60% full. Each of the five lanes can carry 375 of its 900 a block.
+#[test]
+fn five_gateways_of_a_hundred_get_99_in_100_transfers_into_the_next_block_and_send_none_twice() {
+    let mut network = Network::new(100);
+    network.budget = 7500;
+    let mut riders = (10..).step_by(90);
+    for block in 1..=4 {
+        for _ in 0..STEPS_A_BLOCK {
+            for (gateway, first) in (0..5).zip(&mut riders) {
+                assert_eq!(network.offer(gateway, TILL, &network.fares(first..first + 90)), []);
+            }
+            network.step();
+        }
+        network.lead();
+        // A few of the last step's wait for their own lanes' next frames.
+        assert!(4500 * block - network.ordered.len() < 45, "{}", network.ordered.len());
+        assert_eq!(network.spread, network.ordered.len());
+    }
+}
+
+#[test]
+fn a_forwarders_transfers_keep_its_order_whatever_their_expiries() {
+    let mut network = Network::new(1);
+    network.budget = 100;
+    let (follower, fare) = (Caller::forwarder(PeerId(1)), network.payment(PAYER, 1, 2));
+    let older = network.fares(10..200).into_iter().map(|signed| network.expiring(signed, 50));
+    let rows = Vec::from_iter([fare].into_iter().chain(older));
+    assert_eq!(network.offer(0, follower, &rows), []);
+    assert!(network.run().transfers().any(|signed| *signed == fare));
 }

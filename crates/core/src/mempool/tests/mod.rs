@@ -8,7 +8,13 @@ mod network;
 use tollway_protocol::Signature;
 
 use self::network::{BANK, BLOCK_MS, LIFETIME_BLOCKS, Network, PAYER, START};
-use super::*;
+use super::{
+    limits::{HOT_TRANSFERS_MIN, QUEUED_TRANSFERS_MAX},
+    queue::{FairQueue, Flow},
+    waste::Waste,
+    *,
+};
+use crate::Caller;
 
 const TILL: Caller = Caller { source: Source(1), port: 1 };
 
@@ -31,7 +37,7 @@ impl Network {
 
     /// Whether the till's address is in debt, and whether any sender is throttled.
     fn blame(&self) -> (bool, bool) {
-        let waste = &self.gateways[0].waste;
+        let waste = &self.gateways[0].backlog.waste;
         (waste.is_in_debt(TILL.source), waste.throttled_senders() > 0)
     }
 

@@ -94,6 +94,15 @@ impl Network {
         network
     }
 
+    /// Its lane opens again a lifetime later.
+    pub fn restart(&mut self, validator: usize) {
+        let mut mempool = Mempool::new(2, 0);
+        let view = self.node.block(self.node.top()).header().view;
+        mempool.update(None, self.gateways[validator].tip.clone(), self.now, |_| {});
+        mempool.open_lane(&self.node.spec, PeerId(validator as u16), view);
+        self.gateways[validator] = mempool;
+    }
+
     pub fn follower(&self) -> usize {
         self.lanes.len()
     }
@@ -125,13 +134,14 @@ impl Network {
 
     /// Frames go at the end of each step.
     fn load_beside(&self, gateway: usize, others: u64) -> Load {
-        let elapsed = self.now.since(self.node.chain.ordered().unwrap().time);
+        let time = self.node.chain.ordered().unwrap().time;
         Load {
             limits: self.limits,
             budget: self.budget,
             own: self.lanes.get(gateway).map_or(0, |run| length(run)),
             others,
-            intervals: elapsed.div_duration_f64(self.limits.interval),
+            time,
+            intervals: self.now.since(time).div_duration_f64(self.limits.interval),
             next_frame_in: Duration::from_millis(self.now.0.next_multiple_of(STEP_MS) - self.now.0),
             is_closed: false,
         }
@@ -203,7 +213,7 @@ impl Network {
     fn tick(&mut self, gateway: usize, others: u64, offers: &[Offer]) {
         let (load, now) = (self.load_beside(gateway, others), self.now);
         let Self { gateways, lanes, node, .. } = self;
-        gateways[gateway].recall(now, |lane, after| {
+        gateways[gateway].recall(&load, now, |lane, after| {
             let later =
                 lanes[lane.index()].iter().filter(|(header, _)| header.tip().number > after);
             later.map(|(_, batch)| batch.clone()).collect()

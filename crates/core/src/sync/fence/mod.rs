@@ -9,14 +9,14 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-use super::{Signed, VoteLog, limits};
-use crate::PeerId;
+use super::{Floor, Signed, VoteLog, limits};
+use crate::{PeerId, leaders::TermLength};
 
-/// A validator may have voted this many views above the highest certificate that others report.
+/// A validator may have voted this many terms beyond the highest certificate that others report.
 ///
-/// So on a new network each must assume that it voted in this many first views. No block is proposed
+/// So on a new network each must assume that it voted in this many first terms. No block is proposed
 /// or accepted in them. The only vote there is *nullify*, which is safe to repeat.
-pub const BLANK_VIEWS: u64 = 2;
+pub const BLANK_TERMS: u64 = 2;
 
 /// What a node says of itself in its report. Nothing proves it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -43,19 +43,20 @@ pub enum FenceAction {
     Ask(Vec<PeerId>),
     /// Drop the open requests and wait for `MayBegin`, with no `Tick` until then.
     AwaitBegin,
-    /// Start the engine from a finalization in `floor_view` or later. With 0, genesis will do.
-    /// If the journal is old, remove it first.
-    Start { floor_view: u64, is_journal_old: bool },
+    /// Start the engine once there is a finalization that `floor` allows. If the journal is old,
+    /// remove it first.
+    Start { floor: Floor, is_journal_old: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Fence {
     quorum: usize,
     faults: usize,
+    term_length: TermLength,
     /// Every other node, followers included, and what it has said.
     reports: BTreeMap<PeerId, Option<PeerStatus>>,
     journal: VoteLog,
-    /// Whether the journal is taken to hold every vote beyond the blank views, until one is shown
+    /// Whether the journal is taken to hold every vote beyond the blank terms, until one is shown
     /// that it lacks.
     is_journal_whole: bool,
     /// The view of the highest certificate shown.
@@ -69,10 +70,17 @@ pub struct Fence {
 
 impl Fence {
     /// `journal` is empty if it was lost or damaged.
-    pub fn new(quorum: usize, faults: usize, others: &[PeerId], journal: VoteLog) -> Self {
+    pub fn new(
+        quorum: usize,
+        faults: usize,
+        term_length: TermLength,
+        others: &[PeerId],
+        journal: VoteLog,
+    ) -> Self {
         Self {
             quorum,
             faults,
+            term_length,
             reports: others.iter().map(|&peer| (peer, None)).collect(),
             is_journal_whole: !journal.0.is_empty(),
             journal,
@@ -101,7 +109,7 @@ impl Fence {
                 let known = self.reports.get_mut(&peer)?.get_or_insert(status);
                 known.has_lost_votes &= status.has_lost_votes;
                 known.is_voting |= status.is_voting;
-                let is_new_network = !self.is_journal_whole && self.floor_view() == 0;
+                let is_new_network = !self.is_journal_whole && self.floor() == Floor::GENESIS;
                 (self.has_enough() && !is_new_network && self.has_all()).then(|| self.decide())
             }
             FenceEvent::Tick => {
@@ -143,10 +151,10 @@ impl Fence {
     }
 
     fn decide(&mut self) -> FenceAction {
-        let floor_view = self.floor_view();
-        if floor_view > 0 || self.may_begin {
+        let floor = self.floor();
+        if floor != Floor::GENESIS || self.may_begin {
             let is_journal_old = self.lost_vote_view.is_some() && !self.journal.0.is_empty();
-            return FenceAction::Start { floor_view, is_journal_old };
+            return FenceAction::Start { floor, is_journal_old };
         }
         // It signs nothing while it waits, so it has no more to lose if others begin first. It
         // asks everyone again afterwards, since a node that knows an earlier chain may be back.
@@ -155,19 +163,23 @@ impl Fence {
         FenceAction::AwaitBegin
     }
 
-    fn floor_view(&self) -> u64 {
-        let reach = self.certified_view.saturating_add(BLANK_VIEWS);
-        let last_vote = reach.max(self.lost_vote_view.unwrap_or(0));
-        if self.has_lost_votes() && last_vote > BLANK_VIEWS { last_vote } else { 0 }
+    fn floor(&self) -> Floor {
+        let may_have_begun = self.certified_view > 0 || self.lost_vote_view.is_some();
+        if !self.has_lost_votes() || !may_have_begun {
+            return Floor::GENESIS;
+        }
+        let floor = Floor::above(self.certified_view, self.term_length);
+        Floor { lowest_view: floor.lowest_view.max(self.lost_vote_view.unwrap_or(0)), ..floor }
     }
 
     fn is_lost(&self, ours: Signed) -> bool {
-        ours.view > self.lost_vote_view.unwrap_or(BLANK_VIEWS) && self.journal.lacks(ours)
+        let last_blank_view = BLANK_TERMS * self.term_length.0;
+        ours.view > self.lost_vote_view.unwrap_or(last_blank_view) && self.journal.lacks(ours)
     }
 
     /// A bound on lost votes rests only on validators that have lost none themselves.
     fn has_enough(&self) -> bool {
-        let counts = |status: &PeerStatus| !status.has_lost_votes || self.floor_view() == 0;
+        let counts = |status: &PeerStatus| !status.has_lost_votes || self.floor() == Floor::GENESIS;
         self.validator_reports().filter(counts).count() >= self.quorum - 1
     }
 

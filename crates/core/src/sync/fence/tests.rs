@@ -1,7 +1,11 @@
 //! Validator 0 among validators 1, 2 and 3 and follower 4. A quorum is three.
+//! A term has one view, except where a test says otherwise.
 
 use super::{FenceAction::*, FenceEvent::*, *};
-use crate::sync::Kind::{self, *};
+use crate::sync::{
+    Kind::{self, *},
+    SeenVotes,
+};
 
 fn vote(kind: Kind, view: u64) -> Signed {
     Signed { view, kind, is_certificate: false }
@@ -33,7 +37,12 @@ fn intact() -> Vec<Signed> {
 }
 
 fn fence(journal: &[Signed]) -> Fence {
-    Fence::new(3, 1, &[1, 2, 3, 4].map(PeerId), VoteLog(journal.iter().copied().collect()))
+    fence_with(TermLength(1), journal)
+}
+
+fn fence_with(term_length: TermLength, journal: &[Signed]) -> Fence {
+    let journal = VoteLog(journal.iter().copied().collect());
+    Fence::new(3, 1, term_length, &[1, 2, 3, 4].map(PeerId), journal)
 }
 
 /// What the fence decides after `events`, and how many rounds end first.
@@ -46,7 +55,7 @@ fn run(fence: &mut Fence, events: &[FenceEvent]) -> Option<(FenceAction, usize)>
 
 fn floor(fence: &mut Fence, events: &[FenceEvent]) -> Option<(u64, bool)> {
     match run(fence, &[&[MayBegin], events].concat())? {
-        (Start { floor_view, is_journal_old }, _) => Some((floor_view, is_journal_old)),
+        (Start { floor, is_journal_old }, _) => Some((floor.lowest_view, is_journal_old)),
         other => panic!("{other:?}"),
     }
 }
@@ -119,7 +128,68 @@ fn a_journal_has_a_gap_if_it_lacks_the_certificate_that_one_of_its_votes_needed(
     ];
     for (case, signed, expected) in cases {
         let journal = signed.iter().copied().chain([certificate(Finalize, 10)]);
-        assert_eq!(VoteLog(journal.collect()).has_gap(), expected, "{case}");
+        assert_eq!(VoteLog(journal.collect()).has_gap(TermLength(1)), expected, "{case}");
+    }
+}
+
+#[test]
+fn in_long_terms_a_nullification_leads_only_into_the_next_terms_first_view() {
+    for (basis, cast, expected) in [
+        (certificate(Nullify, 5011), vote(Notarize, 6001), false),
+        (certificate(Nullify, 6000), vote(Nullify, 6001), false),
+        (certificate(Notarize, 6000), vote(Notarize, 6001), false),
+        (certificate(Notarize, 5011), vote(Notarize, 5012), false),
+        (certificate(Notarize, 5011), vote(Notarize, 6001), true),
+        (certificate(Nullify, 5011), vote(Nullify, 5012), true),
+        (certificate(Nullify, 5011), vote(Notarize, 6002), true),
+        (certificate(Nullify, 5011), vote(Nullify, 7001), true),
+        (certificate(Nullify, 5011), vote(Finalize, 6001), true),
+    ] {
+        let journal = VoteLog([certificate(Finalize, 5010), basis, cast].into());
+        assert_eq!(journal.has_gap(TermLength(1000)), expected, "{basis:?}, {cast:?}");
+    }
+}
+
+#[test]
+fn in_long_terms_the_floor_excludes_the_next_terms_first_view_and_two_terms_are_blank() {
+    let fenced = |lowest_view, view| Floor { lowest_view, excluded_view: Some(view) };
+    let open = [certificate(Finalize, 5010), vote(Notarize, 5011)];
+    let cases: [(&str, &[Signed], &[FenceEvent], Floor); 7] = [
+        ("a vote in the second term", &[], &[ours(vote(Nullify, 1001))], Floor::GENESIS),
+        ("a vote in the third", &[], &[ours(vote(Notarize, 2001))], fenced(2001, 1)),
+        ("both blank terms are over", &[], &[theirs(Nullify, 1001)], fenced(1003, 2001)),
+        ("a nullification", &[], &[theirs(Nullify, 5011)], fenced(5013, 6001)),
+        ("a notarization may hide one", &[], &[theirs(Notarize, 5011)], fenced(5013, 6001)),
+        ("an intact journal, terms behind", &open, &[theirs(Notarize, 9001)], Floor::GENESIS),
+        (
+            "a lost nullify, which barred finalizing later views of its term",
+            &open,
+            &[theirs(Notarize, 5014), ours(vote(Nullify, 5011))],
+            fenced(5016, 6001),
+        ),
+    ];
+    for (case, journal, shown, expected) in cases {
+        let events = [&[MayBegin], shown, &[reports(1)[0], reports(2)[0]]].concat();
+        let decided = run(&mut fence_with(TermLength(1000), journal), &events);
+        assert!(matches!(decided, Some((Start { floor, .. }, _)) if floor == expected), "{case}");
+    }
+}
+
+/// Its lost votes may rest on a certificate of view 6001, which it could not show to others.
+#[test]
+fn a_validator_reports_lost_votes_until_it_has_seen_a_finalization_that_its_floor_allows() {
+    let cases: [(&[Signed], bool); 6] = [
+        (&[], true),
+        (&[certificate(Notarize, 5013)], true),
+        (&[certificate(Finalize, 6001)], true),
+        (&[certificate(Finalize, 6001), certificate(Finalize, 6002)], false),
+        (&[certificate(Finalize, 5013)], false),
+        (&[certificate(Finalize, 5013), certificate(Finalize, 6001)], false),
+    ];
+    for (certificates, expected) in cases {
+        let mut seen = SeenVotes::new(4, Floor::above(5011, TermLength(1000)));
+        certificates.iter().for_each(|&signed| seen.record(signed, 1..4, &()));
+        assert_eq!(seen.has_lost_votes(), expected, "{certificates:?}");
     }
 }
 

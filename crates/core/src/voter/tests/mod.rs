@@ -67,7 +67,13 @@ impl Offer {
         let frames = self.batches.iter().map(|batch| {
             let claim = Claim { held: ShortNumber(0), ready: ShortNumber(0), tag: [0] };
             let (batch, capacity) = (Some(batch.clone()), Capacity::default());
-            let frame = Frame { batch, capacity, salt: Salt(0), claims: vec![claim] };
+            let frame = Frame {
+                batch,
+                capacity,
+                stance: lanes::Stance::Content,
+                salt: Salt(0),
+                claims: vec![claim],
+            };
             lanes::Event::Frame(PeerId(0), frame)
         });
         let seek = lanes::Event::Seek { leader: PeerId(0), cut, parent };
@@ -85,8 +91,11 @@ impl Offer {
 }
 
 /// Meets every need at once, as a node would in time. Returns what was needed, and the verdict.
-fn vote(node: &mut Node, offer: &Offer, mut now: Timestamp) -> String {
-    let mut ballot = Ballot::new(offer.cut.clone().into());
+fn vote(node: &mut Node, offer: &Offer, now: Timestamp) -> String {
+    cast(Ballot::new(offer.cut.clone().into()), node, offer, now)
+}
+
+fn cast(mut ballot: Ballot, node: &mut Node, offer: &Offer, mut now: Timestamp) -> String {
     let mut steps = Vec::new();
     loop {
         let need = match ballot.vote(&node.spec, &node.chain, offer.proposal(), now, VIEW_TIMEOUT) {
@@ -135,6 +144,31 @@ fn a_wrong_cut_is_invalid_before_any_batch_is_fetched() {
     ];
     for (field, alter) in cases {
         assert_eq!(vote_on_fares(3, alter, ON_TIME), format!(": invalid Field({field:?})"));
+    }
+}
+
+#[test]
+fn a_block_is_an_interval_after_its_parent_unless_its_leader_is_new() {
+    let node = Node::new(3);
+    let genesis = node.spec.genesis_header();
+    for (parent_view, view, gap_ms) in
+        [(5, 6, 500), (1001, 1002, 500), (1000, 1001, 1), (5, 3001, 1)]
+    {
+        let parent = Header { view: parent_view, time: Timestamp(7000), ..genesis.clone() };
+        assert_eq!(earliest_time(node.spec.rules(), &parent, view), Timestamp(7000 + gap_ms));
+    }
+}
+
+#[test]
+fn a_valid_block_gets_no_vote_if_it_is_more_than_the_validators_can_execute() {
+    for (transfers_max, verdict) in [(16, "valid"), (15, "abstain Overfull")] {
+        let mut node = Node::new(3);
+        let fares = Vec::from_iter((0..16).map(|id| node.payment(id, 2)));
+        let offer = Offer::new(&node, node.top(), &fares);
+        let ballot =
+            Ballot { transfers_max: Some(transfers_max), ..Ballot::new(offer.cut.clone().into()) };
+        let found = cast(ballot, &mut node, &offer, ON_TIME);
+        assert_eq!(found, format!("batches derive insert: {verdict}"));
     }
 }
 

@@ -32,6 +32,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("blocks.js", SCRIPT),
     asset!("figures.js", SCRIPT),
     asset!("reserves.js", SCRIPT),
+    asset!("leaders.js", SCRIPT),
     asset!("lookup.js", SCRIPT),
 ];
 

@@ -6,7 +6,7 @@ use axum::{
     body::{Body, HttpBody},
     extract::{FromRequest, FromRequestParts, Request, State},
     http::header::CONTENT_TYPE,
-    response::Response,
+    response::{IntoResponse, Response},
 };
 use futures::StreamExt;
 use tollway_protocol::{
@@ -39,7 +39,12 @@ const BINARY_BYTES_MAX: usize = 64 + SUBMISSION_TRANSFERS_MAX * TRANSFER_BYTES_M
 /// not the request waits for that. Sending the same bytes again, to any node, is always safe.
 #[utoipa::path(
     post, path = "/v1/transfers", params(Wait), request_body = Submission,
-    responses((status = 200, description = "A result for each transfer", body = Answer), Problems),
+    responses(
+        (status = 200, description = "A result for each transfer", body = Answer, headers(
+            ("tollway-queue-ms" = u64, description = "How long this connection's transfers are expected to wait in the node's queue"),
+        )),
+        Problems,
+    ),
 )]
 pub(super) async fn submit(State(api): State<Api>, posted: Posted) -> Result<Response, Rejection> {
     let reply = posted.reply(&api, &api.quotas.submitted_transfers)?;
@@ -146,9 +151,11 @@ fn parse(bytes: &[u8], is_binary: bool) -> Result<stream::Submission, Rejection>
 
 impl Reply {
     fn send(self, gateway: &Gateway, events: Events) -> Response {
-        match self.json {
+        let queue = events.queue_wait.map(|wait| [(stream::QUEUE_HEADER, wait.as_millis() as u64)]);
+        let answer = match self.json {
             Some(transfers) => answer::json(gateway.node.clone(), transfers, events, self.permits),
             None => answer::binary(events, self.permits),
-        }
+        };
+        (queue, answer).into_response()
     }
 }

@@ -13,7 +13,10 @@ use commonware_consensus::{Viewable, types::Participant};
 use commonware_cryptography::certificate::Verifier;
 use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
 use commonware_storage::journal::{self, segmented::variable};
-use tollway_core::sync::{Kind, Signed, VoteLog};
+use tollway_core::{
+    leaders::TermLength,
+    sync::{Kind, Signed, VoteLog},
+};
 use tollway_protocol::{ChainSpec, Hash};
 
 use super::evidence::{Artifact, Evidence, participant};
@@ -179,7 +182,7 @@ impl Journal {
             Some("it is another validator's")
         } else if self.evidence.last().is_some_and(|last| !last.is_genuine(spec, rng)) {
             Some("it is another network's")
-        } else if self.votes.has_gap() {
+        } else if self.votes.has_gap(TermLength::NODE) {
             Some("it lacks the certificate behind one of its votes")
         } else if lost.is_some_and(|vote| vote.is_genuine(spec, rng)) {
             Some("it lacks the last vote that was sent")

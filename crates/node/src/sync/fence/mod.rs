@@ -10,8 +10,9 @@ mod witness;
 
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, future, stream::FuturesUnordered};
-use tollway_core::sync::{
-    Fence, FenceAction, FenceEvent, PeerStatus, SeenVotes, limits::FENCE_ROUND,
+use tollway_core::{
+    leaders::TermLength,
+    sync::{Fence, FenceAction, FenceEvent, Floor, PeerStatus, SeenVotes, limits::FENCE_ROUND},
 };
 
 pub use self::{
@@ -27,9 +28,8 @@ use crate::{
 /// Waits until enough validators have reported, and removes the journal if they show it to be old.
 /// If nobody knows of a block, it also waits for `may_begin`, or for others to finalize one.
 ///
-/// Returns the lowest view whose finalization this validator's engine may start from, or 0 if
-/// genesis will do, and the fence's [`Fence::earlier_view`]. The highest finalization that anyone shows
-/// is left with `witness`.
+/// Returns which finalizations this validator's engine may start from, and the fence's
+/// [`Fence::earlier_view`]. The highest finalization that anyone shows is left with `witness`.
 pub async fn clear(
     context: impl Runtime,
     journal: &Journal,
@@ -39,23 +39,25 @@ pub async fn clear(
     may_begin: &Watch<bool>,
 ) -> Cleared {
     let (spec, others) = (&witness.spec, Vec::from_iter(peers.others()));
-    let fence = Fence::new(spec.quorum(), spec.faults(), &others, journal.votes.clone());
+    let votes = journal.votes.clone();
+    let fence = Fence::new(spec.quorum(), spec.faults(), TermLength::NODE, &others, votes);
     let mut driver = Driver { fence, host, peers, witness, may_begin };
     tracing::info!(needed = spec.quorum() - 1, "waiting for other validators before signing");
     loop {
-        if let Some((floor_view, is_journal_old)) = driver.collect_reports().await {
-            witness.set_lost_up_to(floor_view);
+        if let Some((floor, is_journal_old)) = driver.collect_reports().await {
+            witness.set_floor(floor);
             if is_journal_old {
                 tracing::warn!("the vote journal is old: a peer showed a vote that it lacks");
                 Journal::discard(&context, host).await;
             }
-            if floor_view > 0 {
+            if floor != Floor::GENESIS {
                 tracing::info!(
-                    floor_view,
-                    "signing nothing until the others have finalized this view"
+                    lowest_view = floor.lowest_view,
+                    excluded_view = floor.excluded_view,
+                    "signing nothing until the others have finalized a late enough view"
                 );
             }
-            return Cleared { floor_view, earlier_view: driver.fence.earlier_view() };
+            return Cleared { floor, earlier_view: driver.fence.earlier_view() };
         }
         select! {
             _ = may_begin.until(|&may_begin| may_begin) => {},
@@ -65,7 +67,7 @@ pub async fn clear(
 }
 
 pub struct Cleared {
-    pub floor_view: u64,
+    pub floor: Floor,
     pub earlier_view: u64,
 }
 
@@ -79,7 +81,7 @@ struct Driver<'a> {
 
 impl Driver<'_> {
     /// Returns what the fence says to start with, or `None` if it says to wait for the beginning.
-    async fn collect_reports(&mut self) -> Option<(u64, bool)> {
+    async fn collect_reports(&mut self) -> Option<(Floor, bool)> {
         let (host, peers) = (self.host, self.peers);
         // This node's own blocks and snapshots may prove more than its journal does.
         self.verify(self.witness.report(peers.me())).await;
@@ -106,8 +108,8 @@ impl Driver<'_> {
                     round_end = host.sleep(FENCE_ROUND);
                 }
                 Some(FenceAction::AwaitBegin) => return None,
-                Some(FenceAction::Start { floor_view, is_journal_old }) => {
-                    return Some((floor_view, is_journal_old));
+                Some(FenceAction::Start { floor, is_journal_old }) => {
+                    return Some((floor, is_journal_old));
                 }
             }
         }
@@ -142,7 +144,11 @@ impl Driver<'_> {
         }
         let action = self.fence.step(event);
         // How much was lost is not known until the fence has decided.
-        self.witness.set_lost_up_to(if self.fence.has_lost_votes() { u64::MAX } else { 0 });
+        self.witness.set_floor(if self.fence.has_lost_votes() {
+            Floor::UNKNOWN
+        } else {
+            Floor::GENESIS
+        });
         action
     }
 }

@@ -39,15 +39,15 @@ impl Testbed {
         Journal::inspect(self.context(), &self.host, &self.spec, ME).await
     }
 
-    /// View 10 is finalized, and this node has voted for everything since, up to view 12.
+    /// View 5010 is finalized, and this node has voted for everything since, up to view 5012.
     fn history(&self) -> Vec<Artifact> {
         vec![
-            Artifact::Finalization(self.finalization(10, block_in(10))),
-            Artifact::Notarize(self.notarize(0, 11)),
-            Artifact::Notarization(self.notarization(WITH_ME, 11)),
-            Artifact::Certification(round(11), true),
-            Artifact::Finalize(self.finalize(0, 11)),
-            Artifact::Notarize(self.notarize(0, 12)),
+            Artifact::Finalization(self.finalization(5010, block_in(5010))),
+            Artifact::Notarize(self.notarize(0, 5011)),
+            Artifact::Notarization(self.notarization(WITH_ME, 5011)),
+            Artifact::Certification(round(5011), true),
+            Artifact::Finalize(self.finalize(0, 5011)),
+            Artifact::Notarize(self.notarize(0, 5012)),
         ]
     }
 
@@ -63,7 +63,7 @@ impl Testbed {
         let Running { host, may_begin, witness, floor, .. } = running.clone();
         self.host.spawn("fence", async move {
             let cleared = clear(context, &journal, &witness, &host, &peers, &may_begin).await;
-            floor.set(Some(cleared.floor_view));
+            floor.set(Some(cleared.floor.lowest_view));
         });
         running
     }
@@ -114,20 +114,24 @@ fn only_genuine_signatures_raise_a_floor_or_have_a_journal_removed() {
             |bed: &Testbed, by, view| Artifact::Notarization(bed.notarization(by, view));
         let nullify = |view| Artifact::Nullify(bed.nullify(0, view));
         let lie =
-            [Artifact::Notarize(other.notarize(0, 500)), notarized(&other, WITH_ME, u64::MAX)];
-        let skipped = Artifact::Nullification(bed.nullification(OTHERS, 41));
+            [Artifact::Notarize(other.notarize(0, 5500)), notarized(&other, WITH_ME, u64::MAX)];
+        let skipped = Artifact::Nullification(bed.nullification(OTHERS, 5041));
         // What a third node shows, and the floor with no journal and with the journal.
         for (case, third, floors) in [
-            ("it is down", None, [13, 0]),
-            ("votes that the journal has", shows(&history[1..]), [13, 0]),
-            ("an old vote", shows(&[nullify(9), notarized(&bed, OTHERS, 90)]), [92, 0]),
-            ("a later certificate", shows(&[skipped]), [43, 0]),
-            ("forgeries", shows(&lie), [13, 0]),
-            ("a forged tip", remembers(&other, 40), [13, 0]),
-            ("a lost nullify", shows(&[nullify(12)]), [13, 13]),
-            ("a lost finalize", shows(&[Artifact::Finalize(bed.finalize(0, 12))]), [13, 13]),
-            ("a lost part in a certificate", shows(&[notarized(&bed, WITH_ME, 30)]), [32, 32]),
-            ("a lost part in a tip", remembers(&bed, 40), [42, 42]),
+            ("it is down", None, [5013, 0]),
+            ("votes that the journal has", shows(&history[1..]), [5013, 0]),
+            ("an old vote", shows(&[nullify(5009), notarized(&bed, OTHERS, 5090)]), [5092, 0]),
+            ("a later certificate", shows(&[skipped]), [5043, 0]),
+            ("forgeries", shows(&lie), [5013, 0]),
+            ("a forged tip", remembers(&other, 5040), [5013, 0]),
+            ("a lost nullify", shows(&[nullify(5012)]), [5013, 5013]),
+            ("a lost finalize", shows(&[Artifact::Finalize(bed.finalize(0, 5012))]), [5013, 5013]),
+            (
+                "a lost part in a certificate",
+                shows(&[notarized(&bed, WITH_ME, 5030)]),
+                [5032, 5032],
+            ),
+            ("a lost part in a tip", remembers(&bed, 5040), [5042, 5042]),
         ] {
             // It is a validator and then a follower, which makes no difference to a proof.
             for node in [2, 3] {
@@ -141,7 +145,7 @@ fn only_genuine_signatures_raise_a_floor_or_have_a_journal_removed() {
                 assert_eq!(kept.evidence.is_empty(), floors[1] > 0, "{case}");
                 assert_eq!(
                     kept.open_votes(),
-                    Vec::from_iter((floors[1] == 0).then(|| block_in(11)))
+                    Vec::from_iter((floors[1] == 0).then(|| block_in(5011)))
                 );
             }
         }
@@ -153,7 +157,7 @@ fn a_follower_has_time_to_dial_again_while_the_chain_is_stopped() {
     Testbed::run(4, 3, async |bed| {
         let fence = bed.start_fence([wiped(), wiped(), wiped(), None], true).await;
         bed.host.sleep(limits::CONNECT_TIMEOUT + 2 * limits::REDIAL_PAUSE).await;
-        fence.said.update(|said| said[3] = remembers(&bed, 40));
+        fence.said.update(|said| said[3] = remembers(&bed, 5040));
         assert_eq!(fence.floor().await, None);
         assert!(fence.witness.has_lost_votes());
     });
@@ -166,7 +170,7 @@ fn genesis_waits_for_consent_or_a_block_and_a_proof_that_came_meanwhile_outweigh
             ("consent", vec![], wiped(), wiped(), true, 0),
             ("a blank view", vec![Artifact::Nullify(bed.nullify(0, 1))], wiped(), wiped(), true, 0),
             ("others begin", vec![], wiped(), None, false, 0),
-            ("a proof", vec![], shows(&[]), remembers(&bed, 40), true, 42),
+            ("a proof", vec![], shows(&[]), remembers(&bed, 5040), true, 5042),
         ] {
             Journal::discard(&bed.context(), &bed.host).await;
             bed.write_journal(&journal).await;
@@ -176,7 +180,7 @@ fn genesis_waits_for_consent_or_a_block_and_a_proof_that_came_meanwhile_outweigh
             fence.said.update(|said| said[3] = follower);
             match has_consent {
                 true => fence.may_begin.set(true),
-                false => fence.witness.saw(&(&bed.finalization(3, block_in(3))).into()),
+                false => fence.witness.saw(&(&bed.finalization(2001, block_in(2001))).into()),
             }
             assert_eq!(fence.floor().await, Some(floor), "{case}");
             assert_eq!(fence.witness.has_lost_votes(), floor > 0, "{case}");
@@ -193,7 +197,7 @@ fn a_lone_validator_needs_no_report() {
 fn a_journal_that_this_engine_did_not_write_counts_as_empty() {
     Testbed::run(4, 3, async |bed| {
         let mut gapped = bed.history();
-        gapped.retain(|artifact| artifact.view().get() != 11);
+        gapped.retain(|artifact| artifact.view().get() != 5011);
         let borrowed = vec![Artifact::Nullify(bed.nullify(1, 1))];
         for artifacts in [gapped, borrowed, bed.other_spec().history()] {
             bed.write_journal(&artifacts).await;
@@ -203,21 +207,32 @@ fn a_journal_that_this_engine_did_not_write_counts_as_empty() {
 }
 
 #[test]
+fn a_journal_that_skips_to_the_next_term_is_kept() {
+    Testbed::run(4, 3, async |bed| {
+        let mut artifacts = bed.history();
+        artifacts.push(Artifact::Nullification(bed.nullification(OTHERS, 5012)));
+        artifacts.push(Artifact::Notarize(bed.notarize(0, 6001)));
+        bed.write_journal(&artifacts).await;
+        assert_eq!(bed.journal().await.evidence.len(), 7);
+    });
+}
+
+#[test]
 fn a_journal_that_lost_its_last_file_is_noticed_though_no_peer_heard_that_vote() {
     Testbed::run(4, 3, async |bed| {
         let disk = bed.context();
-        let reached = shows(&[Artifact::Notarization(bed.notarization(WITH_ME, 11))]);
+        let reached = shows(&[Artifact::Notarization(bed.notarization(WITH_ME, 5011))]);
         for (signer, loses_file, floor) in
-            [(&bed, false, 0), (&bed.other_spec(), true, 0), (&bed, true, 13)]
+            [(&bed, false, 0), (&bed.other_spec(), true, 0), (&bed, true, 5013)]
         {
             disk.remove(Journal::PARTITION, None).await.ok();
             bed.write_journal(&bed.history()).await;
             let (copy, _) = disk.open(LAST_VOTE_PARTITION, LAST_VOTE_NAME).await.unwrap();
-            let sent = Vote::Notarize(signer.notarize(0, 12)).encode();
+            let sent = Vote::Notarize(signer.notarize(0, 5012)).encode();
             copy.write_at(0, sent, WriteOptions::SYNC).await.unwrap();
             drop(copy);
             if loses_file {
-                disk.remove(Journal::PARTITION, Some(&12_u64.to_be_bytes())).await.unwrap();
+                disk.remove(Journal::PARTITION, Some(&5012_u64.to_be_bytes())).await.unwrap();
             }
             let said = [reached.clone(), reached.clone(), None, None];
             assert_eq!(bed.floor(said).await, Some(floor));
@@ -241,7 +256,7 @@ fn no_flipped_bit_loses_a_vote_unnoticed() {
     Testbed::run(4, 3, async |bed| {
         let (disk, history) = (bed.context(), bed.history());
         let latest = shows(&history[4..]);
-        for view in 10..=12_u64 {
+        for view in 5010..=5012_u64 {
             for offset in (0..400).step_by(23).chain(4080..4096) {
                 disk.remove(Journal::PARTITION, None).await.ok();
                 bed.write_journal(&history).await;
@@ -253,7 +268,7 @@ fn no_flipped_bit_loses_a_vote_unnoticed() {
 
                 let floor = bed.floor([latest.clone(), latest.clone(), latest.clone(), None]).await;
                 let is_whole = bed.journal().await.evidence.len() == 5;
-                assert!(is_whole || floor >= Some(12), "view {view}, byte {offset}: {floor:?}");
+                assert!(is_whole || floor >= Some(5012), "view {view}, byte {offset}: {floor:?}");
             }
         }
     });
@@ -264,17 +279,17 @@ fn a_witness_shows_each_asker_its_own_latest_signatures() {
     Testbed::run(4, 3, async |bed| {
         bed.write_journal(&bed.history()).await;
         let witness = Witness::new(bed.spec.clone(), &bed.journal().await);
-        witness.observe(&Activity::Nullify(bed.nullify(1, 13)));
-        witness.observe(&Activity::Nullify(bed.nullify(1, 12)));
-        witness.observe(&Activity::Nullify(bed.nullify(2, 99)));
-        witness.observe(&Activity::Nullification(bed.nullification(&[0, 2, 3], 12)));
+        witness.observe(&Activity::Nullify(bed.nullify(1, 5013)));
+        witness.observe(&Activity::Nullify(bed.nullify(1, 5012)));
+        witness.observe(&Activity::Nullify(bed.nullify(2, 5099)));
+        witness.observe(&Activity::Nullification(bed.nullification(&[0, 2, 3], 5012)));
 
         let expected = shows(&[
-            Artifact::Nullify(bed.nullify(1, 13)),
-            Artifact::Notarization(bed.notarization(WITH_ME, 11)),
-            Artifact::Nullification(bed.nullification(&[0, 2, 3], 12)),
+            Artifact::Nullify(bed.nullify(1, 5013)),
+            Artifact::Notarization(bed.notarization(WITH_ME, 5011)),
+            Artifact::Nullification(bed.nullification(&[0, 2, 3], 5012)),
         ]);
-        let tip = Some((&bed.finalization(10, block_in(10))).into());
+        let tip = Some((&bed.finalization(5010, block_in(5010))).into());
         assert_eq!(witness.report(PeerId(1)), VoteReport { tip, ..expected.unwrap() });
     });
 }
@@ -283,11 +298,11 @@ fn a_witness_shows_each_asker_its_own_latest_signatures() {
 fn a_witness_that_lost_its_journal_says_so_until_it_has_passed_its_floor() {
     Testbed::run(4, 3, async |bed| {
         let witness = Witness::new(bed.spec.clone(), &bed.journal().await);
-        witness.saw(&(&bed.finalization(41, block_in(41))).into());
+        witness.saw(&(&bed.finalization(5041, block_in(5041))).into());
         assert!(witness.report(PeerId(1)).has_lost_votes);
-        witness.set_lost_up_to(42);
+        witness.set_floor(Floor::above(5040, TermLength::NODE));
         assert!(witness.report(PeerId(1)).has_lost_votes);
-        witness.saw(&(&bed.finalization(42, block_in(42))).into());
+        witness.saw(&(&bed.finalization(5042, block_in(5042))).into());
         assert!(!witness.report(PeerId(1)).has_lost_votes);
     });
 }
@@ -296,11 +311,11 @@ fn a_witness_that_lost_its_journal_says_so_until_it_has_passed_its_floor() {
 fn a_starting_node_learns_the_highest_genuine_tip() {
     Testbed::run(4, 3, async |bed| {
         let tip = |bed: &Testbed, view| Some((&bed.finalization(view, block_in(view))).into());
-        let tips = [tip(&bed, 40), tip(&bed.other_spec(), 90), tip(&bed, 30), None];
+        let tips = [tip(&bed, 5040), tip(&bed.other_spec(), 5090), tip(&bed, 5030), None];
         bed.write_journal(&bed.history()).await;
         let said = tips.map(|tip| Some(VoteReport { tip, ..VoteReport::default() }));
         let fence = bed.start_fence(said, true).await;
         assert_eq!(fence.floor().await, Some(0));
-        assert_eq!(fence.witness.report(ME).tip, tip(&bed, 40));
+        assert_eq!(fence.witness.report(ME).tip, tip(&bed, 5040));
     });
 }

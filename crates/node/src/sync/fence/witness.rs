@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tollway_core::sync::SeenVotes;
+use tollway_core::sync::{Floor, SeenVotes};
 use tollway_protocol::{ChainSpec, EngineFinalization, Finalization};
 
 use super::{
@@ -23,9 +23,9 @@ pub struct Witness {
 impl Witness {
     /// Starts from the journal, so that it can report before the engine runs.
     pub fn new(spec: Arc<ChainSpec>, journal: &Journal) -> Self {
-        let lost_up_to = if journal.evidence.is_empty() { u64::MAX } else { 0 };
+        let floor = if journal.evidence.is_empty() { Floor::UNKNOWN } else { Floor::GENESIS };
         let witness =
-            Self { seen: Watch::new(SeenVotes::new(spec.validators().len(), lost_up_to)), spec };
+            Self { seen: Watch::new(SeenVotes::new(spec.validators().len(), floor)), spec };
         journal.evidence.iter().for_each(|evidence| witness.record(evidence.clone()));
         witness
     }
@@ -62,9 +62,9 @@ impl Witness {
         self.seen.find(|seen| seen.finalization_after(view)?.finalization().cloned()).await
     }
 
-    /// This node's reports count again once it knows a certificate for `view` or later.
-    pub(super) fn set_lost_up_to(&self, view: u64) {
-        self.seen.update(|seen| seen.lost_up_to = view);
+    /// This node's reports count again once it knows a finalization that `floor` allows.
+    pub(super) fn set_floor(&self, floor: Floor) {
+        self.seen.update(|seen| seen.set_floor(floor));
     }
 
     pub(super) fn finalized_view(&self) -> u64 {

@@ -4,6 +4,9 @@
 //! validators, deny having them, and send them to the rest while those are asking: the honest answers
 //! then bring nothing new. Now and then one liar shows a crumb to a bare quorum just before the cut.
 //! All the liars claim that one, and none answers.
+//!
+//! `blindside` shows that crumb early, and to all but the leader. No cut names it, so the leader asks only
+//! one more liar every tick. By the time that it has the crumb, it has missed a block that the others expect.
 
 use std::time::Duration;
 
@@ -27,7 +30,7 @@ pub fn strikes_after(liar: &Liar, time: Timestamp) -> bool {
 
 impl Filler {
     /// Writes one crumb at most.
-    pub(super) async fn decoy(&mut self) {
+    pub(super) async fn decoy(&mut self, lie: Lie) {
         let (liar, load) = (self.liar.clone(), self.node.lanes.read(Lanes::load));
         let time = liar.lane.lock().time();
         let is_strike = strikes_after(&liar, time);
@@ -37,6 +40,13 @@ impl Filler {
         }
         let transfers = self.transfers(Lie::Decoy, 1, 0, &load).await;
         let crumb = self.batches(transfers, 1).await;
+        if is_strike && lie == Lie::Blindside {
+            let (leader, mut audience) = (liar.honest_leader(), liar.honest.clone());
+            audience.retain(|&peer| peer != leader);
+            write(&liar, &self.node, crumb, time, &[audience, liar.allies.clone()].concat());
+            liar.count(lie);
+            return liar.host.sleep(ambush::springs_at(&liar, time).since(liar.host.now())).await;
+        }
         if is_strike {
             liar.host.sleep(ambush::springs_at(&liar, time).since(liar.host.now())).await;
             write(&liar, &self.node, crumb, time, &frames::bare_quorum(&liar));

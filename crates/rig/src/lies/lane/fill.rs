@@ -46,7 +46,7 @@ struct Filling {
 
 impl Filler {
     pub fn start(liar: &Arc<Liar>, node: &Node) {
-        let lies = Vec::from_iter(liar.lies.iter().copied().filter(|lie| lie.fills_lane()));
+        let lies = Vec::from_iter(liar.lies.planned.iter().copied().filter(|lie| lie.fills_lane()));
         let size = STOCK_TRANSFERS.min(liar.flood_rate).max(1) as usize;
         let filler = Self {
             liar: liar.clone(),
@@ -68,13 +68,18 @@ impl Filler {
         let first = self.node.tip.find(|tip| Some(tip.as_ref()?.ordered.time)).await;
         let opens_at = first.plus(lifetime);
         self.node.tip.until(|tip| tip.as_ref().is_some_and(|it| it.ordered.time >= opens_at)).await;
+        liar.lies.have_begun.until(|&have_begun| have_begun).await;
+        // The gateway may have been signing a batch when it lost the lane.
+        liar.host.sleep(TICK).await;
         loop {
             let pause = liar.host.sleep(TICK);
             let turn = liar.lane.lock().time().0 / (lifetime * TURN_LIFETIMES).as_millis() as u64;
             match lies[(turn as usize + liar.rank()) % lies.len()] {
                 lie if lie.part() != Part::Flood && !liar.has_seen_load.get() => {}
                 lie @ (Lie::Ambush | Lie::ForkLane) => self.ambush(lie).await,
-                Lie::Decoy => self.decoy().await,
+                // Under an honest leader it would only be a customer.
+                Lie::Overfill if !liar.has_term(liar.term()) => {}
+                lie @ (Lie::Decoy | Lie::Blindside) => self.decoy(lie).await,
                 lie => self.fill(lie).await,
             }
             pause.await;
@@ -93,7 +98,14 @@ impl Filler {
         };
         match lie {
             Lie::CrumbFlood => Filling { batch_length: 1, ..flood },
-            Lie::FillPool => Filling { is_short_lived: false, ..flood },
+            Lie::Pad => {
+                let part = u64::from(liar.spec.rules().block_transfers_floor) / limits.lanes;
+                let backlog = (3 * (part + limits.batch_length)).min(flood.backlog);
+                Filling { backlog, is_short_lived: false, ..flood }
+            }
+            // One batch that its leader does not cut is enough.
+            Lie::StaleFork => Filling { pace: 2, backlog: 1, is_short_lived: false, ..flood },
+            Lie::FillPool | Lie::Overfill => Filling { is_short_lived: false, ..flood },
             // With one more honest holder, the others would ask for the batches and a cut would name them.
             Lie::Hoard => Filling { audience: liar.some_honest(0, liar.spec.faults()), ..flood },
             // No faster than it can become ready, or forwarders would take their transfers back early.
@@ -146,9 +158,9 @@ impl Filler {
         // A commit may have emptied the lane meanwhile.
         if liar.lane.lock().time() == time {
             let birth = if is_short_lived { last_chance(&liar, time) } else { time };
-            write(&liar, &self.node, batches, birth, &audience)
-                .iter()
-                .for_each(|_| liar.count(lie));
+            let written = write(&liar, &self.node, batches, birth, &audience);
+            // A leader's lie counts for each cut.
+            written.iter().filter(|_| !lie.is_told_as_leader()).for_each(|_| liar.count(lie));
         }
     }
 
@@ -161,6 +173,10 @@ impl Filler {
         load: &Load,
     ) -> Vec<SignedTransfer> {
         let liar = self.liar.clone();
+        if lie == Lie::Overfill {
+            let pay = move || liar.sign_own((0..count).map(|_| liar.own_payment()));
+            return self.liar.host.compute(Priority::Intake, pay).await;
+        }
         let stock = if lie == Lie::Hoard { &mut self.openings } else { &mut self.junk };
         let mut transfers = stock.take(count).await;
         let mut replace = |first: Vec<SignedTransfer>| {

@@ -31,6 +31,8 @@ pub struct OwnLane {
     pub batches: VecDeque<(LaneBatch, Arc<Batch>)>,
     /// Whether the liar denies having these. A gateway's claim alone makes everyone ask for them.
     pub is_secret: bool,
+    /// Whether an honest validator has passed on a proof that this lane has forked.
+    pub is_fork_passed_on: bool,
     /// Whether batches have expired that some honest validator may still hold.
     has_dropped: bool,
     /// How much of this lane each honest validator last claimed, and when.
@@ -49,6 +51,17 @@ impl OwnLane {
     /// The time of the last committed block.
     pub fn time(&self) -> Timestamp {
         self.block.as_ref().map_or(Timestamp(0), |block| block.header().time)
+    }
+
+    /// Takes note of a batch that the node has sent, and returns whether its gateway wrote it. A lie
+    /// that takes the lane over later can then go on from there.
+    pub fn adopt(&mut self, sent: &LaneBatch) -> bool {
+        let is_next = sent.signed.header.previous == self.end();
+        if is_next {
+            let batch = Batch::decode(sent.transfers.clone()).expect("the node encoded it");
+            self.batches.push_back((sent.clone(), Arc::new(batch)));
+        }
+        is_next
     }
 
     /// Whether the next batch is safe from meeting an expired one in the same place. If the two were
@@ -95,7 +108,7 @@ pub async fn follow_chain(liar: Arc<Liar>, node: Node) {
 pub fn are_lanes_denied(liar: &Liar, time: Timestamp) -> bool {
     liar.lies.iter().any(|lie| match lie {
         Lie::Ambush | Lie::ForkLane => liar.host.now() < ambush::springs_at(liar, time),
-        Lie::Decoy => !decoy::strikes_after(liar, time),
+        Lie::Decoy | Lie::Blindside => !decoy::strikes_after(liar, time),
         Lie::Scatter => Stage::at(liar, time) == Stage::Discredit,
         _ => false,
     })

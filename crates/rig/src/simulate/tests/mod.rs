@@ -1,8 +1,9 @@
 //! Plans made by hand. They assert more than the verdicts do. Those in `tests/plans` need only pass.
 
+mod leaders;
+
 use std::time::Duration;
 
-use tollway_node::{Leaders, limits::LEADER_GRACE};
 use tollway_protocol::{Rules, Timestamp};
 
 use super::{
@@ -11,11 +12,9 @@ use super::{
     run::run,
     start_time,
     wires::Group,
-    world::spec_of,
 };
-use crate::lies::Lie;
 
-fn calm_network(seed: u64, rules: Rules) -> Plan {
+pub(super) fn calm_network(seed: u64, rules: Rules) -> Plan {
     Plan {
         seed,
         validators: 4,
@@ -23,6 +22,7 @@ fn calm_network(seed: u64, rules: Rules) -> Plan {
         twins: Group::new(),
         liars: Group::new(),
         lies: Vec::new(),
+        lies_from: None,
         flood_rate: light_flood(),
         rules,
         snapshot_interval: 32,
@@ -36,39 +36,8 @@ fn calm_network(seed: u64, rules: Rules) -> Plan {
     }
 }
 
-fn between(start_ms: u64, end_ms: u64, fault: Fault) -> Episode {
+pub(super) fn between(start_ms: u64, end_ms: u64, fault: Fault) -> Episode {
     Episode { during: Duration::from_millis(start_ms)..Duration::from_millis(end_ms), fault }
-}
-
-/// The time and the skipped views in each gap of the chain, when so many leaders in a row stall.
-fn gaps_with_stallers(plan: Plan, stallers: u64) -> Vec<(Duration, u64)> {
-    let leaders = Leaders::new(&spec_of(&plan));
-    let liars = (0..stallers).map(|view| leaders.of(view).index()).collect();
-    let outcome =
-        run(Plan { liars, lies: vec![Lie::Stall], storm: Duration::from_secs(20), ..plan });
-    assert_eq!(outcome.failures, [""; 0]);
-    let gaps = outcome.headers.array_windows();
-    let gaps = gaps.map(|[one, next]| (next.time.since(one.time), next.view - one.view - 1));
-    let gaps: Vec<_> = gaps.filter(|&(_, skipped)| skipped > 0).collect();
-    assert!(gaps.len() >= 3, "only {gaps:?}");
-    gaps
-}
-
-#[test]
-fn the_second_of_two_stalling_leaders_is_given_less_time() {
-    let rules = Rules::default();
-    let gaps = gaps_with_stallers(Plan { validators: 7, ..calm_network(0, rules) }, 2);
-    let one_wait_for_the_block = rules.block_interval() * 3 / 2 + 2 * LEADER_GRACE;
-    assert!(gaps.iter().all(|&(gap, _)| gap < one_wait_for_the_block), "{gaps:?}");
-}
-
-#[test]
-fn a_stalling_leader_costs_distant_honest_ones_no_turn() {
-    let latency = Duration::from_millis(260);
-    for seed in 0..8 {
-        let gaps = gaps_with_stallers(Plan { latency, ..calm_network(seed, Rules::default()) }, 1);
-        assert!(gaps.iter().all(|&(_, skipped)| skipped == 1), "seed {seed}: {gaps:?}");
-    }
 }
 
 /// The sizes of the blocks in 7 s during which every message takes up to 250 ms longer.

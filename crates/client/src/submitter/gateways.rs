@@ -1,0 +1,305 @@
+//! Which gateways get requests: round robin, with a circuit breaker for each. The better half are
+//! always in use.
+//!
+//! A gateway that loses or delays a request, which another then serves, sits out many rounds. So
+//! whatever a liar does, and however seldom, it can spoil only a small part of the requests. After
+//! that it gets one transfer as a trial, until it has certified one in time.
+//!
+//! What is usual is always the median over the gateways, which a third of them cannot set.
+
+use std::time::Duration;
+
+use rand::{Rng, seq::SliceRandom};
+
+use super::{RequestId, request::Purpose};
+use crate::{
+    limits::{
+        PENALTY_ROUNDS, PENALTY_TIME_MAX, QUEUE_FULL_INTERVALS, QUEUE_MEMORY_INTERVALS,
+        QUEUE_WAIT_MAX_INTERVALS, SLACK_MEMORY, TICK,
+    },
+    timing::Timing,
+};
+
+/// What a gateway last did, from best to worst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Health {
+    /// It certified a request in time.
+    Delivering,
+    #[default]
+    Untried,
+    /// It was late with a request, or left it unanswered.
+    Late,
+    /// It is unreachable, not ready or caught lying.
+    Down,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Gateway {
+    health: Health,
+    /// The rounds that it has yet to sit out, and when it last got more.
+    penalty: u32,
+    penalized_at: Duration,
+    /// The latest request for which it has been penalized.
+    penalized_for: Option<RequestId>,
+    /// It gets nothing before this: its queue is unusually long, or its trial is under way.
+    rests_until: Duration,
+    /// How long it last said that a transfer waits in its queue, and when it said so.
+    queue_wait: Duration,
+    stated_at: Duration,
+}
+
+pub(super) struct Gateways {
+    timing: Timing,
+    gateways: Vec<Gateway>,
+    /// Every gateway, from the one whose turn is next. It is shuffled, since liars may be neighbours.
+    round: Vec<usize>,
+    /// The median of the gateways' `queue_wait`, at the last tick.
+    queue_wait: Duration,
+    /// What has been added to the least slack, and when it last grew.
+    extra_slack: Duration,
+    widened_at: Duration,
+}
+
+/// Where one request should go.
+pub(super) struct Turn {
+    /// Every gateway: first the one whose turn it is, and last those to avoid.
+    pub order: Vec<usize>,
+    /// The same for a transfer that has lost time already, and should run no more risks.
+    pub trusted_first: Vec<usize>,
+    /// A gateway to try with one transfer.
+    pub trial: Option<usize>,
+}
+
+impl Gateways {
+    pub fn new(count: usize, timing: Timing, rng: &mut impl Rng) -> Self {
+        let mut round = Vec::from_iter(0..count);
+        round.shuffle(rng);
+        Self {
+            timing,
+            gateways: vec![Gateway::default(); count],
+            round,
+            queue_wait: Duration::ZERO,
+            extra_slack: Duration::ZERO,
+            widened_at: Duration::ZERO,
+        }
+    }
+
+    /// Once a tick.
+    pub fn tick(&mut self, now: Duration) {
+        let memory = self.timing.interval * QUEUE_MEMORY_INTERVALS;
+        for gateway in self.gateways.iter_mut().filter(|gateway| now > gateway.stated_at + memory) {
+            gateway.queue_wait = Duration::ZERO;
+        }
+        self.queue_wait = self.median(|gateway| gateway.queue_wait);
+        self.extra_slack -= self.extra_slack.mul_f32(TICK.div_duration_f32(SLACK_MEMORY));
+    }
+
+    pub fn next_turn(&mut self, purpose: Purpose, now: Duration) -> Turn {
+        // In a full network every transfer waits, so a gateway's room matters more than its record.
+        let is_full = self.is_network_full();
+        let rank = |gateway: &Gateway| {
+            let penalties = gateway.penalty.div_ceil(PENALTY_ROUNDS);
+            let record = if is_full { (0, false) } else { (penalties, now < gateway.rests_until) };
+            (gateway.health.max(Health::Untried), record)
+        };
+        let usual = self.median(rank);
+        let mut order = self.round.clone();
+        order.sort_by_key(|&node| rank(&self.gateways[node]).max(usual));
+
+        let passed = self.round.iter().position(|&node| node == order[0]).expect("all are in it");
+        let (mut trial, may_try) = (None, matches!(purpose, Purpose::First | Purpose::Backlog));
+        for &node in &self.round[..=passed] {
+            let gateway = &mut self.gateways[node];
+            let (health, (penalties, _)) = rank(gateway);
+            let is_due_trial = health > usual.0 && penalties == 0 && now >= gateway.rests_until;
+            if is_due_trial && may_try && trial.is_none() {
+                (trial, gateway.rests_until) = (Some(node), now + self.timing.hedge_delay);
+            }
+            if now >= gateway.penalized_at + PENALTY_TIME_MAX {
+                gateway.penalty = gateway.penalty.min(PENALTY_ROUNDS);
+            }
+            gateway.penalty = gateway.penalty.saturating_sub(1);
+        }
+        self.round.rotate_left(passed + 1);
+        let mut trusted_first = order.clone();
+        trusted_first.sort_by_key(|&node| {
+            let gateway = &self.gateways[node];
+            gateway.health != Health::Delivering || gateway.penalty > 0
+        });
+        Turn { order, trusted_first, trial }
+    }
+
+    pub fn is_any_delivering_besides(&self, node: usize) -> bool {
+        let mut gateways = self.gateways.iter().enumerate();
+        gateways.any(|(other, gateway)| other != node && gateway.health == Health::Delivering)
+    }
+
+    pub fn is_any_up(&self) -> bool {
+        self.gateways.iter().any(|gateway| gateway.health != Health::Down)
+    }
+
+    /// Whether most gateways are down, or have more than a block's worth queued.
+    pub fn is_network_full(&self) -> bool {
+        let is_full =
+            |it: &&Gateway| it.health == Health::Down || it.queue_wait >= self.timing.interval;
+        self.gateways.iter().filter(is_full).count() > self.gateways.len() / 2
+    }
+
+    /// The longest that an honest gateway's queue is taken to hold a transfer. No single gateway's
+    /// word counts, or a liar would say that its queue is long and then take its time.
+    pub fn queue_patience(&self) -> Duration {
+        2 * self.queue_wait
+    }
+
+    /// How far honest gateways' times may differ. It grows while most are late, so that a noisy
+    /// network is not hedged much more than a quiet one.
+    pub fn slack(&self) -> Duration {
+        (self.timing.slack + self.extra_slack).min(self.timing.hedge_delay)
+    }
+
+    /// The gateway says that what it accepts now waits so long in its queue.
+    pub fn on_queue_wait(&mut self, node: usize, wait: Duration, now: Duration) {
+        let wait = wait.min(self.timing.interval * QUEUE_WAIT_MAX_INTERVALS);
+        (self.gateways[node].queue_wait, self.gateways[node].stated_at) = (wait, now);
+        if wait > self.queue_patience() + self.slack() {
+            self.gateways[node].rests_until = now + wait;
+        }
+    }
+
+    pub fn on_overloaded(&mut self, node: usize, now: Duration) {
+        let full = self.timing.interval * QUEUE_FULL_INTERVALS;
+        self.on_queue_wait(node, full.max(self.gateways[node].queue_wait), now);
+    }
+
+    pub fn on_down(&mut self, node: usize, now: Duration) {
+        let gateway = &mut self.gateways[node];
+        (gateway.health, gateway.rests_until) = (Health::Down, now + self.timing.interval);
+    }
+
+    /// The gateway has begun to answer a request, so it is up.
+    pub fn on_answer(&mut self, node: usize) {
+        let gateway = &mut self.gateways[node];
+        if gateway.health == Health::Down {
+            gateway.health = Health::Untried;
+        }
+    }
+
+    pub fn on_certified_in_time(&mut self, node: usize) {
+        self.gateways[node].health = Health::Delivering;
+    }
+
+    pub fn on_late(&mut self, node: usize, request: RequestId, now: Duration) {
+        self.gateways[node].health = self.gateways[node].health.max(Health::Late);
+        if now >= self.widened_at + self.timing.interval && self.median(|it| it.penalty) > 0 {
+            (self.extra_slack, self.widened_at) = (self.extra_slack + self.timing.slack / 2, now);
+        }
+        self.penalize(node, request, now);
+    }
+
+    /// The gateway refused a request or broke it off, and another has had the transfer certified.
+    pub fn on_served_elsewhere(&mut self, node: usize, request: RequestId, now: Duration) {
+        if !self.is_network_full() {
+            self.penalize(node, request, now);
+        }
+    }
+
+    /// A request counts once, however few of its transfers suffered. Otherwise a liar could drop all
+    /// of one sender's for a small price.
+    fn penalize(&mut self, node: usize, request: RequestId, now: Duration) {
+        let gateway = &mut self.gateways[node];
+        if gateway.penalized_for < Some(request) {
+            gateway.penalty = gateway.penalty.saturating_add(PENALTY_ROUNDS);
+            (gateway.penalized_for, gateway.penalized_at) = (Some(request), now);
+        }
+    }
+
+    /// Of two in the middle, the lower.
+    fn median<T: Ord + Copy>(&self, value: impl Fn(&Gateway) -> T) -> T {
+        let mut values = Vec::from_iter(self.gateways.iter().map(value));
+        *values.select_nth_unstable((self.gateways.len() - 1) / 2).1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::{SeedableRng, rngs::ChaCha8Rng};
+    use tollway_protocol::Rules;
+
+    use super::*;
+
+    const START: Duration = Duration::ZERO;
+    const LATER: Duration = Duration::from_secs(2);
+
+    fn gateways(count: usize) -> Gateways {
+        Gateways::new(count, Timing::new(&Rules::default()), &mut ChaCha8Rng::seed_from_u64(0))
+    }
+
+    /// Those that get requests in so many turns, and the trials.
+    fn used(gateways: &mut Gateways, turns: u32, now: Duration) -> (Vec<usize>, Vec<usize>) {
+        let turns = Vec::from_iter((0..turns).map(|_| gateways.next_turn(Purpose::First, now)));
+        let in_use = BTreeSet::from_iter(turns.iter().map(|turn| turn.order[0]));
+        (Vec::from_iter(in_use), turns.iter().filter_map(|turn| turn.trial).collect())
+    }
+
+    #[test]
+    fn a_late_gateway_sits_out_its_rounds_and_then_gets_one_trial_until_it_proves_something() {
+        let mut gateways = gateways(4);
+        gateways.on_late(2, RequestId(1), START);
+        gateways.on_late(2, RequestId(1), START);
+        assert_eq!(used(&mut gateways, 3 * PENALTY_ROUNDS - 3, START), (vec![0, 1, 3], vec![]));
+        assert_eq!(used(&mut gateways, 100, START), (vec![0, 1, 3], vec![2]));
+        gateways.on_certified_in_time(2);
+        assert_eq!(used(&mut gateways, 100, LATER), (vec![0, 1, 2, 3], vec![]));
+    }
+
+    #[test]
+    fn each_spoiled_request_adds_to_the_penalty_until_they_are_long_past() {
+        for (now, is_tried) in [(LATER, false), (PENALTY_TIME_MAX, true)] {
+            let mut gateways = gateways(4);
+            (1..=10).for_each(|request| gateways.on_late(2, RequestId(request), START));
+            let (_, trials) = used(&mut gateways, 3 * 9 * PENALTY_ROUNDS, now);
+            assert_eq!(trials == [2], is_tried, "{now:?}");
+        }
+    }
+
+    #[test]
+    fn no_more_than_half_are_avoided_and_they_are_the_worst() {
+        let mut gateways = gateways(7);
+        (0..7).for_each(|node| gateways.on_late(node, RequestId(1), START));
+        [1, 4].into_iter().for_each(|node| gateways.on_late(node, RequestId(2), START));
+        let (in_use, _) = used(&mut gateways, 100, START);
+        assert_eq!(in_use, [0, 2, 3, 5, 6]);
+    }
+
+    #[test]
+    fn gateways_are_still_tried_when_all_are_down() {
+        let mut gateways = gateways(4);
+        (0..4).for_each(|node| gateways.on_down(node, START));
+        assert!(!gateways.is_any_up());
+        assert_eq!(used(&mut gateways, 100, START).0, [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn a_lone_trusted_gateway_cannot_keep_all_the_traffic() {
+        let mut gateways = gateways(4);
+        gateways.on_certified_in_time(0);
+        (1..4).for_each(|node| gateways.on_down(node, START));
+        assert_eq!(used(&mut gateways, 100, LATER).0, [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn a_gateway_with_an_unusual_queue_rests_and_only_most_of_them_can_buy_time() {
+        let mut gateways = gateways(7);
+        (0..3).for_each(|node| gateways.on_queue_wait(node, Duration::MAX, START));
+        gateways.tick(START);
+        assert_eq!((gateways.queue_patience(), gateways.is_network_full()), (START, false));
+        assert_eq!(used(&mut gateways, 100, LATER).0, [3, 4, 5, 6]);
+
+        gateways.on_queue_wait(3, Duration::from_secs(1), START);
+        gateways.tick(START);
+        assert_eq!((gateways.queue_patience(), gateways.is_network_full()), (LATER, true));
+        assert_eq!(used(&mut gateways, 100, LATER).0, [0, 1, 2, 3, 4, 5, 6]);
+    }
+}

@@ -1,0 +1,137 @@
+//! A request under way, and when it is late.
+
+use std::time::Duration;
+
+use tollway_protocol::{Timestamp, stream::Row};
+
+use super::{
+    Kind, Now,
+    pending::{Key, Pending},
+};
+use crate::limits::TICK;
+
+pub(super) struct Request {
+    pub node: usize,
+    pub kind: Kind,
+    pub purpose: Purpose,
+    pub size: usize,
+    /// By row. A row is emptied when it is answered.
+    keys: Vec<Option<Key>>,
+    /// Whether it looks up an answer that its node claimed to have.
+    pub is_referred: bool,
+    pub is_heard: bool,
+    /// Once it is late, it is kept only for any proof that it may yet bring.
+    pub is_late: bool,
+    pub sent_at: Duration,
+    /// The earliest of its transfers' deadlines.
+    pub deadline: Duration,
+    /// The latest of its transfers' expiries.
+    expires_at: Timestamp,
+    /// When its shortest-lived transfer has used half of the life that it had left. No queue excuses
+    /// it after that, so that there is still time to try elsewhere.
+    half_life_at: Duration,
+    /// For how long it has been overtaken, with no older transfer in the backlog. It is counted in
+    /// ticks, so a client that is itself held up does not blame the gateways.
+    overtaken_for: Duration,
+    /// The most that queues have been allowed since it was sent.
+    pub queue_patience: Duration,
+}
+
+/// Why a request was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Purpose {
+    First,
+    Retry,
+    /// A retry that the backlog's budget paid for.
+    Backlog,
+    /// It runs beside its transfers' own request, and nothing is retried if it fails.
+    Extra,
+}
+
+/// What the other requests show at one tick.
+#[derive(Clone, Copy)]
+pub(super) struct Evidence {
+    /// As in [`super::overtaking::Overtaking`].
+    pub overtaken_before: Duration,
+    pub scouted_before: Duration,
+    pub hedge_delay: Duration,
+    pub slack: Duration,
+    pub queue_patience: Duration,
+    pub oldest_in_backlog: Option<Timestamp>,
+}
+
+impl Request {
+    pub fn new<'a, T: 'a>(
+        (node, kind, purpose): (usize, Kind, Purpose),
+        keys: &[Key],
+        transfers: impl Iterator<Item = &'a Pending<T>> + Clone,
+        now: Now,
+    ) -> Self {
+        let expiries = transfers.clone().map(|pending| pending.signed.transfer.expires_at);
+        let deadlines = transfers.clone().map(|pending| pending.order.deadline);
+        let life = expiries.clone().min().expect("it has a transfer").since(now.clock);
+        Self {
+            node,
+            kind,
+            purpose,
+            size: keys.len(),
+            keys: keys.iter().copied().map(Some).collect(),
+            is_referred: transfers.clone().any(|pending| pending.is_referred),
+            is_heard: false,
+            is_late: false,
+            sent_at: now.elapsed,
+            deadline: deadlines.min().expect("it has a transfer"),
+            expires_at: expiries.max().expect("it has a transfer"),
+            half_life_at: now.elapsed + life / 2,
+            overtaken_for: Duration::ZERO,
+            queue_patience: Duration::ZERO,
+        }
+    }
+
+    /// Marks a row answered.
+    pub fn take(&mut self, row: Row) -> Option<Key> {
+        self.keys.get_mut(row as usize)?.take()
+    }
+
+    pub fn keys(&self) -> impl DoubleEndedIterator<Item = Key> {
+        self.keys.iter().flatten().copied()
+    }
+
+    /// Drops the last rows while they need no answer, so that no row is looked at twice.
+    pub fn trim(&mut self, is_pending: impl Fn(Key) -> bool) {
+        while self.keys.pop_if(|key| !key.is_some_and(&is_pending)).is_some() {}
+    }
+
+    /// After [`Self::trim`], whether no row needs an answer.
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty()
+    }
+
+    /// Whether it is late by now. Call it at every tick.
+    pub fn is_overdue(&mut self, evidence: Evidence, Now { elapsed: now, clock }: Now) -> bool {
+        if self.kind == Kind::LookUp {
+            // A node is asked to hold a look-up for one hedge delay, unless it has the answer.
+            let delays = if self.is_heard && !self.is_referred { 2 } else { 1 };
+            return now >= self.sent_at + evidence.hedge_delay * delays;
+        }
+        // An honest node would have said so after the next block, and now only look-ups can help.
+        if clock > self.expires_at.plus(evidence.hedge_delay / 2)
+            && now >= self.sent_at + evidence.hedge_delay
+        {
+            return true;
+        }
+        self.queue_patience = self.queue_patience.max(evidence.queue_patience);
+        let may_be_queued = now < self.half_life_at;
+        // A gateway serves the earliest expiry first, so it rightly lets the backlog go ahead.
+        let waits_its_turn = evidence.oldest_in_backlog.is_some_and(|it| it < self.expires_at);
+        if self.sent_at >= evidence.overtaken_before
+            || (may_be_queued && self.is_heard && waits_its_turn)
+        {
+            return false;
+        }
+        self.overtaken_for += TICK;
+        let is_excused = may_be_queued && self.sent_at >= evidence.scouted_before;
+        self.overtaken_for
+            > evidence.slack + if is_excused { self.queue_patience } else { Duration::ZERO }
+    }
+}

@@ -1,0 +1,104 @@
+//! The work that a leader owes, by which [`crate::leaders`] judges it.
+//!
+//! A batch is owed from when a quorum has called it ready until it is committed, expires or its lane is
+//! closed. That quorum has f + 1 honest validators, who told the leader too, so a lying gateway cannot
+//! make a leader owe what it could not have cut.
+
+use std::time::SystemTime;
+
+use tollway_protocol::CompactBlock;
+
+use super::{Lanes, limits::OVERFULL_BUDGETS};
+use crate::{PeerId, leaders::Term};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Owed {
+    /// When the oldest work became owed.
+    pub since: SystemTime,
+    /// The lane that it is in. `None` if it is only the next commit, which is owed from the last.
+    pub lane: Option<PeerId>,
+    /// The last term with a block that was far over the budget.
+    pub overfilled_in: Term,
+}
+
+/// What the next committed block is judged by.
+pub(super) struct Expectation {
+    committed_at: SystemTime,
+    /// The least budget that this node has reported since then.
+    least_budget: u32,
+    /// The validators' budget then.
+    budget: u64,
+    overfilled_in: Term,
+}
+
+impl Expectation {
+    pub fn new(now: SystemTime) -> Self {
+        Self { committed_at: now, least_budget: 0, budget: 0, overfilled_in: Term::default() }
+    }
+
+    pub fn note_budget(&mut self, budget: u32) {
+        self.least_budget = self.least_budget.min(budget);
+    }
+}
+
+impl Lanes {
+    pub fn owed(&self) -> Owed {
+        let Expectation { committed_at, overfilled_in, .. } = self.expectation;
+        let open =
+            (0..).map(PeerId).zip(&self.lanes).filter(|(_, lane)| !lane.is_closed_at(self.time));
+        let oldest = open.filter_map(|(id, lane)| Some((lane.claims.owed_since(&lane.log)?, id)));
+        match oldest.min().filter(|&(since, _)| since < committed_at) {
+            Some((since, lane)) => Owed { since, lane: Some(lane), overfilled_in },
+            None => Owed { since: committed_at, lane: None, overfilled_in },
+        }
+    }
+
+    /// The most transfers that an honest leader puts in a block, or `None` if too few have been heard.
+    ///
+    /// Its budget is one that more than f honest validators have reached, so it is no more than what more
+    /// than f report here, whatever the liars tell either.
+    pub fn largest_honest_block(&self, now: SystemTime) -> Option<u64> {
+        let others = self.lately_heard(now).map(|(_, heard)| heard.capacity.budget);
+        let mut budgets = Vec::from_iter(others.chain([self.own_budget]));
+        budgets.sort_unstable();
+        if budgets.len() < self.spec.quorum() {
+            return None;
+        }
+        let high = f64::from(budgets[budgets.len() - 1 - self.spec.faults()]);
+        let floor = self.spec.rules().block_transfers_floor;
+        Some(u64::from(floor).max((OVERFULL_BUDGETS * high) as u64))
+    }
+
+    /// Takes a block that has just been committed, while the logs still have its batches.
+    ///
+    /// A leader cannot do better than a full block that is fair to every lane. So a full block restarts
+    /// the clock of each lane that got no less than any other, give or take a batch.
+    pub(super) fn settle(&mut self, block: &CompactBlock, now: SystemTime) {
+        let taken = Vec::from_iter(self.lanes.iter().enumerate().map(|(number, lane)| {
+            let slots = lane.log.between(0, block.lane(number).number);
+            slots.map(|slot| slot.batch.length()).sum::<u64>()
+        }));
+        let (floor, batch) = (self.spec.rules().block_transfers_floor, self.limits.batch_length);
+        // No leader that hears this node has a smaller budget, whatever others tell it.
+        let full = u64::from(floor.min(self.expectation.least_budget));
+        if taken.iter().sum::<u64>() + batch >= full {
+            let most = taken.iter().max().copied().unwrap_or(0);
+            for (lane, taken) in self.lanes.iter_mut().zip(taken) {
+                if taken + batch >= most {
+                    lane.claims.restart_clock(now);
+                }
+            }
+        }
+
+        let budget = self.budget(now);
+        let most = OVERFULL_BUDGETS * budget.max(self.expectation.budget) as f64;
+        let transfers = block.header.transfers;
+        let overfilled_in = if transfers > floor && f64::from(transfers) > most {
+            Term::of(block.header.view)
+        } else {
+            self.expectation.overfilled_in
+        };
+        self.expectation =
+            Expectation { committed_at: now, least_budget: self.own_budget, budget, overfilled_in };
+    }
+}

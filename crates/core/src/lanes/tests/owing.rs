@@ -1,0 +1,158 @@
+//! What a leader owes, and who is complaining of it.
+
+use super::*;
+
+const FLOOR: u64 = 100;
+
+impl Network {
+    /// Gives the first node batches in a lane, which two others call ready.
+    fn owe(&mut self, lane: usize, count: usize, length: usize) -> Vec<LaneBatch> {
+        let batches = self.batches(lane, count, length);
+        self.send(lane, 0, &batches);
+        (1..3).for_each(|from| self.claim(from, lane, tip(&batches[count - 1]), count as u64));
+        batches
+    }
+
+    fn owed_lane(&self) -> Option<u16> {
+        self.peers[0].machine.owed().lane.map(|lane| lane.0)
+    }
+
+    /// The lane whose batches a block leaves overdue, if any.
+    fn left_by(&mut self, cut: &Cut) -> Option<u16> {
+        self.commit(0, cut);
+        self.show_all();
+        self.owed_lane()
+    }
+}
+
+#[test]
+fn a_batch_is_owed_from_when_a_quorum_calls_it_ready_until_it_is_committed() {
+    let mut network = Network::new(4, 1);
+    let batch = network.batches(3, 1, 1);
+    network.send(3, 0, &batch);
+    for (from, ready, owed) in [(3, 0, None), (1, 1, None), (2, 0, None), (2, 1, Some(3))] {
+        network.claim(from, 3, tip(&batch[0]), ready);
+        network.run(100);
+        network.pass_blocks(1);
+        assert_eq!(network.owed_lane(), owed, "after validator {from}");
+    }
+    let age = network.now().duration_since(network.peers[0].machine.owed().since).unwrap();
+    assert!((Duration::from_millis(100) - FRAME_PAUSE_MAX..).contains(&age), "{age:?}");
+
+    let cut = network.choose(0, FLOOR);
+    assert_eq!(network.left_by(&cut), None);
+    assert_eq!(network.peers[0].machine.owed().since, network.now());
+}
+
+#[test]
+fn a_batch_is_no_longer_owed_once_it_has_expired_or_its_lane_is_closed() {
+    for closes in [false, true] {
+        let mut network = Network::new(4, 1);
+        let (batch, rival) = (network.owe(3, 1, 1).remove(0), network.batches(3, 1, 1).remove(0));
+        network.run(100);
+        network.pass_blocks(1);
+        assert_eq!(network.owed_lane(), Some(3));
+        if closes {
+            let proof = ForkProof([batch.signed, rival.signed]);
+            network.apply(0, Event::Repair(PeerId(1), Repair::Fork(proof.into())));
+        } else {
+            network.pass_blocks(LIFETIME_BLOCKS - 1);
+        }
+        assert_eq!(network.owed_lane(), None);
+    }
+}
+
+#[test]
+fn only_a_full_block_that_is_fair_to_a_lane_restarts_its_clock() {
+    // How many batches of 16 the block takes from each of two lanes, this node's budget, and the result.
+    for (taken, budget, left) in [
+        ([1, 1], 100_000, Some(1)),
+        ([1, 1], 96, None),
+        ([1, 2], 100_000, None),
+        ([1, 5], 100_000, None),
+        ([1, 6], 100_000, Some(1)),
+        ([6, 1], 100_000, Some(2)),
+    ] {
+        let mut network = Network::new(4, 1);
+        let lanes = [1, 2].map(|lane| network.owe(lane, 7, 16));
+        network.apply(0, Event::Budget(budget));
+        network.run(100);
+        let cut = network.cut_to(&[0, 1].map(|at| (at + 1, tip(&lanes[at][taken[at] - 1]))));
+        assert_eq!(network.left_by(&cut), left, "{taken:?} with a budget of {budget}");
+    }
+}
+
+#[test]
+fn an_honest_cut_leaves_nothing_overdue_whatever_the_lengths_of_the_batches() {
+    for lengths in [[64, 5, 5], [64, 63, 7], [33, 60, 10], [10, 64, 64]] {
+        for budget in (FLOOR..400).step_by(7) {
+            let mut network = Network::new(4, 1);
+            for (lane, length) in (1..).zip(lengths) {
+                network.owe(lane, 200 / length, length);
+            }
+            network.run(300);
+            let cut = network.choose(0, budget);
+            assert_eq!(network.left_by(&cut), None, "{lengths:?} with a budget of {budget}");
+        }
+    }
+}
+
+#[test]
+fn a_block_is_overfull_if_it_is_over_the_floor_and_a_quarter_over_the_budget() {
+    for (budget, transfers, is_overfull) in
+        [(200, 250, false), (200, 260, true), (10, 100, false), (10, 110, true)]
+    {
+        let mut network = Network::new(4, 1);
+        let batches = network.owe(1, transfers / 10, 10);
+        network.run(2000);
+        let cut = network.cut_to(&[(1, tip(batches.last().unwrap()))]);
+        network.commit(0, &cut);
+        let (block, now) = (network.top(), network.now());
+        let machine = &mut network.peers[0].machine;
+        machine.apply(Event::Budget(budget), now);
+        machine.settle(network.blocks[0].compact(), now);
+        machine.settle(block.compact(), now);
+        let term = Term::of(block.header().view);
+        assert_eq!(machine.owed().overfilled_in == term, is_overfull, "{transfers} of {budget}");
+    }
+}
+
+#[test]
+fn no_liar_can_make_an_honest_leaders_block_look_too_large() {
+    // What the three others report, where this node reports 1,000. The leader goes by the third largest.
+    for (budgets, largest) in [
+        (&[2000][..], None),
+        (&[2000, 1600, 0], Some(2000)),
+        (&[2000, 1600, u32::MAX], Some(2500)),
+        (&[10, 10, 10], Some(FLOOR)),
+    ] {
+        let mut network = Network::new(4, 1);
+        network.apply(0, Event::Budget(1000));
+        for (from, &budget) in (1..).zip(budgets) {
+            let mut frame = network.frame(from, None);
+            frame.capacity.budget = budget;
+            network.apply(0, Event::Frame(PeerId(from as u16), frame));
+        }
+        assert_eq!(network.peers[0].machine.largest_honest_block(network.now()), largest);
+    }
+}
+
+#[test]
+fn a_stance_reaches_the_others_at_once_and_counts_only_for_its_term_and_while_it_is_repeated() {
+    let mut network = Network::new(4, 3);
+    let heard = |network: &Network, peer| {
+        network.peers[0].machine.voter_heard_at(PeerId(peer), network.now()).is_some()
+    };
+    let complaints =
+        |network: &Network, term| network.peers[0].machine.complaints(Term(term), network.now());
+    network.run(100);
+    network.apply(1, Event::Stance(Stance::Complaining(Term(5))));
+    network.run(DELAY_MS);
+    assert_eq!([4, 5, 6].map(|term| complaints(&network, term)), [0, 1, 0]);
+    assert_eq!([0, 1, 2, 3].map(|peer| heard(&network, peer)), [true, true, false, false]);
+    network.run(3000);
+    assert_eq!(complaints(&network, 5), 1);
+    network.route = Box::new(|_, _, _| None);
+    network.run(FRAME_MEMORY.as_millis() as u64 + DELAY_MS);
+    assert_eq!(complaints(&network, 5), 0);
+}

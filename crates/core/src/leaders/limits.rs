@@ -1,0 +1,38 @@
+//! Bounds on how slow a leader may be.
+
+use std::time::Duration;
+
+/// What an honest leader needs beside the network's delays and the syncing of votes: to repair a batch
+/// that liars kept from it, and for the slowest voter to derive and save its block. A leader can also add
+/// this much to every wait. `journal/leaders.md` has the measurements.
+pub const ALLOWANCE: Duration = Duration::from_millis(150);
+
+/// A commit takes one and a half round trips. The rest is for their variation, and for repair.
+pub const ROUND_TRIPS_ALLOWED: u32 = 3;
+
+/// It also takes this many syncs, one after another: of the proposal, two votes, their two certificates,
+/// the block and its commit.
+pub const SYNCS_ALLOWED: u32 = 7;
+
+/// Each block may take the interval over this longer than the interval, so that rare delays are forgiven.
+pub const SLIP_DIVISOR: u32 = 20;
+
+/// A delay is the median of so many samples.
+pub const DELAY_SAMPLES: usize = 5;
+
+/// A complaint stands for this long after its cause has gone. So a leader cannot be late for one half
+/// of the validators and then for the other, and yet rare delays do not add up over a term.
+pub const COMPLAINT_LASTS: Duration = Duration::from_secs(2);
+
+/// So many evictions leave the bound as it is: a short row of liars says nothing about the network.
+pub const STRIKES_FREE: u32 = 3;
+
+/// Each further one multiplies the bound by [`STRIKE_FACTOR`], up to this many in all.
+pub const STRIKES_MAX: u32 = 9;
+pub const STRIKE_FACTOR: f64 = 1.5;
+
+/// One strike is forgiven in each such span.
+pub const STRIKE_LASTS: Duration = Duration::from_secs(60);
+
+/// How many of the terms that ended early are remembered for operators.
+pub const ENDINGS_KEPT: usize = 16;

@@ -1,0 +1,317 @@
+//! Replaces a leader that is slow or censors, in a way that liars cannot use against an honest one.
+//!
+//! A leader keeps its place for a whole [`Term`], unless it misses its one deadline: **the oldest owed
+//! work must be committed within a block interval and the bound.** A batch is owed once a quorum has
+//! called it ready, which the leader has then been told too. Each commit makes the next one owed.
+//!
+//! | Rule | | In |
+//! |---|---|---|
+//! | Owe | A batch's clock starts when a quorum calls it ready, and again after a full, fair block | `lanes/owed` |
+//! | Beat | Lateness adds up from block to block, and so does dating blocks in the past | [`Watchdog::keep_beat`] |
+//! | Bound | An allowance, three round trips and seven syncs. Evictions raise it | `bound` |
+//! | Excuse | A new leader has one bound, and this node's own waits for execution do not count | [`Watchdog::deadline`] |
+//! | Complain | Past the deadline, or if the leader is silent, say so in every frame | [`Watchdog::review`] |
+//! | Evict | When a majority complains, vote to end the term, after any block that is under way | the same |
+//!
+//! A complaint is not a vote: it is not signed, stored or passed on. It takes a majority, since f + 1
+//! would let the liars and one slow validator evict anyone. All of this decides only whose turn it is,
+//! and never what is valid. Every `now` is read from a clock that never jumps.
+
+mod bound;
+pub mod limits;
+mod term;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::VecDeque,
+    fmt,
+    ops::Range,
+    time::{Duration, SystemTime},
+};
+
+use tollway_protocol::{Height, Rules};
+
+use self::{
+    bound::Bound,
+    limits::{COMPLAINT_LASTS, ENDINGS_KEPT, SLIP_DIVISOR},
+};
+pub use self::{
+    bound::{Delay, Delays},
+    term::{TERM_VIEWS, Term, TermLength, is_near},
+};
+use crate::{
+    PeerId,
+    lanes::{Owed, Stance, limits::HEARTBEAT},
+};
+
+/// What a validator sees at one moment.
+#[derive(Clone, Copy, Debug)]
+pub struct Facts {
+    /// The view that its engine is in, and that of its last committed block.
+    pub view: u64,
+    pub committed_view: u64,
+    /// That block's height, and how long ago it is dated.
+    pub committed_height: Height,
+    pub committed_age: Duration,
+    pub owed: Owed,
+    /// When the leader last sent a frame as a voter.
+    pub leader_heard_at: Option<SystemTime>,
+    /// How many other validators are complaining of this term.
+    pub complaints: usize,
+    /// Whether the leader has sent a cut that is not committed yet.
+    pub is_block_under_way: bool,
+    /// Whether this node has yet to execute what it needs in order to judge the next block.
+    pub awaits_execution: bool,
+    pub delays: Delays,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Decision {
+    /// What to say in frames.
+    pub stance: Stance,
+    /// Whether to vote to end the term.
+    pub evicts: bool,
+    /// When to review again, unless the view, the chain or another validator's stance changes first.
+    pub review_at: SystemTime,
+}
+
+/// Why a validator complains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Grievance {
+    Silent,
+    NoCommit,
+    /// The oldest work that is overdue is a batch of this lane.
+    Overdue(PeerId),
+}
+
+/// A term that ended before its last view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ending {
+    pub term: Term,
+    pub at: SystemTime,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// A majority complained. This node's own grievance is given, if it had one.
+    Evicted(Option<Grievance>),
+    /// The leader gave up, its proposal was refused, or the engine timed out.
+    Abandoned,
+}
+
+/// One validator's watch over whoever leads.
+pub struct Watchdog {
+    interval: Duration,
+    majority: usize,
+    started_at: SystemTime,
+    bound: Bound,
+    /// When this node has lately waited for its own execution, oldest first, and since when it does.
+    waits: VecDeque<Range<SystemTime>>,
+    waiting_since: Option<SystemTime>,
+    beat: Beat,
+    tenure: Tenure,
+    /// Oldest first.
+    endings: VecDeque<Ending>,
+}
+
+/// The last committed block, and when it counts as having been committed.
+struct Beat {
+    view: u64,
+    height: Height,
+    at: SystemTime,
+}
+
+/// What is known of the present term.
+struct Tenure {
+    term: Term,
+    entered_at: SystemTime,
+    /// The latest view of it that was seen.
+    view: u64,
+    /// Why this node is complaining, and until when if the cause has gone.
+    complaint: Option<(Grievance, Option<SystemTime>)>,
+    /// Since when a majority has been complaining.
+    majority_since: Option<SystemTime>,
+    /// Whether one ever has. Those who reach the next term first stop complaining, so the majority may
+    /// be gone by the time that this node follows.
+    has_had_majority: bool,
+}
+
+impl Tenure {
+    fn new(view: u64, now: SystemTime) -> Self {
+        Self {
+            term: Term::of(view),
+            entered_at: now,
+            view,
+            complaint: None,
+            majority_since: None,
+            has_had_majority: false,
+        }
+    }
+}
+
+impl Watchdog {
+    /// For an engine that starts in `view`.
+    pub fn new(rules: &Rules, validators: usize, view: u64, now: SystemTime) -> Self {
+        Self {
+            interval: rules.block_interval(),
+            majority: validators / 2 + 1,
+            started_at: now,
+            bound: Bound::new(rules, now),
+            waits: VecDeque::new(),
+            waiting_since: None,
+            beat: Beat { view: 0, height: Height::GENESIS, at: now },
+            tenure: Tenure::new(view, now),
+            endings: VecDeque::new(),
+        }
+    }
+
+    pub fn review(&mut self, facts: &Facts, now: SystemTime) -> Decision {
+        self.follow(facts, now);
+        let bound = self.bound(facts.delays, now);
+        self.keep_beat(facts, bound, now);
+        let since = facts.owed.since.min(self.beat.at);
+        self.waits.retain(|wait| wait.end > since);
+        let deadline = self.deadline(since, bound, now);
+        let heard_at = facts.leader_heard_at.unwrap_or(self.started_at).max(self.started_at);
+        let silent_at = heard_at + HEARTBEAT + bound;
+        let grievance = match facts.owed.lane {
+            _ if now >= silent_at => Some(Grievance::Silent),
+            _ if now < deadline => None,
+            Some(lane) if facts.owed.since == since => Some(Grievance::Overdue(lane)),
+            _ => Some(Grievance::NoCommit),
+        };
+
+        let Tenure { term, entered_at, complaint, majority_since, has_had_majority, .. } =
+            &mut self.tenure;
+        *complaint = match (grievance, *complaint) {
+            (Some(grievance), _) => Some((grievance, None)),
+            (None, Some((old, None))) => Some((old, Some(now + COMPLAINT_LASTS))),
+            (None, lapsing) => lapsing.filter(|&(_, until)| Some(now) < until),
+        };
+        let complaints = facts.complaints + complaint.iter().count();
+        *majority_since = (complaints >= self.majority).then(|| majority_since.unwrap_or(now));
+        *has_had_majority |= majority_since.is_some();
+        // A vote to end the term would waste that block, and so make a short delay a long one.
+        // A leader that is still on its predecessor's work gets no grace, or each liar in a row would.
+        let has_grace = facts.is_block_under_way && facts.owed.since >= *entered_at;
+        let grace = if has_grace { bound } else { Duration::ZERO };
+        let evict_at = majority_since.map(|since| since + grace);
+
+        // While this node waits for execution, the deadline moves with the clock.
+        let deadline = self.waiting_since.is_none().then_some(deadline);
+        let times = [deadline, Some(silent_at), complaint.and_then(|(_, until)| until), evict_at];
+        let review_at = times.into_iter().flatten().filter(|&at| at > now).min();
+        Decision {
+            stance: if complaint.is_some() { Stance::Complaining(*term) } else { Stance::Content },
+            evicts: evict_at.is_some_and(|at| now >= at),
+            review_at: review_at.unwrap_or(now + HEARTBEAT),
+        }
+    }
+
+    /// When work that is owed `since` has to be committed.
+    fn deadline(&self, since: SystemTime, bound: Duration, now: SystemTime) -> SystemTime {
+        let after = |start, allowed| start + allowed + self.waited(start, now);
+        after(since, self.interval + bound).max(after(self.tenure.entered_at, bound))
+    }
+
+    /// How much of the time from `start` this node has waited for its own execution.
+    fn waited(&self, start: SystemTime, now: SystemTime) -> Duration {
+        let waits = self.waits.iter().cloned().chain(self.waiting_since.map(|since| since..now));
+        waits.filter_map(|wait| wait.end.duration_since(wait.start.max(start)).ok()).sum()
+    }
+
+    /// A commit counts as made no later than about an interval after its leader's last, and than a bound
+    /// after its date.
+    ///
+    /// Otherwise a leader could make every block late by the bound, and the chain would lose a third of
+    /// its capacity. Or it could let the chain's time fall behind until no transfer could be admitted.
+    fn keep_beat(&mut self, facts: &Facts, bound: Duration, now: SystemTime) {
+        let Beat { view, height, at: last } = self.beat;
+        if facts.committed_height <= height {
+            return;
+        }
+        let mut at = now.min((now + bound).checked_sub(facts.committed_age).unwrap_or(now));
+        if Term::of(view) == self.tenure.term {
+            // Where the bound is over an interval, so may a view be.
+            let pace = bound.max(self.interval + self.interval / SLIP_DIVISOR);
+            let blocks = facts.committed_height.above(height) as u32;
+            at = at.min(last + pace * blocks + self.waited(last, now));
+        }
+        self.beat = Beat { view: facts.committed_view, height: facts.committed_height, at };
+    }
+
+    fn follow(&mut self, facts: &Facts, now: SystemTime) {
+        if Term::of(facts.view) > self.tenure.term {
+            let old = std::mem::replace(&mut self.tenure, Tenure::new(facts.view, now));
+            self.note_end(old, facts.committed_view, now);
+        }
+        self.tenure.view = facts.view;
+
+        // Otherwise a leader could slow the chain with huge valid blocks, and keep its term.
+        let is_excused = facts.awaits_execution && facts.owed.overfilled_in != self.tenure.term;
+        match self.waiting_since {
+            None if is_excused => self.waiting_since = Some(now),
+            Some(since) if !is_excused => {
+                self.waits.push_back(since..now);
+                self.waiting_since = None;
+            }
+            _ => {}
+        }
+    }
+
+    fn note_end(&mut self, old: Tenure, committed_view: u64, now: SystemTime) {
+        let has_run_out = old.view.max(committed_view) + 1 >= old.term.next().first_view();
+        let cause = if old.has_had_majority {
+            Cause::Evicted(old.complaint.map(|(grievance, _)| grievance))
+        } else if has_run_out || committed_view == 0 {
+            return;
+        } else {
+            Cause::Abandoned
+        };
+        if cause != Cause::Abandoned {
+            self.bound.strike(now);
+        }
+        if self.endings.len() == ENDINGS_KEPT {
+            self.endings.pop_front();
+        }
+        self.endings.push_back(Ending { term: old.term, at: now, cause });
+    }
+
+    /// When the last commit counts as having been made.
+    pub fn beat_at(&self) -> SystemTime {
+        self.beat.at
+    }
+
+    /// How late a leader may be now.
+    pub fn bound(&self, delays: Delays, now: SystemTime) -> Duration {
+        self.bound.get(delays, now)
+    }
+
+    /// The evictions that are not forgiven yet.
+    pub fn strikes(&self, now: SystemTime) -> u32 {
+        self.bound.strikes(now)
+    }
+
+    /// The last few terms that ended early, oldest first.
+    pub fn endings(&self) -> impl DoubleEndedIterator<Item = &Ending> {
+        self.endings.iter()
+    }
+}
+
+impl fmt::Display for Cause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Evicted(Some(Grievance::Silent)) => write!(formatter, "it was silent"),
+            Self::Evicted(Some(Grievance::NoCommit)) => {
+                write!(formatter, "it committed no block in time")
+            }
+            Self::Evicted(Some(Grievance::Overdue(lane))) => {
+                write!(formatter, "it did not commit lane {}'s batches in time", lane.0)
+            }
+            Self::Evicted(None) => write!(formatter, "other validators complained"),
+            Self::Abandoned => write!(formatter, "it gave up, or its view failed"),
+        }
+    }
+}

@@ -1,0 +1,297 @@
+use super::{
+    Grievance::{NoCommit, Overdue, Silent},
+    limits::{ALLOWANCE, STRIKE_LASTS},
+    *,
+};
+
+const VALIDATORS: usize = 10;
+const MAJORITY: usize = 6;
+const INTERVAL_MS: u64 = 500;
+const DELAYS: Delays =
+    Delays { round_trip: Duration::from_millis(20), sync: Duration::from_millis(2) };
+const BOUND_MS: u64 = ALLOWANCE.as_millis() as u64 + 3 * 20 + 7 * 2;
+const LANE: PeerId = PeerId(7);
+
+fn at(ms: u64) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_secs(1000) + Duration::from_millis(ms)
+}
+
+/// A validator that is woken only when it asks to be, or when a test changes what it sees.
+struct Validator {
+    watchdog: Watchdog,
+    facts: Facts,
+    is_leader_up: bool,
+    ms: u64,
+    decision: Decision,
+}
+
+impl Validator {
+    /// It is in the middle of term 3, and has committed a block at time 0.
+    fn new(k: u64) -> Self {
+        let (view, rules) = (Term(3).first_view() + 10, Rules { k, ..Rules::default() });
+        let facts = Facts {
+            view,
+            committed_view: view - 1,
+            committed_height: Height(10),
+            committed_age: Duration::ZERO,
+            owed: Owed { since: at(0), lane: None, overfilled_in: Term(0) },
+            leader_heard_at: Some(at(0)),
+            complaints: 0,
+            is_block_under_way: false,
+            awaits_execution: false,
+            delays: DELAYS,
+        };
+        let mut watchdog = Watchdog::new(&rules, VALIDATORS, view, at(0) - Duration::from_secs(5));
+        let decision = watchdog.review(&facts, at(0));
+        Self { watchdog, facts, is_leader_up: true, ms: 0, decision }
+    }
+
+    fn see(&mut self, change: impl FnOnce(&mut Facts)) {
+        change(&mut self.facts);
+        if self.is_leader_up {
+            self.facts.leader_heard_at = Some(at(self.ms));
+        }
+        self.decision = self.watchdog.review(&self.facts, at(self.ms));
+    }
+
+    /// Runs until `ms`, or until `stop` holds, and returns the time if it did.
+    fn run(&mut self, ms: u64, stop: impl Fn(Decision) -> bool) -> Option<u64> {
+        while !stop(self.decision) && self.ms < ms {
+            self.ms += 1;
+            if self.decision.review_at <= at(self.ms) {
+                self.see(|_| {});
+            }
+        }
+        stop(self.decision).then_some(self.ms)
+    }
+
+    fn wait(&mut self, ms: u64) {
+        self.run(ms, |_| false);
+    }
+
+    fn complains_at(&mut self) -> Option<(u64, Grievance)> {
+        let ms = self.run(self.ms + 10_000, |decision| decision.stance != Stance::Content)?;
+        assert_eq!(self.decision.stance, Stance::Complaining(Term::of(self.facts.view)));
+        Some((ms, self.watchdog.tenure.complaint?.0))
+    }
+
+    /// A block that leaves nothing owed.
+    fn commit(&mut self) {
+        let since = at(self.ms);
+        self.see(|facts| {
+            (facts.committed_view, facts.view) = (facts.view, facts.view + 1);
+            facts.committed_height = facts.committed_height.next();
+            (facts.owed.since, facts.owed.lane) = (since, None);
+        });
+    }
+
+    fn skip_term(&mut self) {
+        self.see(|facts| {
+            (facts.view, facts.complaints) = (Term::of(facts.view).next().first_view(), 0)
+        });
+    }
+
+    fn evict(&mut self) {
+        self.see(|facts| facts.complaints = MAJORITY);
+        self.skip_term();
+    }
+
+    fn bound_ms(&self) -> u64 {
+        self.watchdog.bound(self.facts.delays, at(self.ms)).as_millis() as u64
+    }
+
+    fn causes(&self) -> Vec<(u64, Cause)> {
+        self.watchdog.endings().map(|ending| (ending.term.0, ending.cause)).collect()
+    }
+}
+
+#[test]
+fn the_next_commit_is_due_an_interval_and_the_bound_after_the_last() {
+    assert_eq!(Validator::new(3).complains_at(), Some((INTERVAL_MS + BOUND_MS, NoCommit)));
+    assert_eq!(Validator::new(0).complains_at(), Some((2 * INTERVAL_MS + BOUND_MS, NoCommit)));
+}
+
+#[test]
+fn commits_that_leave_a_batch_out_do_not_put_its_deadline_off() {
+    let mut validator = Validator::new(3);
+    validator.wait(INTERVAL_MS);
+    validator.commit();
+    validator.see(|facts| (facts.owed.since, facts.owed.lane) = (at(100), Some(LANE)));
+    assert_eq!(validator.complains_at(), Some((100 + INTERVAL_MS + BOUND_MS, Overdue(LANE))));
+}
+
+/// How many of 100 blocks, so far apart and each dated so much further behind, draw no complaint.
+fn blocks_until_complaint(spacing_ms: u64, backdating_ms: u64) -> u64 {
+    let mut validator = Validator::new(3);
+    let is_complaining = |decision: Decision| decision.stance != Stance::Content;
+    let is_in_time = |&block: &u64| {
+        let complaint = validator.run(block * spacing_ms, is_complaining);
+        validator.facts.committed_age = Duration::from_millis(block * backdating_ms);
+        validator.commit();
+        complaint.is_none()
+    };
+    (1..=100).take_while(is_in_time).count() as u64
+}
+
+#[test]
+fn lateness_adds_up_beyond_a_twentieth_of_the_interval_and_so_does_backdating() {
+    assert_eq!(blocks_until_complaint(525, 0), 100);
+    assert_eq!(blocks_until_complaint(575, 0), 3);
+    assert_eq!(blocks_until_complaint(700, 0), 1);
+    assert_eq!(blocks_until_complaint(520, 20), (2 * BOUND_MS - 20).div_ceil(20));
+}
+
+#[test]
+fn a_new_leader_has_one_bound_however_old_the_work() {
+    let mut validator = Validator::new(3);
+    validator.wait(3000);
+    validator.skip_term();
+    assert_eq!(validator.complains_at(), Some((3000 + BOUND_MS, NoCommit)));
+}
+
+#[test]
+fn a_silent_leader_is_complained_of_before_its_deadline_and_a_silent_successor_at_once() {
+    let mut validator = Validator::new(3);
+    validator.is_leader_up = false;
+    let silence_ms = HEARTBEAT.as_millis() as u64 + BOUND_MS;
+    assert_eq!(validator.complains_at(), Some((silence_ms, Silent)));
+    validator.facts.leader_heard_at = None;
+    validator.skip_term();
+    assert_eq!(validator.complains_at(), Some((silence_ms, Silent)));
+}
+
+#[test]
+fn a_complaint_lapses_two_seconds_after_the_deadline_is_met_again() {
+    let mut validator = Validator::new(3);
+    for ms in [INTERVAL_MS + BOUND_MS + 10, 1000, 1500, 2000, 2500] {
+        validator.wait(ms);
+        validator.commit();
+    }
+    assert_eq!(
+        validator.run(3000, |decision| decision.stance == Stance::Content),
+        Some(INTERVAL_MS + BOUND_MS + 2010)
+    );
+}
+
+#[test]
+fn it_takes_a_majority_to_evict_and_this_node_counts_only_if_it_complains() {
+    for (ms, others, evicts) in [
+        (100, MAJORITY - 1, false),
+        (100, MAJORITY, true),
+        (1000, MAJORITY - 2, false),
+        (1000, MAJORITY - 1, true),
+    ] {
+        let mut validator = Validator::new(3);
+        validator.wait(ms);
+        validator.see(|facts| facts.complaints = others);
+        assert_eq!(validator.decision.evicts, evicts, "{others} others at {ms} ms");
+    }
+}
+
+#[test]
+fn an_eviction_counts_although_others_leave_the_term_first_and_so_stop_complaining() {
+    let mut validator = Validator::new(3);
+    validator.complains_at();
+    validator.see(|facts| facts.complaints = MAJORITY - 1);
+    validator.see(|facts| facts.complaints = 0);
+    validator.skip_term();
+    assert_eq!(validator.causes(), [(3, Cause::Evicted(Some(NoCommit)))]);
+    assert_eq!(validator.watchdog.strikes(at(validator.ms)), 1);
+}
+
+#[test]
+fn a_block_under_way_has_one_more_bound_to_commit() {
+    for (commits_after, evicted_after) in [(50, 50), (1000, BOUND_MS)] {
+        let mut validator = Validator::new(3);
+        validator.see(|facts| (facts.complaints, facts.is_block_under_way) = (MAJORITY, true));
+        let evicts = |decision: Decision| decision.evicts;
+        if validator.run(commits_after, evicts).is_none() {
+            validator.see(|facts| facts.is_block_under_way = false);
+        }
+        assert_eq!(validator.run(2000, evicts), Some(evicted_after));
+    }
+}
+
+#[test]
+fn a_leader_that_has_not_cleared_what_it_inherited_gets_no_grace() {
+    let mut validator = Validator::new(3);
+    validator.wait(1000);
+    validator.skip_term();
+    validator.see(|facts| (facts.complaints, facts.is_block_under_way) = (MAJORITY, true));
+    assert!(validator.decision.evicts);
+}
+
+#[test]
+fn waits_for_this_nodes_own_execution_do_not_count_unless_the_leader_has_overfilled() {
+    for (overfilled_in, excused_ms) in [(Term(2), 900), (Term(3), 0)] {
+        let mut validator = Validator::new(3);
+        validator.facts.owed.overfilled_in = overfilled_in;
+        let is_complaining = |decision: Decision| decision.stance != Stance::Content;
+        for (ms, awaits_execution) in [(100, true), (200, false), (600, true), (1400, false)] {
+            if validator.run(ms, is_complaining).is_none() {
+                validator.see(|facts| facts.awaits_execution = awaits_execution);
+            }
+        }
+        let expected = INTERVAL_MS + BOUND_MS + excused_ms;
+        assert_eq!(validator.complains_at(), Some((expected, NoCommit)));
+    }
+}
+
+/// Otherwise a leader could censor for ever on a network that waits for execution in every interval.
+#[test]
+fn a_wait_for_execution_stops_a_batchs_clock_and_does_not_restart_it() {
+    let mut validator = Validator::new(1);
+    validator.see(|facts| facts.owed.lane = Some(LANE));
+    for start in [0, 500, 1000] {
+        validator.wait(start);
+        validator.see(|facts| facts.awaits_execution = true);
+        validator.wait(start + 200);
+        validator.see(|facts| facts.awaits_execution = false);
+    }
+    assert_eq!(validator.complains_at(), Some((INTERVAL_MS + BOUND_MS + 600, Overdue(LANE))));
+}
+
+#[test]
+fn evictions_after_the_third_raise_the_bound_and_one_is_forgiven_each_minute() {
+    let mut validator = Validator::new(3);
+    let mut bounds = vec![validator.bound_ms()];
+    for _ in 0..11 {
+        validator.evict();
+        bounds.push(validator.bound_ms());
+    }
+    let factors = [1.0, 1.0, 1.0, 1.0, 1.5, 2.25, 3.375, 5.0625, 7.59375, 11.390625];
+    let expected = factors.map(|factor| (BOUND_MS as f64 * factor) as u64);
+    assert_eq!((&bounds[..10], &bounds[10..]), (&expected[..], &[expected[9]; 2][..]));
+    for minutes in 1..=9 {
+        validator.ms += STRIKE_LASTS.as_millis() as u64;
+        assert_eq!(validator.bound_ms(), expected[9 - minutes]);
+    }
+}
+
+#[test]
+fn operators_are_told_why_each_term_ended_early_and_only_an_eviction_is_a_strike() {
+    let mut validator = Validator::new(3);
+    validator.evict();
+    validator.skip_term();
+    validator.see(|facts| facts.view = Term(6).first_view() - 1);
+    validator.commit();
+    validator.complains_at();
+    validator.evict();
+    let expected =
+        [(3, Cause::Evicted(None)), (4, Cause::Abandoned), (6, Cause::Evicted(Some(NoCommit)))];
+    assert_eq!(validator.causes(), expected);
+    assert_eq!(validator.watchdog.strikes(at(validator.ms)), 2);
+
+    (0..20).for_each(|_| validator.skip_term());
+    assert_eq!(validator.causes().len(), ENDINGS_KEPT);
+}
+
+#[test]
+fn one_or_two_slow_samples_do_not_move_a_delay_and_three_do() {
+    let mut delay = Delay::default();
+    let medians = [10, 10, 10, 900, 900, 900].map(|ms| {
+        delay.record(Duration::from_millis(ms));
+        delay.median().as_millis()
+    });
+    assert_eq!(medians, [10, 10, 10, 10, 10, 900]);
+}

@@ -1,0 +1,239 @@
+//! The transfers that a gateway has accepted, and the queues in which they wait to be sent on.
+//!
+//! A queue holds only keys, and keeps those of transfers that have left by another flow or been
+//! ordered through another lane. They are skipped when their turns come.
+
+use foldhash::HashMap;
+use tollway_protocol::{AccountId, Amount, Code, SignedTransfer, Timestamp};
+
+use super::{
+    BlockTimes,
+    lane::Outgoing,
+    limits::{HOT_TRANSFERS_MIN, QUEUE_BLOCKS, QUEUED_TRANSFERS_MAX, REPEATS_MAX},
+    pending::{Entry, Key, Pending, Stage, key_of},
+    queue::{FairQueue, Flow, Flows},
+    review::Overdue,
+    waste::Waste,
+};
+use crate::{
+    Caller, Source,
+    chain::Tip,
+    lanes::{Load, limits::HEAD_START_INTERVALS},
+};
+
+/// Which queue a transfer waits in.
+#[derive(Clone, Copy)]
+pub(super) enum Class {
+    /// The gateway's own clients, and all followers together as one more. They share the whole lane.
+    Client,
+    /// Other validators. Each has a lane of its own, so here they get little but spare room.
+    Guest,
+}
+
+impl Class {
+    pub fn of(caller: Caller) -> Self {
+        if caller.source == Source::GUESTS { Self::Guest } else { Self::Client }
+    }
+}
+
+/// A caller's submission of a transfer that was already pending for another.
+#[derive(Clone, Copy)]
+struct Repeat {
+    key: Key,
+    caller: Caller,
+    /// The retry for which it was last put in this caller's flow.
+    queued_for: Option<u8>,
+}
+
+pub(super) struct Backlog<R> {
+    pub pending: Pending<R>,
+    pub waste: Waste,
+    /// What was forwarded here so long ago has been taken back by its forwarder.
+    pub overdue: Overdue,
+    /// By class, with the address of the flow that each is in.
+    queues: [FairQueue<(Key, Source)>; 2],
+    /// A queue only so that room in it is shared fairly.
+    repeats: FairQueue<Repeat>,
+    /// Oldest first.
+    pub parked: Vec<Key>,
+    /// The transfers that each sender has lately offered, halved after each block. Refused ones count
+    /// too, or a busy sender could never get out from behind a backlog of riders.
+    offers: HashMap<AccountId, u32>,
+    /// How many transfers the last block ordered for other gateways.
+    pub ordered_elsewhere: u64,
+    pub accepted: u64,
+    accepted_before_block: u64,
+    pub resubmitted: u64,
+}
+
+/// Coming in.
+impl<R> Backlog<R> {
+    pub fn new() -> Self {
+        Self {
+            pending: Pending::new(),
+            waste: Waste::default(),
+            overdue: Overdue::default(),
+            queues: [(); 2].map(|()| FairQueue::new(QUEUED_TRANSFERS_MAX)),
+            repeats: FairQueue::new(2 * REPEATS_MAX),
+            parked: Vec::new(),
+            offers: HashMap::default(),
+            ordered_elsewhere: 0,
+            accepted: 0,
+            accepted_before_block: 0,
+            resubmitted: 0,
+        }
+    }
+
+    pub fn queue(&self, class: Class) -> &FairQueue<(Key, Source)> {
+        &self.queues[class as usize]
+    }
+
+    pub fn queued(&self) -> u64 {
+        self.queues.iter().map(FairQueue::size).sum()
+    }
+
+    /// How many transfers may wait, which is two blocks' worth. For clients a block's worth is what
+    /// other gateways leave of one, or an equal part if that is more. The others are taken at their rate
+    /// in the last block, head start included.
+    pub fn depth(&self, class: Class, load: &Load) -> u64 {
+        let others = self.ordered_elsewhere as f64 * (1.0 + HEAD_START_INTERVALS);
+        let left = match class {
+            Class::Client => load.budget.saturating_sub(load.others.max(others as u64)),
+            Class::Guest => 0,
+        };
+        QUEUE_BLOCKS * left.max(load.equal_part())
+    }
+
+    pub fn count_offer(&mut self, sender: AccountId) {
+        if (self.offers.len() as u64) < QUEUED_TRANSFERS_MAX {
+            *self.offers.entry(sender).or_default() += 1;
+        }
+    }
+
+    pub fn flow(&self, caller: Caller, sender: AccountId) -> Flow {
+        let is_hot = self.offers.get(&sender).is_some_and(|&offers| offers >= HOT_TRANSFERS_MIN);
+        Flow::new(caller, is_hot.then_some(sender))
+    }
+
+    /// The entry's serial must be [`Self::accepted`].
+    pub fn insert(&mut self, flow: Flow, entry: Entry<R>) {
+        self.push(flow, entry.caller, &entry.signed);
+        self.pending.insert(entry);
+        self.accepted += 1;
+    }
+
+    /// `None` unless these very bytes are already pending. Whoever brought them first may mean to hold
+    /// them back, so another caller is remembered, and [`Self::queue_repeats`] serves them in its flow too.
+    pub fn repeat(
+        &mut self,
+        caller: Caller,
+        handed_at: Option<Timestamp>,
+        signed: &SignedTransfer,
+    ) -> Option<Result<(), Code>> {
+        let (key, flow) = (key_of(signed), Flow::new(caller, None));
+        let entry = self.pending.get_mut(key).filter(|entry| entry.signed == *signed)?;
+        entry.handed_at = entry.handed_at.and(handed_at);
+        if entry.caller != caller {
+            if !self.repeats.has_room(flow, Timestamp(0), 0, REPEATS_MAX) {
+                return Some(Err(Code::Overloaded));
+            }
+            self.repeats.push(flow, Timestamp(0), 1, Repeat { key, caller, queued_for: None });
+        }
+        Some(Ok(()))
+    }
+
+    #[cfg(test)]
+    pub fn repeats(&self) -> u64 {
+        self.repeats.size()
+    }
+
+    /// Puts each repeated transfer in its repeater's flow, once for each time that it is queued.
+    pub fn queue_repeats(&mut self) {
+        let mut repeats = std::mem::replace(&mut self.repeats, FairQueue::new(2 * REPEATS_MAX));
+        while let Some(mut repeat) = repeats.pop(|_| i64::from(u32::MAX)) {
+            let Repeat { key, caller, queued_for } = repeat;
+            let Some(&Entry { signed, stage, retries, .. }) = self.pending.get(key) else {
+                continue;
+            };
+            let (queue, flow) = (self.queue(Class::of(caller)), self.flow(caller, key.0));
+            let is_due = stage == Stage::Queued && queued_for != Some(retries);
+            if is_due && queue.has_room(flow, signed.transfer.expires_at, 0, REPEATS_MAX) {
+                self.push(flow, caller, &signed);
+                repeat.queued_for = Some(retries);
+            }
+            self.repeats.push(Flow::new(caller, None), Timestamp(0), 1, repeat);
+        }
+    }
+
+    /// Call it once for each committed block that is followed.
+    pub fn pass_block(&mut self) {
+        self.accepted_before_block = self.accepted;
+        self.offers.retain(|_, offers| {
+            *offers /= 2;
+            *offers > 0
+        });
+    }
+
+    fn push(&mut self, flow: Flow, caller: Caller, signed: &SignedTransfer) {
+        // A forwarder has shared its turns among its clients. By expiry, its backlog would pass them again.
+        let is_forwarded = matches!(caller.source, Source::FORWARDERS | Source::GUESTS);
+        let order = if is_forwarded { Timestamp(0) } else { signed.transfer.expires_at };
+        let item = (key_of(signed), caller.source);
+        self.queues[Class::of(caller) as usize].push(flow, order, 1, item);
+    }
+}
+
+/// Going out, and coming back.
+impl<R> Backlog<R> {
+    /// The next transfer of these flows from an address that `may_go`, with its serial. It is then at `stage`.
+    pub fn dequeue(
+        &mut self,
+        (class, flows): (Class, Flows),
+        stage: Stage,
+        may_go: impl Fn(Source) -> bool,
+        tip: &Tip,
+        now: Timestamp,
+    ) -> Option<(u64, Outgoing)> {
+        loop {
+            let quantum = |source| if may_go(source) { self.waste.quantum(source) } else { 0 };
+            let (key, source) = self.queues[class as usize].pop_from(flows, quantum)?;
+            let Some(&mut Entry { signed, debit, serial, handed_at, .. }) =
+                self.pending.advance(key, Stage::Queued, stage)
+            else {
+                continue;
+            };
+            if handed_at.is_some_and(|at| self.overdue.covers(at, now)) {
+                self.pending.remove(&signed);
+                continue;
+            }
+            let times = BlockTimes::at(tip, now);
+            // A block since its acceptance may have spent its sender's money.
+            let is_unpayable = serial < self.accepted_before_block && tip.reserve.is_exact() && {
+                let others = Amount(self.pending.under_way(key.0).debits.0 - debit.0);
+                let verdict = tip.reserve.preview(&signed.transfer, times.next_min, others);
+                matches!(verdict, Err(Code::InsufficientReserve | Code::Duplicate))
+            };
+            if !is_unpayable && signed.transfer.expires_at >= times.spreading_min {
+                return Some((serial, Outgoing { signed, source }));
+            }
+            self.park(key, stage);
+        }
+    }
+
+    /// Puts a transfer back in its caller's flow, if it is at `stage`.
+    pub fn requeue(&mut self, key: Key, stage: Stage) {
+        if let Some(&mut Entry { signed, caller, .. }) =
+            self.pending.advance(key, stage, Stage::Queued)
+        {
+            self.push(self.flow(caller, key.0), caller, &signed);
+            self.resubmitted += 1;
+        }
+    }
+
+    /// Sets a transfer aside until it is judged again after a block, if it is at `stage`.
+    pub fn park(&mut self, key: Key, stage: Stage) {
+        if self.pending.advance(key, stage, Stage::Parked).is_some() {
+            self.parked.push(key);
+        }
+    }
+}

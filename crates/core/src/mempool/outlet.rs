@@ -1,0 +1,190 @@
+//! How transfers leave a gateway's queues: by its own lane, or by another validator's.
+
+use std::sync::Arc;
+
+use tollway_protocol::{Batch, Block, SignedTransfer, Timestamp};
+
+use super::{
+    backlog::{Backlog, Class},
+    forward::{Forwarder, Role},
+    lane::{Batching, Lane, Outgoing, OwnBatch, Returned},
+    limits::FORWARD_TICK,
+    pending::{Stage, key_of},
+    queue::Flows,
+    review::Reviews,
+};
+use crate::{
+    PeerId, Source,
+    chain::Tip,
+    lanes::{Load, Offer, Queued},
+};
+
+pub(super) struct Outlet {
+    /// `None` on a follower, and on a validator until its lane is opened.
+    pub lane: Option<Lane>,
+    /// The room in that lane which has been on offer, and which guests have not used yet. An offer is
+    /// kept even if clients want the room by the time that it is taken up.
+    lent: u64,
+    forwarder: Forwarder,
+    /// When to forward next, while there is more than the lane can take.
+    forward_at: Option<Timestamp>,
+    reviews: Reviews,
+    pub forwarded: u64,
+    pub recalled: u64,
+}
+
+impl Outlet {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            lane: None,
+            lent: 0,
+            forwarder: Forwarder::new(seed),
+            forward_at: None,
+            reviews: Reviews::default(),
+            forwarded: 0,
+            recalled: 0,
+        }
+    }
+
+    pub fn batch<R>(
+        &mut self,
+        backlog: &mut Backlog<R>,
+        tip: &Tip,
+        load: &Load,
+        now: Timestamp,
+    ) -> Option<Batching> {
+        let lane = self.lane.as_mut()?;
+        let [clients, guests] =
+            [Class::Client, Class::Guest].map(|class| backlog.queue(class).size());
+        self.lent = self.lent.max(load.to_lend(clients));
+        let may_go = guests.min(self.lent.max(load.guaranteed(lane.held_by(Source::GUESTS))));
+        let count = lane.due(clients + guests, clients + may_go, load, now);
+        let for_guests = may_go.min(count.div_ceil(2).max(count.saturating_sub(clients)));
+        let places = load.limits.transfers_written().saturating_sub(load.own);
+        let mut outgoing = Vec::new();
+        for (class, until) in [(Class::Guest, for_guests), (Class::Client, count)] {
+            for taken in outgoing.len() as u64..until {
+                let may_hold = |source| lane.may_hold(source, places - taken);
+                let next = backlog.dequeue((class, Flows::All), Stage::InLane, may_hold, tip, now);
+                let Some((serial, next)) = next else { break };
+                lane.hold(next.source);
+                outgoing.push((serial, next));
+                if let Class::Guest = class {
+                    self.lent = self.lent.saturating_sub(1);
+                }
+            }
+        }
+        lane.batch(&in_order_of_acceptance(outgoing), load)
+    }
+
+    pub fn write<R>(&mut self, backlog: &mut Backlog<R>, batches: &mut Vec<OwnBatch>) {
+        let lane = self.lane.as_mut().expect("only a lane makes batches");
+        for Outgoing { signed, .. } in lane.write(batches) {
+            backlog.requeue(key_of(&signed), Stage::InLane);
+        }
+    }
+
+    pub fn forward<R>(
+        &mut self,
+        backlog: &mut Backlog<R>,
+        tip: &Tip,
+        load: &Load,
+        now: Timestamp,
+        offers: impl FnOnce() -> Vec<Offer>,
+    ) -> Vec<(PeerId, Vec<SignedTransfer>)> {
+        let kept = self.lane.as_ref().and_then(|lane| lane.room_in_time(load));
+        let queue = backlog.queue(Class::Client);
+        let mut excess = queue.size().saturating_sub(kept.unwrap_or(0));
+        excess = excess.min(queue.size() - queue.address_size(Source::FORWARDERS));
+        let next_tick = now.plus(FORWARD_TICK);
+        let is_waiting = self.forward_at.take().filter(|&at| now < at && at <= next_tick);
+        if excess == 0 || is_waiting.is_some() {
+            self.forward_at = is_waiting;
+            return Vec::new();
+        }
+        self.forward_at = Some(next_tick);
+        // Several forwarders can take up one offer, so the lane is the surer way for a light client.
+        let (role, flows) = match (&self.lane, kept) {
+            (Some(_), Some(_)) => (Role::Validator, Flows::Backlogged),
+            (Some(_), None) => (Role::ValidatorWithoutLane, Flows::All),
+            (None, _) => (Role::Follower, Flows::All),
+        };
+        let mut handed = Vec::new();
+        for (offer, room) in self.forwarder.rank(offers(), role, load, now) {
+            let count = excess.min(room);
+            excess -= count;
+            let is_direct = |source| source != Source::FORWARDERS;
+            let next =
+                |_| backlog.dequeue((Class::Client, flows), Stage::Forwarded, is_direct, tip, now);
+            let outgoing = in_order_of_acceptance((0..count).map_while(next).collect());
+            let transfers: Vec<_> = outgoing.into_iter().map(|outgoing| outgoing.signed).collect();
+            if transfers.is_empty() {
+                break;
+            }
+            self.forwarded += transfers.len() as u64;
+            self.forwarder.hand(offer, &transfers, now);
+            handed.push((offer.lane, transfers));
+        }
+        handed
+    }
+
+    pub fn recall<R>(
+        &mut self,
+        backlog: &mut Backlog<R>,
+        tip: &Tip,
+        load: &Load,
+        now: Timestamp,
+        ready_batches: impl Fn(PeerId, u64) -> Vec<Arc<Batch>>,
+    ) {
+        let Some(overdue) = self.reviews.hold(tip.ordered.time, load, now) else { return };
+        backlog.overdue = overdue;
+        for key in self.forwarder.review(|at| overdue.covers(at, now), ready_batches) {
+            backlog.requeue(key, Stage::Forwarded);
+            self.recalled += 1;
+        }
+    }
+
+    /// Parks what this gateway's lane carried, and `block` shows to have failed. What the block
+    /// ordered must have left the backlog.
+    pub fn follow<R>(&mut self, backlog: &mut Backlog<R>, block: &Block) {
+        let returned = self.lane.as_mut().map(|lane| lane.follow(block));
+        let Returned { refused, dropped } = returned.unwrap_or_default();
+        // The others are copies. Anyone can get one ordered through another lane, so nobody is blamed.
+        for Outgoing { signed, source } in &refused {
+            if backlog.pending.holds(signed) {
+                backlog.waste.charge(*source, Some(signed.transfer.from));
+            }
+        }
+        for Outgoing { signed, .. } in refused.iter().chain(&dropped) {
+            if backlog.pending.holds(signed) {
+                backlog.park(key_of(signed), Stage::InLane);
+            }
+        }
+        let stage_of = |key| backlog.pending.get(key).map(|entry| entry.stage);
+        self.forwarder.follow(|&key| stage_of(key) == Some(Stage::Forwarded));
+    }
+
+    pub fn queued_for_lane<R>(&self, backlog: &Backlog<R>, load: &Load) -> Option<Queued> {
+        let clients = backlog.queue(Class::Client);
+        self.lane.as_ref().filter(|lane| lane.is_open(load)).map(|_| Queued {
+            transfers: backlog.queued(),
+            forwarded: clients.address_size(Source::FORWARDERS),
+            addresses: clients.addresses_with(Source::FORWARDERS),
+            forwarders: clients.connections(Source::FORWARDERS),
+        })
+    }
+
+    pub fn wake_at(&self, tip: &Tip, load: &Load, now: Timestamp) -> Option<Timestamp> {
+        let lane = self.lane.as_ref().and_then(|lane| lane.wake_at(load, now));
+        let review = (self.reviews.next_in(tip.ordered.time, load))
+            .filter(|_| self.forwarder.is_waiting())
+            .map(|wait| now.plus(wait.max(FORWARD_TICK)));
+        [lane, self.forward_at, review].into_iter().flatten().min()
+    }
+}
+
+/// A request's rows stay together, so that one proof covers them.
+fn in_order_of_acceptance(mut outgoing: Vec<(u64, Outgoing)>) -> Vec<Outgoing> {
+    outgoing.sort_by_cached_key(|&(serial, _)| serial);
+    outgoing.into_iter().map(|(_, outgoing)| outgoing).collect()
+}

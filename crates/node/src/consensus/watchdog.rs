@@ -1,0 +1,152 @@
+//! Runs [`tollway_core::leaders`]: gathers what it goes by, and has the engine act on its decision.
+
+use std::time::{Duration, SystemTime};
+
+use commonware_macros::select;
+use tollway_core::{
+    chain::Chain,
+    lanes::{Event, Stance},
+    leaders::{Cause, Delay, Delays, Ending, Facts, Term, Watchdog},
+};
+
+use super::Consensus;
+use crate::{Leaders, Watch};
+
+/// What passes between the engine and the watchdog.
+#[derive(Clone, Default)]
+pub struct Oversight {
+    alarm: Watch<Alarm>,
+    /// When the engine was last told that a block is saved, and how long its vote then takes to sync.
+    syncing: Watch<(Option<SystemTime>, Delay)>,
+    pub report: Watch<Report>,
+}
+
+/// The engine cannot be told to end a term, but it votes for that whenever its timer fires.
+#[derive(Default)]
+struct Alarm {
+    /// Set by the engine's own task, so that an alarm meant for one term never rings in the next.
+    view: u64,
+    evicted: Option<Term>,
+    /// The last view in which it rang.
+    rung_in: u64,
+}
+
+/// For operators.
+#[derive(Clone, Default)]
+pub struct Report {
+    /// `None` until the engine runs.
+    pub bound: Option<Duration>,
+    pub beat_at: Option<SystemTime>,
+    pub endings: Vec<Ending>,
+}
+
+impl Oversight {
+    pub fn note_view(&self, view: u64) {
+        self.alarm.update(|alarm| alarm.view = alarm.view.max(view));
+    }
+
+    pub fn note_saved(&self, now: SystemTime) {
+        self.syncing.update(|(since, _)| *since = Some(now));
+    }
+
+    pub fn note_synced(&self, now: SystemTime) {
+        self.syncing.update(|(since, delay)| {
+            if let Some(since) = since.take() {
+                delay.record(now.duration_since(since).unwrap_or_default());
+            }
+        });
+    }
+
+    /// Returns once in each view of a term whose leader is to be evicted.
+    pub async fn alarm(self) {
+        let is_due = |alarm: &Alarm| {
+            alarm.evicted == Some(Term::of(alarm.view)) && alarm.rung_in < alarm.view
+        };
+        self.alarm.until(is_due).await;
+        self.alarm.update(|alarm| alarm.rung_in = alarm.view);
+    }
+
+    fn view(&self) -> u64 {
+        self.alarm.read(|alarm| alarm.view)
+    }
+}
+
+impl Consensus {
+    pub(super) async fn watch_leaders(self) {
+        let (Self { voter, oversight, .. }, leaders) = (&self, Leaders::new(&self.voter.spec));
+        let (host, spec, lanes) = (&voter.host, &voter.spec, &voter.lanes);
+        let validators = spec.validators().len();
+        let mut watchdog = Watchdog::new(spec.rules(), validators, oversight.view(), host.clock());
+        let (mut stance, stances) = (Stance::Absent, lanes.stance_changes());
+        loop {
+            let (chain, seen) = (voter.chain.snapshot(), stances.get());
+            let (facts, now) = (self.facts(&leaders, &chain), host.clock());
+            let decision = watchdog.review(&facts, now);
+            if std::mem::replace(&mut stance, decision.stance) != stance {
+                lanes.apply(Event::Stance(stance));
+                if let Stance::Complaining(Term(term)) = stance {
+                    tracing::info!(term, leader = %leaders.of(facts.view), "complaining");
+                    voter.metrics.event("complained");
+                }
+            }
+            let evicted = decision.evicts.then_some(Term::of(facts.view));
+            if oversight.alarm.read(|alarm| alarm.evicted != evicted) {
+                oversight.alarm.update(|alarm| alarm.evicted = evicted);
+            }
+            self.show(&leaders, &watchdog, facts.delays, now);
+            select! {
+                () = oversight.alarm.until(|alarm| alarm.view != facts.view) => {},
+                () = voter.chain.changed(&chain) => {},
+                () = stances.until(|&changes| changes != seen) => {},
+                () = host.sleep(decision.review_at.duration_since(now).unwrap_or_default()) => {},
+            }
+        }
+    }
+
+    fn facts(&self, leaders: &Leaders, chain: &Chain) -> Facts {
+        let Self { voter, oversight, freshness, .. } = self;
+        let (view, ordered) = (oversight.view(), chain.ordered());
+        let (term, committed_view) = (Term::of(view), ordered.map_or(0, |header| header.view));
+        let awaits_execution = ordered.zip(chain.executed()).is_some_and(|(ordered, executed)| {
+            executed.height() < chain.rules().base_height(ordered.height.next())
+        });
+        let mut open_views = term.first_view().max(committed_view + 1)..=view;
+        let is_block_under_way = open_views.any(|view| voter.deriver.cut(view).is_some());
+        let sync = oversight.syncing.read(|(_, delay)| delay.median());
+        let delays = Delays { round_trip: freshness.round_trip(), sync };
+        voter.lanes.read(|lanes, now| Facts {
+            view,
+            committed_view,
+            committed_height: ordered.map(|header| header.height).unwrap_or_default(),
+            committed_age: ordered
+                .map(|header| voter.host.now().since(header.time))
+                .unwrap_or_default(),
+            owed: lanes.owed(),
+            leader_heard_at: lanes.voter_heard_at(leaders.of(view), now),
+            complaints: lanes.complaints(term, now),
+            is_block_under_way,
+            awaits_execution,
+            delays,
+        })
+    }
+
+    fn show(&self, leaders: &Leaders, watchdog: &Watchdog, delays: Delays, now: SystemTime) {
+        let (metrics, bound) = (&self.voter.metrics, watchdog.bound(delays, now));
+        metrics.leader_bound_ms.set(bound.as_millis() as i64);
+        metrics.strikes.set(watchdog.strikes(now).into());
+        let report = Report {
+            bound: Some(bound),
+            beat_at: Some(watchdog.beat_at()),
+            endings: watchdog.endings().copied().collect(),
+        };
+        let before = self.oversight.report.replace(report);
+        if let Some(&Ending { term, cause, .. }) = watchdog.endings().next_back()
+            && before.endings.last().is_none_or(|ending| ending.term != term)
+        {
+            let leader = leaders.of_term(term);
+            tracing::warn!(term = term.0, %leader, ?bound, "a leader's term ended early: {cause}");
+            let is_eviction = matches!(cause, Cause::Evicted(_));
+            metrics.event(if is_eviction { "leader_evicted" } else { "term_abandoned" });
+        }
+    }
+}

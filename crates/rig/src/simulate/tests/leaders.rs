@@ -1,0 +1,225 @@
+//! Each of the leaders' lies is told, does the harm that it is after, and does no more than it may.
+//!
+//! Two of seven validators lie. The lower bounds show that a lie still uses all that the rules leave it.
+
+use std::time::Duration;
+
+use tollway_core::leaders::{TERM_VIEWS, Term, limits::ALLOWANCE};
+use tollway_protocol::{Header, Rules, Timestamp};
+
+use super::{between, calm_network};
+use crate::{
+    lies::{Lie, Lie::*, first_term},
+    simulate::{
+        Outcome, Plan, Waits,
+        plan::{Aim, Fault},
+        run::run,
+        start_time,
+        waiting::WAIT_MAX,
+    },
+};
+
+const LIARS: usize = 2;
+const LIES_FROM: Duration = Duration::from_secs(5);
+const INTERVAL: Duration = Duration::from_millis(500);
+
+/// The bound is a little over the allowance, since the network and the disks are quick.
+const BOUND_MAX: Duration = ALLOWANCE.saturating_add(Duration::from_millis(90));
+
+/// From an eviction to the next leader's first commit.
+const HANDOVER_MAX: Duration = Duration::from_millis(100);
+
+/// The liars lead after so many honest validators.
+fn plan(lie: Lie, honest_first: usize) -> Plan {
+    let plan = Plan {
+        validators: 7,
+        lies: vec![lie],
+        lies_from: Some(LIES_FROM),
+        storm: Duration::from_secs(15),
+        wait_max: Some(WAIT_MAX),
+        ..calm_network(0, Rules::default())
+    };
+    Plan { liars: plan.leaders().skip(honest_first).take(LIARS).collect(), ..plan }
+}
+
+struct Attacked(Outcome);
+
+impl Attacked {
+    /// # Panics
+    /// Unless every verdict holds, of which one is that no honest leader is evicted.
+    fn by(plan: Plan) -> Self {
+        let (lie, outcome) = (plan.lies[0], run(plan));
+        println!("{lie}: {:?}", outcome.waits);
+        assert_eq!(outcome.failures, [""; 0], "{lie}");
+        let attacked = Self(outcome);
+        assert!(attacked.count(&format!("lie: {lie}")) > 0, "{lie} was not told");
+        attacked
+    }
+
+    /// For a lie that costs each liar its term.
+    fn by_evicted(lie: Lie) -> Self {
+        let attacked = Self::by(plan(lie, 0));
+        assert_eq!(attacked.count("lying_leader_replaced"), LIARS as u64, "{lie}");
+        attacked
+    }
+
+    fn count(&self, event: &str) -> u64 {
+        self.0.events.get(event).copied().unwrap_or(0)
+    }
+
+    fn waits(&self) -> Waits {
+        self.0.waits.expect("the plan bounds them")
+    }
+
+    /// The last block of each liar's term, with its parent.
+    fn last_blocks(&self) -> Vec<&[Header; 2]> {
+        let last_of = |term| {
+            let mut blocks = self.0.headers.array_windows();
+            blocks.rfind(|[_, block]| Term::of(block.view) == Term(term))
+        };
+        (first_term().0..).take(LIARS).filter_map(last_of).collect()
+    }
+
+    /// Each liar has a bound before the complaints, and the first has one more for its block under way.
+    fn assert_held_up(&self, held_up: Duration) {
+        let bounds = LIARS as u32 + 1;
+        let most = BOUND_MAX * bounds + HANDOVER_MAX * LIARS as u32;
+        // The last block's date can be ahead, and its successor has to wait for that.
+        let ahead = Rules::default().clock_tolerance();
+        let range = INTERVAL + ALLOWANCE * bounds..INTERVAL + most + ahead * LIARS as u32;
+        assert!(range.contains(&held_up), "{held_up:?} is not in {range:?}");
+    }
+
+    fn assert_each_left_an_empty_block(&self) {
+        let lied_from = Timestamp::from(start_time() + LIES_FROM);
+        let blocks = self.last_blocks();
+        assert_eq!(blocks.len(), LIARS);
+        for [_, block] in blocks {
+            assert!(block.transfers == 0 && block.time > lied_from, "{block:?}");
+        }
+    }
+}
+
+#[test]
+fn a_leader_that_stalls_holds_the_chain_up_for_a_bound_or_two_and_is_evicted() {
+    let attacked = Attacked::by_evicted(Stall);
+    let gap = attacked.waits().commit_gap;
+    attacked.assert_held_up(gap);
+    assert!(gap < Duration::from_millis(1350), "{gap:?}");
+    assert_eq!(attacked.last_blocks().len(), 1, "only the first led before the lies began");
+}
+
+#[test]
+fn a_late_leaders_block_is_committed_and_it_is_evicted_all_the_same() {
+    let attacked = Attacked::by_evicted(Late);
+    let (gap, blocks) = (attacked.waits().commit_gap, attacked.last_blocks());
+    assert_eq!(blocks.len(), LIARS);
+    assert!(blocks.iter().all(|[_, block]| block.transfers > 0), "{blocks:?}");
+    assert!((INTERVAL + ALLOWANCE..INTERVAL + 2 * BOUND_MAX).contains(&gap), "{gap:?}");
+}
+
+#[test]
+fn empty_blocks_that_are_committed_do_not_save_their_leader() {
+    let attacked = Attacked::by_evicted(SlowProposal);
+    attacked.assert_each_left_an_empty_block();
+    attacked.assert_held_up(attacked.waits().payment);
+    assert!(attacked.waits().commit_gap < INTERVAL + 2 * BOUND_MAX, "they were not committed");
+}
+
+#[test]
+fn blocks_that_are_notarized_and_not_finalized_hold_the_chain_up_little_longer_than_none() {
+    for lie in [Postpone, SlowQuorum] {
+        let attacked = Attacked::by_evicted(lie);
+        attacked.assert_each_left_an_empty_block();
+        attacked.assert_held_up(attacked.waits().commit_gap);
+    }
+}
+
+#[test]
+fn a_leader_that_censors_is_evicted_though_its_blocks_are_on_time() {
+    let attacked = Attacked::by_evicted(Censor);
+    assert!(attacked.count("leader_evicted") >= 5 * LIARS as u64);
+    assert!(attacked.waits().commit_gap < INTERVAL + BOUND_MAX, "{:?}", attacked.waits());
+}
+
+#[test]
+fn a_leader_that_is_just_in_time_keeps_its_term_and_adds_less_than_the_bound() {
+    let attacked = Attacked::by(plan(JustInTime, 0));
+    assert_eq!(attacked.count("lying_leader_replaced"), 0);
+    let calm = run(Plan { lies_from: Some(Duration::from_secs(3600)), ..plan(JustInTime, 0) });
+    let added = attacked.waits().payment - calm.waits.unwrap().payment;
+    // The liars are slow gateways too, for which a client allows a fifth of an interval each way.
+    assert!((ALLOWANCE * 2 / 3..BOUND_MAX + INTERVAL * 2 / 5).contains(&added), "{added:?}");
+}
+
+/// `lapse` backdates until a block dated now would make every batch expire.
+#[test]
+fn a_leader_that_keeps_its_term_cannot_let_the_chains_time_fall_behind() {
+    for lies in [vec![Backdate, Pad], vec![Lapse]] {
+        // The lag takes minutes to stop payments.
+        let plan = Plan { storm: Duration::from_secs(240), ..plan(lies[0], 0) };
+        let attacked = Attacked::by(Plan { lies: lies.clone(), ..plan });
+        let leaps = attacked.0.headers[1..].array_windows();
+        let leap = leaps.map(|[parent, block]| block.time.since(parent.time)).max().unwrap();
+        assert!(leap < INTERVAL + 3 * BOUND_MAX, "{lies:?}: {leap:?}");
+        let wait = attacked.waits().payment;
+        assert!(wait < INTERVAL + 3 * BOUND_MAX, "{lies:?}: {wait:?}");
+    }
+}
+
+#[test]
+fn neither_a_stale_proof_nor_stalled_repair_gets_an_honest_leader_evicted() {
+    for lies in [vec![StaleFork, Bide], vec![Blindside]] {
+        let plan = Plan { storm: Duration::from_secs(25), ..plan(lies[0], 1) };
+        assert_eq!(Attacked::by(Plan { lies, ..plan }).count("honest_leader_replaced"), 0);
+    }
+}
+
+/// With the deaf validator, f + 1 complain.
+#[test]
+fn false_complaints_evict_no_one_though_an_honest_validator_complains_too() {
+    let plan = plan(FalseComplaints, 2);
+    let victim = Aim::Machine(plan.leaders().nth(1).unwrap());
+    let deafness = between(6000, 12_000, Fault::Isolate { victim, is_deaf: true, is_mute: false });
+    let attacked = Attacked::by(Plan { episodes: vec![deafness], wait_max: None, ..plan });
+    assert!(attacked.count("complained") > 0);
+    assert_eq!(attacked.count("honest_leader_replaced"), 0);
+}
+
+/// That is beyond the promises. It shows that the lie works, and that the verdict can fail.
+#[test]
+fn false_complaints_of_a_majority_evict_an_honest_leader_and_fail_the_verdict() {
+    let plan = plan(FalseComplaints, 1);
+    let outcome = run(Plan { liars: plan.leaders().skip(1).take(5).collect(), ..plan });
+    let is_found = |failure: &String| failure.starts_with("an honest leader keeps its term");
+    assert!(outcome.failures.iter().any(is_found), "{:?}", outcome.failures);
+}
+
+#[test]
+fn a_stalling_leader_costs_distant_honest_ones_no_term() {
+    for seed in 0..8 {
+        let (latency, storm) = (Duration::from_millis(260), Duration::from_secs(25));
+        let calm = Plan { latency, storm, ..calm_network(seed, Rules::default()) };
+        // The first leaders can lose their terms before anyone has timed the network.
+        let first = Term::of(run(Plan { storm: LIES_FROM, ..calm.clone() }).headers[0].view);
+        let liars = calm.leaders().skip((first.0 - first_term().0) as usize).take(1).collect();
+        let plan = Plan { liars, lies: vec![Stall], lies_from: Some(2 * LIES_FROM), ..calm };
+        let attacked = Attacked::by(plan);
+        let replaced =
+            ["lying_leader_replaced", "honest_leader_replaced"].map(|event| attacked.count(event));
+        assert_eq!(replaced, [1, 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_leader_whose_term_runs_out_hands_over_with_no_view_skipped() {
+    let rules = Rules { block_interval_ms: 50, ..Rules::default() };
+    let mut plan = calm_network(0, rules);
+    plan.storm = rules.block_interval() * TERM_VIEWS as u32 + LIES_FROM;
+    (plan.workload.rides, plan.workload.hot_debits, plan.workload.reads) = (1, 0, 0);
+    let outcome = run(plan);
+    assert_eq!(outcome.failures, [""; 0]);
+    let views = Vec::from_iter(outcome.headers.iter().map(|header| header.view));
+    assert!(views.len() as u64 > TERM_VIEWS);
+    assert!(views.array_windows().all(|[view, next]| *next == view + 1));
+}
