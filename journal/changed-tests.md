@@ -155,3 +155,11 @@ The same review planted bugs by hand, and the tests of `core` and `ledger` misse
 | A journal never has a gap | `sync/fence`: `a_journal_has_a_gap_if_it_lacks_the_certificate_that_one_of_its_votes_needed` |
 | A read's bound takes one answer too few | `sync/freshness.rs`: `a_reads_bound_is_the_lowest_height_that_a_whole_quorum_has_not_gone_beyond` |
 | A debtor's turn is not halved | `mempool`: `an_address_in_debt_gets_half_as_much_of_the_lane_as_one_that_is_not` |
+
+## The round of bug fixes
+
+| Test | Old | New | Reason | Verdict |
+|---|---|---|---|---|
+| `a_seed_and_the_burn_rounds_decide_every_byte` | 13 files | 17 files | `init` leaves a mark for each validator | Not yet checked. |
+| `a_node_that_cannot_write_exits_with_a_failure_and_says_why` | Made `data` | Uses the one that `init` made | The same | Not yet checked. |
+| The simulation's seeds, and `early-loss.ron` | Machines began on empty disks. Faults waited for first votes, and the plan had to reach `loss_refused_before_a_first_vote` | They begin with the mark, some late. No fault waits, the loss is carried out, and the plan has to reach `loss_before_a_first_vote` | The rule hid a bug | Not yet checked. |

@@ -241,6 +241,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         resumer,
         may_begin,
         stage,
+        is_behind: node.is_behind.clone(),
         earlier_view,
     };
     host.spawn("join", joiner.run(context, start_engine));
@@ -408,12 +409,10 @@ impl Node {
 
     /// Whether it could vote for a block proposed now, give or take one still executing.
     fn is_voting(&self) -> bool {
-        let k = self.spec.rules().k;
-        let keeps_up = |chain: &Chain| chain.is_current() && chain.lag() <= k.max(1);
         self.join.get() == Join::Voting
             && !self.is_halted()
             && !self.is_behind.get()
-            && keeps_up(&self.chain.snapshot())
+            && self.chain.snapshot().keeps_up()
     }
 
     async fn show_voting(self, metrics: Metrics) {

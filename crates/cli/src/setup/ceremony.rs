@@ -16,7 +16,8 @@ use clap::Args;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tollway_node::process::{
-    Address, BeginOutcome, Config, Folder, Peer, consent_to_begin, read_json, secret_file,
+    Address, BeginOutcome, Config, Folder, Peer, consent_to_begin, data_folder, read_json,
+    secret_file,
 };
 use tollway_protocol::{Amount, ChainSpec, Hash, PublicKey, Validator, ValidatorSecret};
 
@@ -102,6 +103,7 @@ pub struct Agreement {
 pub fn keygen(options: KeygenOptions) -> Result<Card> {
     let seed = rand::random();
     node_folder::create(&options.dir, &seed)?;
+    node_folder::start_list_of_networks(&options.dir)?;
     let card = Card { address: options.address, keys: ValidatorSecret::from_seed(seed).public() };
     write_json(&options.dir.join(CARD_FILE), &card)?;
     Ok(card)
@@ -153,6 +155,9 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
     }
     config.check(&spec, keys.identity)?;
     ensure!(!Config::path(&options.dir).exists(), "this node has a configuration already");
+    if node_folder::is_first_join(&options.dir, spec.id())? && listed.is_some() {
+        data_folder::mark_key_as_unused(&options.dir, keys.identity)?;
+    }
     config.write(&options.dir)?;
     Ok(Agreement::of(&spec))
 }

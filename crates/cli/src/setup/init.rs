@@ -14,7 +14,10 @@ use rayon::prelude::*;
 use serde::Serialize;
 use tollway_node::{
     limits::FOLLOWERS_MAX,
-    process::{Address, Cluster, ClusterNode, Config, Folder, Follower, History, Peer, Retention},
+    process::{
+        Address, Cluster, ClusterNode, Config, Folder, Follower, History, Peer, Retention,
+        data_folder,
+    },
 };
 use tollway_protocol::{
     AccountId, Amount, Hash, Rules, ValidatorSecret,
@@ -122,6 +125,9 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
             ..node_folder::config("..".into(), listen, api, validators.clone())
         };
         node_folder::create(&dir.join(&name), &seed.node_seed(node))?;
+        if let Some(validator) = validators.get(usize::from(node)) {
+            data_folder::mark_key_as_unused(&dir.join(&name), validator.identity)?;
+        }
         config.write(&dir.join(&name))?;
         let api = format!("http://{}", Address::new(&address.host(), api.port())?);
         nodes.push(ClusterNode { dir: name, api });

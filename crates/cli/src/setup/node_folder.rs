@@ -1,19 +1,51 @@
 //! One node's own folder: its key and its configuration.
 
 use std::{
-    fs,
+    fs::{self, File},
+    io::{ErrorKind, Read, Write},
     net::SocketAddr,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
 use tollway_node::process::{Api, Config, History, Peer, secret_file};
+use tollway_protocol::Hash;
 
 pub const KEY_FILE: &str = "node.key";
+
+/// The ids of the networks that the key has joined, one a line.
+const NETWORKS_FILE: &str = "networks-joined";
 
 pub fn create(folder: &Path, seed: &[u8; 32]) -> Result<()> {
     fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
     secret_file::create(&folder.join(KEY_FILE), seed)
+}
+
+/// Call it only for a key that has just been made.
+pub fn start_list_of_networks(folder: &Path) -> Result<()> {
+    let path = folder.join(NETWORKS_FILE);
+    let create = || File::create(&path)?.sync_all().and_then(|()| File::open(folder)?.sync_all());
+    create().with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// Whether the key has surely never joined `network`. It is noted, so this is true at most once.
+/// A key that was restored without its list may have joined any.
+pub fn is_first_join(folder: &Path, network: Hash) -> Result<bool> {
+    let path = folder.join(NETWORKS_FILE);
+    let note = || {
+        let mut file = match File::options().read(true).append(true).open(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+            opened => opened?,
+        };
+        let mut joined = String::new();
+        file.read_to_string(&mut joined)?;
+        if joined.contains(&network.to_string()) {
+            return Ok(false);
+        }
+        writeln!(file, "{network}")?;
+        file.sync_all().map(|()| true)
+    };
+    note().with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// A configuration with everything else at its default.

@@ -3,7 +3,7 @@ use std::{fs, ops::Range, path::Path, process::Command, sync::Arc, time::Duratio
 use serde_json::Value;
 use tempfile::{TempDir, tempdir};
 use tollway_client::{Client, Outcome};
-use tollway_node::process::Folder;
+use tollway_node::{UnusedKey, process::Folder};
 use tollway_protocol::{AccountId, Amount, Payee, SecretKey};
 use tollway_rig::{
     local::{Ports, Process, TIMEOUT},
@@ -122,6 +122,25 @@ async fn operators_who_share_no_secret_run_a_network_that_certifies_a_payment() 
     operators.nodes.clear();
     operators.start();
     assert_eq!(operators.pay().await, Amount(300));
+}
+
+/// A validator that joins again may have lost its votes with its configuration.
+#[test]
+fn only_a_keys_first_join_of_a_network_says_that_it_has_not_voted() {
+    let operators = Operators::join();
+    let root = operators.root.path();
+    succeed(root, &GENESIS.replace("public --name trial", "next --name next"));
+    let is_marked = || root.join("0/data").join(UnusedKey::PARTITION).exists();
+    assert!(is_marked());
+    for (loss, network, expected) in [
+        ("rm -rf data node.toml", "public", false),
+        ("rm -f node.toml", "next", true),
+        ("rm -rf data node.toml networks-joined", "next", false),
+    ] {
+        operators.each_data_folder(loss);
+        succeed(root, &format!("join --dir 0 --network {network} --api 127.0.0.1:1"));
+        assert_eq!(is_marked(), expected, "{loss}");
+    }
 }
 
 #[tokio::test]

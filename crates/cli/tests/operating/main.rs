@@ -8,6 +8,7 @@ mod gaps;
 mod history;
 mod init;
 mod last_resort;
+mod launch;
 mod leaders;
 mod misbehaviour;
 mod node;

@@ -158,7 +158,6 @@ async fn a_healthy_node_logs_little_and_no_secret_and_stops_cleanly_on_sigterm()
 async fn a_node_that_cannot_write_exits_with_a_failure_and_says_why() {
     let root = tempdir().unwrap();
     let mut network = network(root.path(), "");
-    fs::create_dir(network.data_path(0)).unwrap();
     fs::write(network.data_path(0).join("blocks"), "a file where a folder belongs").unwrap();
     network.start_all().unwrap();
     assert_eq!(exit_of(network.process(0).unwrap()).await.code(), Some(1));

@@ -250,6 +250,11 @@ impl Chain {
         self.status == SyncStatus::Current
     }
 
+    /// Whether it is current, and has executed enough to judge the next block.
+    pub fn keeps_up(&self) -> bool {
+        self.is_current() && self.lag() <= self.rules.k.max(1)
+    }
+
     /// The evidence, if the node has diverged.
     pub fn divergence(&self) -> Option<&String> {
         if let SyncStatus::Diverged(evidence) = &self.status { Some(evidence) } else { None }

@@ -22,6 +22,9 @@ pub struct Signed {
 }
 
 impl Signed {
+    /// All that the journal of a key that has never voted holds. An empty journal is a lost one.
+    pub const GENESIS: Self = Self { view: 0, kind: Kind::Finalize, is_certificate: true };
+
     fn is_finalization(self) -> bool {
         self.is_certificate && self.kind == Kind::Finalize
     }

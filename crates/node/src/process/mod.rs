@@ -5,6 +5,7 @@
 mod address;
 mod begin;
 mod config;
+pub mod data_folder;
 mod folder;
 pub mod last_state;
 mod logs;

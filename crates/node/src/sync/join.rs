@@ -26,6 +26,7 @@ pub struct Joiner {
     pub resumer: Resumer,
     pub may_begin: Watch<bool>,
     pub stage: Watch<Join>,
+    pub is_behind: Watch<bool>,
     /// Set for a validator before it can be current. It says when its lane may be written.
     pub earlier_view: Watch<Option<u64>>,
 }
@@ -99,12 +100,18 @@ impl Joiner {
         let ordered = loop {
             self.stage.set(stage);
             let (view, seen) = (finalized.view(), chain.snapshot());
-            let current = seen.ordered().filter(|_| seen.is_current());
+            // It casts no first vote while its status would say that it is behind.
+            let is_behind = self.is_behind.get();
+            let current = seen.ordered().filter(|_| seen.keeps_up() && !is_behind);
             stage = stage.next(view, current.map(|header| header.view));
             if let (Join::Voting, Some(ordered)) = (stage, current) {
                 break ordered.height;
             }
-            select! { () = finalized.changed(view) => {}, () = chain.changed(&seen) => {} }
+            select! {
+                () = finalized.changed(view) => {},
+                () = chain.changed(&seen) => {},
+                () = self.is_behind.until(|&now| now != is_behind) => {},
+            }
         };
         let height = async |hash| Some(store.compact(hash).await?.header.height);
         let open = join_all(journal.open_votes().into_iter().map(height)).await;

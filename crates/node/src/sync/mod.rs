@@ -18,7 +18,7 @@ mod upkeep;
 pub use catch_up::{Position, Syncer};
 pub use choice::{Resumer, stop_if_abandoned};
 pub use conflict::Conflicts;
-pub use fence::{Journal, Witness};
+pub use fence::{Journal, UnusedKey, Witness};
 pub use finalized::Finalizations;
 pub use freshness::Freshness;
 pub use join::Joiner;

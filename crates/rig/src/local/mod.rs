@@ -10,10 +10,13 @@ use std::{
     ops::Range,
     path::{Path, PathBuf},
     process::{Command, ExitStatus},
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use futures::future::join_all;
 use tollway_protocol::Height;
 
 pub use self::{
@@ -34,6 +37,9 @@ pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const LOG_TAIL_LINES: usize = 20;
+
+/// Of each node, when a wait is given up.
+const LOG_GLIMPSE_LINES: usize = 3;
 
 /// What a new network is to be like.
 #[derive(Clone, Debug, clap::Args)]
@@ -70,13 +76,15 @@ impl Default for Setup {
     }
 }
 
-/// Dropping it kills its nodes. Its files stay.
+/// Dropping it kills its nodes. Its files stay. After a panic, or a wait that was given up, its logs are
+/// also copied to a folder of their own, since a test's folder is often removed.
 pub struct LocalNetwork {
     root: PathBuf,
     folder: Folder,
     validators: usize,
     threads: Option<usize>,
     nodes: Vec<Node>,
+    has_given_up: AtomicBool,
     _ports: Ports,
 }
 
@@ -112,7 +120,8 @@ impl LocalNetwork {
         };
         let nodes = folder.apis().iter().map(node).collect();
         let Setup { validators, threads, .. } = *setup;
-        Ok(Self { root: root.to_owned(), folder, validators, threads, nodes, _ports: ports })
+        let (root, has_given_up) = (root.to_owned(), AtomicBool::new(false));
+        Ok(Self { root, folder, validators, threads, nodes, has_given_up, _ports: ports })
     }
 
     /// A new network with every node voting.
@@ -269,7 +278,9 @@ impl LocalNetwork {
         let deadline = Instant::now() + TIMEOUT;
         while !holds().await {
             self.ensure_alive()?;
-            ensure!(Instant::now() < deadline, "gave up waiting until {what}: see {:?}", self.root);
+            if Instant::now() > deadline {
+                return Err(self.give_up(format!("waiting until {what}")).await);
+            }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         Ok(())
@@ -287,11 +298,33 @@ impl LocalNetwork {
             match self.probe(node).status().await {
                 Ok(status) if condition(&status) => return Ok(status),
                 last if Instant::now() > deadline => {
-                    bail!("gave up on node {node}, last {last:?}:\n{}", self.log_tail(node))
+                    let what = format!("on node {node}, last {last:?}:\n{}", self.log_tail(node));
+                    return Err(self.give_up(what).await);
                 }
                 _ => tokio::time::sleep(POLL_INTERVAL).await,
             }
         }
+    }
+
+    /// An error that says what every node is waiting for. The one that was watched is seldom the cause.
+    async fn give_up(&self, what: String) -> Error {
+        self.has_given_up.store(true, Ordering::Relaxed);
+        let nodes = join_all((0..self.nodes.len()).map(|node| self.describe(node))).await;
+        anyhow!("gave up {what}\n{}", nodes.join("\n"))
+    }
+
+    async fn describe(&self, node: usize) -> String {
+        if self.nodes[node].process.is_none() {
+            return format!("node {node} is not started");
+        }
+        let state = match self.probe(node).full_status().await {
+            Ok(it) => format!(
+                "is {:?}, in term {}, having ordered {} and executed {}",
+                it.activity, it.term, it.ordered_height, it.executed_height
+            ),
+            Err(error) => format!("does not answer: {error}"),
+        };
+        format!("node {node} {state}\n{}", self.last_lines(node, LOG_GLIMPSE_LINES))
     }
 
     /// Waits until every started node has executed a block, and is voting if it is a validator.
@@ -317,8 +350,31 @@ impl LocalNetwork {
     }
 
     pub fn log_tail(&self, node: usize) -> String {
+        self.last_lines(node, LOG_TAIL_LINES)
+    }
+
+    fn last_lines(&self, node: usize, count: usize) -> String {
         let log = self.log(node);
         let lines: Vec<_> = log.lines().collect();
-        lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n")
+        lines[lines.len().saturating_sub(count)..].join("\n")
+    }
+
+    fn keep_logs(&self) -> Result<PathBuf> {
+        let kept = tempfile::Builder::new().prefix("tollway-logs-").tempdir()?.keep();
+        for node in 0..self.nodes.len() {
+            fs::write(kept.join(format!("node-{node}.log")), self.log(node))?;
+        }
+        Ok(kept)
+    }
+}
+
+impl Drop for LocalNetwork {
+    fn drop(&mut self) {
+        if thread::panicking() || *self.has_given_up.get_mut() {
+            match self.keep_logs() {
+                Ok(kept) => eprintln!("the nodes' logs are kept in {}", kept.display()),
+                Err(error) => eprintln!("could not keep the nodes' logs: {error}"),
+            }
+        }
     }
 }

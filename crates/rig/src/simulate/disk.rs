@@ -41,6 +41,10 @@ pub enum Change {
 }
 
 impl Image {
+    pub fn with_empty_file(path: Path) -> Self {
+        Self([(path, Vec::new())].into())
+    }
+
     /// Flips a bit in a few files, or cuts them short.
     pub fn corrupt(&mut self, rng: &mut ChaCha8Rng) {
         let mut files: Vec<_> = self.0.values_mut().filter(|file| !file.is_empty()).collect();

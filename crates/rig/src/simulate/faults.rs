@@ -31,7 +31,7 @@ pub struct Saboteur {
     losses: Mutex<BTreeMap<usize, Loss>>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Loss {
     at: Moment,
     /// The latest in which anyone had voted.
@@ -42,22 +42,8 @@ impl Saboteur {
     /// Returns when every fault is over, and every machine runs.
     pub async fn run(world: Arc<World>) {
         let saboteur = Self { world, crashed: Mutex::default(), losses: Mutex::default() };
-        saboteur.await_first_votes().await;
         let episodes = saboteur.world.plan.episodes.iter().enumerate();
         join_all(episodes.map(|(number, episode)| saboteur.play(number, episode))).await;
-    }
-
-    /// A validator that misses the network's start is one of the f, and liars leave it no place.
-    async fn await_first_votes(&self) {
-        let World { plan, .. } = &*self.world;
-        let validators = || self.world.honest_machines().filter(|it| it.number < plan.validators);
-        let has_liars = validators().count() < plan.validators;
-        while has_liars
-            && self.world.elapsed() < plan.storm
-            && !validators().all(|validator| self.is_sound(validator))
-        {
-            self.world.sleep(plan.latency).await;
-        }
     }
 
     async fn play(&self, number: usize, Episode { during, fault }: &Episode) {
@@ -78,6 +64,14 @@ impl Saboteur {
             world.wires.obstruct(number, obstacle);
         };
         match *fault {
+            Fault::LateStart(number) => {
+                let since = world.moment();
+                world.sleep_until(during.end).await;
+                self.note_cut(&[number].into(), &everyone, since);
+                let has_begun = !world.record.lock().history.ledger.is_empty();
+                world.count("first_start_after_a_block", has_begun.into());
+                world.machines[number].launch(world);
+            }
             Fault::Crash { victim, fuse, loses_power, disk } => {
                 let machine = self.find(victim);
                 let Some(image) = self.crash(machine, fuse, loses_power).await else { return };
@@ -285,15 +279,22 @@ impl Saboteur {
         if has_room {
             let loss = Loss { at: self.world.moment(), view: self.world.record.lock().view };
             self.losses.lock().insert(machine.number, loss);
-        } else if plan.liars.is_empty() && plan.twins.is_empty() && self.losses.lock().is_empty() {
-            self.world.count("loss_refused_before_a_first_vote", 1);
+            let has_not_voted = |it: &Machine| is_validator(it) && !self.has_voted(it);
+            if self.world.honest_machines().any(has_not_voted) {
+                self.world.count("loss_before_a_first_vote", 1);
+            }
         }
         has_room
     }
 
-    /// Before its first vote a validator's journal is empty, which a restart must take for a loss.
+    fn has_voted(&self, machine: &Machine) -> bool {
+        let record = self.world.record.lock();
+        record.history.vote_logs[machine.number].acts.iter().any(|(_, act)| view_of(act).is_some())
+    }
+
+    /// Whether it has lost nothing, or has got over its last loss.
     fn is_sound(&self, machine: &Machine) -> bool {
-        let loss = self.losses.lock().get(&machine.number).copied().unwrap_or_default();
+        let Some(loss) = self.losses.lock().get(&machine.number).copied() else { return true };
         let record = self.world.record.lock();
         let mut acts = record.history.vote_logs[machine.number].acts.iter();
         acts.any(|(at, act)| *at > loss.at && view_of(act).is_some_and(|view| view > loss.view))

@@ -33,7 +33,7 @@ fn finalize_votes_after(loss: Loss, restarts_follower: bool, seed: u64) -> usize
                 }
             };
             world.spawn(world.wires.clone().deliver());
-            world.machines.iter().for_each(|machine| machine.start(&world, Image::default()));
+            world.machines.iter().for_each(|machine| machine.launch(&world));
             pay_for_a_phase().await;
             let copy = |machine: &Machine| match loss {
                 Loss::Wiped => Image::default(),

@@ -10,11 +10,11 @@ use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tollway_node::{
-    Host, Setup, Workers,
+    Host, Setup, UnusedKey, Workers,
     p2p::{Channel, Link, Outbox, PeerId, To},
     rpc::Gateway,
 };
-use tollway_protocol::{Timestamp, ValidatorSecret};
+use tollway_protocol::{Timestamp, Validator, ValidatorSecret};
 
 use super::{
     disk::Image,
@@ -90,6 +90,16 @@ impl Machine {
         gateway.node.host.spawn("request", async { drop(done.send(request.await)) });
         drop(gateway);
         world.context.timeout(timeout, answer).await.ok()?.ok()
+    }
+
+    /// Starts it for the first time, on the disk that `tollway init` leaves.
+    pub fn launch(&self, world: &Arc<World>) {
+        let mark = |keys: &Validator| {
+            let name = UnusedKey::new(keys.identity).name();
+            Image::with_empty_file((UnusedKey::PARTITION.into(), name))
+        };
+        let keys = world.spec.validators().get(self.peer.index());
+        self.start(world, keys.map(mark).unwrap_or_default());
     }
 
     pub fn start(&self, world: &Arc<World>, image: Image) {

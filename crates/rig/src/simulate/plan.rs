@@ -96,6 +96,8 @@ pub struct Span {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Fault {
+    /// The machine first starts when the episode ends. It has lost nothing, so it is not one of the f.
+    LateStart(usize),
     Crash {
         victim: Aim,
         fuse: Option<Fuse>,
@@ -264,6 +266,7 @@ impl Plan {
         if !plan.liars.is_empty() && draw.rng.random() {
             plan.lies_from = Some(draw.up_to(plan.storm / 2));
         }
+        plan.episodes.extend(plan.late_starts(&mut draw));
         plan.episodes.sort_by_key(|episode| episode.during.start);
         plan
     }
@@ -299,6 +302,10 @@ impl Plan {
         self.accounts_before(self.bulk_clients().len())
     }
 
+    pub fn starts_late(&self, machine: usize) -> bool {
+        self.episodes.iter().any(|it| matches!(it.fault, Fault::LateStart(late) if late == machine))
+    }
+
     pub fn is_honest(&self, peer: PeerId) -> bool {
         !self.twins.contains(&peer.index()) && !self.liars.contains(&peer.index())
     }
@@ -328,6 +335,17 @@ impl Plan {
     /// The validators in the order that they lead, from the first that may propose.
     pub fn leaders(&self) -> impl Iterator<Item = usize> + use<> {
         first_leaders(&Leaders::new(&spec_of(self)))
+    }
+
+    /// Up to f machines miss the launch, by a moment or by several blocks.
+    fn late_starts(&self, draw: &mut Draw) -> Vec<Episode> {
+        let count = draw.one_of([0, 0, 0, 1, (self.validators - 1) / 3]);
+        let late = (0..draw.machines).sample(&mut draw.rng, count);
+        let episode = |machine| Episode {
+            during: Duration::ZERO..draw.up_to(WARM_UP + draw.interval * 4),
+            fault: Fault::LateStart(machine),
+        };
+        late.into_iter().map(episode).collect()
     }
 
     /// Faults of whoever leads, most of them long enough to cost it the term. With liars there are

@@ -44,7 +44,7 @@ fn blocks_missed(restart: Restart, seed: u64) -> Option<usize> {
         async |context| {
             let world = World::new(context, plan);
             world.spawn(world.wires.clone().deliver());
-            world.machines.iter().for_each(|machine| machine.start(&world, Image::default()));
+            world.machines.iter().for_each(|machine| machine.launch(&world));
             world.sleep(PHASE + world.roll(Duration::ZERO..world.interval())).await;
 
             let leader = Leaders::new(&world.spec).of(world.record.lock().view).index();

@@ -13,7 +13,6 @@ use futures::future::{join, join_all};
 use tollway_protocol::{ChainSpec, Hash, Header, Height, encode};
 
 use super::{
-    disk::Image,
     faults::Saboteur,
     hot_sender,
     machine::Machine,
@@ -146,7 +145,8 @@ impl World {
     async fn live(self: &Arc<Self>) -> Vec<String> {
         self.spawn(self.wires.clone().deliver());
         self.spawn(self.clone().observe());
-        self.machines.iter().for_each(|machine| machine.start(self, Image::default()));
+        let punctual = self.machines.iter().filter(|it| !self.plan.starts_late(it.number));
+        punctual.for_each(|machine| machine.launch(self));
         let failures = select! {
             (failures, ()) = join(self.storm_and_calm(), self.overload()) => failures,
             never = self.keep_busy() => never,

@@ -25,6 +25,7 @@ fn four(views: u64) -> Network {
         engine: Engine { views, term_length: 1, blank_terms: BLANK_TERMS },
         faults: 1,
         liars: 0,
+        latecomers: 0,
         restarters: 1,
         restarts: 1,
         tracked_votes: 1,
@@ -96,6 +97,27 @@ mod sound {
     #[test]
     fn on_a_wiped_disk_beside_a_liar_among_seven() {
         assert_sound(Network { faults: 2, liars: 1, ..four(4) });
+    }
+
+    #[test]
+    fn for_a_latecomer_beside_a_liar() {
+        assert_sound(Network { latecomers: 1, liars: 1, ..four(4) });
+    }
+
+    #[test]
+    fn for_a_latecomer_beside_a_liar_and_a_wiped_disk_among_seven() {
+        assert_sound(Network { faults: 2, latecomers: 1, liars: 1, ..four(4) });
+    }
+
+    /// It may be the one that is wiped, or be put back on the disk that it first had.
+    #[test]
+    fn for_a_latecomer_beside_a_lost_disk() {
+        assert_sound(Network { latecomers: 1, tracked_votes: 2, ..four(4) });
+    }
+
+    #[test]
+    fn with_terms_for_a_latecomer_beside_a_liar() {
+        assert_sound(Network { latecomers: 1, liars: 1, ..with_terms(2, 7) });
     }
 
     #[test]
@@ -248,6 +270,14 @@ mod broken {
     #[test]
     fn by_excluding_every_first_view_when_terms_have_one_block() {
         assert_broken(BACK_IN_THREE, weakened(EveryFirstViewExcluded, with_terms(2, 9)));
+    }
+
+    #[test]
+    fn by_a_latecomer_whose_key_has_no_mark() {
+        for network in [four(4), with_terms(2, 6)] {
+            let late = Network { latecomers: 1, liars: 1, ..network };
+            assert_broken(INTACT_IS_FREE, weakened(UnusedKeyUnmarked, late));
+        }
     }
 
     #[test]

@@ -25,6 +25,8 @@ pub struct Network {
     /// There are three times as many validators, and one more.
     pub faults: usize,
     pub liars: usize,
+    /// How many validators first start at any later time, on the disk that came with their key.
+    pub latecomers: usize,
     /// How many validators may restart, on any disk, and how often each.
     pub restarters: usize,
     pub restarts: usize,
@@ -43,6 +45,8 @@ pub enum Weakening {
     OwnVotesIgnored,
     OldJournalKept,
     OneFaultTooMany,
+    /// A validator first starts on an empty disk.
+    UnusedKeyUnmarked,
     /// A wiped validator stops counting among the f when it votes, even if it holds no certificate.
     SoundWithoutCertificate,
     /// A fenced validator may start from the first view of the term after the highest certificate's.
@@ -115,6 +119,12 @@ impl Model for Network {
 
     fn init_states(&self) -> Vec<State> {
         let mut validators = vec![Validator::new(Stage::Voting(0)); self.size() - self.liars];
+        for me in &mut validators[..self.latecomers] {
+            if !self.is(Weakening::UnusedKeyUnmarked) {
+                me.journal.push(Signed::GENESIS);
+            }
+            me.stage = self.asking(me);
+        }
         validators.resize(self.size(), Validator::new(Stage::Lying));
         vec![State { formed: Certificates::default(), validators, conflict: None }]
     }
@@ -126,7 +136,8 @@ impl Model for Network {
         let sets = distinct_sets(&state.validators);
         self.certificates(state, &sets, steps);
         for (who, validator) in state.validators.iter().enumerate() {
-            if self.is_restarter(state, validator) {
+            let is_starting = matches!(validator.stage, Stage::Asking(_) | Stage::Fenced(_));
+            if is_starting || self.is_restarter(state, validator) {
                 self.restarts(state, who, steps);
                 match validator.stage {
                     Stage::Asking(_) => self.reports(state, who, &sets, steps),
@@ -237,7 +248,8 @@ impl Network {
             < self.faults + usize::from(self.is(Weakening::OneFaultTooMany));
         for kept in 0..=me.journal.len() {
             let is_whole = kept > 0 && kept == me.journal.len();
-            let is_old = kept > 0 && !me.journal[kept - 1].is_certificate;
+            let last = me.journal[..kept].last();
+            let is_old = last.is_some_and(|&it| !it.is_certificate || it == Signed::GENESIS);
             if is_whole || (may_lose && (kept == 0 || is_old)) {
                 steps.push(Step::Restart { who, kept });
             }
@@ -342,12 +354,16 @@ impl Network {
         if me.vote_log().has_gap(checked_length) {
             me.journal.clear();
         }
+        (me.stage, me.shown_view) = (self.asking(me), 0);
+        me.restarts += 1;
+    }
+
+    fn asking(&self, me: &Validator) -> Stage {
+        let term_length = TermLength(self.engine.term_length);
         let fewer = usize::from(self.is(Weakening::OneReportFewer));
         let others: Vec<_> = (0..self.size() - 1).map(peer).collect();
         let (quorum, faults) = (self.quorum() - fewer, self.faults + fewer);
-        let fence = Fence::new(quorum, faults, term_length, &others, me.vote_log());
-        (me.stage, me.shown_view) = (Stage::Asking(Box::new(fence)), 0);
-        me.restarts += 1;
+        Stage::Asking(Box::new(Fence::new(quorum, faults, term_length, &others, me.vote_log())))
     }
 
     fn ask(

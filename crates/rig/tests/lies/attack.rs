@@ -32,7 +32,9 @@ pub struct Attack {
 impl Attack {
     /// The liars begin with the first payment.
     pub async fn start(lie: Lie, setup: &Setup, accounts: u32) -> Result<Self> {
-        let root = tempfile::Builder::new().prefix("tollway-lies-").tempdir()?;
+        let root =
+            tempfile::Builder::new().prefix("tollway-lies-").disable_cleanup(true).tempdir()?;
+        println!("logs and data are in {}", root.path().display());
         let funding = Funding::uniform(accounts, 1_000_000_000);
         let mut network = LocalNetwork::init(root.path(), setup, &funding)?;
         network.set_round_trip(Path::new(RIG), ROUND_TRIP)?;
@@ -53,6 +55,12 @@ impl Attack {
             network.have_one_lead(&honest).await?;
         }
         Ok(Self { network, honest, liars, lie, root })
+    }
+
+    /// A test that fails never gets here, and leaves its folder behind.
+    pub fn end(self) -> Result<()> {
+        drop(self.network);
+        Ok(self.root.close()?)
     }
 
     /// Pays at a steady rate through the honest validators.

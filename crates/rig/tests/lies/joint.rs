@@ -59,7 +59,8 @@ async fn batches_scattered_over_different_quorums_do_not_stop_the_chain() -> Res
     let attack = Attack::start(Scatter, &setup(31, 500, &[SMALL_BLOCKS]), ACCOUNTS).await?;
     let report = attack.pay(50, 20).await?;
     ensure!(attack.told().await? >= 200, "the liars scattered few batches");
-    ensure_served_within(&report, 5000)
+    ensure_served_within(&report, 5000)?;
+    attack.end()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -67,7 +68,8 @@ async fn quorums_completed_just_before_the_cut_do_not_stop_the_chain() -> Result
     let attack = Attack::start(Ambush, &setup(31, 500, &[SMALL_BLOCKS]), ACCOUNTS).await?;
     let report = attack.pay(50, 20).await?;
     ensure!(attack.told().await? >= 50, "the liars laid few ambushes");
-    ensure_served_within(&report, 5000)
+    ensure_served_within(&report, 5000)?;
+    attack.end()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -75,7 +77,8 @@ async fn liars_that_are_all_asked_first_for_a_batch_do_not_stop_the_chain() -> R
     let attack = Attack::start(Decoy, &setup(31, 500, &[SMALL_BLOCKS]), ACCOUNTS).await?;
     let report = attack.pay(50, 20).await?;
     ensure!(attack.told().await? >= 3, "the liars showed few decoys");
-    ensure_served_within(&report, 5000)
+    ensure_served_within(&report, 5000)?;
+    attack.end()
 }
 
 /// The one gateway gets more than its lane can carry, and the liars offer it the most room.
@@ -89,7 +92,8 @@ async fn transfers_forwarded_to_liars_are_taken_back_and_ordered() -> Result<()>
     let report = attack.pay_at(times_us, vec![0]).await?;
     let taken_back = attack.network.probe(0).count("tollway_gateway_recalled_total").await?;
     ensure!(taken_back > 0, "nothing was forwarded to a liar");
-    ensure_served_within(&report, 5000)
+    ensure_served_within(&report, 5000)?;
+    attack.end()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -111,7 +115,7 @@ async fn huge_messages_do_not_fill_the_memory_of_a_follower_or_of_any_validator(
         costs.iter().all(|&bytes| bytes <= MEMORY_MAX),
         "a voting validator, a recovering one and a follower grew by {costs:?} bytes"
     );
-    Ok(())
+    attack.end()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -131,7 +135,8 @@ async fn batches_that_are_never_named_cost_their_victim_little() -> Result<()> {
     let cores = extra_seconds / started.elapsed().as_secs_f64();
     let bytes = victim.private_bytes.saturating_sub(other.private_bytes);
     ensure!(cores <= CORES_MAX && bytes <= MEMORY_MAX, "it cost {cores} cores and {bytes} bytes");
-    ensure_served_within(&report, 5000)
+    ensure_served_within(&report, 5000)?;
+    attack.end()
 }
 
 /// Every bad vote that the engine complains of has cost it a search among a quorum's votes.
@@ -145,7 +150,8 @@ async fn each_liar_spoils_one_round_of_votes_and_no_more() -> Result<()> {
     let searches = |node| attack.network.log(node).matches("a bad vote or certificate").count();
     let most = attack.honest.clone().map(searches).max().context("none is honest")?;
     ensure!((1..=attack.liars.len()).contains(&most), "one validator searched {most} times");
-    ensure_served_within(&report, 5000)
+    ensure_served_within(&report, 5000)?;
+    attack.end()
 }
 
 /// Batches are written ahead of their block on a fixed credit. Nothing else may be wasted.
@@ -162,7 +168,7 @@ async fn blocks_shown_to_a_minority_do_not_fill_their_disks() -> Result<()> {
     let wasted = stored(0).await?.saturating_sub(stored(attack.honest.end - 1).await?);
     let allowed = STORE_STAGING_CREDIT_BYTES as u64 + 20 * MB;
     ensure!(wasted <= allowed, "the victim stored {wasted} bytes for nothing");
-    Ok(())
+    attack.end()
 }
 
 /// A node executes about 2,000 transfers in an interval, and the largest block takes it ten times as long.
@@ -187,7 +193,8 @@ async fn a_leader_whose_blocks_would_take_too_long_to_execute_loses_its_term() -
     ensure!(was_refused, "no block was too large for a vote");
     let last = status.evictions.last().context("no term ended")?;
     ensure!(attack.liars.contains(&last.leader.into()), "{:?}", status.evictions);
-    ensure_served_within(&report, 5000)
+    ensure_served_within(&report, 5000)?;
+    attack.end()
 }
 
 /// One gateway gets more at once than a lane's equal part of a block, and no lane has more to spare.
@@ -198,7 +205,8 @@ async fn lanes_full_of_liars_batches_leave_room_for_a_busy_gateways() -> Result<
     attack.pay(50, 1).await?;
     attack.until_told(500).await?;
     let report = attack.pay_at(iter::repeat_n(0, 40_000), vec![attack.honest.end - 1]).await?;
-    ensure_served_within(&report, 12_000)
+    ensure_served_within(&report, 12_000)?;
+    attack.end()
 }
 
 /// It takes as many liars as the download has requests under way, and they must answer first.
@@ -234,5 +242,5 @@ async fn slow_liars_delay_a_snapshot_by_one_of_their_answers_at_most() -> Result
     let took = started.elapsed();
     ensure!(attack.told().await? > 0, "no liar was asked for a chunk");
     ensure!(took < FETCH_TIMEOUT * 13 / 8, "the download took {took:?}");
-    Ok(())
+    attack.end()
 }

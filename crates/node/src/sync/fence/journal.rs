@@ -19,7 +19,10 @@ use tollway_core::{
 };
 use tollway_protocol::{ChainSpec, Hash};
 
-use super::evidence::{Artifact, Evidence, participant};
+use super::{
+    UnusedKey,
+    evidence::{Artifact, Evidence, participant},
+};
 use crate::{
     Host, Runtime, Watch,
     disk::{Cache, DiskError, is_damage, names, partition, read_small, remove, stop},
@@ -60,7 +63,7 @@ impl Journal {
         spec: &ChainSpec,
         me: PeerId,
     ) -> Self {
-        let flaw = match Self::read(&context, spec).await {
+        let flaw = match Self::read(&context, spec, me).await {
             Ok(journal) => match journal.flaw(spec, participant(spec, me), &mut context) {
                 Some(flaw) => flaw.to_owned(),
                 None => return journal,
@@ -110,13 +113,20 @@ impl Journal {
     /// A journal that has lost its end looks whole, and no peer can tell if none heard those votes. The
     /// copy is written after the journal is synced, so it is never ahead of a sound one. It is not synced
     /// itself: one that is old or torn proves nothing, and does no harm.
+    ///
+    /// The first vote also removes the mark of an unused key.
     pub async fn keep_last_vote(context: impl Runtime, host: Host, sent: Watch<Option<Bytes>>) {
-        let disk = partition(context, LAST_VOTE_PARTITION);
+        let disk = partition(context.child("copy"), LAST_VOTE_PARTITION);
         let copy = async {
             let (file, _) = disk.open(LAST_VOTE_NAME).await?;
-            loop {
+            let copy_next = async || {
                 sent.until(Option::is_some).await;
-                file.write(0, sent.update(Option::take).into_iter().collect(), Cache::Keep).await?;
+                file.write(0, sent.update(Option::take).into_iter().collect(), Cache::Keep).await
+            };
+            copy_next().await?;
+            UnusedKey::remove(&context).await?;
+            loop {
+                copy_next().await?;
             }
         };
         let Err::<Infallible, DiskError>(error) = copy.await;
@@ -128,6 +138,7 @@ impl Journal {
             if names(context, REMOVAL_MARK).await?.is_empty() {
                 context.open(REMOVAL_MARK, b"mark").await?;
             }
+            UnusedKey::remove(context).await?;
             remove(context, Self::PARTITION, None).await?;
             remove(context, LAST_VOTE_PARTITION, None).await?;
             remove(context, REMOVAL_MARK, None).await
@@ -138,7 +149,11 @@ impl Journal {
         }
     }
 
-    async fn read(context: &impl Runtime, spec: &ChainSpec) -> Result<Self, journal::Error> {
+    async fn read(
+        context: &impl Runtime,
+        spec: &ChainSpec,
+        me: PeerId,
+    ) -> Result<Self, journal::Error> {
         if !names(context, REMOVAL_MARK).await?.is_empty() {
             return Err(journal::Error::Corruption("its removal was interrupted".into()));
         }
@@ -162,7 +177,11 @@ impl Journal {
         // A killed process leaves writes that read back but are not yet on the disk.
         replay.finish()?.sync_all().await?;
         let evidence: Vec<_> = artifacts.iter().cloned().filter_map(Evidence::new).collect();
-        let votes = VoteLog(evidence.iter().map(|evidence| evidence.signed).collect());
+        let mut votes = VoteLog(evidence.iter().map(|evidence| evidence.signed).collect());
+        let identity = spec.validators().get(me.index()).map(|keys| keys.identity);
+        if UnusedKey::read(context, identity).await?.is_some() {
+            votes.0.insert(Signed::GENESIS);
+        }
         let disk = partition(context.child("last_vote"), LAST_VOTE_PARTITION);
         let last_vote = read_small(&*disk, LAST_VOTE_NAME, LAST_VOTE_BYTES_MAX).await?;
         Ok(Self { artifacts, evidence, votes, last_vote: Evidence::leading_vote(last_vote) })

@@ -4,6 +4,7 @@ mod evidence;
 #[cfg(test)]
 mod fuzz;
 mod journal;
+mod mark;
 #[cfg(test)]
 mod tests;
 mod witness;
@@ -18,6 +19,7 @@ use tollway_core::{
 pub use self::{
     evidence::{Activity, Evidence},
     journal::Journal,
+    mark::UnusedKey,
     witness::Witness,
 };
 use crate::{

@@ -2,7 +2,7 @@ use std::{future::ready, num::NonZeroUsize, time::Duration};
 
 use commonware_codec::Encode;
 use commonware_consensus::{Viewable, simplex::types::Vote};
-use commonware_cryptography::certificate::Verifier;
+use commonware_cryptography::{certificate::Verifier, sha256};
 use commonware_runtime::{Blob, ReadOptions, Storage, WriteOptions};
 use commonware_storage::journal::segmented::variable;
 
@@ -185,6 +185,39 @@ fn genesis_waits_for_consent_or_a_block_and_a_proof_that_came_meanwhile_outweigh
             assert_eq!(fence.floor().await, Some(floor), "{case}");
             assert_eq!(fence.witness.has_lost_votes(), floor > 0, "{case}");
         }
+    });
+}
+
+#[test]
+fn an_unused_key_is_not_fenced_unless_the_mark_is_anothers_or_a_vote_is_shown() {
+    Testbed::run(4, 3, async |bed| {
+        let certificate = |by| shows(&[Artifact::Notarization(bed.notarization(by, 5011))]);
+        for (case, marked, signers, floor, floor_after_restart) in [
+            ("its own mark", 0, OTHERS, 0, 0),
+            ("another's mark", 1, OTHERS, 5013, 5013),
+            ("a copy from before its first vote", 0, WITH_ME, 5013, 5013),
+        ] {
+            Journal::discard(&bed.context(), &bed.host).await;
+            let mark = UnusedKey::new(bed.spec.validators()[marked].identity);
+            bed.context().open(UnusedKey::PARTITION, &mark.name()).await.unwrap();
+            for (by, floor) in [(signers, floor), (OTHERS, floor_after_restart)] {
+                let said = [certificate(by), certificate(by), None, None];
+                assert_eq!(bed.floor(said).await, Some(floor), "{case}");
+            }
+        }
+    });
+}
+
+#[test]
+fn the_first_vote_ends_the_mark_of_an_unused_key() {
+    Testbed::run(4, 3, async |bed| {
+        let mark = UnusedKey::new(bed.spec.validators()[0].identity);
+        bed.context().open(UnusedKey::PARTITION, &mark.name()).await.unwrap();
+        assert!(!bed.journal().await.votes.0.is_empty());
+        let sent = Watch::new(Some(Vote::<_, sha256::Digest>::Nullify(bed.nullify(0, 1)).encode()));
+        let copying = Journal::keep_last_vote(bed.context(), bed.host.clone(), sent);
+        bed.host.timeout(Duration::from_secs(1), copying).await;
+        assert!(bed.journal().await.votes.0.is_empty());
     });
 }
 

@@ -23,7 +23,7 @@ pub struct Witness {
 impl Witness {
     /// Starts from the journal, so that it can report before the engine runs.
     pub fn new(spec: Arc<ChainSpec>, journal: &Journal) -> Self {
-        let floor = if journal.evidence.is_empty() { Floor::UNKNOWN } else { Floor::GENESIS };
+        let floor = if journal.votes.0.is_empty() { Floor::UNKNOWN } else { Floor::GENESIS };
         let witness =
             Self { seen: Watch::new(SeenVotes::new(spec.validators().len(), floor)), spec };
         journal.evidence.iter().for_each(|evidence| witness.record(evidence.clone()));
