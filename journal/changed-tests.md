@@ -163,3 +163,8 @@ The same review planted bugs by hand, and the tests of `core` and `ledger` misse
 | `a_seed_and_the_burn_rounds_decide_every_byte` | 13 files | 17 files | `init` leaves a mark for each validator | Not yet checked. |
 | `a_node_that_cannot_write_exits_with_a_failure_and_says_why` | Made `data` | Uses the one that `init` made | The same | Not yet checked. |
 | The simulation's seeds, and `early-loss.ron` | Machines began on empty disks. Faults waited for first votes, and the plan had to reach `loss_refused_before_a_first_vote` | They begin with the mark, some late. No fault waits, the loss is carried out, and the plan has to reach `loss_before_a_first_vote` | The rule hid a bug | Not yet checked. |
+## When the known bugs were fixed
+
+| Test | Old | New | Reason | Verdict and state |
+|---|---|---|---|---|
+| `gaps.rs`, the follower that is exported twice; `found` in `last_resort.rs` | Both exports went to one folder. `join` had no list of accounts | Each has its own folder. `join` is given the list | `export` no longer replaces an archive, and `join` demands a list. No assertion changed | Not yet checked. |

@@ -1,8 +1,14 @@
 //! `tollway devnet`: a test network on this machine, each node in a process of its own.
 
-use std::{fmt, path::PathBuf, process::Stdio, time::Duration};
+use std::{
+    fmt,
+    fs::File,
+    path::{Path, PathBuf},
+    process::Stdio,
+    time::Duration,
+};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures::future::OptionFuture;
 use serde::Serialize;
@@ -12,7 +18,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tollway_client::Client;
-use tollway_node::process::{ClusterNode, Folder, StopSignals};
+use tollway_node::process::{self, ClusterNode, Config, Folder, StopSignals};
 
 use crate::{
     demo::Demo,
@@ -30,8 +36,8 @@ pub struct Options {
     /// dashboard. Accounts 1 to 9 are left alone.
     #[arg(long)]
     demo: bool,
-    /// The network's folder. If it holds one already, that chain goes on and the options below
-    /// are not used.
+    /// The network's folder. If it holds one already, that chain goes on. The options below are
+    /// then not used, and asking for other nodes than it has is an error.
     #[arg(long, default_value = "devnet")]
     dir: PathBuf,
     #[command(flatten)]
@@ -56,7 +62,10 @@ struct RunningNode {
 pub async fn run(options: Options, output: Output) -> Result<()> {
     if setup::is_vacant(&options.dir)? {
         eprintln!("{}", init::run(&options.dir, &options.init)?);
+    } else {
+        options.init.ensure_same_nodes(&Folder::new(&options.dir))?;
     }
+    let _lock = claim(&options.dir)?;
     let mut signals = StopSignals::listen()?;
     let mut nodes = Nodes::default();
     let result = tokio::select! {
@@ -66,6 +75,16 @@ pub async fn run(options: Options, output: Output) -> Result<()> {
     };
     nodes.stop().await;
     result
+}
+
+/// Another network's nodes would answer at our addresses, and this one would seem to be running.
+fn claim(dir: &Path) -> Result<File> {
+    let lock = File::open(dir)?;
+    ensure!(lock.try_lock().is_ok(), "a devnet is running in {} already", dir.display());
+    for node in Folder::new(dir).cluster()?.nodes {
+        drop(process::bind(Config::read(&dir.join(node.dir))?.api.listen, "api.listen")?);
+    }
+    Ok(lock)
 }
 
 async fn supervise(nodes: &mut Nodes, options: &Options, output: Output) -> Result<()> {

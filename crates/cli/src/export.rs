@@ -5,8 +5,7 @@
 
 use std::{
     fmt,
-    fs::{self, File},
-    io::{BufWriter, Write},
+    io::Write,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -17,15 +16,20 @@ use clap::{Args, value_parser};
 use futures::{StreamExt, stream};
 use serde::Serialize;
 use tollway_client::{Error, Node};
+use tollway_node::process::durable::{NewFile, Readers};
 use tollway_protocol::{Code, Height, Payee, SignedTransfer, api::Block};
 
-use crate::output::progress;
+use crate::{output::progress, setup::create_folder};
 
 /// Blocks being fetched at once. Each may be tens of megabytes.
 const BLOCKS_IN_FLIGHT: usize = 4;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+const BLOCKS_FILE: &str = "blocks.csv";
+const TRANSFERS_FILE: &str = "transfers.csv";
+const BALANCES_FILE: &str = "balances.csv";
 
 const LAST_RESORT: &str = "If its chain cannot go on, stop it and use `tollway export-state`";
 
@@ -34,12 +38,16 @@ pub struct Options {
     /// The node's API.
     #[arg(long, value_name = "URL")]
     node: String,
-    /// The folder for blocks.csv, transfers.csv and balances.csv.
+    /// The folder for blocks.csv, transfers.csv and balances.csv. It must have none of them yet.
     #[arg(long)]
     out: PathBuf,
     /// The first block.
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u64).range(1..))]
     from: u64,
+    /// The last block. balances.csv is then left out, since a node has only its latest balances
+    /// [default: the last that the node has executed]
+    #[arg(long, value_name = "HEIGHT")]
+    through: Option<u64>,
 }
 
 #[derive(Serialize)]
@@ -48,18 +56,24 @@ pub struct Exported {
     first_height: Height,
     last_height: Height,
     transfers: u64,
-    accounts: u32,
+    /// Null if no balances were written.
+    accounts: Option<u32>,
 }
 
 #[tokio::main]
 pub async fn run(options: Options) -> Result<Exported> {
+    for name in [BLOCKS_FILE, TRANSFERS_FILE, BALANCES_FILE] {
+        let path = options.out.join(name);
+        ensure!(!path.try_exists()?, "{} exists: give another --out", path.display());
+    }
     let node = Node::trusted(&options.node).await?;
     ensure!(!node.status().await?.conflicting_chain, "the node has halted. {LAST_RESORT}");
     let result = export(&node, &options).await;
     let code = result.as_ref().err().and_then(|error| error.downcast_ref::<Error>()?.code());
     ensure!(
         code != Some(Code::Pruned),
-        "the node has pruned the blocks below {}: give a later --from, or ask a follower",
+        "the node has pruned the blocks below {}: give a later --from, or ask a follower. To \
+         export blocks that it keeps below a gap, give --through",
         node.status().await?.earliest_height.unwrap_or_default()
     );
     if code == Some(Code::NotReady)
@@ -71,46 +85,67 @@ pub async fn run(options: Options) -> Result<Exported> {
     result
 }
 
-async fn export(node: &Node, Options { out, from, .. }: &Options) -> Result<Exported> {
-    let balances = with_retries(|| node.balances()).await;
-    let (state, balances) =
-        balances.with_context(|| format!("the node gives no balances. {LAST_RESORT}"))?;
-    ensure!(*from <= state.height.0 + 1, "the node has only executed up to block {}", state.height);
+async fn export(node: &Node, Options { out, from, through, .. }: &Options) -> Result<Exported> {
+    let (last_height, latest) = match through {
+        Some(height) => {
+            let ordered = node.status().await?.ordered_height;
+            ensure!(*height <= ordered.0, "the node has only ordered up to block {ordered}");
+            ensure!(from <= height, "--through is below --from");
+            (Height(*height), None)
+        }
+        None => {
+            let latest = with_retries(|| node.balances()).await;
+            let latest =
+                latest.with_context(|| format!("the node gives no balances. {LAST_RESORT}"))?;
+            let height = latest.0.height;
+            ensure!(*from <= height.0 + 1, "the node has only executed up to block {height}");
+            (height, Some(latest))
+        }
+    };
 
-    fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
+    create_folder(out)?;
     let mut blocks_file =
-        Table::create(out, "blocks.csv", "height,hash,time_ms,transfers,carried_root,state_root")?;
+        Table::create(out, BLOCKS_FILE, "height,hash,time_ms,transfers,carried_root,state_root")?;
     let mut transfers_file =
-        Table::create(out, "transfers.csv", "height,index,id,from,to,amount,fee_limit,fee")?;
-    let mut balances_file = Table::create(out, "balances.csv", "account,balance")?;
+        Table::create(out, TRANSFERS_FILE, "height,index,id,from,to,amount,fee_limit,fee")?;
 
-    let bar = progress("exporting blocks", state.height.0 + 1 - from);
+    let bar = progress("exporting blocks", last_height.0 + 1 - from);
     let fetch = |height| tokio::spawn(fetch_block(node.clone(), Height(height)));
-    let mut blocks = stream::iter(*from..=state.height.0).map(fetch).buffered(BLOCKS_IN_FLIGHT);
+    let mut blocks = stream::iter(*from..=last_height.0).map(fetch).buffered(BLOCKS_IN_FLIGHT);
     let (mut previous, mut total) = (None, 0);
     while let Some(fetched) = blocks.next().await {
         let (block, rows) = fetched??;
         let Block { height, hash, parent, time_ms, transfers, carried_root, .. } = block;
-        let root = if height == state.height { Some(state.root()) } else { block.state_root };
-        let root = root.with_context(|| format!("the node has no root for block {height}"))?;
+        let root = match &latest {
+            Some((state, _)) if state.height == height => Some(state.root()),
+            _ => block.state_root,
+        };
+        // The roots of the last k blocks below a gap were in the blocks that are missing.
+        ensure!(root.is_some() || through.is_some(), "the node has no root for block {height}");
         let is_one_chain = previous.is_none_or(|previous| previous == parent)
-            && block.state_root.is_none_or(|reported| reported == root);
+            && (block.state_root.is_none() || block.state_root == root);
+        let root = root.map(|root| root.to_string()).unwrap_or_default();
         ensure!(is_one_chain, "the node contradicts itself at block {height}");
         writeln!(blocks_file.rows, "{height},{hash},{time_ms},{transfers},{carried_root},{root}")?;
         transfers_file.rows.write_all(&rows)?;
         (previous, total) = (Some(hash), total + u64::from(transfers));
         bar.inc(1);
     }
-    for (account, balance) in balances.iter().enumerate() {
-        writeln!(balances_file.rows, "{account},{balance}")?;
+    let mut tables = vec![blocks_file, transfers_file];
+    if let Some((_, balances)) = &latest {
+        let mut balances_file = Table::create(out, BALANCES_FILE, "account,balance")?;
+        for (account, balance) in balances.iter().enumerate() {
+            writeln!(balances_file.rows, "{account},{balance}")?;
+        }
+        tables.push(balances_file);
     }
-    [blocks_file, transfers_file, balances_file].into_iter().try_for_each(Table::finish)?;
+    tables.into_iter().try_for_each(Table::finish)?;
     Ok(Exported {
         out: out.clone(),
         first_height: Height(*from),
-        last_height: state.height,
+        last_height,
         transfers: total,
-        accounts: state.accounts,
+        accounts: latest.map(|(state, _)| state.accounts),
     })
 }
 
@@ -122,12 +157,11 @@ async fn fetch_block(node: Node, height: Height) -> Result<(Block, Bytes)> {
     }
     let transfers = with_retries(|| node.block_transfers(height)).await?;
     ensure!(transfers.len() == block.transfers as usize, "block {height} is cut short");
-    let opens = |signed: &&SignedTransfer| matches!(signed.transfer.to, Payee::New(_));
-    let mut opened = match transfers.iter().filter(opens).count() as u32 {
+    let mut opened = match openings(&transfers) {
         0 => 0..0,
         openings => {
-            let accounts = accounts_after(&node, height).await?;
-            accounts.saturating_sub(openings)..accounts
+            let before = accounts_before(&node, &block, openings).await?;
+            before..before + openings
         }
     };
     let mut rows = Vec::new();
@@ -143,10 +177,31 @@ async fn fetch_block(node: Node, height: Height) -> Result<(Block, Bytes)> {
     Ok((block, rows.into()))
 }
 
-/// How many accounts there are after a block, which the header k blocks later says.
-async fn accounts_after(node: &Node, height: Height) -> Result<u32> {
-    let later = with_retries(|| node.block(height.plus(node.spec().rules().k))).await?;
-    Ok(later.finality.context("a committed block has no proof")?.0.header.carried.accounts)
+fn openings(transfers: &[SignedTransfer]) -> u32 {
+    transfers.iter().filter(|signed| matches!(signed.transfer.to, Payee::New(_))).count() as u32
+}
+
+/// How many accounts there were before `block`, which opened `opened` more.
+async fn accounts_before(node: &Node, block: &Block, opened: u32) -> Result<u32> {
+    let carried = |block: &Block| {
+        let finality = block.finality.as_ref().context("a committed block has no proof")?;
+        anyhow::Ok(finality.0.header.carried)
+    };
+    let carrier = block.height.plus(node.spec().rules().k);
+    let error = match with_retries(|| node.block(carrier)).await {
+        Ok(carrier) => return Ok(carried(&carrier)?.accounts.saturating_sub(opened)),
+        Err(error) => error,
+    };
+    if error.code().is_none() {
+        return Err(error.into());
+    }
+    // The header that would say is missing, so count on from the state that this one carries.
+    let base = carried(block)?;
+    let mut accounts = base.accounts;
+    for height in (base.height.0 + 1..block.height.0).map(Height) {
+        accounts += openings(&with_retries(|| node.block_transfers(height)).await?);
+    }
+    Ok(accounts)
 }
 
 /// Asks again for a while, if the node is busy or does not have it yet.
@@ -166,31 +221,30 @@ where
     }
 }
 
-/// A CSV file that gets its name only once it is whole.
+/// A CSV file that gets its name only once it is whole, and replaces no other.
 pub struct Table {
     path: PathBuf,
-    pub rows: BufWriter<File>,
+    pub rows: NewFile,
 }
 
 impl Table {
     pub fn create(folder: &Path, name: &str, header: &str) -> Result<Self> {
         let path = folder.join(name);
-        let file = File::create(path.with_added_extension("partial"));
-        let file = file.with_context(|| format!("cannot write {}", path.display()))?;
-        let mut rows = BufWriter::with_capacity(1 << 20, file);
+        let rows = NewFile::begin(&path, Readers::Anyone);
+        let mut rows = rows.with_context(|| format!("cannot write {}", path.display()))?;
         writeln!(rows, "{header}")?;
         Ok(Self { path, rows })
     }
 
-    pub fn finish(mut self) -> Result<()> {
-        self.rows.flush()?;
-        Ok(fs::rename(self.path.with_added_extension("partial"), &self.path)?)
+    pub fn finish(self) -> Result<()> {
+        self.rows.finish().with_context(|| format!("cannot write {}", self.path.display()))
     }
 }
 
 impl fmt::Display for Exported {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { out, first_height, last_height, transfers, accounts } = self;
+        let accounts = accounts.map_or("no".into(), |accounts| accounts.to_string());
         write!(
             formatter,
             "Wrote blocks {first_height} to {last_height}, {transfers} transfers and {accounts} balances to {}.",

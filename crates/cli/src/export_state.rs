@@ -1,17 +1,18 @@
 //! `tollway export-state`: a stopped node's accounts, in the form that `tollway genesis` reads.
 
-use std::{fmt, fs, io::Write, path::PathBuf};
+use std::{fmt, io::Write, path::PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::Args;
 use serde::Serialize;
 use tollway_node::process::last_state::{self, LastState};
-use tollway_protocol::{AccountId, Finality, Hash, Height, StateSummary, api::Hex};
+use tollway_protocol::{AccountId, Hash, Height, api::Hex};
 
 use crate::{
     export::Table,
     output::progress,
-    setup::{is_vacant, write_json},
+    setup::{create_folder, is_vacant, write_json},
+    state_proof::{ACCOUNTS_FILE, PROOF_FILE, Proof},
 };
 
 #[derive(Args)]
@@ -25,18 +26,6 @@ pub struct Options {
     /// The last block to include [default: the last whose root is committed]
     #[arg(long, value_name = "HEIGHT")]
     through: Option<u64>,
-}
-
-/// `proof.json`.
-#[derive(Serialize)]
-struct Proof {
-    network: Hash,
-    /// What the accounts hash to.
-    state: StateSummary,
-    /// Proves the block that carries `state`. Null if no committed block does.
-    carrier: Option<Hex<Finality>>,
-    /// Proves the last block included.
-    block: Option<Hex<Finality>>,
 }
 
 #[derive(Serialize)]
@@ -63,8 +52,8 @@ pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
     let LastState { spec, state, carrier, block, settled_height, later_blocks, committed_height } =
         last_state::read(&dir, through.map(Height))?;
 
-    fs::create_dir_all(&out).with_context(|| format!("cannot create {}", out.display()))?;
-    let mut accounts = Table::create(&out, "accounts.csv", "key,balance")?;
+    create_folder(&out)?;
+    let mut accounts = Table::create(&out, ACCOUNTS_FILE, "key,balance")?;
     let bar = progress("writing accounts", state.accounts().into());
     for account in bar.wrap_iter(0..state.accounts()).map(AccountId) {
         let row = state.key(account)?.zip(state.balance(account));
@@ -72,8 +61,12 @@ pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
         writeln!(accounts.rows, "{key},{balance}")?;
     }
     let (carrier, block) = (carrier.map(Hex), block.map(Hex));
-    let proof = Proof { network: spec.id(), state: *state.summary(), carrier, block };
-    write_json(&out.join("proof.json"), &proof)?;
+    let held = later_blocks.last().map_or(state.height(), |(height, _)| *height);
+    let leaves_out_transfers =
+        committed_height > held || later_blocks.iter().any(|(_, transfers)| *transfers > 0);
+    let (network, summary) = (spec.id(), *state.summary());
+    let proof = Proof { network, state: summary, carrier, block, leaves_out_transfers };
+    write_json(&out.join(PROOF_FILE), &proof)?;
     accounts.finish()?;
 
     let left_out =

@@ -10,6 +10,7 @@ mod export_state;
 mod output;
 mod payments;
 mod setup;
+mod state_proof;
 
 use std::{path::PathBuf, process::ExitCode};
 

@@ -2,7 +2,7 @@
 
 use std::{
     fmt::Display,
-    io::{Write, stdout},
+    io::{Write, stderr, stdout},
 };
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -21,14 +21,28 @@ impl Output {
         Ok(writeln!(stdout(), "{text}")?)
     }
 
+    /// For what cannot be undone. The exit code says that it was done even if nothing can be
+    /// printed, since a script would take failure as a reason to do it again.
+    pub fn print_done(self, result: &(impl Serialize + Display)) -> anyhow::Result<()> {
+        if let Err(error) = self.print(result) {
+            note(format_args!("warning: the result cannot be printed ({error}):\n{result}"));
+        }
+        Ok(())
+    }
+
     pub fn print_error(self, error: &anyhow::Error, exit: Exit) {
         let message = format!("{error:#}");
         if self.json {
-            eprintln!("{}", serde_json::json!({ "error": message, "exit_code": exit as u8 }));
+            note(serde_json::json!({ "error": message, "exit_code": exit as u8 }));
         } else {
-            eprintln!("error: {message}");
+            note(format_args!("error: {message}"));
         }
     }
+}
+
+/// A line on standard error. `eprintln` would panic if that fails, and so change the exit code.
+pub fn note(line: impl Display) {
+    drop(writeln!(stderr(), "{line}"));
 }
 
 /// A bar that shows only on a terminal, and clears itself when dropped.

@@ -1,5 +1,6 @@
 //! The commands of someone who has an account.
 
+mod ended;
 mod look;
 mod pay;
 mod record;
@@ -16,7 +17,7 @@ use tollway_node::{
 };
 use tollway_protocol::{AccountId, Amount, ChainSpec, Payee, PublicKey, SecretKey};
 
-use crate::{conviction, output::Output};
+use crate::{conviction, output::Output, state_proof::Proof};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -56,9 +57,11 @@ pub enum Command {
     Transfer(look::TransferOptions),
     /// Find out for certain whether a saved payment happened, without sending it.
     Resolve(pay::ResolveOptions),
-    /// Check a saved payment, or a proof of a validator's misbehaviour, against genesis, with no network.
+    /// Check a saved payment, exported accounts, or a proof of a validator's misbehaviour, against
+    /// genesis, with no network.
     Verify {
-        /// A file that `pay` or `open` saved, or one from a node's data/misbehaviour.
+        /// A file that `pay` or `open` saved, the proof.json of `export-state`, or one from a node's
+        /// data/misbehaviour.
         file: PathBuf,
         #[command(flatten)]
         trust: Trust,
@@ -69,22 +72,27 @@ pub enum Command {
 pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Pay { to, amount, options } => {
-            output.print(&pay::pay(Payee::Account(to), amount, options).await?)
+            output.print_done(&pay::pay(Payee::Account(to), amount, options).await?)
         }
         Command::Open { owner, amount, options } => {
-            output.print(&pay::pay(Payee::New(owner), amount, options).await?)
+            output.print_done(&pay::pay(Payee::New(owner), amount, options).await?)
         }
-        Command::Resolve(options) => output.print(&pay::resolve(options).await?),
-        Command::Verify { file, trust } => {
-            let spec = trust.spec()?;
-            match fs::read(&file).ok().and_then(|bytes| Accusation::from_file(&bytes)) {
-                Some(accusation) => output.print(&conviction::verify(&accusation, &spec)?),
-                None => output.print(&pay::verify(file, &spec)?),
-            }
-        }
+        Command::Resolve(options) => output.print_done(&pay::resolve(options).await?),
+        Command::Verify { file, trust } => verify(file, &trust.spec()?, output),
         Command::Balance(options) => output.print(&look::balance(options).await?),
         Command::Transfer(options) => output.print(&look::transfer(options).await?),
         Command::NewKey { out } => output.print(&new_key(out)?),
+    }
+}
+
+fn verify(file: PathBuf, spec: &ChainSpec, output: Output) -> Result<()> {
+    let bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+    if let Some(accusation) = Accusation::from_file(&bytes) {
+        output.print(&conviction::verify(&accusation, spec)?)
+    } else if let Ok(proof) = serde_json::from_slice::<Proof>(&bytes) {
+        output.print(&proof.verify(&file, spec)?)
+    } else {
+        output.print(&pay::verify(file, spec)?)
     }
 }
 

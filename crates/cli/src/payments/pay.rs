@@ -13,12 +13,13 @@ use serde::Serialize;
 use tollway_client::{Client, Outcome};
 use tollway_node::process::secret_file;
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Code, Payee, Position, SecretKey, SignedTransfer, Timestamp,
-    Transfer, api,
+    AccountId, Amount, ChainSpec, Code, Height, Payee, Position, SecretKey, SignedTransfer,
+    Timestamp, Transfer,
+    api::{self, Hex},
 };
 
-use super::{Connection, record::Record};
-use crate::exit::Exit;
+use super::{Connection, ended, record::Record};
+use crate::{exit::Exit, output::note};
 
 pub const HELP: &str = "\
 The signed transfer is saved before it is sent. If the command is interrupted, or ends with
@@ -27,8 +28,14 @@ exit code 4, run it again with --save naming that file: it can never pay twice."
 /// Short, because a payment that is refused for want of funds has no certain outcome before then.
 const LIFETIME: Duration = Duration::from_secs(15);
 
+/// Where blocks are slow it is this many of them, since gateways refuse what is about to expire.
+const LIFETIME_INTERVALS: u64 = 30;
+
 /// How long a payment takes before the user is told what is going on.
 const QUIET_TIME: Duration = Duration::from_secs(3);
+
+/// How long to spend finding out why no outcome came.
+const DIAGNOSIS_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 #[group(skip)]
@@ -51,6 +58,10 @@ pub struct Options {
 pub struct ResolveOptions {
     /// A file that `pay` or `open` saved.
     file: PathBuf,
+    /// For a network that has ended: ask whether it is in the blocks up to this one, with which the
+    /// new genesis was made. One of the old network's nodes is enough.
+    #[arg(long, value_name = "HEIGHT")]
+    through: Option<Height>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -70,29 +81,39 @@ pub async fn pay(to: Payee, amount: Amount, options: Options) -> Result<Paid> {
     let (client, timeout) = (options.connection.client()?, *options.connection.timeout);
     let (file, record) = match &options.save {
         Some(file) if file.try_exists()? => {
-            let record = Record::read(file, client.spec())?;
-            let saved = record.signed().transfer;
-            let is_same = (saved.from, saved.to, saved.amount) == (options.from, to, amount);
-            ensure!(is_same, "{} holds another payment", file.display());
-            (file.clone(), record)
+            (file.clone(), Record::read_to_send(file, client.spec())?)
         }
         _ => {
             let signed = sign(&client, to, amount, &options)?;
             let folder = options.connection.trust.dir.clone().unwrap_or_default().join("payments");
             let file = options.save.unwrap_or(folder.join(format!("{}.json", signed.transfer.id)));
-            let record = Record::create(&file, client.spec(), signed)?;
+            let record = Record::create_or_read(&file, client.spec(), signed)?;
             (file, record)
         }
     };
+    let saved = record.signed().transfer;
+    let is_same = (saved.from, saved.to, saved.amount) == (options.from, to, amount);
+    ensure!(is_same, "{} holds another payment", file.display());
     let signed = [record.signed()];
     finish(&client, file, record, timeout, client.deliver(&signed, timeout)).await
 }
 
-pub async fn resolve(ResolveOptions { file, connection }: ResolveOptions) -> Result<Paid> {
+pub async fn resolve(ResolveOptions { file, through, connection }: ResolveOptions) -> Result<Paid> {
     let (client, timeout) = (connection.client()?, *connection.timeout);
-    let record = Record::read(&file, client.spec())?;
+    let mut record = Record::read(&file, client.spec())?;
     let signed = [record.signed()];
-    finish(&client, file, record, timeout, client.resolve(&signed, timeout)).await
+    let Some(last) = through else {
+        return finish(&client, file, record, timeout, client.resolve(&signed, timeout)).await;
+    };
+    if record.certificate.is_none() {
+        let found = ended::find(&client, signed[0], last, timeout).await.context(Exit::Unknown)?;
+        record.certificate = found.map(Hex);
+    }
+    let position = record.position(client.spec())?.filter(|position| position.height <= last);
+    let absent = || format!("it is not in blocks 1 to {last} (verified against genesis)");
+    let position = position.with_context(absent).context(Exit::Refused)?;
+    let file = record.update(&file).context(Exit::Unknown)?;
+    Ok(Paid { transfer: signed[0].into(), position, opened: record.opened, file })
 }
 
 pub fn verify(file: PathBuf, spec: &ChainSpec) -> Result<Paid> {
@@ -114,7 +135,9 @@ fn sign(client: &Client, to: Payee, amount: Amount, options: &Options) -> Result
         }
     };
     let unsigned = client.new_transfer(options.from, to, amount);
-    let expires_at = unsigned.expires_at.min(Timestamp::from(SystemTime::now()).plus(LIFETIME));
+    let intervals_ms = client.spec().rules().block_interval_ms.saturating_mul(LIFETIME_INTERVALS);
+    let lifetime = LIFETIME.max(Duration::from_millis(intervals_ms));
+    let expires_at = unsigned.expires_at.min(Timestamp::from(SystemTime::now()).plus(lifetime));
     unsigned.worst_case_debit(client.spec().rules()).context(Exit::Refused)?;
     Ok(Transfer { expires_at, ..unsigned }.sign(client.spec(), &key))
 }
@@ -122,7 +145,7 @@ fn sign(client: &Client, to: Payee, amount: Amount, options: &Options) -> Result
 /// Runs `errand` unless the record has its certificate already.
 async fn finish(
     client: &Client,
-    file: PathBuf,
+    mut file: PathBuf,
     mut record: Record,
     timeout: Duration,
     errand: impl Future<Output = Vec<Outcome>>,
@@ -132,8 +155,9 @@ async fn finish(
         Some(position) => position,
         None => match explaining_delay(errand, &file).await.remove(0) {
             Outcome::Certified { position, certificate } => {
+                record.certificate = Some(Hex((*certificate).clone()));
                 // Plain failure would invite paying again.
-                record.certify(&file, (*certificate).clone()).context(Exit::Unknown)?;
+                file = record.update(&file).context(Exit::Unknown)?;
                 position
             }
             Outcome::Refused(code) => return Err(anyhow!(code).context(Exit::Refused)),
@@ -142,19 +166,32 @@ async fn finish(
                 return Err(anyhow!("it expired unpaid{why}").context(Exit::Refused));
             }
             Outcome::Unknown { last_refusal, .. } => {
-                let (why, file) = (because(last_refusal), file.display());
+                let why = match last_refusal {
+                    Some(_) => because(last_refusal),
+                    None => unreachable_because(client).await,
+                };
+                let file = file.display();
                 let advice = anyhow!("no certificate came{why}. Ask later with `resolve {file}`");
                 return Err(advice.context(Exit::Unknown));
             }
         },
     };
-    let mut opened = None;
-    if let Payee::New(_) = signed.transfer.to {
+    if matches!(signed.transfer.to, Payee::New(_)) && record.opened.is_none() {
         let advice = || format!("it is open, but for its number `resolve {}`", file.display());
         let receipt = client.receipt(&signed, timeout).await;
-        opened = receipt.with_context(advice).context(Exit::Unknown)?.opened;
+        record.opened = receipt.with_context(advice).context(Exit::Unknown)?.opened;
+        file = record.update(&file).context(Exit::Unknown)?;
     }
-    Ok(Paid { transfer: signed.into(), position, opened, file })
+    Ok(Paid { transfer: signed.into(), position, opened: record.opened, file })
+}
+
+/// Why no node can be reached, such as a certificate that is not trusted. Empty if one may be.
+async fn unreachable_because(client: &Client) -> String {
+    let asked = client.nodes().iter().map(|node| Box::pin(node.status()));
+    match tokio::time::timeout(DIAGNOSIS_TIME, futures::future::select_ok(asked)).await {
+        Ok(Err(error)) => format!(" ({:#})", anyhow::Error::new(error)),
+        _ => String::new(),
+    }
 }
 
 async fn explaining_delay<T>(errand: impl Future<Output = T>, file: &Path) -> T {
@@ -163,7 +200,7 @@ async fn explaining_delay<T>(errand: impl Future<Output = T>, file: &Path) -> T 
         return outcome;
     }
     if std::io::stderr().is_terminal() {
-        eprintln!("Waiting for {} to be ordered or to expire.", file.display());
+        note(format_args!("Waiting for {} to be ordered or to expire.", file.display()));
     }
     errand.await
 }

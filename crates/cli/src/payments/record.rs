@@ -1,34 +1,64 @@
 //! A payment's file: the signed transfer from before it is sent, and then its certificate.
 
 use std::{
-    fs::{self, File},
-    io::Write,
-    path::Path,
+    fs::{self, File, TryLockError},
+    io::{self, ErrorKind, Read, Write},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    thread::sleep,
+    time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
-use tollway_node::process::read_json;
+use tollway_node::process::{
+    durable::{self, NewFile, Readers},
+    read_json,
+};
 use tollway_protocol::{
-    Certificate, ChainSpec, Hash, Position, SignedTransfer,
+    AccountId, Certificate, ChainSpec, Hash, Position, SignedTransfer,
     api::{self, Hex},
 };
 
 use crate::exit::Exit;
 
+/// How long to wait for another run that is writing the same file.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+const LOCK_PAUSE: Duration = Duration::from_millis(10);
+
 #[derive(Serialize, Deserialize)]
 pub struct Record {
     network: Hash,
     transfer: api::Transfer,
-    certificate: Option<Hex<Certificate>>,
+    pub certificate: Option<Hex<Certificate>>,
+    /// The account that it opened, from its verified receipt, which nodes may prune later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub opened: Option<AccountId>,
 }
 
 impl Record {
-    /// Fails if the file exists: of two commands that race for it, only one may send.
-    pub fn create(path: &Path, spec: &ChainSpec, signed: SignedTransfer) -> Result<Self> {
-        let record = Self { network: spec.id(), transfer: signed.into(), certificate: None };
-        record.write(path, NamedTempFile::persist_noclobber)?;
+    /// Saves `signed`, or reads what another run has saved first. Only that may be sent.
+    pub fn create_or_read(path: &Path, spec: &ChainSpec, signed: SignedTransfer) -> Result<Self> {
+        let (network, transfer) = (spec.id(), signed.into());
+        let record = Self { network, transfer, certificate: None, opened: None };
+        let create = || {
+            durable::create_folder(durable::folder_of(path))?;
+            record.draft(path)?.finish()
+        };
+        match create() {
+            Ok(()) => Ok(record),
+            Err(_) if path.exists() => Self::read_to_send(path, spec),
+            Err(error) => Err(error).with_context(|| format!("cannot write {}", path.display())),
+        }
+    }
+
+    /// Its writer may have died before the file's name was on disk. If the transfer were sent and a
+    /// power cut then took the file, the next run would pay again.
+    pub fn read_to_send(path: &Path, spec: &ChainSpec) -> Result<Self> {
+        let record = Self::read(path, spec)?;
+        if record.certificate.is_none() {
+            durable::sync_name(path).with_context(|| format!("cannot sync {}", path.display()))?;
+        }
         Ok(record)
     }
 
@@ -42,9 +72,42 @@ impl Record {
         self.transfer.into()
     }
 
-    pub fn certify(&mut self, path: &Path, certificate: Certificate) -> Result<()> {
-        self.certificate = Some(Hex(certificate));
-        self.write(path, NamedTempFile::persist)
+    /// Saves what has been learnt, and returns where.
+    ///
+    /// This run may have been paused while another finished the payment, and the name was used again.
+    /// So it replaces only its own payment, and otherwise writes a file beside it.
+    pub fn update(&self, path: &Path) -> Result<PathBuf> {
+        let spare = path.with_file_name(format!("{}.json", self.transfer.id));
+        let update = || {
+            if self.replace_own(path)? {
+                return Ok(path.into());
+            }
+            if !self.replace_own(&spare)? {
+                self.draft(&spare)?.finish()?;
+            }
+            anyhow::Ok(spare)
+        };
+        update().with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Returns false if `path` does not hold this payment.
+    ///
+    /// A finished file is never replaced, since its owner may be moving it away at this moment. And
+    /// while this run has the lock, no other can finish it.
+    fn replace_own(&self, path: &Path) -> Result<bool> {
+        let Some(mut file) = lock(path)? else { return Ok(false) };
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes)?;
+        let saved = serde_json::from_slice::<Self>(&bytes).ok();
+        let Some(saved) = saved.filter(|saved| saved.signed() == self.signed()) else {
+            return Ok(false);
+        };
+        let is_news = (saved.certificate.is_none() && self.certificate.is_some())
+            || (saved.opened.is_none() && self.opened.is_some());
+        if is_news {
+            self.draft(path)?.replace()?;
+        }
+        Ok(true)
     }
 
     /// The position that the certificate proves, if there is one yet.
@@ -57,22 +120,31 @@ impl Record {
         Ok(Some(positions[index]))
     }
 
-    /// A crash leaves the old file or the new one, and a return means that the new one is on disk.
-    fn write<'a>(
-        &self,
-        path: &'a Path,
-        put_in_place: fn(NamedTempFile, &'a Path) -> Result<File, tempfile::PersistError>,
-    ) -> Result<()> {
-        let write = || {
-            let absolute = std::path::absolute(path)?;
-            let folder = absolute.parent().context("it is not a file's name")?;
-            fs::create_dir_all(folder)?;
-            let mut file = NamedTempFile::new_in(folder)?;
-            writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;
-            file.as_file().sync_all()?;
-            put_in_place(file, path)?;
-            anyhow::Ok(File::open(folder)?.sync_all()?)
-        };
-        write().with_context(|| format!("cannot write {}", path.display()))
+    fn draft(&self, path: &Path) -> io::Result<NewFile> {
+        let mut file = NewFile::begin(path, Readers::Owner)?;
+        writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;
+        Ok(file)
     }
+}
+
+/// Locks the file that has this name now. `None` if there is none.
+fn lock(path: &Path) -> Result<Option<File>> {
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    while Instant::now() < deadline {
+        let file = match File::open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
+        match file.try_lock() {
+            Ok(()) => {
+                let locked = file.metadata()?.ino();
+                if fs::metadata(path).is_ok_and(|named| named.ino() == locked) {
+                    return Ok(Some(file));
+                }
+            }
+            Err(TryLockError::WouldBlock) => sleep(LOCK_PAUSE),
+            Err(TryLockError::Error(error)) => return Err(error.into()),
+        }
+    }
+    bail!("another run has it locked")
 }

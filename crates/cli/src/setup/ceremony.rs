@@ -4,25 +4,19 @@
 //! from the cards and the first accounts. Each operator then runs `join` with a copy of the result,
 //! starts its node, and runs `begin`.
 
-use std::{
-    fmt,
-    fs::{self, File},
-    net::{Ipv4Addr, SocketAddr},
-    path::{Path, PathBuf},
-};
+use std::{fmt, fs, net::SocketAddr, path::PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tollway_node::process::{
     Address, BeginOutcome, Config, Folder, Peer, consent_to_begin, data_folder, read_json,
     secret_file,
 };
-use tollway_protocol::{Amount, ChainSpec, Hash, PublicKey, Validator, ValidatorSecret};
+use tollway_protocol::{Amount, ChainSpec, Genesis, Hash, Height, Validator, ValidatorSecret};
 
 use super::{Accounts, found, is_vacant, node_folder, rules::RuleOptions, write_json};
-use crate::output::progress;
+use crate::state_proof::Coverage;
 
 const CARD_FILE: &str = "card.json";
 
@@ -73,6 +67,16 @@ pub struct JoinOptions {
     /// The folder that `genesis` made.
     #[arg(long)]
     network: PathBuf,
+    /// Your own copy of the first accounts: the one that you agreed to, or that you wrote with
+    /// `export-state`. Never take it from whoever made genesis.
+    #[arg(long, value_name = "FILE", default_value = "accounts.csv")]
+    accounts: PathBuf,
+    /// Join although the old network's blocks above this one are left out of those accounts.
+    #[arg(long, value_name = "HEIGHT")]
+    leave_out_above: Option<Height>,
+    /// Where the other nodes reach this one [default: as on its card, or in the network's folder]
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<Address>,
     /// Where to listen for clients.
     #[arg(long, default_value = "127.0.0.1:9001")]
     api: SocketAddr,
@@ -113,8 +117,7 @@ pub fn genesis(options: &GenesisOptions) -> Result<Agreement> {
     ensure!(is_vacant(&options.dir)?, "{} is not empty", options.dir.display());
     let cards = options.cards.iter().map(|path| read_json(path)).collect::<Result<Vec<Card>>>()?;
     let rules = options.rules.rules();
-    let accounts = read_accounts(&options.accounts)
-        .with_context(|| format!("cannot read {}", options.accounts.display()))?;
+    let accounts = Accounts::read(&options.accounts)?;
     let (addresses, validators): (Vec<_>, _) =
         cards.into_iter().map(|card| (card.address, card.keys)).unzip();
     let spec = found(&Folder::new(&options.dir), &options.name, rules, validators, accounts)?;
@@ -130,19 +133,20 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
     let spec = folder.spec()?;
     folder.account_keys(spec.genesis())?;
     folder.account_balances(spec.genesis())?;
+    check_accounts(options, spec.genesis())?;
     let addresses: Vec<Address> = read_json(&folder.path().join(ADDRESSES_FILE))?;
-    let card: Card = read_json(&options.dir.join(CARD_FILE))?;
     let seed = secret_file::read(&options.dir.join(node_folder::KEY_FILE))?;
     let keys = ValidatorSecret::from_seed(seed).public();
-    let listed = spec.validators().iter().find(|listed| listed.identity == keys.identity);
+    let listed = spec.validators().iter().position(|listed| listed.identity == keys.identity);
     ensure!(
-        listed.is_none_or(|listed| *listed == keys),
+        listed.is_none_or(|number| spec.validators()[number] == keys),
         "genesis has another vote key for this node"
     );
+    let address = own_address(options, listed.and_then(|number| addresses.get(number)))?;
 
     let validators = spec.validators().iter().zip(addresses);
     let validators = validators.map(|(keys, address)| Peer { identity: keys.identity, address });
-    let listen = SocketAddr::new(Ipv4Addr::UNSPECIFIED.into(), card.address.port());
+    let listen = SocketAddr::new(node_folder::every_interface(&address), address.port());
     let mut config =
         node_folder::config(folder.path().into(), listen, options.api, validators.collect());
     if listed.is_none() {
@@ -150,7 +154,7 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
         eprintln!(
             "This node is a follower. Every other node must list it, and it must list the other \
              followers:\n[[followers]]\nidentity = \"{}\"\naddress = \"{}\"",
-            keys.identity, card.address
+            keys.identity, address
         );
     }
     config.check(&spec, keys.identity)?;
@@ -166,23 +170,31 @@ pub fn begin(options: &BeginOptions) -> Result<Consent> {
     Ok(Consent { dir: options.dir.clone(), outcome: consent_to_begin(&options.dir)? })
 }
 
-fn read_accounts(path: &Path) -> Result<Accounts> {
-    #[derive(Deserialize)]
-    struct Row {
-        key: PublicKey,
-        balance: u64,
+/// Whoever assembles a genesis could give itself any account, so each operator brings its own list.
+fn check_accounts(options: &JoinOptions, genesis: &Genesis) -> Result<()> {
+    let path = &options.accounts;
+    let accounts = Accounts::read(path).context(
+        "give --accounts, with your own copy of the first accounts, to check genesis against",
+    )?;
+    let (keys, state) = accounts.as_genesis();
+    ensure!(keys == genesis.account_keys, "genesis has other keys than {}", path.display());
+    ensure!(state == genesis.state, "genesis has other balances than {}", path.display());
+    match Coverage::of(path)? {
+        Some(coverage) => coverage.ensure_whole(options.leave_out_above),
+        None => Ok(()),
     }
-    let file = File::open(path)?;
-    let bar = progress("reading accounts", file.metadata()?.len());
-    let mut reader =
-        csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(bar.wrap_read(file));
-    let rows =
-        reader.deserialize().map(|row| row.map(|Row { key, balance }| (key.0, Amount(balance))));
-    let (keys, balances): (Vec<_>, _) = rows.collect::<Result<_, _>>()?;
-    if let Some(account) = keys.par_iter().position_first(|key| PublicKey(*key).is_weak()) {
-        bail!("the key of account {account} is not safe to use");
+}
+
+/// Where the others reach this node. A backup need not have the card.
+fn own_address(options: &JoinOptions, listed: Option<&Address>) -> Result<Address> {
+    let card = options.dir.join(CARD_FILE);
+    if let Some(address) = &options.address {
+        Ok(address.clone())
+    } else if card.exists() {
+        Ok(read_json::<Card>(&card)?.address)
+    } else {
+        listed.cloned().with_context(|| format!("{} is not there: give --address", card.display()))
     }
-    Ok(Accounts { keys: keys.into_flattened().into(), balances })
 }
 
 impl Agreement {

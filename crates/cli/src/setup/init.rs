@@ -3,7 +3,7 @@
 use std::{
     fmt,
     fs::File,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
 };
 
@@ -31,10 +31,12 @@ use crate::output::progress;
 /// Keys that a thread makes between two steps of the progress bar.
 const KEYS_PER_STEP: usize = 4096;
 
+const VALIDATORS: u16 = 4;
+
 #[derive(Args)]
 pub struct Options {
     /// How many validators. Four tolerate one that fails.
-    #[arg(long, default_value_t = 4, value_parser = value_parser!(u16).range(1..=VALIDATORS_MAX as i64))]
+    #[arg(long, default_value_t = VALIDATORS, value_parser = value_parser!(u16).range(1..=VALIDATORS_MAX as i64))]
     validators: u16,
     /// How many followers, which are numbered after the validators and keep every block.
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u16).range(..=FOLLOWERS_MAX as i64))]
@@ -140,6 +142,20 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
 }
 
 impl Options {
+    /// Fails if other nodes are asked for than the network in `folder` has. A default asks for nothing.
+    pub fn ensure_same_nodes(&self, folder: &Folder) -> Result<()> {
+        let validators = folder.spec()?.validators().len();
+        let followers = folder.cluster()?.nodes.len().saturating_sub(validators);
+        ensure!(
+            (self.validators == VALIDATORS || usize::from(self.validators) == validators)
+                && (self.followers == 0 || usize::from(self.followers) == followers),
+            "{} holds a network of {validators} validators and {followers} followers, which \
+             cannot be changed: give another --dir",
+            folder.path().display()
+        );
+        Ok(())
+    }
+
     /// Where each node listens for peers.
     fn addresses(&self) -> Result<Vec<Address>> {
         let nodes = self.validators + self.followers;
@@ -170,10 +186,10 @@ impl Options {
 
 /// A network that is all on this machine stays closed to others.
 fn interface(address: &Address, is_local: bool) -> IpAddr {
-    match (address.host().parse::<IpAddr>().ok(), is_local) {
-        (ip, true) => ip.unwrap_or(Ipv4Addr::LOCALHOST.into()),
-        (Some(IpAddr::V6(_)), false) => Ipv6Addr::UNSPECIFIED.into(),
-        (_, false) => Ipv4Addr::UNSPECIFIED.into(),
+    if is_local {
+        address.host().parse().unwrap_or(Ipv4Addr::LOCALHOST.into())
+    } else {
+        node_folder::every_interface(address)
     }
 }
 

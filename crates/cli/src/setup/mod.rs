@@ -1,5 +1,6 @@
 //! Making a network: a test one from a seed, or a real one from what its operators publish.
 
+pub mod accounts;
 pub mod ceremony;
 mod funding;
 pub mod init;
@@ -9,20 +10,14 @@ mod rules;
 use std::{fs, io::ErrorKind, path::Path};
 
 use anyhow::{Context, Result, bail};
-use bytes::Bytes;
 use serde::Serialize;
-use tollway_ledger::State;
-use tollway_node::process::Folder;
-use tollway_protocol::{
-    Amount, ChainSpec, Genesis, Hash, Rules, Validator, limits::PROTOCOL_VERSION,
+use tollway_node::process::{
+    Folder,
+    durable::{self, Readers},
 };
+use tollway_protocol::{Amount, ChainSpec, Genesis, Rules, Validator, limits::PROTOCOL_VERSION};
 
-/// The accounts that a network starts with.
-struct Accounts {
-    /// 32 bytes each.
-    keys: Bytes,
-    balances: Vec<Amount>,
-}
+use self::accounts::Accounts;
 
 /// Checks a genesis, and writes it and its accounts into `folder`.
 fn found(
@@ -30,19 +25,15 @@ fn found(
     name: &str,
     rules: Rules,
     validators: Vec<Validator>,
-    Accounts { keys, balances }: Accounts,
+    accounts: Accounts,
 ) -> Result<ChainSpec> {
-    let supply = supply(&balances)?;
-    let (account_keys, state) = rayon::join(
-        || Hash::of(&[&keys]),
-        || *State::genesis(&balances, keys.clone().into()).summary(),
-    );
+    let supply = supply(&accounts.balances)?;
+    let (account_keys, state) = accounts.as_genesis();
     let (version, name) = (PROTOCOL_VERSION, name.into());
     let genesis = Genesis { version, name, rules, validators, account_keys, supply, state };
     let spec = ChainSpec::new(genesis)?;
-    fs::create_dir_all(folder.path())
-        .with_context(|| format!("cannot create {}", folder.path().display()))?;
-    folder.write_genesis(spec.genesis(), &keys, &balances)?;
+    create_folder(folder.path())?;
+    folder.write_genesis(spec.genesis(), &accounts.keys, &accounts.balances)?;
     Ok(spec)
 }
 
@@ -52,8 +43,13 @@ fn supply(balances: &[Amount]) -> Result<Amount> {
     supply.context("the supply overflows: the balances add up to more than 64 bits hold")
 }
 
+pub fn create_folder(path: &Path) -> Result<()> {
+    durable::create_folder(path).with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// Never replaces a file.
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    fs::write(path, serde_json::to_string_pretty(value)? + "\n")
+    durable::create(path, Readers::Anyone, serde_json::to_string_pretty(value)? + "\n")
         .with_context(|| format!("cannot write {}", path.display()))
 }
 

@@ -1,14 +1,14 @@
 //! One node's own folder: its key and its configuration.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io::{ErrorKind, Read, Write},
-    net::SocketAddr,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
-use tollway_node::process::{Api, Config, History, Peer, secret_file};
+use tollway_node::process::{Address, Api, Config, History, Peer, secret_file};
 use tollway_protocol::Hash;
 
 pub const KEY_FILE: &str = "node.key";
@@ -17,7 +17,7 @@ pub const KEY_FILE: &str = "node.key";
 const NETWORKS_FILE: &str = "networks-joined";
 
 pub fn create(folder: &Path, seed: &[u8; 32]) -> Result<()> {
-    fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+    super::create_folder(folder)?;
     secret_file::create(&folder.join(KEY_FILE), seed)
 }
 
@@ -66,5 +66,13 @@ pub fn config(
         choice: None,
         validators,
         followers: Vec::new(),
+    }
+}
+
+/// What to listen on so as to be reached at `address`.
+pub fn every_interface(address: &Address) -> IpAddr {
+    match address.host().parse() {
+        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
     }
 }

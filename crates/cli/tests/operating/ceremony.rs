@@ -3,7 +3,10 @@ use std::{fs, ops::Range, path::Path, process::Command, sync::Arc, time::Duratio
 use serde_json::Value;
 use tempfile::{TempDir, tempdir};
 use tollway_client::{Client, Outcome};
-use tollway_node::{UnusedKey, process::Folder};
+use tollway_node::{
+    UnusedKey,
+    process::{Config, Folder},
+};
 use tollway_protocol::{AccountId, Amount, Payee, SecretKey};
 use tollway_rig::{
     local::{Ports, Process, TIMEOUT},
@@ -223,4 +226,49 @@ fn a_key_is_never_overwritten() {
     let root = tempdir().unwrap();
     succeed(root.path(), "keygen --dir n --address example.org:9000");
     fail(root.path(), "keygen --dir n --address example.org:9000", "node.key");
+}
+
+#[test]
+fn a_genesis_with_other_accounts_than_the_operator_agreed_to_is_not_joined() {
+    let (folder, holder) = (tempdir().unwrap(), SecretKey::generate());
+    let root = folder.path();
+    prepare(root, 7000, &holder);
+    let agreed = fs::read_to_string(root.join("accounts.csv")).unwrap();
+    let (holder, thief) = (holder.public().to_string(), SecretKey::generate().public().to_string());
+    let cases = [
+        (agreed.replace(&holder, &thief), "other keys"),
+        (agreed.replace(",0\n", ",1\n").replace(",500\n", ",499\n"), "other balances"),
+        (format!("{agreed}{thief},1000\n"), "other keys"),
+    ];
+    for (theirs, expected) in cases {
+        fs::write(root.join("theirs.csv"), theirs).unwrap();
+        succeed(root, &GENESIS.replace("accounts.csv", "theirs.csv"));
+        fail(root, "join --dir 0 --network public", expected);
+        assert!(!root.join("0/node.toml").exists());
+        fs::remove_dir_all(root.join("public")).unwrap();
+    }
+
+    succeed(root, GENESIS);
+    fs::rename(root.join("accounts.csv"), root.join("mine.csv")).unwrap();
+    fail(root, "join --dir 0 --network public", "give --accounts");
+    succeed(root, "join --dir 0 --network public --accounts mine.csv");
+}
+
+#[test]
+fn a_node_joins_again_with_only_its_key() {
+    let operators = Operators::join();
+    let root = operators.root.path();
+    succeed(root, "keygen --dir follower --address [2001:db8::1]:9000");
+    for node in ["0", "follower"] {
+        fs::create_dir(root.join(format!("new-{node}"))).unwrap();
+        fs::copy(root.join(node).join("node.key"), root.join(format!("new-{node}/node.key")))
+            .unwrap();
+    }
+    let listen = |dir: &str| Config::read(&root.join(dir)).unwrap().listen;
+    succeed(root, "join --dir new-0 --network public");
+    assert_eq!(listen("new-0"), listen("0"));
+
+    fail(root, "join --dir new-follower --network public", "give --address");
+    succeed(root, "join --dir new-follower --network public --address [2001:db8::1]:9000");
+    assert_eq!(listen("new-follower").to_string(), "[::]:9000");
 }

@@ -80,3 +80,18 @@ fn a_node_that_cannot_start_ends_the_devnet() {
     let _taken = std::net::TcpListener::bind(("127.0.0.1", ports.first() as u16 + 2)).unwrap();
     fail(root.path(), &arguments(&ports), "node-1 stopped");
 }
+
+#[tokio::test]
+async fn a_devnet_that_cannot_be_what_was_asked_for_never_says_that_it_is_running() {
+    let (root, ports) = (tempdir().unwrap(), Ports::claim(4).unwrap());
+    let (devnet, _) = start(root.path(), &arguments(&ports)).await;
+    for (more, expected) in [("", "running in devnet already"), ("--dir other", "`api.listen`")] {
+        let second =
+            tollway(root.path(), &format!("{} {more}", arguments(&ports))).output().unwrap();
+        let said = String::from_utf8_lossy(&second.stderr);
+        assert_eq!(String::from_utf8_lossy(&second.stdout), "");
+        assert!(second.status.code() == Some(1) && said.contains(expected), "{said}");
+    }
+    fail(root.path(), "devnet --followers 1", "4 validators and 0 followers");
+    assert_eq!(devnet.exit().unwrap(), None);
+}

@@ -87,3 +87,27 @@ async fn what_is_pruned_is_said_to_be_and_is_never_passed_over() {
     let page = node.feed(tollway_protocol::Position { height: Height(1), index: 0 }, None).await;
     assert_eq!(page.unwrap_err().code(), Some(tollway_protocol::Code::Pruned));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_is_never_replaced_and_can_be_made_in_parts() {
+    let folder = tempdir().unwrap();
+    let (root, network) = (folder.path(), running_network(folder.path(), "").await);
+    let client = traffic::client(network.folder(), [0]);
+    let certified = traffic::send(network.folder(), &client, 40).await;
+    let last = certified.keys().last().unwrap().height;
+    network.wait_for(0, |status| status.executed_height > last).await.unwrap();
+    let export = format!("export --node {}", network.folder().api(0));
+    succeed(root, &format!("{export} --out all"));
+    let read = |name: &str| fs::read_to_string(root.join(name)).unwrap();
+    let archive = read("all/transfers.csv");
+    assert_eq!(archive.lines().count(), 41);
+
+    fail(root, &format!("{export} --out all --from {}", last.next()), "give another --out");
+    assert_eq!(read("all/transfers.csv"), archive);
+
+    let part = succeed(root, &format!("{export} --out part --through {last}"));
+    assert_eq!(part["last_height"], last.0);
+    assert_eq!(read("part/transfers.csv"), archive);
+    assert!(read("all/blocks.csv").starts_with(&read("part/blocks.csv")));
+    assert!(!root.join("part/balances.csv").exists());
+}

@@ -152,8 +152,8 @@ async fn a_follower_says_that_it_has_a_gap_until_another_follower_fills_it() {
     trial.start(OTHER).await;
     trial.shows(StatementQuery::default(), &[&trial.early, &trial.missed]).await;
     trial.has_no_gap().await;
-    let export = format!("export --node {} --out o", trial.nodes[AWAY].url());
-    assert_eq!(succeed(root.path(), &export)["transfers"], 120);
+    let export = format!("export --node {} --out", trial.nodes[AWAY].url());
+    assert_eq!(succeed(root.path(), &format!("{export} first"))["transfers"], 120);
 
     // Only the other follower can replace these blocks, and the statements come from them.
     trial.network.kill(AWAY);
@@ -164,7 +164,7 @@ async fn a_follower_says_that_it_has_a_gap_until_another_follower_fills_it() {
     trial.start(AWAY).await;
     trial.shows(StatementQuery::default(), &[&trial.early, &trial.missed]).await;
     trial.has_no_gap().await;
-    assert_eq!(succeed(root.path(), &export)["transfers"], 120);
+    assert_eq!(succeed(root.path(), &format!("{export} second"))["transfers"], 120);
 }
 
 #[tokio::test]

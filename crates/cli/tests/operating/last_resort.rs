@@ -16,7 +16,10 @@ use tollway_rig::{
 };
 
 use crate::{
-    program::{ACCOUNTS, BALANCE, eventually, fail, running_network, succeed, tollway},
+    program::{
+        ACCOUNTS, BALANCE, REFUSED, UNKNOWN, UNPROVEN, eventually, exit_with, fail,
+        running_network, succeed, tollway,
+    },
     traffic,
 };
 
@@ -60,7 +63,10 @@ fn found(root: &Path, accounts: &str, ports: &Ports) -> (ChainSpec, Vec<Process>
     succeed(root, &format!("genesis --dir new --name again --accounts {accounts} {rules} {cards}"));
     let start = |operator| {
         let api = format!("127.0.0.1:{}", port(operator) + 1);
-        succeed(root, &format!("join --dir {operator} --network new --api {api}"));
+        succeed(
+            root,
+            &format!("join --dir {operator} --network new --accounts {accounts} --api {api}"),
+        );
         let node = tollway(root, &format!("node --dir {operator} --threads 2"));
         let log = root.join(format!("{operator}.log"));
         (Process::spawn(node, &log).unwrap(), format!("http://{api}"))
@@ -173,4 +179,92 @@ async fn a_halted_node_that_has_pruned_its_first_blocks_gives_its_own_chains_acc
     assert_eq!(proof.carrier.unwrap().0.verify(client.spec()).unwrap().carried, proof.state);
     assert_eq!(balances, Vec::from_iter(expected.iter().map(|balance| balance.0)));
     assert_eq!(balances.len(), ACCOUNTS as usize + 2);
+}
+
+/// Stops a validator, and returns the highest block that it holds.
+fn stop(network: &mut LocalNetwork, node: usize, root: &Path) -> u64 {
+    network.kill(node);
+    let (said, ..) = export(network, node, &root.join(format!("settled-{node}")), "");
+    said["committed_height"].as_u64().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_genesis_that_leaves_out_a_certified_transfer_is_joined_only_if_that_is_asked_for() {
+    let folder = tempdir().unwrap();
+    let (root, mut network) = (folder.path(), running_network(folder.path(), "").await);
+    network.wait_for(3, |status| status.executed_height > Height(5)).await.unwrap();
+    let early = stop(&mut network, 3, root);
+    let paid = succeed(root, "pay --dir network --from 1 --to 2 --amount 5")["position"].take();
+    let paid_at = Height(paid["height"].as_u64().unwrap());
+    network.wait_for(0, |status| status.executed_height >= paid_at).await.unwrap();
+    let top = stop(&mut network, 0, root);
+    export(&network, 3, &root.join("picked"), &format!("--through {early}"));
+    export(&network, 0, &root.join("same"), &format!("--through {early}"));
+    export(&network, 0, &root.join("all"), &format!("--through {top}"));
+
+    succeed(root, "keygen --dir new --address example.org:9000");
+    let accounts = "--accounts picked/accounts.csv";
+    succeed(
+        root,
+        &format!("genesis --dir short --name short --burn-us 0 {accounts} new/card.json"),
+    );
+    let join = "join --dir new --network short --accounts";
+    fail(root, &format!("{join} all/accounts.csv"), "other balances");
+    fail(root, &format!("{join} same/accounts.csv"), "holds later blocks as committed");
+    fail(root, &format!("{join} same/accounts.csv --leave-out-above {top}"), "those after block");
+    succeed(root, &format!("{join} same/accounts.csv --leave-out-above {early}"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn exported_accounts_verify_against_genesis_and_changed_ones_do_not() {
+    let folder = tempdir().unwrap();
+    let (root, mut network) = (folder.path(), running_network(folder.path(), "").await);
+    let client = traffic::client(network.folder(), [0]);
+    let last = traffic::send(network.folder(), &client, 20).await.pop_last().unwrap().0.height;
+    network.wait_for(0, |status| status.executed_height > last.plus(3)).await.unwrap();
+    let top = stop(&mut network, 0, root);
+    let verify = "verify --dir network settled-0/proof.json";
+    assert_eq!(succeed(root, verify)["accounts"], ACCOUNTS + 2);
+
+    let path = root.join("settled-0/accounts.csv");
+    let rows = fs::read_to_string(&path).unwrap();
+    let key = |account: u32| &rows.lines().nth(account as usize + 1).unwrap()[..64];
+    let thief = SecretKey::generate().public().to_string();
+    let richer = rows.trim_end().to_owned() + "1\n";
+    for changed in [rows.replace(key(1), &thief), rows.replace(key(ACCOUNTS), &thief), richer] {
+        fs::write(&path, changed).unwrap();
+        exit_with(root, verify, UNPROVEN, "other keys or balances");
+    }
+
+    export(&network, 0, &root.join("all"), &format!("--through {top}"));
+    exit_with(root, "verify --dir network all/proof.json", UNKNOWN, "no committed block carries");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_follower_proves_whether_a_payment_is_in_the_blocks_that_were_included() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    let mut network = running_network(root, "--followers 1").await;
+    let pay = "pay --dir network --from 1 --to 2 --amount 5 --save";
+    let unsent = format!("{pay} unpaid.json --node http://127.0.0.1:1 --timeout 100ms");
+    exit_with(root, &unsent, UNKNOWN, "resolve");
+    let paid = succeed(root, &format!("{pay} paid.json"))["position"].take();
+    let mut in_doubt: Value = read_json(&root.join("paid.json")).unwrap();
+    in_doubt["certificate"].take();
+    fs::write(root.join("doubt.json"), in_doubt.to_string()).unwrap();
+    let paid_at = Height(paid["height"].as_u64().unwrap());
+    let top = paid_at.plus(5);
+    network.wait_for(FOLLOWER, |status| status.executed_height >= top).await.unwrap();
+    (0..=FOLLOWER).for_each(|node| network.kill(node));
+    network.start(FOLLOWER).unwrap();
+    let has_blocks = async || network.probe(FOLLOWER).block(top).await.ok();
+    eventually("the follower serves its blocks", has_blocks).await;
+
+    let resolve = |file: &str, through| format!("resolve --dir network {file} --through {through}");
+    exit_with(root, &resolve("unpaid.json", top), REFUSED, "not in blocks");
+    exit_with(root, &resolve("unpaid.json", top.plus(100_000)), UNKNOWN, "cannot tell");
+    for file in ["paid.json", "doubt.json"] {
+        exit_with(root, &resolve(file, paid_at.minus(1)), REFUSED, "not in blocks");
+        assert_eq!(succeed(root, &resolve(file, top))["position"], paid);
+    }
 }

@@ -3,6 +3,7 @@
 mod ceremony;
 mod deploy;
 mod devnet;
+mod durability;
 mod export;
 mod gaps;
 mod history;

@@ -8,7 +8,7 @@ use tempfile::tempdir;
 use tollway_node::process::{self, Config, Folder, Options, TlsFiles};
 use tollway_protocol::{Hash, Height, SecretKey, encode};
 
-use crate::program::{eventually, exit_of, fail, network, running_network};
+use crate::program::{UNKNOWN, eventually, exit_of, exit_with, fail, network, running_network};
 
 const NODE: &str = "node --dir network/node-0";
 
@@ -221,4 +221,19 @@ async fn the_api_speaks_tls_when_given_a_certificate() {
     let response = eventually("it answers", async || https.get(&url).send().await.ok()).await;
     assert!(response.status().is_success());
     assert!(network.probe(0).status().await.is_err());
+
+    let node = url.trim_end_matches("/v1/status");
+    let pay = format!("pay --dir . --node {node} --from 1 --to 2 --amount 1 --timeout 100ms");
+    exit_with(network.folder().path(), &pay, UNKNOWN, "invalid peer certificate");
+}
+
+#[tokio::test]
+async fn a_node_whose_file_of_keys_is_cut_short_stops_and_says_so() {
+    let root = tempdir().unwrap();
+    let network = running_network(root.path(), "").await;
+    fs::write(network.folder().path().join("accounts.keys"), "").unwrap();
+    assert!(network.probe(0).get("/v1/accounts/1").await.is_err());
+    assert_eq!(exit_of(network.process(0).unwrap()).await.code(), Some(1));
+    let log = fs::read_to_string(network.log_path(0)).unwrap();
+    assert!(log.lines().last().unwrap().starts_with("error: accounts.keys"), "{log}");
 }

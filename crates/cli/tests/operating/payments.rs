@@ -1,24 +1,22 @@
 //! Paying from the command line.
 
-use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Stdio};
-
-use serde_json::Value;
-
-use crate::program::{
-    ACCOUNTS, BALANCE, eventually, fail, network, running_network, succeed, tollway,
+use std::{
+    fs,
+    io::Write,
+    os::unix::fs::PermissionsExt,
+    path::Path,
+    process::{Command, Stdio},
+    time::SystemTime,
 };
 
-const REFUSED: i32 = 3;
-const UNKNOWN: i32 = 4;
-const UNPROVEN: i32 = 5;
+use serde_json::Value;
+use tollway_node::process::{Folder, read_json};
+use tollway_protocol::{AccountId, Timestamp};
 
-#[track_caller]
-fn exit_with(root: &Path, arguments: &str, code: i32, expected: &str) {
-    let output = tollway(root, arguments).output().unwrap();
-    let said = String::from_utf8_lossy(&output.stderr);
-    assert_eq!(output.status.code(), Some(code), "{arguments}: {said}");
-    assert!(said.contains(expected), "{arguments} should say {expected:?}, and says: {said}");
-}
+use crate::program::{
+    ACCOUNTS, BALANCE, REFUSED, UNKNOWN, UNPROVEN, eventually, exit_with, fail, network,
+    running_network, succeed, tollway,
+};
 
 fn balance(root: &Path, account: u32, after: &Value) -> u64 {
     let height = &after["position"]["height"];
@@ -107,4 +105,87 @@ fn invalid_terms_are_refused_with_no_network_and_leave_no_file() {
     let (root, _network) = (root.path(), network(root.path(), ""));
     exit_with(root, "pay --dir network --from 1 --to 1 --amount 1", REFUSED, "same account");
     assert!(!root.join("network/payments").exists());
+}
+
+#[tokio::test]
+async fn a_payment_that_is_made_never_ends_as_failed() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, _network) = (root.path(), running_network(root.path(), "").await);
+    let pay = "pay --dir network --from 1 --to 2 --amount 100";
+    let full = || fs::File::options().write(true).open("/dev/full").unwrap();
+    let unprinted = tollway(root, pay).stdout(full()).stderr(full()).status().unwrap();
+    assert_eq!(unprinted.code(), Some(0));
+
+    // Both runs find no file and then wait for the key, so they race to make the file.
+    let seed = Folder::new(root.join("network")).test_seed().unwrap().account_key(AccountId(1));
+    let key: String = seed.seed().iter().map(|byte| format!("{byte:02x}")).collect();
+    let racers = ["first", "second"].map(|pipe| {
+        assert!(Command::new("mkfifo").arg(root.join(pipe)).status().unwrap().success());
+        let racer = tollway(root, &format!("{pay} --save fare.json --key {pipe}")).spawn().unwrap();
+        (racer, fs::File::options().write(true).open(root.join(pipe)).unwrap())
+    });
+    let racers = racers.map(|(racer, mut pipe)| pipe.write_all(key.as_bytes()).map(|()| racer));
+    assert_eq!(racers.map(|racer| racer.unwrap().wait().unwrap().code()), [Some(0); 2]);
+    let later = succeed(root, "pay --dir network --from 3 --to 4 --amount 1");
+    assert_eq!(balance(root, 2, &later), BALANCE + 200);
+}
+
+#[tokio::test]
+async fn a_run_that_wakes_late_spares_the_next_payment_under_the_same_name() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, network) = (root.path(), running_network(root.path(), "").await);
+    let (pay, file) =
+        ("pay --dir network --from 1 --to 2 --amount 100 --save fare.json", root.join("fare.json"));
+    (0..2).for_each(|node| network.pause(node).unwrap());
+    let mut late = tollway(root, pay).spawn().unwrap();
+    eventually("the payment is saved", async || file.exists().then_some(())).await;
+    let signal = |name: &str| {
+        let kill = Command::new("sh").args(["-c", &format!("kill -{name} {}", late.id())]).status();
+        assert!(kill.unwrap().success());
+    };
+    signal("STOP");
+    (0..2).for_each(|node| network.resume(node).unwrap());
+    let first = succeed(root, pay);
+    fs::rename(&file, root.join("done.json")).unwrap();
+    let unsent = format!("{pay} --node http://127.0.0.1:1 --timeout 100ms");
+    exit_with(root, &unsent, UNKNOWN, "resolve fare.json");
+    let saved = fs::read_to_string(&file).unwrap();
+
+    signal("CONT");
+    assert_eq!(late.wait().unwrap().code(), Some(0));
+    assert_eq!(fs::read_to_string(&file).unwrap(), saved);
+    let kept = format!("verify --dir network {}.json", first["id"].as_str().unwrap());
+    assert_eq!(succeed(root, &kept)["position"], first["position"]);
+    let second = succeed(root, pay);
+    assert_eq!(balance(root, 2, &second), BALANCE + 200);
+}
+
+#[tokio::test]
+async fn a_finished_opening_gives_its_account_again_with_no_network() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, network) = (root.path(), running_network(root.path(), "").await);
+    let owner = succeed(root, "new-key --out rider.key")["public_key"].take();
+    let open =
+        format!("open --dir network --from 1 --save o.json --owner {}", owner.as_str().unwrap());
+    let opened = succeed(root, &open);
+    drop(network);
+    assert_eq!(succeed(root, &format!("{open} --timeout 1s")), opened);
+}
+
+#[test]
+fn a_file_that_is_not_there_is_not_called_a_false_proof() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, _network) = (root.path(), network(root.path(), ""));
+    fail(root, "verify --dir network absent.json", "cannot read absent.json");
+}
+
+#[test]
+fn a_payment_outlives_three_blocks_however_slow_they_are() {
+    let root = tempfile::tempdir().unwrap();
+    succeed(root.path(), "init --dir slow --accounts 3 --burn-us 0 --block-interval-ms 8000");
+    let began = Timestamp::from(SystemTime::now());
+    let pay = "pay --dir slow --from 1 --to 2 --amount 1 --save p.json --timeout 1ms";
+    exit_with(root.path(), &format!("{pay} --node http://127.0.0.1:1"), UNKNOWN, "resolve");
+    let saved: Value = read_json(&root.path().join("p.json")).unwrap();
+    assert!(saved["transfer"]["expires_at"].as_u64().unwrap() > began.0 + 3 * 8000, "{saved}");
 }

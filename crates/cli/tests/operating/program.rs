@@ -16,6 +16,10 @@ use tollway_rig::{
 pub const ACCOUNTS: u32 = 50;
 pub const BALANCE: u64 = 1_000_000;
 
+pub const REFUSED: i32 = 3;
+pub const UNKNOWN: i32 = 4;
+pub const UNPROVEN: i32 = 5;
+
 /// `arguments` are split at spaces, and relative paths in them start at `folder`.
 pub fn tollway(folder: &Path, arguments: &str) -> Command {
     let mut command = Command::new(local::tollway().unwrap());
@@ -34,9 +38,14 @@ pub fn succeed(folder: &Path, arguments: &str) -> Value {
 /// Asserts that the command exits with 1, and that its message holds `expected`.
 #[track_caller]
 pub fn fail(folder: &Path, arguments: &str, expected: &str) {
+    exit_with(folder, arguments, 1, expected);
+}
+
+#[track_caller]
+pub fn exit_with(folder: &Path, arguments: &str, code: i32, expected: &str) {
     let output = tollway(folder, arguments).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
-    assert_eq!(output.status.code(), Some(1), "{arguments}: {said}");
+    assert_eq!(output.status.code(), Some(code), "{arguments}: {said}");
     assert!(said.contains(expected), "{arguments} should say {expected:?}, and says: {said}");
 }
 

@@ -1,17 +1,19 @@
 //! Accounts' keys, and the check that a key is still the committed one.
 //!
-//! A damaged key makes its owner's signatures look forged. So a key is confirmed before a
-//! signature is called forged, and before it is shown to anyone. Confirming one takes a small part
-//! of the time that its signature took to check, so forgeries cannot make it expensive.
+//! A damaged key makes its owner's signatures look forged, and may make anyone's look true: every
+//! message has a signature by a key of zeros. So no key is used or shown until it is confirmed.
 
 use std::{ops::Deref, sync::Arc};
 
 use bytes::Bytes;
 use commonware_cryptography::Crc32;
-use tollway_protocol::{AccountId, ChainSpec, PublicKey, SignedTransfer};
+use tollway_protocol::{AccountId, ChainSpec, Hash, PublicKey, SignedTransfer};
 
 use super::{KEY_BYTES, LEAF_KEYS, State};
-use crate::{limits::CHECKSUMMED_KEYS, tree::Span};
+use crate::{
+    limits::CHECKSUMMED_KEYS,
+    tree::{Leaf, Span, Tree},
+};
 
 const PAGE_BYTES: usize = CHECKSUMMED_KEYS * KEY_BYTES;
 
@@ -69,6 +71,15 @@ impl Deref for GenesisKeys {
 }
 
 impl State {
+    /// The `keys_root` of a state in which accounts were opened with these keys, end to end.
+    pub fn keys_root(opened: &[u8]) -> Hash {
+        let leaves: Vec<_> = opened.chunks(LEAF_KEYS * KEY_BYTES).collect();
+        let fill = |index: usize, leaf: &mut Leaf| {
+            leaf[..leaves[index].len()].copy_from_slice(leaves[index]);
+        };
+        Tree::build(leaves.len(), fill).root()
+    }
+
     /// The account's key, confirmed. `None` if there is no such account.
     pub fn key(&self, account: AccountId) -> Result<Option<PublicKey>, DamagedKey> {
         let Some(key) = self.unconfirmed_key(account) else { return Ok(None) };
@@ -83,15 +94,11 @@ impl State {
         spec: &ChainSpec,
         transfers: impl IntoIterator<Item = &'a SignedTransfer>,
     ) -> Result<bool, DamagedKey> {
-        let with_key = |signed: &'a SignedTransfer| {
-            self.unconfirmed_key(signed.transfer.from).map(|key| (signed, key))
-        };
-        let keyed: Vec<_> = transfers.into_iter().filter_map(with_key).collect();
-        if SignedTransfer::are_signed_by(spec, keyed.iter().copied()) {
-            return Ok(true);
+        let mut keyed = Vec::new();
+        for signed in transfers {
+            keyed.extend(self.key(signed.transfer.from)?.map(|key| (signed, key)));
         }
-        keyed.into_iter().try_for_each(|(signed, key)| self.confirm(signed.transfer.from, key))?;
-        Ok(false)
+        Ok(SignedTransfer::are_signed_by(spec, keyed))
     }
 
     fn unconfirmed_key(&self, account: AccountId) -> Option<PublicKey> {
@@ -123,7 +130,7 @@ impl State {
 #[cfg(test)]
 mod tests {
     use tollway_protocol::{
-        Amount, Genesis, Hash, Payee, Rules, SecretKey, Timestamp, Transfer, TransferId,
+        Amount, Genesis, Payee, Rules, SecretKey, Signature, Timestamp, Transfer, TransferId,
         ValidatorSecret, limits::PROTOCOL_VERSION,
     };
 
@@ -160,13 +167,13 @@ mod tests {
         (ChainSpec::new(genesis).unwrap(), state)
     }
 
-    fn flip_a_bit(state: &mut State, account: AccountId) {
+    fn damage_key(state: &mut State, account: AccountId, damage: fn(&mut [u8])) {
         let parts = Arc::get_mut(&mut state.0).unwrap();
         if account == OPENED {
-            parts.opened_keys.leaf_unhashed(0)[7] ^= 1;
+            damage(&mut parts.opened_keys.leaf_unhashed(0)[..KEY_BYTES]);
         } else {
             let mut bytes = parts.genesis_keys.to_vec();
-            bytes[account.index() * KEY_BYTES + 7] ^= 1;
+            damage(&mut bytes[account.index() * KEY_BYTES..][..KEY_BYTES]);
             parts.genesis_keys.bytes = bytes.into();
         }
     }
@@ -190,10 +197,42 @@ mod tests {
             assert_eq!(state.are_signed(&spec, [&sign(victim, bystander)]), Ok(false));
             assert_eq!(state.key(victim), Ok(Some(secret(victim).public())));
 
-            flip_a_bit(&mut state, victim);
+            damage_key(&mut state, victim, |key| key[7] ^= 1);
             assert_eq!(state.are_signed(&spec, &genuine), Err(damage));
             assert_eq!(state.key(victim), Err(damage));
             assert_eq!(state.are_signed(&spec, [&sign(bystander, victim)]), Ok(false));
+        }
+    }
+
+    #[test]
+    fn a_zeroed_key_does_not_let_a_stranger_sign() {
+        let first = AccountId(3);
+        for (victim, damage) in
+            [(first, DamagedKey::Genesis(first)), (OPENED, DamagedKey::Opened(OPENED))]
+        {
+            let (spec, mut state) = healthy();
+            damage_key(&mut state, victim, |key| key.fill(0));
+            let transfer = unsigned(victim, Payee::Account(AccountId(2)));
+            let theft = SignedTransfer { transfer, signature: Signature([0; 64]) };
+            assert!(SignedTransfer::are_signed_by(&spec, [(&theft, PublicKey([0; KEY_BYTES]))]));
+            assert_eq!(state.are_signed(&spec, [&theft]), Err(damage));
+        }
+    }
+
+    #[test]
+    fn the_root_of_opened_keys_follows_from_the_keys_alone() {
+        let (spec, first) = healthy();
+        assert_eq!(
+            State::keys_root(&[]),
+            State::genesis(&[Amount(1)], vec![1; 32].into()).summary().keys_root
+        );
+        let (mut state, mut keys) = (first, secret(OPENED).public().0.to_vec());
+        for more in [0, LEAF_KEYS - 1, 1, 300 * LEAF_KEYS] {
+            let key = secret(AccountId(more as u32)).public();
+            let opening = unsigned(AccountId(1), Payee::New(key));
+            state = state.execute(spec.rules(), &vec![&opening; more]).unwrap();
+            keys.extend(key.0.repeat(more));
+            assert_eq!(State::keys_root(&keys), state.summary().keys_root, "after {more} more");
         }
     }
 

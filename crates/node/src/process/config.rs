@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeSet,
     fmt, fs,
+    io::Write,
     net::SocketAddr,
     num::NonZeroUsize,
     path::{Path, PathBuf},
@@ -15,7 +16,10 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Deserializer, de::Error};
 use tollway_protocol::{ChainSpec, Height, PublicKey};
 
-use super::Address;
+use super::{
+    Address,
+    durable::{NewFile, Readers},
+};
 use crate::{Choice, limits};
 
 /// Paths are relative to the node's folder.
@@ -116,8 +120,12 @@ impl Config {
 
     pub fn write(&self, folder: &Path) -> Result<()> {
         let path = Self::path(folder);
-        fs::write(&path, self.to_string())
-            .with_context(|| format!("cannot write {}", path.display()))
+        let write = || {
+            let mut file = NewFile::begin(&path, Readers::Anyone)?;
+            file.write_all(self.to_string().as_bytes())?;
+            file.replace()
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// This node's share of the machine's cores.

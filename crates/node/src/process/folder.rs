@@ -10,7 +10,7 @@
 
 use std::{
     fs::{self, File},
-    io::{BufWriter, Write},
+    io::Write,
     path::{Path, PathBuf},
 };
 
@@ -22,7 +22,10 @@ use tollway_protocol::{
     Amount, ChainSpec, Genesis, GenesisError, Hash, limits::PROTOCOL_VERSION, test_seed::TestSeed,
 };
 
-use super::secret_file;
+use super::{
+    durable::{NewFile, Readers},
+    secret_file,
+};
 
 const GENESIS: &str = "genesis.json";
 const KEYS: &str = "accounts.keys";
@@ -128,13 +131,13 @@ impl Folder {
     fn write(
         &self,
         name: &str,
-        contents: impl FnOnce(&mut BufWriter<File>) -> std::io::Result<()>,
+        contents: impl FnOnce(&mut NewFile) -> std::io::Result<()>,
     ) -> Result<()> {
         let path = self.0.join(name);
         let write = || {
-            let mut file = BufWriter::new(File::create_new(&path)?);
+            let mut file = NewFile::begin(&path, Readers::Anyone)?;
             contents(&mut file)?;
-            file.into_inner()?.sync_all()
+            file.finish()
         };
         write().with_context(|| format!("cannot write {}", path.display()))
     }

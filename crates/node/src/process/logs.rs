@@ -55,3 +55,20 @@ fn failure_of_machine(panic: &PanicHookInfo) -> Option<String> {
         None
     }
 }
+
+/// Reading a mapped file that was truncated, or that the disk cannot give, raises SIGBUS. That would
+/// end the node with no message. The only files that it maps are those of the first accounts.
+#[expect(unsafe_code, reason = "a signal that cannot be returned from needs a raw handler")]
+pub fn exit_on_unreadable_mapping() {
+    extern "C" fn stop(_: libc::c_int) {
+        const MESSAGE: &str = "error: accounts.keys or accounts.balances was cut short or cannot \
+            be read: replace it with a copy from another node\n";
+        // SAFETY: both calls are allowed in a signal handler, and the bytes are static.
+        unsafe {
+            libc::write(libc::STDERR_FILENO, MESSAGE.as_ptr().cast(), MESSAGE.len());
+            libc::_exit(FAILED);
+        }
+    }
+    // SAFETY: the handler has the signature that `signal` expects, and touches no state.
+    unsafe { libc::signal(libc::SIGBUS, stop as *const () as libc::sighandler_t) };
+}

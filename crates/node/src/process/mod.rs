@@ -6,6 +6,7 @@ mod address;
 mod begin;
 mod config;
 pub mod data_folder;
+pub mod durable;
 mod folder;
 pub mod last_state;
 mod logs;
@@ -30,7 +31,7 @@ pub use address::Address;
 pub use begin::{BeginOutcome, consent_to_begin};
 pub use config::{Api, Config, Follower, History, Peer, Retention, TlsFiles};
 pub use folder::{Cluster, ClusterNode, Folder, read_json};
-pub use os::StopSignals;
+pub use os::{StopSignals, bind};
 
 use crate::{
     Host, Node, Pools, Setup, Workers, limits,
@@ -63,6 +64,7 @@ pub fn run(
 ) -> Result<()> {
     logs::start();
     logs::exit_on_panic();
+    logs::exit_on_unreadable_mapping();
     os::allow_open_files();
     let dir = &options.dir;
     let config = Config::read(dir)?;

@@ -1,22 +1,15 @@
 //! A 32-byte secret in a file, as hexadecimal, that only its owner may read.
 
-use std::{
-    fs::{self, OpenOptions},
-    io::Write,
-    os::unix::fs::{OpenOptionsExt, PermissionsExt},
-    path::Path,
-};
+use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
 use anyhow::{Context, Result, anyhow};
 
+use super::durable::{self, Readers};
+
 /// Never replaces a file: a key that is overwritten is gone.
 pub fn create(path: &Path, secret: &[u8; 32]) -> Result<()> {
-    let create = || {
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        writeln!(file, "{}", hex::encode(secret))?;
-        file.sync_all()
-    };
-    create().with_context(|| format!("cannot create {}", path.display()))
+    durable::create(path, Readers::Owner, hex::encode(secret) + "\n")
+        .with_context(|| format!("cannot create {}", path.display()))
 }
 
 pub fn read(path: &Path) -> Result<[u8; 32]> {

@@ -29,6 +29,11 @@ class SecretKey:
         with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
             print(bytes(self._key).hex(), file=file, flush=True)
             os.fsync(file.fileno())
+        folder = os.open(Path(path).parent, os.O_RDONLY)
+        try:
+            os.fsync(folder)
+        finally:
+            os.close(folder)
 
     def sign(self, namespace: bytes, message: bytes) -> bytes:
         return self._key.sign(framed(namespace, message)).signature

@@ -1,0 +1,123 @@
+//! `proof.json`, which ties exported accounts to the chain that they came from.
+
+use std::{fmt, path::Path};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde::{Deserialize, Serialize};
+use tollway_node::process::{durable, read_json};
+use tollway_protocol::{ChainSpec, Finality, Hash, Height, StateSummary, api::Hex};
+
+use crate::{exit::Exit, setup::accounts::Accounts};
+
+pub const PROOF_FILE: &str = "proof.json";
+pub const ACCOUNTS_FILE: &str = "accounts.csv";
+
+/// What `join` needs of the file, whichever version of the protocol wrote it.
+#[derive(Deserialize)]
+pub struct Coverage {
+    state: StateHeight,
+    /// Older programs did not say.
+    leaves_out_transfers: Option<bool>,
+}
+
+#[derive(Deserialize)]
+struct StateHeight {
+    height: Height,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Proof {
+    pub network: Hash,
+    /// What the accounts hash to.
+    pub state: StateSummary,
+    /// Proves the block that carries `state`. Null if no committed block does.
+    pub carrier: Option<Hex<Finality>>,
+    /// Proves the last block included.
+    pub block: Option<Hex<Finality>>,
+    /// Whether the node knew of a later committed block that has transfers, or that it lacked.
+    #[serde(default)]
+    pub leaves_out_transfers: bool,
+}
+
+#[derive(Serialize)]
+pub struct Proved {
+    accounts: u32,
+    height: Height,
+    state_root: Hash,
+}
+
+impl Coverage {
+    /// `None` unless the accounts were exported from an earlier network.
+    pub fn of(accounts: &Path) -> Result<Option<Self>> {
+        let path = accounts.with_file_name(PROOF_FILE);
+        path.try_exists()?.then(|| read_json(&path)).transpose()
+    }
+
+    pub fn ensure_whole(&self, leave_out_above: Option<Height>) -> Result<()> {
+        let height = self.state.height;
+        if let Some(named) = leave_out_above {
+            ensure!(named == height, "the accounts are those after block {height}, not {named}");
+            return Ok(());
+        }
+        let doubt = match self.leaves_out_transfers {
+            Some(false) => return Ok(()),
+            Some(true) => "your node holds later blocks as committed",
+            None => "the program that exported them did not record whether later blocks exist",
+        };
+        bail!(
+            "the accounts are those after block {height}, and {doubt}. Their certified transfers \
+             would be lost: have genesis made from an export `--through` the highest block. To go \
+             on without them, add --leave-out-above {height}"
+        )
+    }
+}
+
+impl Proof {
+    /// Checks the proof in `file`, and the accounts beside it.
+    pub fn verify(&self, file: &Path, spec: &ChainSpec) -> Result<Proved> {
+        let path = durable::folder_of(file).join(ACCOUNTS_FILE);
+        let accounts = Accounts::read(&path)?;
+        self.check(&accounts, spec).context(Exit::Unproven)?;
+        let (state, state_root) = (self.state, self.state.root());
+        if self.carrier.is_none() && state != spec.genesis().state {
+            let height = state.height;
+            let advice = anyhow!(
+                "block {height} is committed and the accounts hash to {state_root}, but no \
+                 committed block carries that root. Only your own `export-state --through \
+                 {height}` can confirm it"
+            );
+            return Err(advice.context(Exit::Unknown));
+        }
+        Ok(Proved { accounts: state.accounts, height: state.height, state_root })
+    }
+
+    fn check(&self, accounts: &Accounts, spec: &ChainSpec) -> Result<()> {
+        ensure!(self.network == spec.id(), "it is of another network");
+        if let Some(Hex(carrier)) = &self.carrier {
+            ensure!(carrier.verify(spec)?.carried == self.state, "its carrier has another state");
+        }
+        match &self.block {
+            Some(Hex(block)) => {
+                ensure!(block.verify(spec)?.height == self.state.height, "it proves another block");
+            }
+            None => ensure!(
+                self.carrier.is_some() || self.state == spec.genesis().state,
+                "it proves no block"
+            ),
+        }
+        let are_same = accounts.are_those_of(&self.state, spec.genesis());
+        ensure!(are_same, "{ACCOUNTS_FILE} has other keys or balances");
+        Ok(())
+    }
+}
+
+impl fmt::Display for Proved {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { accounts, height, state_root } = self;
+        write!(
+            formatter,
+            "{ACCOUNTS_FILE} has the {accounts} keys and balances after block {height} (verified \
+             against genesis).\n  state root  {state_root}"
+        )
+    }
+}

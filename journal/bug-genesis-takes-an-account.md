@@ -1,0 +1,15 @@
+# Whoever assembled a genesis could take any account
+
+Found by an outside reviewer. It broke O7, and the first ceremony had the same gap.
+
+**How it showed.** In the last resort, the assembler changed one key in `accounts.csv`. All four operators joined, their ids agreed, the balances' root was that of
+`proof.json`, and the assembler spent account 1.
+
+**Cause.** `join` checked the network's folder only against itself. Nothing tied its keys to a list that the operator had any reason to trust.
+
+**Fix.** `join` reads the operator's own list, `--accounts`, and refuses a genesis whose keys or balances differ. There is no way to join without one.
+`verify` also checks an export's keys against the old chain: see [payments in doubt](bug-payment-in-doubt-after-a-new-genesis.md).
+
+**Cost.** `join` needs the list, `accounts.csv` in the working folder by default, so the backup includes it. It takes as long as `genesis` does to read and hash it.
+
+**Test.** `a_genesis_with_other_accounts_than_the_operator_agreed_to_is_not_joined`, in `crates/cli/tests/operating/ceremony.rs`.
