@@ -168,3 +168,11 @@ The same review planted bugs by hand, and the tests of `core` and `ledger` misse
 | Test | Old | New | Reason | Verdict and state |
 |---|---|---|---|---|
 | `gaps.rs`, the follower that is exported twice; `found` in `last_resort.rs` | Both exports went to one folder. `join` had no list of accounts | Each has its own folder. `join` is given the list | `export` no longer replaces an archive, and `join` demands a list. No assertion changed | Not yet checked. |
+## When history was made to last
+
+| Test | Old | New | Reason | Verdict and state |
+|---|---|---|---|---|
+| `a_follower_fetches_what_lies_below_blocks_that_no_node_has` | Validators pruned while both followers were down | A third follower runs until they have pruned, and is then killed. Every check is kept | Validators now prune nothing that no follower holds | Not yet checked. |
+| `a_follower_knows_a_longer_chain_that_has_pruned_every_height_they_share` | The same, with its one follower down | A second follower is wiped with the validators, and killed once they have pruned. Every check is kept | The same | Not yet checked. |
+| `a_mistake_in_the_configuration_is_reported_by_name` | Replaced `"12m"` with `"soon"` | Replaces `"forever"` | The default changed | Not yet checked. |
+| `HistoryMissing` in `alerts.test.yml` | A wiped validator raised no alert | It must raise one | The old case pinned the bug | Not yet checked. |

@@ -182,9 +182,6 @@ tests:
 
   - interval: 1m
     input_series:
-      - { series: 'tollway_is_validator{instance="well"}', values: 0+0x20 }
-      - { series: 'tollway_is_validator{instance="wiped"}', values: 1+0x20 }
-      - { series: 'tollway_is_validator{instance="ill"}', values: 0+0x20 }
       - { series: 'tollway_history_missing_blocks{instance="well"}', values: 0+0x15 300+0x1 0+0x2 }
       - { series: 'tollway_history_missing_blocks{instance="wiped"}', values: 0+0x15 300+0x4 }
       - { series: 'tollway_history_missing_blocks{instance="ill"}', values: 0+0x15 300+0x4 }
@@ -193,7 +190,20 @@ tests:
         eval_time: 20m
         exp_alerts:
           - exp_labels: { instance: ill, severity: page }
-            exp_annotations: { summary: "The follower lacks blocks that it has to keep." }
+            exp_annotations: { summary: "The node lacks blocks that it has to keep." }
+          - exp_labels: { instance: wiped, severity: page }
+            exp_annotations: { summary: "The node lacks blocks that it has to keep." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_history_held_blocks{instance="well"}', values: 0+0x17 120+120x2 }
+      - { series: 'tollway_history_held_blocks{instance="ill"}', values: 0+0x10 120+120x9 }
+    alert_rule_test:
+      - alertname: PruningHeldBack
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: page }
+            exp_annotations: { summary: "The validator cannot prune, since no follower holds its old blocks." }
 
   - interval: 1m
     input_series:

@@ -81,10 +81,16 @@ groups:
         annotations: { summary: "The disk is nearly full, or will be within half an hour." }
 
       - alert: HistoryMissing
-        expr: tollway_history_missing_blocks > 0 and tollway_is_validator == 0
+        expr: tollway_history_missing_blocks > 0
         for: 1m
         labels: { severity: page }
-        annotations: { summary: "The follower lacks blocks that it has to keep." }
+        annotations: { summary: "The node lacks blocks that it has to keep." }
+
+      - alert: PruningHeldBack
+        expr: tollway_history_held_blocks > 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "The validator cannot prune, since no follower holds its old blocks." }
 
       - alert: ExecutionLagging
         expr: >-

@@ -205,15 +205,17 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     let server = Server {
         source: source.clone(),
         snapshots: snapshots.clone(),
+        retention: node.retention.clone(),
         resumer: resumer.clone(),
         deriver,
     };
-    let upkeep = Upkeep { source: source.clone(), snapshots, retention: node.retention.clone() };
+    let (retention, refill) = (node.retention.clone(), Watch::default());
+    let upkeep = Upkeep { source: source.clone(), snapshots, retention, refill };
     host.spawn("serve", server.run(witness.clone(), freshness.clone()));
     host.spawn("freshness", freshness.clone().run(node.chain.clone()));
     host.spawn("sync", syncer.run(node.join.clone()));
     host.spawn("upkeep", upkeep.clone().snapshot_and_prune(interval));
-    host.spawn("backfill", upkeep.backfill());
+    host.spawn("backfill", upkeep.clone().backfill());
     let BlockSource { spec, peers, store, chain, .. } = source.clone();
     host.spawn("proofs", Proofs { host: host.clone(), spec, peers, store }.run(chain));
 
@@ -239,6 +241,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         witness,
         journal,
         resumer,
+        upkeep,
         may_begin,
         stage,
         is_behind: node.is_behind.clone(),
@@ -352,6 +355,9 @@ impl Node {
             }
             SyncStatus::Recovering(activity) => activity,
             SyncStatus::Diverged(_) => "diverged".into(),
+            SyncStatus::Current if self.join.get() == Join::Refilling => {
+                format!("fetching the {} old blocks that it lacks", self.retention.missing_blocks())
+            }
             SyncStatus::Current if voting => "voting".into(),
             SyncStatus::Current if self.validator.is_none() => "following".into(),
             SyncStatus::Current if self.join.get() == Join::Voting => "behind".into(),

@@ -17,6 +17,8 @@ use crate::{
 
 const OTHER: usize = 4;
 const AWAY: usize = 5;
+/// A third follower, for validators to prune behind while the other two are stopped.
+const SPARE: usize = 6;
 const ACCOUNT: AccountId = AccountId(1);
 const MISSING: &str = "tollway_history_missing_blocks";
 
@@ -30,9 +32,9 @@ struct Trial {
 
 impl Trial {
     /// Leaves [`AWAY`] stopped, and [`OTHER`] running with every payment.
-    async fn begin(root: &Path) -> Self {
-        let arguments = "--followers 2 --retention 1s --snapshot-interval 100ms --lifetime-ms 5000";
-        let mut network = running_network(root, arguments).await;
+    async fn begin(root: &Path, followers: usize) -> Self {
+        let brief = "--retention 1s --snapshot-interval 100ms --lifetime-ms 5000";
+        let mut network = running_network(root, &format!("--followers {followers} {brief}")).await;
         let nodes = traffic::client(network.folder(), 0..6).nodes().to_vec();
         let client = traffic::client(network.folder(), 0..4);
         let early = traffic::send(network.folder(), &client, 60).await;
@@ -121,7 +123,7 @@ async fn reaches(follower: &Node, height: Height) {
 #[tokio::test]
 async fn a_follower_says_that_it_has_a_gap_until_another_follower_fills_it() {
     let root = tempdir().unwrap();
-    let mut trial = Trial::begin(root.path()).await;
+    let mut trial = Trial::begin(root.path(), 2).await;
     let (&position, &signed) = trial.missed.last_key_value().unwrap();
     trial.validators_prune(position.height.plus(10)).await;
     trial.network.kill(OTHER);
@@ -170,10 +172,11 @@ async fn a_follower_says_that_it_has_a_gap_until_another_follower_fills_it() {
 #[tokio::test]
 async fn a_follower_fetches_what_lies_below_blocks_that_no_node_has() {
     let root = tempdir().unwrap();
-    let mut trial = Trial::begin(root.path()).await;
+    let mut trial = Trial::begin(root.path(), 3).await;
     trial.network.kill(OTHER);
     let lost = trial.nodes[0].ready().await.unwrap().ordered_height.plus(10);
     trial.validators_prune(lost).await;
+    trial.network.kill(SPARE);
     trial.start(AWAY).await;
     trial.start(OTHER).await;
 

@@ -131,3 +131,15 @@ fn a_script_can_tell_a_wrong_command_line_from_a_failure() {
     assert_eq!(error["exit_code"], 1);
     assert!(String::from_utf8(run("completions bash").stdout).unwrap().contains("--base-port"));
 }
+
+#[test]
+fn no_node_prunes_unless_its_operator_turns_that_on() {
+    let root = tempdir().unwrap();
+    succeed(root.path(), "init --dir network --validators 1 --accounts 5 --burn-us 0");
+    let dir = root.path().join("network/node-0");
+    assert_eq!(Config::read(&dir).unwrap().history.retention, Retention::Forever);
+
+    let text = fs::read_to_string(Config::path(&dir)).unwrap();
+    fs::write(Config::path(&dir), text.replace("\nretention =", "\n# retention =")).unwrap();
+    assert_eq!(Config::read(&dir).unwrap().history.retention, Retention::Forever);
+}

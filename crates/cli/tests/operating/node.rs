@@ -23,7 +23,7 @@ fn a_mistake_in_the_configuration_is_reported_by_name() {
     let address = config.validators[1].address.to_string();
     let cases = [
         ("retention =", "retension =", "unknown field `retension`"),
-        ("\"12m\"", "\"soon\"", "retention = \"soon\""),
+        ("retention = \"forever\"", "retention = \"soon\"", "retention = \"soon\""),
         ("key = \"node.key\"", "", "missing field `key`"),
         ("# threads = 8", "threads = 0", "threads = 0"),
         ("# tls", "tls", "`api.tls`"),

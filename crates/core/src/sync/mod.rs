@@ -9,6 +9,7 @@ mod conflict;
 mod fence;
 mod floor;
 mod freshness;
+mod history;
 mod join;
 pub mod limits;
 mod votes;
@@ -20,6 +21,7 @@ pub use self::{
     fence::{BLANK_TERMS, Fence, FenceAction, FenceEvent, PeerStatus},
     floor::Floor,
     freshness::{Lease, Progress, ReadRound, VotedHeight},
+    history::{Archive, FillRound, Refill, first_unarchived, held_by_honest},
     join::Join,
     votes::{Kind, SeenVotes, Signed, VoteLog},
 };

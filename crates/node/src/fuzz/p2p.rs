@@ -4,7 +4,7 @@ use bytes::Bytes;
 use commonware_codec::{Copying, Decode, DecodeExt, Encode};
 use commonware_consensus::simplex::types::{Certificate, Vote};
 use commonware_cryptography::{certificate::Verifier, sha256::Digest};
-use tollway_core::sync::Progress;
+use tollway_core::sync::{Archive, Progress};
 use tollway_ledger::Restore;
 use tollway_protocol::{
     Batch, Block, CompactBlock, Entry, Hash, Height, LaneTip, VoteScheme, encode,
@@ -65,6 +65,8 @@ fn requests() {
         Request::Choice,
         Request::Compare(Box::new(Samples::new().finality)),
         Request::Kept { from: Height(3) },
+        Request::Archive,
+        Request::HeldFrom,
         Request::Snapshot(SnapshotRequest::Offers),
         Request::Snapshot(SnapshotRequest::Chunk { height: Height(9), number: 1 }),
     ];
@@ -89,6 +91,8 @@ fn responses() {
         Response::Progress(Progress { voted: Height(9), committed: Height(8) }),
         Response::Compared(Box::new(finality.clone())),
         Response::Kept(vec![(Height(3), Height(9))]),
+        Response::Archive(Archive { floor: Height(2), runs: vec![(Height(3), Height(9))] }),
+        Response::HeldFrom(Some(Height(3))),
         Response::Offers(vec![finality]),
         Response::Chunk(bytes),
         Response::Cut(Box::new(lanes::cut(&Samples::new()))),

@@ -4,7 +4,10 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tollway_core::{lanes::Cut, sync::Progress};
+use tollway_core::{
+    lanes::Cut,
+    sync::{Archive, Progress},
+};
 use tollway_protocol::{
     CompactBlock, Finality, Finalization, Hash, Header, Height, stream::FRAME_BYTES_MAX,
 };
@@ -47,6 +50,10 @@ pub enum Request {
     Choice,
     /// The peer's own cut, as the leader of this view.
     Cut(u64),
+    /// Which blocks a follower holds and wants, so that the asker may prune them.
+    Archive,
+    /// The lowest block that a validator keeps only because no follower holds it.
+    HeldFrom,
 }
 
 impl Request {
@@ -66,6 +73,8 @@ impl Request {
             | Self::FirstBlock
             | Self::Kept { .. }
             | Self::Choice
+            | Self::Archive
+            | Self::HeldFrom
             | Self::Cut(_) => limits::ROUTINE_ANSWER_BYTES_MAX,
         }
     }
@@ -95,6 +104,8 @@ pub enum Response {
         vote: Option<Bytes>,
     },
     Cut(Box<Cut>),
+    Archive(Archive),
+    HeldFrom(Option<Height>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -58,11 +58,22 @@ pub struct TlsFiles {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct History {
+    /// Pruning, which is off by default. It bounds the disk, which otherwise grows by 113 bytes a
+    /// transfer, or 293 GB a day at 30,000 a second. It also lets the node write batches ahead of their
+    /// block, which cut the median time to store one of 45,500 transfers from 18 to 4.4 ms.
+    ///
+    /// It is off because a transfer keeps its position for ever, and a pruned block is gone unless a
+    /// follower has it. Turn it on for validators once followers that are backed up keep the history.
+    /// See `journal/bug-history-pruned-by-default.md` and `journal/block-log.md`.
     #[serde(deserialize_with = "parsed")]
     pub retention: Retention,
     pub first_height: Height,
     #[serde(deserialize_with = "parsed")]
     pub snapshot_interval: humantime::Duration,
+    /// The index of transfers by account, which is off by default. It gives the node statements to
+    /// serve. It is off because it about doubles the disk used, and its writes would compete with a
+    /// validator's votes. Turn it on for a follower, as `init` and `join` do.
+    /// See `journal/statements-and-feed.md`.
     pub statements: bool,
 }
 
@@ -76,7 +87,7 @@ impl History {
 impl Default for History {
     fn default() -> Self {
         Self {
-            retention: Retention::For(Duration::from_mins(12)),
+            retention: Retention::Forever,
             first_height: Height(1),
             snapshot_interval: Duration::from_secs(16).into(),
             statements: false,

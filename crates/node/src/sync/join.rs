@@ -8,10 +8,10 @@ use commonware_cryptography::{certificate::Verifier, sha256};
 use commonware_macros::select;
 use commonware_runtime::Handle;
 use futures::{FutureExt, StreamExt, future::join_all};
-use tollway_core::sync::Join;
-use tollway_protocol::{EngineFinalization, Finalization, VoteScheme};
+use tollway_core::sync::{Floor, Join};
+use tollway_protocol::{EngineFinalization, Finalization, Height, VoteScheme};
 
-use super::{BlockSource, Finalizations, Freshness, Journal, Resumer, Witness, fence};
+use super::{BlockSource, Finalizations, Freshness, Journal, Resumer, Upkeep, Witness, fence};
 use crate::{
     Priority, Runtime, Watch,
     p2p::{Channel, Inbox},
@@ -24,6 +24,7 @@ pub struct Joiner {
     pub witness: Witness,
     pub journal: Journal,
     pub resumer: Resumer,
+    pub upkeep: Upkeep,
     pub may_begin: Watch<bool>,
     pub stage: Watch<Join>,
     pub is_behind: Watch<bool>,
@@ -78,7 +79,7 @@ impl Joiner {
 
     async fn prepare_to_vote(&self, context: impl Runtime) {
         let Self { finalized, witness, journal, may_begin, .. } = self;
-        let BlockSource { host, peers, store, chain, .. } = &self.source;
+        let BlockSource { host, peers, store, .. } = &self.source;
         // A validator copies the blocks that its journal or a report proves, even if too few report
         // for it ever to vote.
         let follow_reports = async {
@@ -96,8 +97,21 @@ impl Joiner {
         witness.finalization_after(0).now_or_never().inspect(|tip| finalized.learn(tip));
 
         self.earlier_view.set(Some(earlier_view));
-        let mut stage = Join::Fenced(floor);
-        let ordered = loop {
+        let mut ordered = self.catch_up(Join::Fenced(floor)).await;
+        if floor != Floor::GENESIS || self.upkeep.has_lost_history() {
+            self.stage.set(Join::Refilling);
+            self.upkeep.until_refilled().await;
+            ordered = self.catch_up(Join::CatchingUp(finalized.view())).await;
+        }
+        let height = async |hash| Some(store.compact(hash).await?.header.height);
+        let open = join_all(journal.open_votes().into_iter().map(height)).await;
+        self.freshness.voted.update(|voted| voted.recover(Join::voted_height(ordered, &open)));
+    }
+
+    /// Goes through the stages from `stage` up to the last before voting. Returns the height reached.
+    async fn catch_up(&self, mut stage: Join) -> Height {
+        let (finalized, chain) = (&self.finalized, &self.source.chain);
+        loop {
             self.stage.set(stage);
             let (view, seen) = (finalized.view(), chain.snapshot());
             // It casts no first vote while its status would say that it is behind.
@@ -105,17 +119,14 @@ impl Joiner {
             let current = seen.ordered().filter(|_| seen.keeps_up() && !is_behind);
             stage = stage.next(view, current.map(|header| header.view));
             if let (Join::Voting, Some(ordered)) = (stage, current) {
-                break ordered.height;
+                return ordered.height;
             }
             select! {
                 () = finalized.changed(view) => {},
                 () = chain.changed(&seen) => {},
                 () = self.is_behind.until(|&now| now != is_behind) => {},
             }
-        };
-        let height = async |hash| Some(store.compact(hash).await?.header.height);
-        let open = join_all(journal.open_votes().into_iter().map(height)).await;
-        self.freshness.voted.update(|voted| voted.recover(Join::voted_height(ordered, &open)));
+        }
     }
 
     /// Follows finalizations while no engine runs.

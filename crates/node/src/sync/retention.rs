@@ -1,43 +1,70 @@
 //! Which blocks this node has to keep, and which of those it lacks.
 //!
-//! Pruning, backfill, refusals, the status and the metric all ask here. So a block is called
+//! Pruning, backfill, refusals, the status and the metrics all ask here. So a block is called
 //! `pruned` only if the node will not fetch it.
 
 use std::{ops::RangeInclusive, time::Duration};
 
-use tollway_protocol::{Height, Timestamp};
+use futures::future::join_all;
+use tollway_core::sync::{Archive, first_unarchived, held_by_honest};
+use tollway_protocol::{ChainSpec, Height, Timestamp};
 
-use crate::{Setup, limits, store::Store};
+use crate::{
+    Setup, Watch, limits,
+    p2p::{PeerId, Peers, Request, Response},
+    store::Store,
+};
 
 #[derive(Clone)]
 pub struct Retention {
     store: Store,
     /// `None` keeps every block.
     period: Option<Duration>,
+    block_interval: Duration,
     first_height: Height,
+    /// The lowest expired block that this validator keeps because no follower holds it.
+    held_here: Watch<Option<Height>>,
+    /// The lowest that other validators keep for that reason. This one has to keep it too, or wiping
+    /// them one by one would lose it.
+    held_elsewhere: Watch<Option<Height>>,
 }
 
 impl Retention {
     pub fn new(store: Store, setup: &Setup) -> Self {
-        let needed = setup.spec.rules().lifetime_max() + limits::RETENTION_SLACK;
-        let period = setup.retention.map(|period| period.max(needed));
-        Self { store, period, first_height: setup.first_height.max(Height(1)) }
+        let rules = setup.spec.rules();
+        let needed = rules.lifetime_max() + limits::RETENTION_SLACK;
+        Self {
+            store,
+            period: setup.retention.map(|period| period.max(needed)),
+            block_interval: rules.block_interval(),
+            first_height: setup.first_height.max(Height(1)),
+            held_here: Watch::default(),
+            held_elsewhere: Watch::default(),
+        }
     }
 
-    /// The time of the oldest block to keep, when the newest has the time `top`. `None` keeps all.
-    pub fn horizon(&self, top: Timestamp) -> Option<Timestamp> {
-        Some(top.minus(self.period?))
+    /// The lowest block that has not outlived the period. `None` keeps all.
+    ///
+    /// A block has to be that old by the chain's time and also by the number of blocks since, because
+    /// nobody could fetch it or ask about it while the chain stood still. It goes by the store, which
+    /// knows its newest block even while the chain is being loaded.
+    pub fn first_unexpired(&self) -> Option<Height> {
+        let (period, top) = (self.period?, *self.store.history()?.end());
+        let by_time = self.store.lowest_since(self.store.history_reach()?.minus(period));
+        let by_count = top.minus(period.div_duration_f64(self.block_interval) as u64);
+        Some(by_time.min(by_count).max(Height(1)))
     }
 
-    /// Whether a block of this time is recent enough to be kept.
+    /// Whether a block of this time or an earlier one may be among those to keep.
     pub fn covers_time(&self, time: Timestamp) -> bool {
-        self.stored_horizon().is_none_or(|horizon| time >= horizon)
+        let first_later = self.store.height_at(time.plus(Duration::from_millis(1)));
+        first_later.is_none_or(|height| height > self.floor())
     }
 
     /// The lowest block that the node has to keep, whether or not it has it.
     pub fn floor(&self) -> Height {
-        let recent = self.stored_horizon().map(|horizon| self.store.lowest_since(horizon));
-        recent.unwrap_or_default().max(self.first_height)
+        let unexpired = self.first_unexpired().unwrap_or_default();
+        self.held_elsewhere.get().unwrap_or(unexpired).min(unexpired).max(self.first_height)
     }
 
     /// The committed blocks that the node has to keep and lacks, ascending.
@@ -49,8 +76,109 @@ impl Retention {
         self.gaps().iter().map(|gap| gap.end().next().above(*gap.start())).sum()
     }
 
-    /// It goes by the store, which knows its newest block even while the chain is being loaded.
-    fn stored_horizon(&self) -> Option<Timestamp> {
-        self.horizon(self.store.history_reach()?)
+    /// How many expired blocks this validator keeps because no follower holds the first of them.
+    pub fn held_blocks(&self) -> u64 {
+        let held = self.held_here.get().zip(self.first_unexpired());
+        held.map_or(0, |(first, unexpired)| unexpired.above(first))
+    }
+
+    pub fn held_from(&self) -> Option<Height> {
+        self.held_here.get()
+    }
+
+    pub fn archive(&self) -> Archive {
+        let runs = self.store.runs(Height(1)).into_iter().take(limits::ARCHIVE_RUNS_MAX);
+        Archive { floor: self.floor(), runs: runs.map(RangeInclusive::into_inner).collect() }
+    }
+
+    /// The lowest block that may not be pruned. A validator asks the followers each time, since one may
+    /// have lost its disk after its last answer.
+    pub async fn first_unprunable(&self, peers: &Peers, spec: &ChainSpec) -> Height {
+        let Some(unexpired) = self.first_unexpired() else { return Height(1) };
+        self.ask_what_is_held(peers, spec).await;
+        let held = [self.held_here.get(), self.held_elsewhere.get()];
+        held.into_iter().flatten().fold(unexpired, Height::min)
+    }
+
+    /// Finds out which expired blocks the followers lack. False if other validators may keep some for
+    /// them, and too few have said.
+    pub async fn ask_what_is_held(&self, peers: &Peers, spec: &ChainSpec) -> bool {
+        let unexpired = self.first_unexpired().unwrap_or_default();
+        if !peers.is_validator(peers.me()) || unexpired <= Height(1) {
+            return true;
+        }
+        let (validators, followers): (Vec<_>, Vec<_>) =
+            peers.others().partition(|&peer| peers.is_validator(peer));
+        let ask_follower = async |peer: PeerId| match peers
+            .ask(peer, Request::Archive, limits::OFFERS_TIMEOUT)
+            .await?
+        {
+            Response::Archive(archive) => Some(archive),
+            _ => None,
+        };
+        let archives = join_all(followers.into_iter().map(ask_follower)).await;
+        let first_of =
+            |blocks: &[_]| first_unarchived(blocks, &archives).filter(|&it| it < unexpired);
+        self.held_here.set(first_of(&self.store.runs(Height(1))));
+        if first_of(&[Height(1)..=unexpired]).is_none() {
+            self.held_elsewhere.set(None);
+            return true;
+        }
+
+        let ask_validator = async |peer: PeerId| match peers
+            .ask(peer, Request::HeldFrom, limits::OFFERS_TIMEOUT)
+            .await?
+        {
+            Response::HeldFrom(height) => Some(height),
+            _ => None,
+        };
+        let answers = join_all(validators.into_iter().map(ask_validator)).await;
+        let answers: Vec<_> = answers.into_iter().flatten().collect();
+        let has_quorum = answers.len() + 1 >= spec.quorum();
+        if has_quorum {
+            let claims = answers.into_iter().flatten().collect();
+            self.held_elsewhere.set(held_by_honest(claims, spec.faults()));
+        }
+        has_quorum
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tollway_protocol::{Block, Header};
+
+    use super::*;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn time_for_which_the_chain_stood_still_expires_no_block() {
+        Testbed::run(4, 3, async |bed| {
+            let store = Store::open(bed.context(), bed.host.clone(), bed.spec.clone(), None).await;
+            let block_interval = Duration::from_secs(1);
+            let retention = Retention {
+                store: store.clone(),
+                period: Some(10 * block_interval),
+                block_interval,
+                first_height: Height(1),
+                held_here: Watch::default(),
+                held_elsewhere: Watch::default(),
+            };
+            let mut top: Header = bed.spec.genesis_header();
+            // So many blocks, so far apart, and then the lowest to keep.
+            for (blocks, apart_ms, floor) in
+                [(30, 1000, 20), (1, 3_600_000, 21), (9, 1000, 30), (1, 1000, 31), (30, 1, 32)]
+            {
+                for _ in 0..blocks {
+                    let time = top.time.plus(Duration::from_millis(apart_ms));
+                    let block = Block::seal(&top, top.view + 1, time, top.carried, vec![], vec![]);
+                    top = block.header().clone();
+                    store.put(Arc::new(block)).await;
+                    store.commit(&top, None).await;
+                }
+                assert_eq!(retention.floor(), Height(floor), "at block {}", top.height);
+            }
+        });
     }
 }

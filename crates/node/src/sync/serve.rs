@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use tollway_core::lanes::Cut;
 use tollway_protocol::{Hash, Height, Timestamp, decode};
 
-use super::{BlockSource, Freshness, Resumer, Snapshots, Witness};
+use super::{BlockSource, Freshness, Resumer, Retention, Snapshots, Witness};
 use crate::{
     Host,
     consensus::Deriver,
@@ -24,6 +24,7 @@ type Queue = mpsc::Receiver<(SystemTime, Numbered<Request>)>;
 pub struct Server {
     pub source: BlockSource,
     pub snapshots: Snapshots,
+    pub retention: Retention,
     pub resumer: Resumer,
     pub deriver: Deriver,
 }
@@ -115,6 +116,10 @@ impl Server {
                 conflicts.first_block.get().map(Box::new).map(Response::Compared)
             }
             Request::Kept { from } => Some(self.kept(from)),
+            // Its blocks may be of another chain than the asker's.
+            Request::Archive if conflicts.is_halted() => None,
+            Request::Archive => Some(Response::Archive(self.retention.archive())),
+            Request::HeldFrom => Some(Response::HeldFrom(self.retention.held_from())),
             Request::Choice => Some(self.resumer.answer()),
             Request::VoteReport | Request::Progress | Request::Cut(_) => None,
         }

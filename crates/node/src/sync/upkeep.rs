@@ -5,14 +5,18 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
 use tokio::sync::Mutex;
-use tollway_core::{chain::Chain, sync::is_snapshot_due};
+use tollway_core::{
+    chain::Chain,
+    sync::{FillRound, Refill, is_snapshot_due},
+};
 use tollway_protocol::{Height, limits::TRANSFER_BYTES_MAX};
 
 use super::{BlockSource, Retention, Snapshots};
 use crate::{
+    Watch,
     lanes::Urgency,
     limits,
-    p2p::{Request, Response},
+    p2p::{PeerId, Request, Response},
 };
 
 type Run = RangeInclusive<Height>;
@@ -22,6 +26,7 @@ pub struct Upkeep {
     pub source: BlockSource,
     pub snapshots: Snapshots,
     pub retention: Retention,
+    pub refill: Watch<Refill>,
 }
 
 impl Upkeep {
@@ -51,12 +56,11 @@ impl Upkeep {
     }
 
     /// Keeps what the operator asked for, and whatever a start from any kept snapshot would need.
-    async fn prune(&self) -> Option<()> {
-        let top = self.source.chain.snapshot().ordered()?.time;
-        let retained = self.source.store.height_at(self.retention.horizon(top)?)?;
-        let below = retained.min(*self.snapshots.heights().first()?).minus(1);
-        self.source.store.prune(below).await;
-        Some(())
+    async fn prune(&self) {
+        let BlockSource { spec, peers, store, .. } = &self.source;
+        let retained = self.retention.first_unprunable(peers, spec).await;
+        let oldest_snapshot = self.snapshots.heights().first().copied().unwrap_or_default();
+        store.prune(retained.min(oldest_snapshot).minus(1)).await;
     }
 
     /// A header is stored once its child or a finalization proves it, and a block once it matches a
@@ -64,10 +68,11 @@ impl Upkeep {
     ///
     /// It never gives a gap up, since a node that has the blocks may come back at any time.
     pub async fn backfill(self) {
-        let BlockSource { host, chain, .. } = &self.source;
+        let BlockSource { host, spec, peers, chain, .. } = &self.source;
         let mut was_whole = true;
         loop {
             chain.until(Chain::is_current).await;
+            let knows_floor = self.retention.ask_what_is_held(peers, spec).await;
             let gaps = self.retention.gaps();
             match (std::mem::replace(&mut was_whole, gaps.is_empty()), gaps.first()) {
                 (true, Some(lowest)) => tracing::warn!(
@@ -78,28 +83,79 @@ impl Upkeep {
                 (false, None) => tracing::info!("history has no gap any more"),
                 _ => {}
             }
-            if let Some(lowest) = gaps.first() {
-                for run in plan(&gaps, self.survey(*lowest.start()).await) {
-                    self.fetch_headers(&run).await;
-                    self.fetch_blocks(run).await;
-                }
-            }
+            let round = match gaps.is_empty() {
+                true if knows_floor => FillRound::NoGaps,
+                true => FillRound::Failed,
+                false => self.fill(&gaps).await,
+            };
+            self.refill.update(|refill| refill.record(round));
             host.sleep(limits::BACKFILL_PAUSE).await;
         }
     }
 
+    /// Tries once to fill each of the gaps, of which there is at least one.
+    async fn fill(&self, gaps: &[Run]) -> FillRound {
+        let BlockSource { spec, peers, .. } = &self.source;
+        let offers = self.survey(*gaps[0].start()).await;
+        let of_validators = || offers.iter().filter(|(peer, _)| peers.is_validator(*peer));
+        let is_offered = |gap: &Run| {
+            let holders = of_validators().filter(|(_, runs)| overlap(gap, runs).is_some());
+            holders.count() > spec.faults()
+        };
+        let may_succeed =
+            of_validators().count() + 1 < spec.quorum() || gaps.iter().any(is_offered);
+        let mut round = if may_succeed { FillRound::Failed } else { FillRound::Empty };
+        for run in plan(gaps, offers.into_iter().map(|(_, runs)| runs).collect()) {
+            self.fetch_headers(&run).await;
+            if self.fetch_blocks(run).await > 0 {
+                round = FillRound::Fetched;
+            }
+        }
+        round
+    }
+
+    /// Returns once a validator that has lost its blocks may vote, and so say that it has recovered:
+    /// when it has back all that peers can supply, or when the chain stands still without it.
+    ///
+    /// Until then the next validator must not be wiped, since the last copies could go with it.
+    pub async fn until_refilled(&self) {
+        let BlockSource { host, spec, peers, chain, .. } = &self.source;
+        let interval = spec.rules().block_interval();
+        let patience = limits::REFILL_STALL + interval * limits::REFILL_STALL_INTERVALS;
+        let height = || chain.snapshot().ordered().map(|header| header.height);
+        // Counted in steps, so that the time for which this process was paused counts as one at most.
+        let mut stalled = Duration::ZERO;
+        while stalled < patience {
+            let (before, done) = (height(), self.refill.until(Refill::is_done));
+            if host.timeout(limits::CATCH_UP_RETRY, done).await.is_some() {
+                return;
+            }
+            let heard = peers.validators().filter(|&peer| !peers.is_silent(peer)).count();
+            let is_needed = height() == before && heard >= spec.quorum();
+            stalled = if is_needed { stalled + limits::CATCH_UP_RETRY } else { Duration::ZERO };
+        }
+        tracing::warn!("the chain stands still: voting before this node's history is back");
+    }
+
+    /// Whether the node lacks the oldest block that it has to keep, as one whose blocks were deleted does.
+    pub fn has_lost_history(&self) -> bool {
+        self.retention.gaps().first().is_some_and(|gap| *gap.start() == self.retention.floor())
+    }
+
     /// The runs of blocks that each peer says it keeps. Only a few are tried, so both peers and
     /// runs are in random order: a true offer is then tried sooner or later.
-    async fn survey(&self, from: Height) -> Vec<Vec<Run>> {
+    async fn survey(&self, from: Height) -> Vec<(PeerId, Vec<Run>)> {
         let BlockSource { host, peers, .. } = &self.source;
-        let ask = |peer| peers.ask(peer, Request::Kept { from }, limits::OFFERS_TIMEOUT);
+        let ask = async |peer| {
+            (peer, peers.ask(peer, Request::Kept { from }, limits::OFFERS_TIMEOUT).await)
+        };
         let mut offers = Vec::new();
-        for response in join_all(peers.shuffled().into_iter().map(ask)).await {
+        for (peer, response) in join_all(peers.shuffled().into_iter().map(ask)).await {
             let Some(Response::Kept(runs)) = response else { continue };
             let runs = runs.into_iter().take(limits::KEPT_RUNS_MAX);
             let mut runs: Vec<_> = runs.map(|(first, last)| first..=last).collect();
             runs.sort_by_cached_key(|_| host.random());
-            offers.push(runs);
+            offers.push((peer, runs));
         }
         // `shuffled` puts slow peers last, and one of those may be the only one with the blocks.
         offers.sort_by_cached_key(|_| host.random());
@@ -128,8 +184,9 @@ impl Upkeep {
         }
     }
 
-    /// Goes up from the bottom of the run, since peers prune from there. Stops at a failure.
-    async fn fetch_blocks(&self, run: Run) -> Option<()> {
+    /// Goes up from the bottom of the run, since peers prune from there. Stops at a failure, and
+    /// tells how many blocks it stored.
+    async fn fetch_blocks(&self, run: Run) -> u64 {
         let BlockSource { host, store, fetcher, .. } = &self.source;
         let fetch = async |height| {
             let (header, _) = store.header(height).await?;
@@ -140,11 +197,13 @@ impl Upkeep {
         let floor = self.retention.floor().max(*run.start());
         let heights = store.awaiting_blocks(floor..=*run.end());
         let mut fetched = stream::iter(heights).map(fetch).buffered(limits::CATCH_UP_BLOCKS_AHEAD);
-        while let Some(transfers) = fetched.next().await {
-            let bytes = f64::from(transfers?) * TRANSFER_BYTES_MAX as f64;
+        let mut stored = 0;
+        while let Some(Some(transfers)) = fetched.next().await {
+            stored += 1;
+            let bytes = f64::from(transfers) * TRANSFER_BYTES_MAX as f64;
             host.sleep(Duration::from_secs_f64(bytes / limits::BACKFILL_BYTES_A_SECOND)).await;
         }
-        Some(())
+        stored
     }
 }
 
@@ -161,16 +220,18 @@ fn plan(gaps: &[Run], offers: Vec<Vec<Run>>) -> Vec<Run> {
 ///
 /// Offers are not merged, or a false one would spoil a true one.
 fn tries(gap: &Run, offers: &[Vec<Run>]) -> Vec<Run> {
-    let overlap = |offer: &Run| {
-        let run = *gap.start().max(offer.start())..=*gap.end().min(offer.end());
-        (!run.is_empty()).then_some(run)
-    };
-    let parts = offers.iter().filter_map(|runs| runs.iter().find_map(overlap));
+    let parts = offers.iter().filter_map(|runs| overlap(gap, runs));
     let mut runs: Vec<Run> = parts.take(limits::OFFERS_TRIED).collect();
     runs.sort_by_key(|run| (*run.start(), *run.end()));
     runs.dedup();
     runs.push(gap.clone());
     runs
+}
+
+/// The part of `gap` in the first of the runs that has any.
+fn overlap(gap: &Run, runs: &[Run]) -> Option<Run> {
+    let part = |run: &Run| *gap.start().max(run.start())..=*gap.end().min(run.end());
+    runs.iter().map(part).find(|part| !part.is_empty())
 }
 
 #[cfg(test)]

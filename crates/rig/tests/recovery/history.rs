@@ -1,15 +1,21 @@
 //! Validators that prune, and a follower that does not.
 
-use std::fs;
+use std::{fs, path::Path, time::Duration};
 
 use anyhow::{Result, ensure};
 use tollway_client::Client;
+use tollway_node::process::{Config, Retention};
 use tollway_protocol::{AccountId, Code, Height};
 
 use crate::trial::{MARKED, Trial};
 
 const FOLLOWER: usize = 4;
 const SHORT_RETENTION: [&str; 2] = ["--retention", "10s"];
+
+const HELD: &str = "tollway_history_held_blocks";
+
+/// What a validator logs when it votes without its history, since the chain needs it to.
+const NEEDED: &str = "the chain stands still";
 
 async fn prunes(
     trial: &Trial,
@@ -78,4 +84,88 @@ async fn a_follower_takes_transfers_and_keeps_what_validators_prune() -> Result<
     ensure!(!status.voting && status.validator.is_none(), "{status:?}");
     ensure!(status.earliest_height.is_some_and(|height| height <= Height(1)), "{status:?}");
     trial.audit().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn validators_keep_what_their_only_follower_misses_even_if_one_is_wiped() -> Result<()> {
+    let arguments = ["--retention", "1s", "--followers", "1"];
+    let mut trial = Trial::begin(3, &arguments).await?;
+    trial.network.kill(FOLLOWER);
+    let missed = trial.certified().plus(10);
+    for node in 0..4 {
+        // Further than a snapshot, after each of which a validator prunes.
+        let is_held = async || trial.network.probe(node).count(HELD).await.unwrap_or(0);
+        let is_pruned = async || trial.nodes[node].block(Height(1)).await.is_err();
+        let has_expired = async || is_held().await > missed.0 + 40 || is_pruned().await;
+        trial.network.until("the missed block has expired", has_expired).await?;
+        ensure!(!is_pruned().await, "validator {node} has pruned what no follower holds");
+    }
+
+    wipe(&mut trial, 0).await?;
+    let has_block = async || trial.nodes[0].block(missed).await.is_ok();
+    trial.network.until("the wiped validator has it again", has_block).await?;
+
+    trial.network.start(FOLLOWER)?;
+    prunes(&trial, 0..4, missed).await?;
+    trial.nodes[FOLLOWER].block_transfers(missed).await?;
+    trial.audit().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_validator_says_that_it_votes_only_once_its_history_is_back() -> Result<()> {
+    let mut trial = with_a_long_refill().await?;
+    wipe(&mut trial, 0).await?;
+    trial.network.wait_for(0, |status| status.voting).await?;
+    let gaps = trial.nodes[0].status().await?.gaps;
+    let log = trial.network.log(0);
+    ensure!(log.contains("history has a gap"), "it skipped no block");
+    ensure!(gaps.is_empty() || log.contains(NEEDED), "it votes, and lacks {gaps:?}");
+    trial.audit().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_validator_votes_before_its_history_is_back_if_the_chain_needs_it() -> Result<()> {
+    let mut trial = with_a_long_refill().await?;
+    wipe(&mut trial, 0).await?;
+    let is_refilling = async || {
+        let status = trial.nodes[0].status().await;
+        status.is_ok_and(|status| status.voting || status.activity.contains("old blocks"))
+    };
+    trial.network.until("it waits for its history", is_refilling).await?;
+    trial.crash(1).await?;
+    trial.logs(0, NEEDED).await?;
+    trial.certifies(5).await?;
+    trial.network.start(1)?;
+    trial.audit().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gap_that_nobody_can_fill_keeps_no_validator_from_voting() -> Result<()> {
+    let mut trial = Trial::begin(3, &["--retention", "1s"]).await?;
+    prunes(&trial, 0..4, Height(1)).await?;
+    let folder = trial.network.folder().node_path(0);
+    let mut config = Config::read(&folder)?;
+    config.history.retention = Retention::Forever;
+    config.write(&folder)?;
+    wipe(&mut trial, 0).await?;
+    trial.network.wait_for(0, |status| status.voting).await?;
+    ensure!(!trial.nodes[0].status().await?.gaps.is_empty(), "it has no gap");
+    Ok(())
+}
+
+async fn wipe(trial: &mut Trial, node: usize) -> Result<()> {
+    trial.crash(node).await?;
+    fs::remove_dir_all(trial.network.data_path(node))?;
+    trial.network.start(node)
+}
+
+/// A long chain on slow links, so that fetching its old blocks takes many seconds.
+async fn with_a_long_refill() -> Result<Trial> {
+    let mut trial = Trial::prepare(3, &[]).await?;
+    let rig = Path::new(env!("CARGO_BIN_EXE_tollway-rig"));
+    trial.network.set_round_trip(rig, Duration::ZERO)?;
+    trial.network.start_all()?;
+    trial.certifies(200).await?;
+    trial.network.set_round_trip(rig, Duration::from_millis(100))?;
+    Ok(trial)
 }

@@ -98,16 +98,21 @@ async fn a_follower_that_meets_a_longer_chain_keeps_its_own() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_follower_knows_a_longer_chain_that_has_pruned_every_height_they_share() -> Result<()> {
-    let brief = "--followers 1 --snapshot-interval 100ms --retention 1s --lifetime-ms 3000";
+    let brief = "--followers 2 --snapshot-interval 100ms --retention 1s --lifetime-ms 3000";
     let mut nodes = Nodes::begin(brief).await?;
     let own = nodes.set_aside(FOLLOWER).await?;
+    // Validators prune only what some follower holds.
+    let spare = FOLLOWER + 1;
+    nodes.wipe(spare..spare + 1)?;
     nodes.wipe(VALIDATORS)?;
+    nodes.network.start(spare)?;
     nodes.start_and_reach(VALIDATORS, Height(1)).await?;
     for node in VALIDATORS {
         let earliest = async || nodes.status(node).await["earliest_height"].as_u64();
         let has_pruned = async || earliest().await > Some(own.len() as u64 + 20);
         nodes.network.until("the validator prunes", has_pruned).await?;
     }
+    nodes.network.kill(spare);
     nodes.bring_back(FOLLOWER, &own).await?;
     nodes.end()
 }

@@ -1,0 +1,138 @@
+//! When a validator may let old blocks go, and when one that lost them has done all that it can to
+//! get them back.
+
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollway_protocol::Height;
+
+/// Rounds of filling that bring nothing before a gap is taken for one that nobody can fill.
+const EMPTY_ROUNDS_MAX: u32 = 3;
+
+/// The blocks that a follower has, and those that it wants.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Archive {
+    /// Its operator has told it to do without the blocks below this one.
+    pub floor: Height,
+    /// The first and last height of each unbroken run that it holds, ascending.
+    pub runs: Vec<(Height, Height)>,
+}
+
+/// The lowest of `blocks` that no follower holds and some follower may want. `followers` has an entry
+/// for each listed follower, which is `None` if it did not answer.
+pub fn first_unarchived(
+    blocks: &[RangeInclusive<Height>],
+    followers: &[Option<Archive>],
+) -> Option<Height> {
+    let floor = |follower: &Option<Archive>| follower.as_ref().map_or(Height(1), |it| it.floor);
+    let wanted_from = followers.iter().map(floor).min()?;
+    let mut held: Vec<_> = followers.iter().flatten().flat_map(|it| &it.runs).collect();
+    held.sort_unstable();
+    blocks.iter().find_map(|run| {
+        let mut height = wanted_from.max(*run.start());
+        for &&(first, last) in &held {
+            if (first..=last).contains(&height) {
+                height = last.next();
+            }
+        }
+        run.contains(&height).then_some(height)
+    })
+}
+
+/// The lowest block that an honest validator keeps for the followers, from what each claims to. Liars
+/// alone cannot make a node fetch more than its operator has room for.
+pub fn held_by_honest(mut claims: Vec<Height>, faults: usize) -> Option<Height> {
+    claims.sort_unstable();
+    claims.get(faults).copied()
+}
+
+/// How one round of filling the gaps in a node's history ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FillRound {
+    NoGaps,
+    Fetched,
+    /// Nothing came, but too few validators answered, or an honest one offers some of what is missing.
+    Failed,
+    /// Nothing came, and nothing shows that it could have.
+    Empty,
+}
+
+/// Whether a node has back all the history that it can get.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Refill {
+    has_no_gaps: bool,
+    empty_rounds: u32,
+}
+
+impl Refill {
+    pub fn record(&mut self, round: FillRound) {
+        self.has_no_gaps = round == FillRound::NoGaps;
+        self.empty_rounds = match round {
+            FillRound::NoGaps | FillRound::Fetched => 0,
+            FillRound::Failed => self.empty_rounds,
+            FillRound::Empty => self.empty_rounds.saturating_add(1),
+        };
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.has_no_gaps || self.empty_rounds >= EMPTY_ROUNDS_MAX
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{FillRound::*, *};
+
+    fn follower(floor: u64, runs: &[(u64, u64)]) -> Option<Archive> {
+        let runs = runs.iter().map(|&(first, last)| (Height(first), Height(last))).collect();
+        Some(Archive { floor: Height(floor), runs })
+    }
+
+    #[test]
+    fn a_block_is_kept_until_a_follower_holds_it_or_all_do_without_it() {
+        let blocks = [Height(10)..=Height(20), Height(30)..=Height(40)];
+        for (followers, expected) in [
+            (vec![], None),
+            (vec![None], Some(10)),
+            (vec![follower(1, &[(1, 40)]), None], None),
+            (vec![follower(1, &[(1, 14), (16, 99)])], Some(15)),
+            (vec![follower(1, &[(10, 20), (30, 35)])], Some(36)),
+            (vec![follower(1, &[(16, 99)]), follower(1, &[(1, 15)])], None),
+            (vec![follower(1, &[(18, 99)])], Some(10)),
+            (vec![follower(18, &[(18, 99)])], None),
+            (vec![follower(18, &[(18, 99)]), None], Some(10)),
+            (vec![follower(18, &[(18, 99)]), follower(12, &[])], Some(12)),
+        ] {
+            assert_eq!(
+                first_unarchived(&blocks, &followers),
+                expected.map(Height),
+                "{followers:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn liars_alone_make_no_validator_fetch_old_blocks() {
+        let held = |claims: &[u64]| held_by_honest(claims.iter().copied().map(Height).collect(), 2);
+        assert_eq!(held(&[1, 1]), None);
+        assert_eq!(held(&[70, 1, 50, 1]), Some(Height(50)));
+    }
+
+    #[test]
+    fn a_refill_ends_with_the_last_gap_or_once_nobody_supplies_anything() {
+        let cases: [(&[FillRound], bool); 7] = [
+            (&[], false),
+            (&[Fetched, NoGaps], true),
+            (&[NoGaps, Fetched], false),
+            (&[Failed; 9], false),
+            (&[Empty, Empty], false),
+            (&[Empty, Failed, Empty, Empty], true),
+            (&[Empty, Empty, Fetched, Empty], false),
+        ];
+        for (rounds, expected) in cases {
+            let mut refill = Refill::default();
+            rounds.iter().for_each(|&round| refill.record(round));
+            assert_eq!(refill.is_done(), expected, "{rounds:?}");
+        }
+    }
+}
