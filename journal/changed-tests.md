@@ -176,3 +176,5 @@ The same review planted bugs by hand, and the tests of `core` and `ledger` misse
 | `a_follower_knows_a_longer_chain_that_has_pruned_every_height_they_share` | The same, with its one follower down | A second follower is wiped with the validators, and killed once they have pruned. Every check is kept | The same | Not yet checked. |
 | `a_mistake_in_the_configuration_is_reported_by_name` | Replaced `"12m"` with `"soon"` | Replaces `"forever"` | The default changed | Not yet checked. |
 | `HistoryMissing` in `alerts.test.yml` | A wiped validator raised no alert | It must raise one | The old case pinned the bug | Not yet checked. |
+| `a_log_of_another_version_or_network_is_refused_and_left_alone`, `a_data_folder_of_the_format_before_lanes_is_refused_under_a_new_genesis` | The messages named formats 4 and 3 | They name 5 and 4 | The format changed | Not yet checked. |
+| The tests in `rpc/statements/index.rs` | `write(lines, covered)` | `write(height, lines, covered)`, with the same checks | Each write leaves a mark for its block | Not yet checked. |

@@ -97,6 +97,17 @@ impl LiveIds {
         self.find_below(from, id, Height(u64::MAX))
     }
 
+    /// The use of the id that has this expiry, even if the id has been used again since.
+    pub fn find_expiring(
+        &self,
+        from: AccountId,
+        id: TransferId,
+        expires_at: Timestamp,
+    ) -> Option<Ordered> {
+        let earlier = |later: &Ordered| self.find_below(from, id, later.position.height);
+        std::iter::successors(self.find(from, id), earlier).find(|it| it.expires_at == expires_at)
+    }
+
     pub(crate) fn find_below(
         &self,
         from: AccountId,

@@ -1,15 +1,15 @@
 //! The runtime's storage with its types erased, and what its errors mean.
 //!
-//! A node does without data that is damaged, and stops for a disk that fails.
+//! A node does without data that it cannot read, and stops for a disk that it cannot write.
 
-use std::sync::Arc;
+use std::{future::ready, io, sync::Arc};
 
 use bytes::Bytes;
 pub use commonware_runtime::Error as DiskError;
 use commonware_runtime::{Blob, IoBuf, ReadOptions, Storage, WriteOptions};
 use futures::{FutureExt, future::BoxFuture};
 
-use crate::Host;
+use crate::{Host, limits::DISK_READ_ATTEMPTS};
 
 pub type Io<'a, T> = BoxFuture<'a, Result<T, DiskError>>;
 
@@ -48,7 +48,8 @@ pub fn partition(storage: impl Storage, name: &'static str) -> Box<dyn Disk> {
 impl<S: Storage> Disk for Partition<S> {
     fn open<'a>(&'a self, name: &'a [u8]) -> Io<'a, (Arc<dyn File>, u64)> {
         Box::pin(async move {
-            let (blob, length) = self.storage.open(self.name, name).await?;
+            let (blob, length) =
+                read_again_on_failure(|| self.storage.open(self.name, name)).await?;
             Ok((Arc::new(blob) as Arc<dyn File>, length))
         })
     }
@@ -69,7 +70,8 @@ impl<B: Blob> File for B {
             Cache::Bypass => ReadOptions::DONT_CACHE,
         };
         Box::pin(async move {
-            Ok(self.read_at(offset, length, options).await?.coalesce().freeze().into())
+            let read = read_again_on_failure(|| self.read_at(offset, length, options)).await?;
+            Ok(read.coalesce().freeze().into())
         })
     }
 
@@ -88,6 +90,73 @@ impl<B: Blob> File for B {
 
     fn sync(&self) -> Io<'_, ()> {
         Blob::sync(self).boxed()
+    }
+}
+
+/// A read that fails says nothing about the bytes, and often succeeds the next time.
+async fn read_again_on_failure<T, Read: Future<Output = Result<T, DiskError>>>(
+    read: impl Fn() -> Read,
+) -> Result<T, DiskError> {
+    for _ in 1..DISK_READ_ATTEMPTS {
+        match read().await {
+            Err(DiskError::ReadFailed | DiskError::Io(_)) => {}
+            outcome => return outcome,
+        }
+    }
+    read().await
+}
+
+/// A view of `disk` that drops every change, for a command that only looks. A file that is not there
+/// reads as empty.
+pub async fn read_only(disk: Box<dyn Disk>) -> Result<Box<dyn Disk>, DiskError> {
+    Ok(Box::new(ReadOnly { names: disk.names().await?, disk }))
+}
+
+struct ReadOnly {
+    disk: Box<dyn Disk>,
+    /// In order.
+    names: Vec<Vec<u8>>,
+}
+
+struct ReadOnlyFile(Option<Arc<dyn File>>);
+
+impl Disk for ReadOnly {
+    fn open<'a>(&'a self, name: &'a [u8]) -> Io<'a, (Arc<dyn File>, u64)> {
+        Box::pin(async move {
+            let exists = self.names.binary_search_by(|found| found[..].cmp(name)).is_ok();
+            let (file, length) =
+                if exists { Some(self.disk.open(name).await?) } else { None }.unzip();
+            Ok((Arc::new(ReadOnlyFile(file)) as Arc<dyn File>, length.unwrap_or(0)))
+        })
+    }
+
+    fn remove<'a>(&'a self, _: &'a [u8]) -> Io<'a, ()> {
+        ready(Ok(())).boxed()
+    }
+
+    fn names(&self) -> Io<'_, Vec<Vec<u8>>> {
+        ready(Ok(self.names.clone())).boxed()
+    }
+}
+
+impl File for ReadOnlyFile {
+    fn read(&self, offset: u64, length: usize, cache: Cache) -> Io<'_, Bytes> {
+        match &self.0 {
+            Some(file) => file.read(offset, length, cache),
+            None => ready(Err(DiskError::BlobInsufficientLength)).boxed(),
+        }
+    }
+
+    fn write(&self, _: u64, _: Vec<Bytes>, _: Cache) -> Io<'_, ()> {
+        ready(Ok(())).boxed()
+    }
+
+    fn write_durably(&self, _: u64, _: Bytes) -> Io<'_, ()> {
+        ready(Ok(())).boxed()
+    }
+
+    fn sync(&self) -> Io<'_, ()> {
+        ready(Ok(())).boxed()
     }
 }
 
@@ -139,7 +208,16 @@ pub async fn remove(
     name: Option<&[u8]>,
 ) -> Result<(), DiskError> {
     match storage.remove(partition, name).await {
-        Err(DiskError::PartitionMissing(_) | DiskError::BlobMissing(..)) => Ok(()),
+        Err(DiskError::PartitionMissing(_)) => Ok(()),
+        // The runtime says this whenever it cannot unlink a file, whatever the reason.
+        Err(DiskError::BlobMissing(_, file)) => {
+            if names(storage, partition).await?.iter().any(|found| Some(&found[..]) == name) {
+                return Err(
+                    io::Error::other(format!("{partition}/{file} cannot be deleted")).into()
+                );
+            }
+            Ok(())
+        }
         removed => removed,
     }
 }
@@ -154,5 +232,48 @@ pub async fn read_small(disk: &dyn Disk, name: &[u8], limit: usize) -> Result<By
         Ok((file, length)) => file.read(0, limit.min(length as usize), Cache::Keep).await,
         Err(error) if is_bad_header(&error) => disk.remove(name).await.map(|()| Bytes::new()),
         Err(error) => Err(error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::RangeInclusive;
+
+    use commonware_runtime::{BlobVersion, Runner, deterministic};
+
+    use super::*;
+
+    /// Fails to unlink as the real runtime does: by saying that the file is missing.
+    struct Undeletable(deterministic::Context);
+
+    impl Storage for Undeletable {
+        type Blob = <deterministic::Context as Storage>::Blob;
+
+        async fn open_versioned(
+            &self,
+            partition: &str,
+            name: &[u8],
+            versions: RangeInclusive<BlobVersion>,
+        ) -> Result<(Self::Blob, u64, BlobVersion), DiskError> {
+            self.0.open_versioned(partition, name, versions).await
+        }
+
+        async fn remove(&self, partition: &str, _: Option<&[u8]>) -> Result<(), DiskError> {
+            Err(DiskError::BlobMissing(partition.into(), String::new()))
+        }
+
+        async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, DiskError> {
+            self.0.scan(partition).await
+        }
+    }
+
+    #[test]
+    fn a_file_that_is_still_there_was_not_removed() {
+        deterministic::Runner::default().start(|context| async {
+            let disk = partition(Undeletable(context), "folder");
+            disk.open(b"there").await.unwrap();
+            assert!(disk.remove(b"there").await.is_err());
+            assert!(disk.remove(b"absent").await.is_ok());
+        });
     }
 }

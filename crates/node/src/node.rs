@@ -44,6 +44,8 @@ pub struct Setup {
     pub retention: Option<Duration>,
     /// Missing blocks below this height are not fetched, whatever the retention.
     pub first_height: Height,
+    /// Whether to prune before anything is written.
+    pub is_short_of_disk: bool,
     /// The fewest blocks between two snapshots. Nodes that agree on it can share a download.
     pub snapshot_interval: u64,
     /// Whether a validator may begin from genesis without [`Node::consent_to_begin`].
@@ -93,11 +95,16 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     let peers = Peers::start(host.clone(), link, me, &spec);
     let metrics = Metrics::new(&host);
 
-    let store =
-        Store::open(context.child("store"), host.clone(), spec.clone(), setup.retention).await;
+    let log =
+        Store::load(context.child("store"), host.clone(), spec.clone(), setup.retention).await;
     let keys = setup.genesis_keys.clone();
     let snapshots =
         Snapshots::open(context.child("snapshots"), host.clone(), spec.clone(), keys).await;
+    let retention = Retention::new(log.store.clone(), &setup);
+    if setup.is_short_of_disk {
+        retention.make_room(&host, &peers, &spec, &snapshots).await;
+    }
+    let store = log.start().await;
     if let Some(choice) = setup.choice {
         stop_if_abandoned(choice, &host, &store, &snapshots).await;
     }
@@ -143,7 +150,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         identity,
         validator: signer.is_some().then_some(me.0),
         store: store.clone(),
-        retention: Retention::new(store.clone(), &setup),
+        retention,
         live_ids: live_ids.clone(),
         tip: chain.tip.clone(),
         stages: metrics.stages.clone(),

@@ -3,11 +3,14 @@
 //! Commonware's rate limits and deadlines are times on its runtime's clock, which is the wall's. Set
 //! that back a minute, and a node hears nothing from its peers for a minute. So a process runs on
 //! a clock that nobody can set. The alarm is how the engine is made to end a term.
+//!
+//! A process also tells it where its data folder is, so that it can do what [`data_files`] does.
 
 use std::{
     fmt::Display,
     net::{IpAddr, SocketAddr},
     ops::RangeInclusive,
+    path::Path,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -22,12 +25,13 @@ use commonware_runtime::{
 use futures::{FutureExt, future::BoxFuture};
 use rand::{TryCryptoRng, TryRng};
 
-use crate::watch::or_never;
+use crate::{process::data_files, watch::or_never};
 
 pub struct Reclocked<R> {
     runtime: R,
     clock: Option<Arc<dyn Fn() -> SystemTime + Send + Sync>>,
     alarm: Option<Alarm>,
+    folder: Option<Arc<Path>>,
     label: &'static str,
 }
 
@@ -41,7 +45,12 @@ struct Alarm {
 impl<R> Reclocked<R> {
     /// `clock` must run at the runtime's pace. If it jumps, what is already asleep takes no notice.
     pub fn new(runtime: R, clock: impl Fn() -> SystemTime + Send + Sync + 'static) -> Self {
-        Self { runtime, clock: Some(Arc::new(clock)), alarm: None, label: "" }
+        Self { runtime, clock: Some(Arc::new(clock)), alarm: None, folder: None, label: "" }
+    }
+
+    /// `folder` is where the runtime keeps its files.
+    pub fn in_folder(self, folder: &Path) -> Self {
+        Self { folder: Some(folder.into()), ..self }
     }
 
     /// In a child context with this `label`, `sleep_until` also returns when `rings` does.
@@ -51,7 +60,7 @@ impl<R> Reclocked<R> {
         rings: impl Fn() -> Ring + Send + Sync + 'static,
     ) -> Self {
         let alarm = Alarm { label, rings: Arc::new(move || rings().boxed()) };
-        Self { runtime, clock: None, alarm: Some(alarm), label: "" }
+        Self { runtime, clock: None, alarm: Some(alarm), folder: None, label: "" }
     }
 }
 
@@ -87,7 +96,7 @@ impl<R: Clock> governor::clock::Clock for Reclocked<R> {
 
 impl<R: Clock> governor::clock::ReasonablyRealtime for Reclocked<R> {}
 
-// All that follows only passes calls on.
+// All that follows, but for storage, only passes calls on.
 
 impl<R: Supervisor> Supervisor for Reclocked<R> {
     fn name(&self) -> Name {
@@ -99,6 +108,7 @@ impl<R: Supervisor> Supervisor for Reclocked<R> {
             runtime: self.runtime.child(label),
             clock: self.clock.clone(),
             alarm: self.alarm.clone(),
+            folder: self.folder.clone(),
             label,
         }
     }
@@ -123,8 +133,8 @@ impl<R: Spawner> Spawner for Reclocked<R> {
         Task: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { runtime, clock, alarm, label } = self;
-        runtime.spawn(move |runtime| start(Self { runtime, clock, alarm, label }))
+        let Self { runtime, clock, alarm, folder, label } = self;
+        runtime.spawn(move |runtime| start(Self { runtime, clock, alarm, folder, label }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
@@ -178,7 +188,13 @@ impl<R: Storage> Storage for Reclocked<R> {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        self.runtime.open_versioned(partition, name, versions).await
+        let opened = self.runtime.open_versioned(partition, name, versions.clone()).await;
+        if let (Err(Error::BlobCorrupt(..)), Some(folder)) = (&opened, &self.folder)
+            && data_files::mend_header(&self.runtime, folder, partition, name).await
+        {
+            return self.runtime.open_versioned(partition, name, versions).await;
+        }
+        opened
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
@@ -186,7 +202,12 @@ impl<R: Storage> Storage for Reclocked<R> {
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        self.runtime.scan(partition).await
+        match (self.runtime.scan(partition).await, &self.folder) {
+            (Err(Error::PartitionCorrupt(_)), Some(folder)) => {
+                data_files::names(folder.join(partition)).await
+            }
+            (scanned, _) => scanned,
+        }
     }
 }
 

@@ -199,4 +199,14 @@ async fn a_follower_fetches_what_lies_below_blocks_that_no_node_has() {
     assert_eq!(code(away.statement(ACCOUNT, from_the_start).await), Some(Code::Pruned));
     trial.shows(until(missed), &[&trial.early, &trial.missed]).await;
     assert!(away.block_transfers(missed).await.is_ok());
+
+    // The roots of the last blocks below the gap were carried by blocks in it.
+    let mut last_kept = missed;
+    while away.block_transfers(last_kept.next()).await.is_ok() {
+        last_kept = last_kept.next();
+    }
+    away.block(last_kept).await.unwrap();
+    away.feed(Position { height: last_kept, index: 0 }, None).await.unwrap();
+    let statement = async || away.statement(ACCOUNT, until(last_kept)).await.ok();
+    eventually("the statements reach the gap", statement).await;
 }

@@ -1,6 +1,7 @@
 //! The `tollway` program as its users meet it: real processes, sockets and files.
 
 mod ceremony;
+mod data_folder;
 mod deploy;
 mod devnet;
 mod durability;

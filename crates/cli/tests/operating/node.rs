@@ -95,7 +95,7 @@ async fn a_data_folder_of_the_format_before_lanes_is_refused_under_a_new_genesis
     let mut bytes = fs::read(&path).unwrap();
     bytes.splice(bytes.len() - label.len().., label);
     fs::write(path, bytes).unwrap();
-    fail(root.path(), NODE, "it is in data format 2, and this program reads only format 3");
+    fail(root.path(), NODE, "it is in data format 2, and this program reads only format 4");
 }
 
 #[test]

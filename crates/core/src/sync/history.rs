@@ -21,22 +21,20 @@ pub struct Archive {
 /// The lowest of `blocks` that no follower holds and some follower may want. `followers` has an entry
 /// for each listed follower, which is `None` if it did not answer.
 pub fn first_unarchived(
-    blocks: &[RangeInclusive<Height>],
+    blocks: RangeInclusive<Height>,
     followers: &[Option<Archive>],
 ) -> Option<Height> {
     let floor = |follower: &Option<Archive>| follower.as_ref().map_or(Height(1), |it| it.floor);
     let wanted_from = followers.iter().map(floor).min()?;
     let mut held: Vec<_> = followers.iter().flatten().flat_map(|it| &it.runs).collect();
     held.sort_unstable();
-    blocks.iter().find_map(|run| {
-        let mut height = wanted_from.max(*run.start());
-        for &&(first, last) in &held {
-            if (first..=last).contains(&height) {
-                height = last.next();
-            }
+    let mut height = wanted_from.max(*blocks.start());
+    for &(first, last) in held {
+        if (first..=last).contains(&height) {
+            height = last.next();
         }
-        run.contains(&height).then_some(height)
-    })
+    }
+    blocks.contains(&height).then_some(height)
 }
 
 /// The lowest block that an honest validator keeps for the followers, from what each claims to. Liars
@@ -90,13 +88,13 @@ mod tests {
 
     #[test]
     fn a_block_is_kept_until_a_follower_holds_it_or_all_do_without_it() {
-        let blocks = [Height(10)..=Height(20), Height(30)..=Height(40)];
+        let blocks = Height(10)..=Height(40);
         for (followers, expected) in [
             (vec![], None),
             (vec![None], Some(10)),
             (vec![follower(1, &[(1, 40)]), None], None),
             (vec![follower(1, &[(1, 14), (16, 99)])], Some(15)),
-            (vec![follower(1, &[(10, 20), (30, 35)])], Some(36)),
+            (vec![follower(1, &[(10, 20), (21, 35)])], Some(36)),
             (vec![follower(1, &[(16, 99)]), follower(1, &[(1, 15)])], None),
             (vec![follower(1, &[(18, 99)])], Some(10)),
             (vec![follower(18, &[(18, 99)])], None),
@@ -104,7 +102,7 @@ mod tests {
             (vec![follower(18, &[(18, 99)]), follower(12, &[])], Some(12)),
         ] {
             assert_eq!(
-                first_unarchived(&blocks, &followers),
+                first_unarchived(blocks.clone(), &followers),
                 expected.map(Height),
                 "{followers:?}"
             );

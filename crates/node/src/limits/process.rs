@@ -68,3 +68,6 @@ pub const DISK_THREADS_MAX: usize = 64;
 
 /// A node with no more cores than this is taken to be short of memory too.
 pub const SMALL_NODE_THREADS: usize = 2;
+
+/// With less room than this on its disk, a starting node prunes before it writes.
+pub const DISK_FREE_BYTES_MIN: u64 = 1 << 30;

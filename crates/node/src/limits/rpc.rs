@@ -106,5 +106,15 @@ pub const STATEMENT_CACHE_BYTES: u64 = 64 << 20;
 /// their end. They trail by seconds under load, and should not be refused for that.
 pub const STATEMENT_LAG_MAX: Duration = Duration::from_secs(30);
 
-/// The pause before damaged statements are written afresh.
+/// The lines of expired blocks are deleted once those are more than one in so many of the blocks covered.
+pub const STATEMENT_EXPIRED_ONE_IN: u64 = 4;
+
+/// The lines looked at in one step of that, between which new blocks are entered.
+pub const STATEMENT_SWEEP_LINES: usize = 16_384;
+
+/// Statements whose background work fails so many times, each soon after the last, count as damaged.
+pub const STATEMENT_FAILURES_MAX: u32 = 5;
+pub const STATEMENT_FAILURE_MEMORY: Duration = Duration::from_mins(10);
+
+/// The pause before statements that have failed are opened again, or written afresh.
 pub const STATEMENT_REBUILD_PAUSE: Duration = Duration::from_secs(2);

@@ -59,6 +59,15 @@ pub const STORE_OPEN_ATTEMPTS: usize = 10;
 /// The pause between those attempts.
 pub const STORE_OPEN_PAUSE: Duration = Duration::from_millis(500);
 
+/// How often a read that fails is made, on any file, before its failure is believed.
+pub const DISK_READ_ATTEMPTS: usize = 3;
+
+/// The pause before the records and files that could not be read are tried again.
+pub const STORE_REREAD_PAUSE: Duration = Duration::from_secs(2);
+
+/// The further pause after each that still cannot be, which spares a failing disk.
+pub const STORE_REREAD_REST: Duration = Duration::from_millis(100);
+
 /// Queries waiting for a search.
 pub const STORE_QUERIES_MAX: usize = 1024;
 

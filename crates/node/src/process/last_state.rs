@@ -1,18 +1,22 @@
 //! The last state in a stopped node's data folder, for a chain that cannot go on.
 //!
-//! It needs no quorum and no secret key. The disk is not believed: the snapshot is checked against its
-//! root, each block against a finalization, and each state against any root that is committed for it.
+//! It needs no quorum and no secret key, and it creates and removes no file there.
+//!
+//! The disk is not believed: the snapshot is checked against its root, each block against a finalization,
+//! and each state against any root that is committed for it.
 
-use std::{collections::VecDeque, num::NonZeroUsize, path::Path, sync::Arc, thread};
+use std::{
+    collections::VecDeque, num::NonZeroUsize, path::Path, sync::Arc, thread, time::SystemTime,
+};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
 use tollway_core::chain::unsigned;
 use tollway_ledger::{GenesisKeys, State};
 use tollway_protocol::{Amount, ChainSpec, Finality, Height};
 
 use super::{Config, Folder, os};
-use crate::{Host, Pools, Priority, Workers, store::Store, sync::Snapshots};
+use crate::{Host, Pools, Priority, Workers, reclocked::Reclocked, store::Store, sync::Snapshots};
 
 pub struct LastState {
     pub spec: Arc<ChainSpec>,
@@ -41,16 +45,28 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
     let workers = Workers::Pools(Arc::new(Pools::start(threads)?));
     let runtime = runtime::Config::new().with_storage_directory(&data);
     runtime::Runner::new(runtime).start(async |context| {
+        let context = Reclocked::new(context, SystemTime::now).in_folder(&data);
         let host = Host::new(context.child("host"), workers);
         let read = async {
-            let store = Store::open(context.child("store"), host.clone(), spec.clone(), None).await;
+            let store = Store::open_read_only(context.child("store"), host.clone(), spec.clone()).await;
             let snapshots = context.child("snapshots");
-            let snapshots = Snapshots::open(snapshots, host.clone(), spec.clone(), keys.clone());
-            let start = match snapshots.await.load().await {
+            let snapshots =
+                Snapshots::open_read_only(snapshots, host.clone(), spec.clone(), keys.clone()).await;
+            let start = match snapshots.load().await {
                 Some((state, carrier)) => (state, Some(carrier)),
                 None => (genesis(&folder, &spec, keys)?, None),
             };
-            replay(&host, spec, &store, start, through).await
+            let last = replay(&host, spec, &store, start, through).await?;
+            if let Some(height) = snapshots.highest_passed_over().filter(|&it| it > last.settled_height) {
+                bail!(
+                    "the snapshot of block {height} is damaged or cannot be read, and the rest only \
+                     reaches block {}. Try again, or another node. To do without it, move \
+                     data/snapshots/{:016x} aside",
+                    last.settled_height,
+                    height.0
+                );
+            }
+            Ok(last)
         };
         tokio::select! {
             reason = host.failure() => Err(anyhow!(reason)),

@@ -9,6 +9,7 @@ use prometheus_client::{
 };
 use rustix::time::{ClockId, clock_gettime};
 
+use super::os;
 use crate::{Node, limits};
 
 /// What the process uses, under the names that Prometheus tools expect.
@@ -29,7 +30,7 @@ impl Collector for ProcessMetrics {
             let rest = status.lines().find_map(|line| line.strip_prefix(field))?;
             Some(1024 * rest.trim_end_matches("kB").trim().parse::<u64>().ok()?)
         };
-        let free = rustix::fs::statvfs(&self.data).ok().map(|disk| disk.f_bavail * disk.f_frsize);
+        let free = os::free_bytes(&self.data);
         let gauges = [
             ("process_resident_memory_bytes", "Memory in use", memory("VmRSS:")),
             ("process_private_memory_bytes", "Memory that no file backs", memory("RssAnon:")),

@@ -5,6 +5,7 @@
 mod address;
 mod begin;
 mod config;
+pub(crate) mod data_files;
 pub mod data_folder;
 pub mod durable;
 mod folder;
@@ -96,7 +97,7 @@ pub fn run(
         .with_read_write_timeout(limits::CONNECTION_SILENCE);
     runtime::Runner::new(runtime).start(async |context| {
         let (wall, start) = (SystemTime::now(), Instant::now());
-        let context = Reclocked::new(context, move || wall + start.elapsed());
+        let context = Reclocked::new(context, move || wall + start.elapsed()).in_folder(&data);
         let mut signals = StopSignals::listen()?;
         let host = Host::with_wall_clock(context.child("host"), workers, SystemTime::now);
         host.collect(metrics::ProcessMetrics { data: data.clone() });
@@ -156,6 +157,8 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
             Retention::Forever => None,
         },
         first_height,
+        is_short_of_disk: os::free_bytes(&dir.join("data"))
+            .is_some_and(|free| free < limits::DISK_FREE_BYTES_MIN),
         snapshot_interval: (snapshot_interval.as_millis() as u64)
             .div_ceil(spec.rules().block_interval_ms),
         may_begin: config.test_network,

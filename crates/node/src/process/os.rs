@@ -30,6 +30,11 @@ pub fn lock_folder(data: &Path) -> Result<File> {
     }
 }
 
+/// The room that is left on the folder's disk.
+pub fn free_bytes(folder: &Path) -> Option<u64> {
+    rustix::fs::statvfs(folder).ok().map(|disk| disk.f_bavail * disk.f_frsize)
+}
+
 pub fn bind(address: SocketAddr, setting: &str) -> Result<TcpListener> {
     retry_while_busy(|| TcpListener::bind(address), |error| error.kind() == ErrorKind::AddrInUse)
         .with_context(|| format!("cannot listen on {address}, which is `{setting}` in node.toml"))

@@ -10,7 +10,7 @@ use tollway_protocol::{
     api::{self, FEED_ENTRIES_MAX, FeedEntry, FeedPage, FeedQuery, Hex},
 };
 
-use super::{History, Rejection, tips};
+use super::{History, Rejection, history::Execution, tips};
 
 /// A block, with what it takes to give its transfers their receipts.
 pub struct ExecutedBlock {
@@ -38,7 +38,7 @@ pub async fn summary(history: &History, height: Height) -> Result<api::Block, Re
     };
     let genesis = || history.node.spec.genesis_header();
     let header = finality.as_ref().map_or_else(genesis, |finality| finality.header.clone());
-    let after = history.state_after(height, &tip).await?;
+    let after = history.state_after(height, tip.as_deref()).await?;
     Ok(api::Block {
         height,
         hash: header.hash(),
@@ -69,10 +69,9 @@ pub async fn executed(
     height: Height,
 ) -> Result<Option<ExecutedBlock>, Rejection> {
     let Some(block) = contents(history, height).await? else { return Ok(None) };
-    let after = history.state_after(height, &*tips::current(&history.node)?).await?;
-    let (state, _) = after.ok_or(Code::NotReady)?;
-    let (rules, openings) = (*history.node.spec.rules(), history.openings(&state).await?);
-    Ok(Some(ExecutedBlock { block, rules, accounts: state.accounts, openings }))
+    let tip = history.node.tip.get();
+    let Execution { accounts, openings, .. } = history.execution(height, tip.as_deref()).await?;
+    Ok(Some(ExecutedBlock { block, rules: *history.node.spec.rules(), accounts, openings }))
 }
 
 pub async fn feed(history: &History, query: FeedQuery) -> Result<FeedPage, Rejection> {

@@ -81,11 +81,13 @@ impl Events {
         wait: Duration,
     ) -> Result<Self, Rejection> {
         let Lookup { node, rejections, .. } = &**lookup;
-        tips::current(node).map_err(|code| rejections.retry(code))?;
         let no_notices = mpsc::unbounded().1;
         let mut events = Self { is_look_up: true, ..Self::new(lookup.clone(), no_notices, wait) };
         events.watched = (0..).zip(transfers).collect();
         events.look().await;
+        if events.looked.is_none() && events.located.is_empty() {
+            return Err(rejections.retry(Code::NotReady));
+        }
         if !events.watched.is_empty() {
             let is_fresh = tips::executed(node).await.is_ok();
             events.look().await;

@@ -24,6 +24,16 @@ pub struct Excerpt {
     blank: Inclusion,
 }
 
+/// What a block's receipts depend on.
+pub struct Execution {
+    /// How many accounts exist after the block.
+    pub accounts: u32,
+    /// The indexes of the transfers that opened one.
+    pub openings: Vec<u32>,
+    /// The committed block that carries the state, if the node has one.
+    pub settlement: Option<Finality>,
+}
+
 impl History {
     pub fn new(node: Arc<Node>) -> Self {
         Self { node, reads: Semaphore::new(HISTORY_READS_MAX) }
@@ -50,29 +60,55 @@ impl History {
     pub async fn state_after(
         &self,
         height: Height,
-        tip: &Tip,
+        tip: Option<&Tip>,
     ) -> Result<Option<(StateSummary, Option<Finality>)>, Rejection> {
         if height == Height::GENESIS {
             return Ok(Some((self.node.spec.genesis().state, None)));
         }
         let carrier = height.plus(self.node.spec.rules().k);
-        let executed = tip.recent.iter().find(|state| state.height() == height);
+        let executed = tip.and_then(|tip| tip.recent.iter().find(|it| it.height() == height));
         let executed = executed.map(|state| (*state.summary(), None));
-        if carrier > tip.ordered.height {
+        let stored = || self.node.store.history().map(|kept| *kept.end());
+        if Some(carrier) > tip.map(|tip| tip.ordered.height).or_else(stored) {
             return Ok(executed);
         }
         match self.finality(carrier).await {
             Ok(finality) => Ok(Some((finality.header.carried, Some(finality)))),
+            // The carrier is in a gap that was given up, and the block itself may be below that.
+            Err(missing) if missing.code == Code::Pruned => Ok(executed),
             Err(missing) => executed.map(Some).ok_or(missing),
         }
     }
 
-    /// The indexes of the transfers that opened accounts in the block that led to `state`.
-    pub async fn openings(&self, state: &StateSummary) -> Result<Vec<u32>, Rejection> {
-        if state.openings == StateSummary::hash_openings(&[]) {
-            return Ok(Vec::new());
+    /// Fails for a committed block that the tip has not executed yet.
+    pub async fn execution(
+        &self,
+        height: Height,
+        tip: Option<&Tip>,
+    ) -> Result<Execution, Rejection> {
+        match self.state_after(height, tip).await? {
+            Some((state, settlement)) => {
+                let has_none = state.openings == StateSummary::hash_openings(&[]);
+                let openings = if has_none { Vec::new() } else { self.openings(height).await? };
+                Ok(Execution { accounts: state.accounts, openings, settlement })
+            }
+            None if tip.is_some_and(|tip| tip.executed.height() < height) => {
+                Err(Code::NotReady.into())
+            }
+            None => {
+                // Every opening succeeds, so counting them from the block's base gives the number.
+                let base = self.block(height).await?.header().carried;
+                let mut accounts = base.accounts;
+                for later in base.height.next().0..=height.0 {
+                    accounts += self.openings(Height(later)).await?.len() as u32;
+                }
+                Ok(Execution { accounts, openings: self.openings(height).await?, settlement: None })
+            }
         }
-        let block = self.block(state.height).await?;
+    }
+
+    async fn openings(&self, height: Height) -> Result<Vec<u32>, Rejection> {
+        let block = self.block(height).await?;
         let transfers = (0..).zip(block.transfers());
         let openings = transfers.filter(|(_, signed)| matches!(signed.transfer.to, Payee::New(_)));
         Ok(openings.map(|(index, _)| index).collect())

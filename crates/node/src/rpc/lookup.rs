@@ -81,19 +81,19 @@ impl Lookup {
     /// Also returns the height of the tip that it goes by, if there is one.
     pub async fn locate(&self, rows: &[Asked]) -> (Option<Height>, Outcome) {
         let Some(tip) = self.node.tip.get() else {
-            return (None, Outcome { unreadable: rows.to_vec(), ..Outcome::default() });
+            return (None, self.locate_on_disk(rows).await);
         };
         let mut findings = Findings::default();
         let mut expired = Vec::new();
         for &asked @ (_, SignedTransfer { transfer, .. }) in rows {
             // The live ids may be one block ahead of the tip. What that block adds is left for the
             // next look, and what it made them drop is searched for in the store.
-            let ordered = self.node.live_ids.find(transfer.from, transfer.id);
-            let ordered = ordered.filter(|it| it.position.height <= tip.ordered.height);
             let expires_at = transfer.expires_at;
+            let ordered = self.node.live_ids.find_expiring(transfer.from, transfer.id, expires_at);
+            let ordered = ordered.filter(|it| it.position.height <= tip.ordered.height);
             if expires_at < tip.ordered.time || !self.node.live_ids.remembers(expires_at) {
                 expired.push(asked);
-            } else if let Some(ordered) = ordered.filter(|o| o.expires_at == expires_at) {
+            } else if let Some(ordered) = ordered {
                 findings.locate(ordered.position, asked, false);
             } else {
                 findings.unordered.push(asked);
@@ -103,6 +103,19 @@ impl Lookup {
             self.search(expired, &mut findings).await;
         }
         (Some(tip.ordered.height), self.conclude(findings).await)
+    }
+
+    /// A node that has not caught up can prove what its blocks hold, but rule nothing out.
+    async fn locate_on_disk(&self, rows: &[Asked]) -> Outcome {
+        let transfers: Vec<_> = rows.iter().map(|(_, signed)| signed.transfer).collect();
+        let mut findings = Findings::default();
+        for (&asked, found) in rows.iter().zip(self.node.store.find_all(&transfers).await) {
+            match found {
+                Search::Found(position) => findings.locate(position, asked, false),
+                Search::Absent | Search::Pruned => findings.unreadable.push(asked),
+            }
+        }
+        self.conclude(findings).await
     }
 
     /// Reads the block, and decides each row by the transfer that has its sender and id there.

@@ -140,7 +140,9 @@ impl Gateway {
 
     /// Waits a little for `height` to be executed, if it is ordered or is the next to be.
     pub async fn await_execution(&self, height: Height) -> Result<(), Rejection> {
-        self.hinted(tips::reaching(&self.node, height.minus(1)).await)?;
+        if self.hinted(tips::reaching(&self.node, height.minus(1)).await)?.is_none() {
+            return Ok(());
+        }
         let executed = tips::wait_for(&self.node, |tip| tip.executed.height() >= height);
         self.hinted(executed.await.map(drop))
     }

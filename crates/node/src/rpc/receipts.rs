@@ -6,7 +6,7 @@ use tollway_protocol::{
     api::{Hex, Stage, TransferReport},
 };
 
-use super::{History, Rejection, tips};
+use super::{History, Rejection, history::Execution, tips};
 use crate::{Tip, store::Search};
 
 /// An id can be used again once it has expired. `expires_at` says which use is meant. `pending`
@@ -28,7 +28,11 @@ pub async fn report(
 
     // A transfer stops being pending only after it is among the live ids, so look there second.
     let pending = pending.await;
-    if let Some(ordered) = node.live_ids.find(from, id).filter(|it| is_meant(it.expires_at)) {
+    let ordered = match expires_at {
+        Some(expires_at) => node.live_ids.find_expiring(from, id, expires_at),
+        None => node.live_ids.find(from, id),
+    };
+    if let Some(ordered) = ordered {
         return report_ordered(history, ordered.position, &tip).await;
     }
     if let Some(signed) = pending.filter(|signed| is_meant(signed.transfer.expires_at)) {
@@ -86,10 +90,9 @@ async fn report_ordered(
     if height > tip.executed.height() {
         return Ok(report);
     }
-    let (state, settlement) = history.state_after(height, tip).await?.ok_or(Code::NotReady)?;
-    let openings = history.openings(&state).await?;
+    let Execution { accounts, openings, settlement } = history.execution(height, Some(tip)).await?;
     let fee = signed.transfer.fee(node.spec.rules());
-    report.receipt = Some(Receipt::new(position, fee, state.accounts, &openings));
+    report.receipt = Some(Receipt::new(position, fee, accounts, &openings));
     report.status = if settlement.is_some() { Stage::Settled } else { Stage::Executed };
     report.receipt_proof =
         settlement.map(|settlement| Hex(ReceiptProof { certificate, settlement, openings }));

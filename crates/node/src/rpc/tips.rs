@@ -33,17 +33,22 @@ pub async fn executed(node: &Node) -> Result<Arc<Tip>, Code> {
 }
 
 /// The tip, if `height` is committed. Only a quorum can say that it is not.
-pub async fn reaching(node: &Node, height: Height) -> Result<Arc<Tip>, Rejection> {
-    let tip = current(node)?;
+///
+/// A committed block cannot go stale, so a node that has no tip yet answers for those on its disk.
+pub async fn reaching(node: &Node, height: Height) -> Result<Option<Arc<Tip>>, Rejection> {
+    let Some(tip) = node.tip.get() else {
+        let is_stored = node.store.history().is_some_and(|kept| height <= *kept.end());
+        return if is_stored { Ok(None) } else { Err(Code::NotReady.into()) };
+    };
     if tip.ordered.height >= height {
-        return Ok(tip);
+        return Ok(Some(tip));
     }
     let bound = node.certified_bound().await.ok_or(Code::NotReady)?;
     if height > bound {
         let detail = format!("the highest block so far is at most {bound}");
         return Err(Rejection::because(Code::NotFound, detail));
     }
-    Ok(wait_for(node, |tip| tip.ordered.height >= height).await?)
+    Ok(Some(wait_for(node, |tip| tip.ordered.height >= height).await?))
 }
 
 /// Waits a little for a tip of which `holds` is true.

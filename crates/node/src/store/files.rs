@@ -5,8 +5,9 @@ use std::sync::Arc;
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::{Lifecycle, UnitWeighter, unsync::Cache};
+use tollway_protocol::Hash;
 
-use super::segment::SegmentName;
+use super::{PARTITION, segment::SegmentName};
 use crate::{
     disk::{Disk, DiskError, File},
     limits::STORE_IDLE_FILES_MAX,
@@ -14,6 +15,7 @@ use crate::{
 
 pub struct Files {
     disk: Box<dyn Disk>,
+    network: Hash,
     open: Mutex<Open>,
     /// Held to open, close or remove a file, since the runtime allows one handle to each.
     changing: tokio::sync::Mutex<()>,
@@ -36,15 +38,22 @@ impl Lifecycle<SegmentName, Arc<dyn File>> for PinInUse {
 }
 
 impl Files {
-    pub fn new(disk: Box<dyn Disk>) -> Self {
+    pub fn new(disk: Box<dyn Disk>, network: Hash) -> Self {
         let size = STORE_IDLE_FILES_MAX;
         let open = Cache::with(size, size as u64, UnitWeighter, FixedState::default(), PinInUse);
-        Self { disk, open: Mutex::new(open), changing: tokio::sync::Mutex::default() }
+        Self { disk, network, open: Mutex::new(open), changing: tokio::sync::Mutex::default() }
     }
 
-    /// Opens or creates a file that is not open yet, and tells its length.
+    /// The file's path in the data folder, for messages.
+    pub fn path(&self, name: SegmentName) -> String {
+        let digits = name.to_bytes(self.network).into_iter().map(|byte| format!("{byte:02x}"));
+        format!("{PARTITION}/{}", String::from_iter(digits))
+    }
+
+    /// Opens or creates a file that is not in use, and tells its length.
     pub async fn open(&self, name: SegmentName) -> Result<(Arc<dyn File>, u64), DiskError> {
         let _changing = self.changing.lock().await;
+        self.open.lock().remove(&name);
         self.open_alone(name).await
     }
 
@@ -69,7 +78,7 @@ impl Files {
         let _changing = self.changing.lock().await;
         // Closed first, so that it is the removal that frees the space, on a thread that may block.
         self.open.lock().remove(&name);
-        self.disk.remove(&name.to_bytes()).await
+        self.disk.remove(&name.to_bytes(self.network)).await
     }
 
     fn already_open(&self, name: SegmentName) -> Option<Arc<dyn File>> {
@@ -77,7 +86,7 @@ impl Files {
     }
 
     async fn open_alone(&self, name: SegmentName) -> Result<(Arc<dyn File>, u64), DiskError> {
-        let (file, length) = self.disk.open(&name.to_bytes()).await?;
+        let (file, length) = self.disk.open(&name.to_bytes(self.network)).await?;
         self.open.lock().insert(name, file.clone());
         Ok((file, length))
     }

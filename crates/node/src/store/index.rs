@@ -16,7 +16,12 @@ use super::{
 
 #[derive(Default)]
 pub struct Index {
+    /// By the number that addresses in memory have for each.
     segments: BTreeMap<u32, SegmentInfo>,
+    /// Files from two copies of the log can share a number. All but the first go by another in memory.
+    aliases: BTreeMap<SegmentName, u32>,
+    /// For the contents of each block that is partly in such a file, the segments that hold it.
+    aliased_blocks: BTreeMap<Address, Vec<SegmentName>>,
     bytes: u64,
     blocks: BTreeMap<Hash, Stored>,
     commits: BTreeMap<Height, Committed>,
@@ -26,12 +31,15 @@ pub struct Index {
     whole: RangeSet<u64>,
     /// The heights whose commit has no finalization of its own.
     bare: RangeSet<u64>,
+    /// What could not be read, and has not been stored again since.
+    lost_blocks: BTreeMap<Hash, Stored>,
+    lost_commits: BTreeMap<Height, Committed>,
     /// The highest height ever committed. Neither damage nor pruning lowers it.
     top: Height,
 }
 
 struct SegmentInfo {
-    salt: u64,
+    name: SegmentName,
     length: u32,
     /// The highest block that needs the segment.
     needed_by: Height,
@@ -55,6 +63,14 @@ pub struct Committed {
     pub record: Option<Address>,
 }
 
+/// A commit whose child's commit is in another segment.
+pub struct Seam {
+    pub height: Height,
+    pub block: Hash,
+    /// Its own, and its child's.
+    pub segments: [SegmentName; 2],
+}
+
 /// The committed blocks of a span of time.
 #[derive(Default)]
 pub struct Window {
@@ -65,14 +81,77 @@ pub struct Window {
 
 impl Index {
     pub fn set_segment(&mut self, name: SegmentName, length: u32, is_sealed: bool) {
-        let new = SegmentInfo { salt: name.salt, length: 0, needed_by: Height::GENESIS, is_sealed };
-        let kept = self.segments.entry(name.number).or_insert(new);
+        let new = SegmentInfo { name, length: 0, needed_by: Height::GENESIS, is_sealed };
+        let number = self.number_of(name).unwrap_or_else(|| self.choose_number(name));
+        let kept = self.segments.entry(number).or_insert(new);
         self.bytes = self.bytes + u64::from(length) - u64::from(kept.length);
         (kept.length, kept.is_sealed) = (length, is_sealed);
     }
 
+    /// An alias is taken from the top, which the numbers of new segments never reach.
+    fn choose_number(&mut self, name: SegmentName) -> u32 {
+        if !self.segments.contains_key(&name.number) {
+            return name.number;
+        }
+        let alias = (0..=u32::MAX).rfind(|number| !self.segments.contains_key(number));
+        *self.aliases.entry(name).or_insert(alias.expect("no folder has that many files"))
+    }
+
+    fn number_of(&self, name: SegmentName) -> Option<u32> {
+        let number = self.aliases.get(&name).copied().unwrap_or(name.number);
+        (self.segment(number) == Some(name)).then_some(number)
+    }
+
     pub fn segment(&self, number: u32) -> Option<SegmentName> {
-        self.segments.get(&number).map(|kept| SegmentName { number, salt: kept.salt })
+        self.segments.get(&number).map(|kept| kept.name)
+    }
+
+    pub fn has_segment(&self, name: SegmentName) -> bool {
+        self.number_of(name).is_some()
+    }
+
+    /// Turns the addresses of a block's batches, as read from its `contents`, into those used in memory.
+    pub fn renumber(&self, contents: Address, batches: &mut [Address]) {
+        let Some(segments) = self.aliased_blocks.get(&contents) else { return };
+        for batch in batches {
+            let name = segments.iter().find(|name| name.number == batch.segment);
+            batch.segment = name.and_then(|&name| self.number_of(name)).unwrap_or(batch.segment);
+        }
+    }
+
+    /// Adds a segment that an earlier run wrote.
+    pub fn load(&mut self, name: SegmentName, length: u32, edits: &[Edit]) {
+        self.set_segment(name, length, true);
+        let number = self.number_of(name).expect("it was just added");
+        for mut edit in edits.iter().cloned() {
+            let announced = match &mut edit.change {
+                Change::Stored { contents, .. } => contents,
+                Change::Committed { commit, .. } => commit,
+                Change::Fingerprinted(table) => &mut table.pages,
+            };
+            announced.segment = number;
+            self.apply(&edit);
+        }
+    }
+
+    /// The same after the node has started, when it may have newer copies of some of the records.
+    pub fn load_late(&mut self, name: SegmentName, length: u32, mut edits: Vec<Edit>) {
+        edits.retain(|edit| match edit.change {
+            Change::Committed { .. } => self.committed(edit.height).is_none(),
+            Change::Stored { .. } | Change::Fingerprinted(_) => self.block(edit.block).is_none(),
+        });
+        self.load(name, length, &edits);
+    }
+
+    pub fn seams(&self) -> Vec<Seam> {
+        let seam =
+            |((&height, lower), (&next, upper)): ((&Height, &Committed), (_, &Committed))| {
+                let segments =
+                    [self.segment(lower.record?.segment)?, self.segment(upper.record?.segment)?];
+                let is_seam = height.next() == next && segments[0] != segments[1];
+                is_seam.then_some(Seam { height, block: lower.block, segments })
+            };
+        self.commits.iter().zip(self.commits.iter().skip(1)).filter_map(seam).collect()
     }
 
     /// Keeps the segment, unless it is gone already, until `height` is pruned.
@@ -87,11 +166,13 @@ impl Index {
     pub fn apply(&mut self, &Edit { height, block, ref change }: &Edit) {
         match *change {
             Change::Stored { contents, ref segments } => {
-                if segments.iter().all(|&name| self.segment(name.number) == Some(name)) {
-                    segments.iter().for_each(|name| self.pin(name.number, height));
-                    self.blocks.insert(block, Stored { height, contents, table: None });
-                    self.reconcile(height, block);
+                let numbers = segments.iter().map(|&name| self.number_of(name));
+                let Some(numbers) = numbers.collect::<Option<Vec<_>>>() else { return };
+                numbers.into_iter().for_each(|number| self.pin(number, height));
+                if segments.iter().any(|name| self.aliases.contains_key(name)) {
+                    self.aliased_blocks.insert(contents, segments.clone());
                 }
+                self.store(block, Stored { height, contents, table: None });
             }
             Change::Committed { commit, time, transfers, has_finalization } => {
                 self.pin(commit.segment, height);
@@ -105,7 +186,14 @@ impl Index {
         }
     }
 
+    fn store(&mut self, block: Hash, stored: Stored) {
+        self.lost_blocks.remove(&block);
+        self.blocks.insert(block, stored);
+        self.reconcile(stored.height, block);
+    }
+
     pub fn commit(&mut self, height: Height, committed: Committed) {
+        self.lost_commits.remove(&height);
         self.top = self.top.max(height);
         if let Some(earlier) = self.commits.insert(height, committed) {
             self.reconcile(height, earlier.block);
@@ -119,6 +207,7 @@ impl Index {
             return false;
         };
         self.blocks.remove(&block);
+        self.lost_blocks.insert(block, stored);
         self.reconcile(stored.height, block);
         true
     }
@@ -129,8 +218,31 @@ impl Index {
             return false;
         };
         self.commits.remove(&height);
+        self.lost_commits.insert(height, lost);
         self.reconcile(height, lost.block);
         true
+    }
+
+    pub fn lost(&self) -> (BTreeMap<Height, Committed>, BTreeMap<Hash, Stored>) {
+        (self.lost_commits.clone(), self.lost_blocks.clone())
+    }
+
+    pub fn regain_block(&mut self, block: Hash) {
+        if let Some(&stored) = self.lost_blocks.get(&block) {
+            self.store(block, stored);
+        }
+    }
+
+    pub fn regain_commit(&mut self, height: Height) {
+        if let Some(&committed) = self.lost_commits.get(&height) {
+            self.commit(height, committed);
+        }
+    }
+
+    /// The lowest committed block of which the disk has anything, readable or not.
+    pub fn lowest(&self) -> Option<Height> {
+        let firsts = [&self.commits, &self.lost_commits].map(|commits| commits.keys().next());
+        firsts.into_iter().flatten().min().copied()
     }
 
     /// Brings `whole`, `bare` and `uncommitted` in line after a change to this height or block.
@@ -162,16 +274,20 @@ impl Index {
         for block in commits.chain(abandoned.map(|(_, block)| block)) {
             self.blocks.remove(&block);
         }
+        self.lost_commits.retain(|&height, _| height >= below);
+        self.lost_blocks.retain(|_, stored| stored.height >= below);
         if below > Height::GENESIS {
             self.whole.remove(0..below.0);
             self.bare.remove(0..below.0);
         }
         let is_spent = |_: &u32, kept: &mut SegmentInfo| kept.is_sealed && kept.needed_by < below;
-        let spent = self.segments.extract_if(.., is_spent).map(|(number, kept)| {
+        let spent = self.segments.extract_if(.., is_spent).map(|(_, kept)| {
             self.bytes -= u64::from(kept.length);
-            SegmentName { number, salt: kept.salt }
+            kept.name
         });
-        spent.collect()
+        let spent = spent.collect();
+        self.aliased_blocks.retain(|contents, _| self.segments.contains_key(&contents.segment));
+        spent
     }
 
     pub fn block(&self, block: Hash) -> Option<Stored> {

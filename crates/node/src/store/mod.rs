@@ -6,7 +6,8 @@
 //!
 //! - **A block is durable when [`Store::put`] returns**, whatever became of unsynced writes.
 //! - **A read returns what was written, or nothing.** What fails a check leaves the index, and
-//!   [`Store::history`] with it. Storing it again repairs it.
+//!   [`Store::history`] with it. Storing it again repairs it, and so does a later read that succeeds.
+//! - **Only pruning removes a record.** A file that cannot be read is left as it is.
 //! - **A failed write, sync or removal stops the node** through [`Host::fail`], and whoever waits
 //!   for it waits for good.
 //!
@@ -16,6 +17,7 @@ mod files;
 mod find;
 mod fingerprints;
 mod index;
+mod load;
 mod open;
 mod read;
 mod record;
@@ -31,7 +33,7 @@ use std::{future::pending, ops::RangeInclusive, sync::Arc, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tollway_protocol::{
     Batch, Block, ChainSpec, CompactBlock, Finality, Finalization, Hash, Header, Height, Timestamp,
 };
@@ -40,6 +42,7 @@ pub use self::find::Search;
 use self::{
     files::Files,
     find::Query,
+    load::Leftovers,
     open::OpenError,
     record::Commit,
     staging::Staging,
@@ -77,6 +80,7 @@ struct Log {
     state: Mutex<State>,
     /// Limits concurrent reads of batches, and so the memory that they take.
     reads: Semaphore,
+    found_unreadable: Notify,
 }
 
 /// The limits that tests shrink, to reach every path with few bytes.
@@ -96,45 +100,104 @@ impl Sizes {
     };
 }
 
+/// A log that has been read, and not yet written to. It can be pruned, even on a full disk.
+pub struct Unstarted {
+    pub store: Store,
+    leftovers: Leftovers,
+    jobs: mpsc::Receiver<Job>,
+    next_number: u32,
+}
+
+impl Unstarted {
+    /// Never returns if the disk refuses.
+    pub async fn start(self) -> Store {
+        let Self { store, leftovers, jobs, next_number } = self;
+        let start = async {
+            store.log.finish_loading(leftovers).await?;
+            Writer::start(store.log.clone(), jobs, next_number).await
+        };
+        match start.await {
+            Ok(()) => store,
+            Err(error) => disk::stop(&store.log.host, "write the block log", error).await,
+        }
+    }
+}
+
+async fn or_stop<T>(host: &Host, opening: impl Future<Output = Result<T, OpenError>>) -> T {
+    match opening.await {
+        Ok(opened) => opened,
+        Err(error) => {
+            host.fail(format_args!("cannot open the block log in the data folder: {error}"));
+            pending().await
+        }
+    }
+}
+
 impl Store {
-    /// Never returns if the log is another version's or network's, or the disk refuses.
-    ///
-    /// With no `retention` nothing is ever pruned, so nothing is written before a block names it.
+    /// [`Self::load`], and then [`Unstarted::start`].
     pub async fn open(
         context: impl Runtime,
         host: Host,
         spec: Arc<ChainSpec>,
         retention: Option<Duration>,
     ) -> Self {
+        Self::load(context, host, spec, retention).await.start().await
+    }
+
+    /// Never returns if the log is another version's or network's, or mixes two chains.
+    ///
+    /// With no `retention` nothing is ever pruned, so nothing is written before a block names it.
+    pub async fn load(
+        context: impl Runtime,
+        host: Host,
+        spec: Arc<ChainSpec>,
+        retention: Option<Duration>,
+    ) -> Unstarted {
         let staging_credit_bytes = retention.map_or(0, |_| STORE_STAGING_CREDIT_BYTES);
         let sizes = Sizes { staging_credit_bytes, ..Sizes::REAL };
-        Self::on(disk::partition(context, PARTITION), sizes, host, spec).await
+        let load = async {
+            let disk = disk::partition(context, PARTITION);
+            let loaded = Self::try_load(disk, sizes, host.clone(), spec).await?;
+            loaded.store.log.check_one_chain().await?;
+            Ok(loaded)
+        };
+        or_stop(&host, load).await
     }
 
-    async fn on(disk: Box<dyn Disk>, sizes: Sizes, host: Host, spec: Arc<ChainSpec>) -> Self {
-        match Self::try_open(disk, sizes, host.clone(), spec).await {
-            Ok(store) => store,
-            Err(error) => {
-                host.fail(format_args!("cannot open the block log in the data folder: {error}"));
-                pending().await
+    /// For a command that only looks. Unlike a node, it cannot wait for a failed read to succeed.
+    pub async fn open_read_only(context: impl Runtime, host: Host, spec: Arc<ChainSpec>) -> Self {
+        let load = async {
+            let disk = disk::read_only(disk::partition(context, PARTITION)).await?;
+            let store = Self::try_load(disk, Sizes::REAL, host.clone(), spec).await?.store;
+            store.log.check_one_chain().await?;
+            let unread = store.log.state.lock().unread.first().copied();
+            match unread {
+                Some(name) => Err(OpenError::Unreadable(store.log.files.path(name))),
+                None => Ok(store),
             }
-        }
+        };
+        or_stop(&host, load).await
     }
 
-    async fn try_open(
+    #[cfg(test)]
+    async fn on(disk: Box<dyn Disk>, sizes: Sizes, host: Host, spec: Arc<ChainSpec>) -> Self {
+        or_stop(&host, Self::try_load(disk, sizes, host.clone(), spec)).await.start().await
+    }
+
+    async fn try_load(
         disk: Box<dyn Disk>,
         sizes: Sizes,
         host: Host,
         spec: Arc<ChainSpec>,
-    ) -> Result<Self, OpenError> {
+    ) -> Result<Unstarted, OpenError> {
         let names = open::list(&*disk, spec.id()).await?;
         let next_number = names.last().map_or(0, |last| last.number.saturating_add(1));
         let lane_credit_bytes = sizes.staging_credit_bytes / spec.validators().len();
         let log = Arc::new(Log {
             host: host.clone(),
+            files: Files::new(disk, spec.id()),
             spec,
             sizes,
-            files: Files::new(disk),
             bytes: host.metric("store_bytes", "The block log's size on disk", Gauge::default()),
             damaged: host.metric("store_damaged", "Records found damaged", Counter::default()),
             state: Mutex::new(State::new(Staging::new(
@@ -142,16 +205,17 @@ impl Store {
                 lane_credit_bytes,
             ))),
             reads: Semaphore::new(STORE_READS_MAX),
+            found_unreadable: Notify::new(),
         });
-        log.load(names).await?;
+        let leftovers = log.load(names).await?;
+        host.spawn("store_reread", log.clone().reread());
         let (jobs, queue) = mpsc::channel(STORE_JOBS_MAX);
-        Writer::start(log.clone(), queue, next_number).await?;
         let (unfingerprinted, blocks) = mpsc::channel(STORE_UNFINGERPRINTED_MAX);
         host.spawn("store_fingerprints", find::fingerprint(host.clone(), blocks, jobs.clone()));
         let (queries, inbox) = mpsc::channel(STORE_QUERIES_MAX);
         let store = Self { log, jobs, unfingerprinted, queries };
         host.spawn("store_searches", store.clone().answer_queries(inbox));
-        Ok(store)
+        Ok(Unstarted { store, leftovers, jobs: queue, next_number })
     }
 
     /// A hint that this lane's batch will be in a block. Writing it now shortens that [`Self::put`].
@@ -216,6 +280,11 @@ impl Store {
     /// The highest unbroken run of heights whose block and commit are both kept.
     pub fn history(&self) -> Option<RangeInclusive<Height>> {
         self.log.state.lock().index.history()
+    }
+
+    /// The lowest committed block of which the disk has anything, readable or not.
+    pub fn lowest(&self) -> Option<Height> {
+        self.log.state.lock().index.lowest()
     }
 
     /// Every such run that reaches `from`, ascending.

@@ -1,20 +1,10 @@
-//! Checks the label that gives the log's format and network, and rebuilds the index from the segments.
+//! Checks the label that gives the log's format and network, and lists the segments.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::{StreamExt, stream};
-use tollway_protocol::{Hash, decode, encode};
-use tracing::warn;
+use tollway_protocol::{Hash, Height, decode, encode};
 
-use super::{
-    Log,
-    record::Edit,
-    segment::{self, Segment, SegmentName},
-};
-use crate::{
-    Priority,
-    disk::{self, Cache, Disk, DiskError},
-    limits::STORE_READS_MAX,
-};
+use super::segment::SegmentName;
+use crate::disk::{self, Cache, Disk, DiskError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -22,12 +12,19 @@ pub enum OpenError {
     Version(u16),
     #[error("it belongs to another network, {0}")]
     Network(Hash),
+    #[error(
+        "{lower} and {upper} are of two chains, which differ at block {height}. Move aside every file \
+         that was copied in from the other chain"
+    )]
+    TwoChains { lower: String, upper: String, height: Height },
+    #[error("{0} cannot be read. Try again, or move it aside to do without its blocks")]
+    Unreadable(String),
     #[error(transparent)]
     Disk(#[from] DiskError),
 }
 
 /// Raised with every change to what the store writes. The label itself never changes shape.
-pub const FORMAT_VERSION: u16 = 3;
+pub const FORMAT_VERSION: u16 = 4;
 
 pub const LABEL_NAME: &[u8] = b"label";
 
@@ -78,53 +75,8 @@ async fn check_label(disk: &dyn Disk, network: Hash) -> Result<(), OpenError> {
 pub async fn list(disk: &dyn Disk, network: Hash) -> Result<Vec<SegmentName>, OpenError> {
     check_label(disk, network).await?;
     let names = disk.names().await?;
-    let mut names: Vec<_> = names.iter().filter_map(|name| SegmentName::from_bytes(name)).collect();
+    let mut names: Vec<_> =
+        names.iter().filter_map(|name| SegmentName::from_bytes(name, network)).collect();
     names.sort();
-    // Only files from two copies of the log share a number, and an address must name one file.
-    names.dedup_by_key(|name| name.number);
     Ok(names)
-}
-
-impl Log {
-    /// Indexes the segments and leaves them all sealed, so nothing is ever appended to a torn one.
-    pub(super) async fn load(&self, names: Vec<SegmentName>) -> Result<(), DiskError> {
-        let load = |name| async move { (name, self.load_segment(name).await) };
-        let mut loaded = stream::iter(names).map(load).buffered(STORE_READS_MAX);
-        while let Some((name, outcome)) = loaded.next().await {
-            let (length, edits) = match outcome {
-                Ok(Some(loaded)) => loaded,
-                Ok(None) => continue,
-                Err(error) if disk::is_bad_header(&error) => {
-                    warn!(segment = name.number, %error, "a file of the block log is unreadable");
-                    // Indexed as empty, so that pruning removes it.
-                    (0, Vec::new())
-                }
-                Err(error) => return Err(error),
-            };
-            let mut state = self.state.lock();
-            state.index.set_segment(name, length, true);
-            edits.iter().for_each(|edit| state.index.apply(edit));
-        }
-        Ok(())
-    }
-
-    /// The segment's length and edits, or `None` if it was empty and is now removed.
-    async fn load_segment(&self, name: SegmentName) -> Result<Option<(u32, Vec<Edit>)>, DiskError> {
-        let (file, length) = self.files.open(name).await?;
-        if length == 0 {
-            return self.files.remove(name).await.map(|()| None);
-        }
-        // No segment comes near this length, and the room above it is for the seal.
-        let length = i32::try_from(length).map_err(|_| DiskError::ReadFailed)?.cast_unsigned();
-        let mut segment = Segment { name, file, length, edits: Vec::new() };
-        if let Some(edits) = segment.catalogue().await {
-            return Ok(Some((length, edits)));
-        }
-        let bytes = segment.file.read(0, length as usize, Cache::Bypass).await;
-        let bytes = bytes.map_err(|_| DiskError::ReadFailed)?;
-        let salvage = move || segment::salvage(name, &bytes);
-        segment.edits = self.host.compute(Priority::Background, salvage).await;
-        segment.seal().await?;
-        Ok(Some((segment.length, segment.edits)))
-    }
 }

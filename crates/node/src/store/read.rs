@@ -1,4 +1,5 @@
-//! Reading records back. Whatever fails a check is dropped from the index, and so reads as missing.
+//! Reading records back. Whatever fails a check is dropped from the index, and so reads as missing
+//! until it is stored again or reads well after all.
 
 use std::sync::Arc;
 
@@ -8,6 +9,7 @@ use tracing::warn;
 
 use super::{
     Log,
+    index::Committed,
     record::{Address, Commit, Contents, Kind, Raw},
     segment::SegmentName,
 };
@@ -68,26 +70,36 @@ impl Log {
             committed
         };
         let record = committed.record?;
-        let raw = self.read(&[record], Cache::Keep).await;
-        let commit = raw.and_then(|raw| raw[0].decode::<Commit>(Kind::Commit));
-        let commit = commit.filter(|commit| commit.header.hash() == committed.block);
+        let commit = self.read_commit(committed).await;
         if commit.is_none() && self.state.lock().index.lose_commit(height, record) {
             self.damaged.inc();
+            self.found_unreadable.notify_one();
             warn!(%height, "the record of a commit is damaged on disk");
         }
         commit
     }
 
+    pub(super) async fn read_commit(&self, committed: Committed) -> Option<Commit> {
+        let raw = self.read(&[committed.record?], Cache::Keep).await?;
+        let commit = raw[0].decode::<Commit>(Kind::Commit);
+        commit.filter(|commit| commit.header.hash() == committed.block)
+    }
+
     /// The block's contents, and where they were found.
     pub(super) async fn contents(&self, hash: Hash) -> Option<(Contents, Address)> {
         let address = self.state.lock().index.block(hash)?.contents;
-        let raw = self.read(&[address], Cache::Keep).await;
-        let contents = raw.and_then(|raw| raw[0].decode::<Contents>(Kind::Contents));
-        let contents = contents.filter(|contents| {
+        let contents = self.read_contents(hash, address).await;
+        Some((self.or_lose(contents, hash, address)?, address))
+    }
+
+    async fn read_contents(&self, hash: Hash, address: Address) -> Option<Contents> {
+        let raw = self.read(&[address], Cache::Keep).await?;
+        let mut contents = raw[0].decode::<Contents>(Kind::Contents).filter(|contents| {
             contents.compact.header.hash() == hash
                 && contents.compact.entries.len() == contents.batches.len()
-        });
-        Some((self.or_lose(contents, hash, address)?, address))
+        })?;
+        self.state.lock().index.renumber(address, &mut contents.batches);
+        Some(contents)
     }
 
     /// The block's contents, and the batches of these entries, or of all.
@@ -102,19 +114,28 @@ impl Log {
             Some(entries) => entries.iter().map(address_of).collect::<Option<_>>()?,
             None => contents.batches.clone(),
         };
-        let records = self.read(&addresses, Cache::Bypass).await;
-        let batches = records.and_then(|all| all.iter().map(|raw| raw.body(Kind::Batch)).collect());
+        let batches = self.read_batches(&addresses).await;
         Some((contents, self.or_lose(batches, hash, address)?))
+    }
+
+    async fn read_batches(&self, addresses: &[Address]) -> Option<Vec<Bytes>> {
+        let records = self.read(addresses, Cache::Bypass).await?;
+        records.iter().map(|raw| raw.body(Kind::Batch)).collect()
     }
 
     pub(super) async fn block(&self, hash: Hash) -> Option<Arc<Block>> {
         let address = self.state.lock().index.block(hash)?.contents;
-        let (Contents { compact, .. }, batches) = self.batches(hash, None).await?;
+        self.or_lose(self.read_block(hash, address).await, hash, address)
+    }
+
+    pub(super) async fn read_block(&self, hash: Hash, contents: Address) -> Option<Arc<Block>> {
+        let Contents { compact, batches } = self.read_contents(hash, contents).await?;
+        let batches = self.read_batches(&batches).await?;
         let assemble = move || {
             let batches = batches.into_iter().map(|bytes| Batch::decode(bytes).map(Arc::new));
             Block::new(compact, batches.collect::<Result<_, _>>().ok()?).ok().map(Arc::new)
         };
-        self.or_lose(self.host.compute(Priority::Background, assemble).await, hash, address)
+        self.host.compute(Priority::Background, assemble).await
     }
 
     /// Passes on what was read of a block, or drops the block from the index if nothing was.
@@ -124,6 +145,7 @@ impl Log {
             if state.index.lose_block(block, contents) {
                 state.staging.forget_written();
                 self.damaged.inc();
+                self.found_unreadable.notify_one();
                 warn!(%block, "a block is damaged on disk");
             }
         }

@@ -21,6 +21,8 @@ pub struct State {
     pub recent: Recent,
     /// The commits in the writer's queue. They count at once, so a certificate waits for no disk.
     pub unwritten: BTreeMap<Height, Arc<Commit>>,
+    /// The segments that could not be loaded because a read failed.
+    pub unread: Vec<SegmentName>,
 }
 
 impl State {
@@ -30,6 +32,7 @@ impl State {
             staging,
             recent: Recent::default(),
             unwritten: BTreeMap::new(),
+            unread: Vec::new(),
         }
     }
 

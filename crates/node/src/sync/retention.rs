@@ -9,8 +9,9 @@ use futures::future::join_all;
 use tollway_core::sync::{Archive, first_unarchived, held_by_honest};
 use tollway_protocol::{ChainSpec, Height, Timestamp};
 
+use super::Snapshots;
 use crate::{
-    Setup, Watch, limits,
+    Host, Setup, Watch, limits,
     p2p::{PeerId, Peers, Request, Response},
     store::Store,
 };
@@ -91,13 +92,32 @@ impl Retention {
         Archive { floor: self.floor(), runs: runs.map(RangeInclusive::into_inner).collect() }
     }
 
-    /// The lowest block that may not be pruned. A validator asks the followers each time, since one may
-    /// have lost its disk after its last answer.
-    pub async fn first_unprunable(&self, peers: &Peers, spec: &ChainSpec) -> Height {
-        let Some(unexpired) = self.first_unexpired() else { return Height(1) };
+    /// Keeps what has not expired, what the followers lack, and whatever a start from any kept snapshot
+    /// would need. A validator asks the followers each time, since one may have lost its disk.
+    pub async fn prune(&self, peers: &Peers, spec: &ChainSpec, snapshots: &Snapshots) {
+        let Some(unexpired) = self.first_unexpired() else { return };
         self.ask_what_is_held(peers, spec).await;
-        let held = [self.held_here.get(), self.held_elsewhere.get()];
-        held.into_iter().flatten().fold(unexpired, Height::min)
+        let oldest_snapshot = snapshots.heights().first().copied().unwrap_or_default();
+        let held = [self.held_here.get(), self.held_elsewhere.get()].into_iter().flatten();
+        self.store.prune(held.fold(unexpired.min(oldest_snapshot), Height::min).minus(1)).await;
+    }
+
+    /// Prunes as the node starts, when its followers need a moment to connect.
+    pub async fn make_room(
+        &self,
+        host: &Host,
+        peers: &Peers,
+        spec: &ChainSpec,
+        snapshots: &Snapshots,
+    ) {
+        for _ in 0..limits::MAKE_ROOM_ATTEMPTS {
+            self.prune(peers, spec, snapshots).await;
+            if self.held_here.get().is_none() {
+                return;
+            }
+            host.sleep(limits::CATCH_UP_RETRY).await;
+        }
+        tracing::warn!("the disk is nearly full of expired blocks that no follower holds");
     }
 
     /// Finds out which expired blocks the followers lack. False if other validators may keep some for
@@ -117,10 +137,9 @@ impl Retention {
             _ => None,
         };
         let archives = join_all(followers.into_iter().map(ask_follower)).await;
-        let first_of =
-            |blocks: &[_]| first_unarchived(blocks, &archives).filter(|&it| it < unexpired);
-        self.held_here.set(first_of(&self.store.runs(Height(1))));
-        if first_of(&[Height(1)..=unexpired]).is_none() {
+        let first_from = |lowest| first_unarchived(lowest..=unexpired.minus(1), &archives);
+        self.held_here.set(self.store.lowest().and_then(first_from));
+        if first_from(Height(1)).is_none() {
             self.held_elsewhere.set(None);
             return true;
         }

@@ -49,18 +49,11 @@ impl Upkeep {
                 if is_due && let Err(damage) = save.await {
                     upkeep.source.chain.report_damage(damage);
                 }
-                upkeep.prune().await;
+                let BlockSource { peers, spec, .. } = &upkeep.source;
+                upkeep.retention.prune(peers, spec, &upkeep.snapshots).await;
                 drop(turn);
             });
         }
-    }
-
-    /// Keeps what the operator asked for, and whatever a start from any kept snapshot would need.
-    async fn prune(&self) {
-        let BlockSource { spec, peers, store, .. } = &self.source;
-        let retained = self.retention.first_unprunable(peers, spec).await;
-        let oldest_snapshot = self.snapshots.heights().first().copied().unwrap_or_default();
-        store.prune(retained.min(oldest_snapshot).minus(1)).await;
     }
 
     /// A header is stored once its child or a finalization proves it, and a block once it matches a

@@ -2,6 +2,7 @@ use std::sync::Arc;
 
 use reqwest::header::ACCEPT;
 use serde_json::{Value, json};
+use tollway_ledger::Summary;
 use tollway_node::{Tip, limits::STORE_RECENT_BLOCKS_MAX};
 use tollway_protocol::{
     AccountId, Amount, Code, Genesis, Payee, Rules, SecretKey, SignedTransfer, StateSummary,
@@ -76,6 +77,23 @@ fn a_receipt_names_the_opened_account_and_is_proved_long_after() {
         let receipt = report.receipt.unwrap();
         assert_eq!((receipt.fee, receipt.opened), (Amount(100), Some(AccountId(ACCOUNTS))));
         assert_eq!(report.receipt_proof.unwrap().0.verify(&served.spec), Ok(vec![receipt]));
+    });
+}
+
+#[test]
+fn a_transfer_is_still_found_while_a_block_that_uses_its_id_again_is_being_committed() {
+    serve(async |served| {
+        let first = served.sign(unsigned(1, 2, 5));
+        let position = served.pay(first).await;
+        // The live ids take a block in before the tip does.
+        let (node, Transfer { id, expires_at, .. }) = (&served.gateway.node, first.transfer);
+        let again = Transfer { expires_at: Timestamp(expires_at.0 + 1000), ..first.transfer };
+        let block = Summary::of(position.height.plus(1_000_000), &[&again]);
+        node.live_ids.commit(&block, node.tip.get().unwrap().ordered.time);
+
+        let path = format!("/v1/transfers/1/{id}?expires_at={}", expires_at.0);
+        let report: TransferReport = served.read(&path).await;
+        assert_eq!(report.position, Some(position), "{:?}", report.status);
     });
 }
 

@@ -158,6 +158,7 @@ async fn run_node(
         genesis_keys: world.genesis_keys.clone().into(),
         genesis_balances: world.genesis_balances.clone(),
         retention: world.plan.retention,
+        is_short_of_disk: false,
         first_height: tollway_protocol::Height(1),
         snapshot_interval: world.plan.snapshot_interval,
         may_begin: true,

@@ -6,9 +6,11 @@ use anyhow::{Result, ensure};
 use rangemap::RangeSet;
 use tollway_protocol::{Height, api::StatementQuery, decode, encode};
 
+use crate::limits::STATEMENT_EXPIRED_ONE_IN;
+
 type Run = RangeInclusive<Height>;
 
-/// The blocks whose lines are all in the index. A block is never taken out.
+/// The blocks whose lines are all in the index. A block is taken out only once it has expired.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Covered(RangeSet<u64>);
 
@@ -65,6 +67,24 @@ impl Covered {
         self.0.insert(height.0..height.next().0);
     }
 
+    pub fn remove_below(&mut self, height: Height) {
+        self.0.remove(0..height.0.max(1));
+    }
+
+    pub fn runs(&self) -> impl Iterator<Item = Run> {
+        self.0.iter().map(heights)
+    }
+
+    pub fn contains(&self, height: Height) -> bool {
+        self.0.contains(&height.0)
+    }
+
+    /// Whether enough has expired to be worth a pass over every line.
+    pub fn is_sweep_due(&self, first_unexpired: Height) -> bool {
+        let first = self.0.first().map_or(first_unexpired, |run| Height(run.start));
+        first_unexpired.above(first) > self.top().above(first) / STATEMENT_EXPIRED_ONE_IN
+    }
+
     /// The highest block covered, or genesis.
     pub fn top(&self) -> Height {
         self.0.last().map_or(Height::GENESIS, |run| Height(run.end - 1))
@@ -85,6 +105,12 @@ impl Covered {
             false => (query.height, query.until_height),
             true => (query.until_height, query.height),
         };
+        // The start may be the `next` of a follower that is further on. Beginning lower down, or saying
+        // that nothing follows, would skip its lines.
+        let is_cursor = query.newest_first || query.index.is_some();
+        if let Some(start) = query.height.filter(|&start| is_cursor && start > self.top()) {
+            return Err(Hole::Filling(self.top().next()..=start));
+        }
         let high = match (to, extent.reach) {
             (Some(to), _) if to <= self.top() => to,
             (_, None) => return Err(Hole::Unknown),
@@ -194,6 +220,16 @@ mod tests {
             let route = covered.route(&query, extent).map(|route| (route.read, route.then));
             let expected = expected.map(|(read, then)| (run(read), then));
             assert_eq!(route, expected, "{query:?} from {floor} to {reach:?}");
+        }
+    }
+
+    #[test]
+    fn a_cursor_from_a_follower_that_is_further_on_is_refused() {
+        let (covered, start) = (Covered::of(&[(1, 30)]), Some(Height(34)));
+        let extent = Extent { floor: Height(1), reach: Some(Height(25)) };
+        for (newest_first, index) in [(true, Some(7)), (true, None), (false, Some(0))] {
+            let query = StatementQuery { height: start, index, newest_first, ..Default::default() };
+            assert_eq!(covered.route(&query, extent), Err(Hole::Filling(run((31, 34)))));
         }
     }
 

@@ -1,8 +1,8 @@
 //! Statement lines in an LSM tree, sorted by account and then by position.
 
-use std::path::Path;
+use std::{fs, io, ops::Bound, path::Path};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, config::FilterPolicy};
 use tollway_protocol::{
     AccountId, Height, Position, Timestamp,
@@ -11,14 +11,56 @@ use tollway_protocol::{
 };
 
 use super::covered::{Covered, Extent, Hole};
-use crate::limits::{STATEMENT_BUFFER_BYTES, STATEMENT_CACHE_BYTES};
+use crate::limits::{STATEMENT_BUFFER_BYTES, STATEMENT_CACHE_BYTES, STATEMENT_SWEEP_LINES};
 
 /// The name carries the version of the layout. An index of another version is written afresh.
-const KEYSPACE: &str = "lines-1";
+const KEYSPACE: &str = "lines-2";
 
-/// It sorts after every line, since no account has a number this high. Being in the same tree and
-/// the same atomic write as the lines, it is never ahead of them.
+/// No account has a number this high. Each block leaves an empty line under it, in the same atomic
+/// write as its own lines, so that a write which is lost to damage is missed.
+const MARKS: AccountId = AccountId(u32::MAX);
+
+/// Too short to be a line's. It is in the same tree and write as the lines, and so never ahead of them.
 const COVERED_KEY: [u8; 4] = [0xff; 4];
+
+/// No index sees this many writes. The database panics when it runs out of numbers for them.
+const WRITES_MAX: u64 = 1 << 62;
+
+/// A pass over the index, from its end, that deletes the lines of blocks which are no longer covered.
+#[derive(Clone)]
+pub struct Sweep {
+    below: Height,
+    /// The key that was looked at last.
+    reached: Bound<Vec<u8>>,
+}
+
+/// What an error from the index shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// The disk refused, which says nothing of what is on it.
+    Disk,
+    /// The database's own work has failed, and it does not say why.
+    Background,
+    Damage,
+}
+
+impl Failure {
+    pub fn of(error: &anyhow::Error) -> Self {
+        use io::ErrorKind::{InvalidInput, IsADirectory, NotADirectory, NotFound};
+        let is_refusal = |error: &io::Error| {
+            let is_lasting =
+                [NotFound, InvalidInput, IsADirectory, NotADirectory].contains(&error.kind());
+            error.raw_os_error().is_some() && !is_lasting
+        };
+        match error.downcast_ref() {
+            _ if error.chain().filter_map(|cause| cause.downcast_ref()).any(is_refusal) => {
+                Self::Disk
+            }
+            Some(fjall::Error::Poisoned | fjall::Error::Locked) => Self::Background,
+            _ => Self::Damage,
+        }
+    }
+}
 
 pub struct Index {
     database: Database,
@@ -26,7 +68,9 @@ pub struct Index {
 }
 
 impl Index {
+    /// Fails for the damage that the database itself would not notice, too.
     pub fn open(folder: &Path) -> Result<Self> {
+        check_lists_of_tables(folder)?;
         let database =
             Database::builder(folder).cache_size(STATEMENT_CACHE_BYTES).worker_threads(3).open()?;
         let options = || {
@@ -35,7 +79,15 @@ impl Index {
                 .filter_policy(FilterPolicy::disabled())
                 .max_memtable_size(STATEMENT_BUFFER_BYTES)
         };
-        Ok(Self { lines: database.keyspace(KEYSPACE, options)?, database })
+        // The database's journal has no checksum over the number of a write.
+        ensure!(database.seqno() < WRITES_MAX, "the number of a write is damaged");
+        let index = Self { lines: database.keyspace(KEYSPACE, options)?, database };
+        for run in index.covered()?.runs() {
+            let mut marks = index.lines.range(mark(*run.start())..=mark(*run.end()));
+            let count = marks.try_fold(0, |count, mark| mark.key().map(|_| count + 1))?;
+            ensure!(count == run.end().next().above(*run.start()), "a block's lines are lost");
+        }
+        Ok(index)
     }
 
     pub fn covered(&self) -> Result<Covered> {
@@ -43,7 +95,12 @@ impl Index {
     }
 
     /// Nothing is synced. What a power cut takes is written again from the blocks.
-    pub fn write(&self, lines: Vec<(AccountId, StatementLine)>, covered: &Covered) -> Result<()> {
+    pub fn write(
+        &self,
+        height: Height,
+        lines: Vec<(AccountId, StatementLine)>,
+        covered: &Covered,
+    ) -> Result<()> {
         let keyed = lines.into_iter().map(|(account, line)| (key(account, line.position), line));
         let mut keyed: Vec<_> = keyed.collect();
         // The tree's buffer is a skip list, into which sorted keys go with fewer cache misses.
@@ -52,8 +109,31 @@ impl Index {
         for (key, line) in keyed {
             batch.insert(&self.lines, key, encode(&(line.time_ms, line.movement)));
         }
+        batch.insert(&self.lines, mark(height), []);
         batch.insert(&self.lines, COVERED_KEY, covered.encode());
         Ok(batch.commit()?)
+    }
+
+    /// Takes the blocks below the height out of the statements. Their lines are left to the sweep.
+    pub fn forget(&self, below: Height) -> Result<Sweep> {
+        let mut covered = self.covered()?;
+        covered.remove_below(below);
+        self.lines.insert(COVERED_KEY, covered.encode())?;
+        Ok(Sweep { below, reached: Bound::Unbounded })
+    }
+
+    /// Takes one step, and returns what is left to do. The marks sort last, and so go before any line.
+    pub fn sweep(&self, Sweep { below, reached }: Sweep) -> Result<Option<Sweep>> {
+        let (mut batch, mut last) = (self.database.batch(), None);
+        for row in self.lines.range((Bound::Unbounded, reached)).rev().take(STATEMENT_SWEEP_LINES) {
+            let key = row.key()?;
+            if position(&key).is_some_and(|position| position.height < below) {
+                batch.remove(&self.lines, key.clone());
+            }
+            last = Some(key);
+        }
+        batch.commit()?;
+        Ok(last.map(|key| Sweep { below, reached: Bound::Excluded(key.to_vec()) }))
     }
 
     /// The page, or the missing blocks that could have lines on it.
@@ -80,7 +160,7 @@ impl Index {
         }
         let limit = query.limit.unwrap_or(STATEMENT_LINES_MAX).clamp(1, STATEMENT_LINES_MAX);
         let mut lines = Vec::new();
-        if oldest <= newest {
+        if oldest <= newest && account != MARKS {
             let mut rows = self.lines.range(key(account, oldest)..=key(account, newest));
             let next_row = || if query.newest_first { rows.next_back() } else { rows.next() };
             for row in std::iter::from_fn(next_row).take(limit as usize + 1) {
@@ -90,6 +170,10 @@ impl Index {
                 lines.push(StatementLine { position, time_ms, movement });
             }
         }
+        // A sweep may have begun meanwhile.
+        if !self.covered()?.contains(*route.covered.start()) {
+            return Ok(Err(Hole::Unknown));
+        }
         let next = lines.get(limit as usize).map(|line| line.position);
         lines.truncate(limit as usize);
         if let (None, Some(hole)) = (next, route.then) {
@@ -98,6 +182,25 @@ impl Index {
         let (first_height, last_height) = route.covered.into_inner();
         Ok(Ok(Statement { account, first_height, last_height, lines, next }))
     }
+}
+
+/// The database writes a checksum for each tree's list of tables, and never compares it.
+fn check_lists_of_tables(folder: &Path) -> Result<()> {
+    let trees = match fs::read_dir(folder.join("keyspaces")) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        trees => trees?,
+    };
+    for tree in trees {
+        let tree = tree?.path();
+        let (version, checksum, _): (u64, u128, u8) = decode(&fs::read(tree.join("current"))?)?;
+        let list = fs::read(tree.join(format!("v{version}")))?;
+        ensure!(xxhash_rust::xxh3::xxh3_128(&list) == checksum, "a list of tables is damaged");
+    }
+    Ok(())
+}
+
+fn mark(height: Height) -> [u8; 16] {
+    key(MARKS, Position { height, index: 0 })
 }
 
 fn key(account: AccountId, Position { height, index }: Position) -> [u8; 16] {
@@ -111,6 +214,9 @@ fn position(key: &[u8]) -> Option<Position> {
 
 #[cfg(test)]
 mod tests {
+    use std::path::PathBuf;
+
+    use rustix::io::Errno;
     use tollway_protocol::Amount;
 
     use super::*;
@@ -127,7 +233,7 @@ mod tests {
                 (AccountId(account), StatementLine { position, time_ms: Timestamp(7), movement })
             };
             let lines = (1..=3).flat_map(|account| [(account, 0), (account, 1)]).map(line);
-            statements.write(lines.collect(), &Covered::of(&[(1, height.0)])).unwrap();
+            statements.write(height, lines.collect(), &Covered::of(&[(1, height.0)])).unwrap();
         }
         statements
     }
@@ -163,7 +269,7 @@ mod tests {
     fn a_statement_holds_only_the_blocks_that_it_says_it_covers() {
         let folder = tempfile::tempdir().unwrap();
         let statements = filled(folder.path());
-        statements.write(Vec::new(), &Covered::of(&[(2, 2)])).unwrap();
+        statements.write(Height(2), Vec::new(), &Covered::of(&[(2, 2)])).unwrap();
         let second = StatementQuery { height: Some(Height(2)), ..Default::default() };
         assert_eq!(all_pages(&statements, second), [(2, 0), (2, 1)]);
         for newest_first in [false, true] {
@@ -183,7 +289,7 @@ mod tests {
     fn a_page_is_given_only_if_it_ends_before_the_hole() {
         let folder = tempfile::tempdir().unwrap();
         let statements = filled(folder.path());
-        statements.write(Vec::new(), &Covered::of(&[(1, 1), (3, 3)])).unwrap();
+        statements.write(Height(3), Vec::new(), &Covered::of(&[(1, 1), (3, 3)])).unwrap();
         for newest_first in [false, true] {
             let lines = |limit| {
                 let query = StatementQuery { newest_first, limit, ..Default::default() };
@@ -200,5 +306,103 @@ mod tests {
         drop(filled(folder.path()));
         let statements = Index::open(folder.path()).unwrap();
         assert_eq!(statements.covered().unwrap(), Covered::of(&[(1, 3)]));
+    }
+
+    #[test]
+    fn the_lines_of_expired_blocks_are_deleted_and_no_others() {
+        let folder = tempfile::tempdir().unwrap();
+        let statements = filled(folder.path());
+        let mut sweep = Some(statements.forget(Height(3)).unwrap());
+        while let Some(rest) = sweep {
+            sweep = statements.sweep(rest).unwrap();
+        }
+        drop(statements);
+        let statements = Index::open(folder.path()).unwrap();
+        let keys = statements.lines.iter().map(|row| row.key().unwrap());
+        let heights: Vec<_> = keys.filter_map(|key| Some(position(&key)?.height.0)).collect();
+        assert_eq!(heights, [3; 7], "six lines and a mark");
+        let extent = Extent { floor: Height(3), ..ALL };
+        let first = StatementQuery { height: Some(Height(1)), ..Default::default() };
+        let read = |query| statements.read(AccountId(2), query, extent).unwrap();
+        assert_eq!(read(first).err(), Some(Hole::Pruned(Height(1)..=Height(2))));
+        assert_eq!(read(StatementQuery::default()).unwrap().lines.len(), 2);
+    }
+
+    #[test]
+    fn a_disk_that_refuses_is_not_taken_for_damage() {
+        let refusal = |error: Errno| io::Error::from(error);
+        let in_tree = |error| fjall::Error::Storage(refusal(error).into());
+        for (error, expected) in [
+            (anyhow::Error::from(fjall::Error::Io(refusal(Errno::IO))), Failure::Disk),
+            (in_tree(Errno::MFILE).into(), Failure::Disk),
+            (refusal(Errno::NOSPC).into(), Failure::Disk),
+            (fjall::Error::Poisoned.into(), Failure::Background),
+            (in_tree(Errno::NOENT).into(), Failure::Damage),
+            (io::Error::from(io::ErrorKind::UnexpectedEof).into(), Failure::Damage),
+        ] {
+            assert_eq!(Failure::of(&error), expected, "{error:?}");
+        }
+    }
+
+    /// Every file under `folder` with its bytes, less the zeros that a journal is padded with.
+    fn files(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+        let read = |path: PathBuf| {
+            if path.is_dir() {
+                return files(&path);
+            }
+            let mut bytes = fs::read(&path).unwrap();
+            if path.extension().is_some_and(|extension| extension == "jnl") {
+                bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).unwrap() + 1);
+            }
+            vec![(path, bytes)]
+        };
+        fs::read_dir(folder).unwrap().flat_map(|entry| read(entry.unwrap().path())).collect()
+    }
+
+    /// An error is fine, since the index is then written afresh. A panic would stop the node.
+    #[test]
+    fn no_flipped_bit_shortens_a_statement_or_panics() {
+        let enter = |statements: &Index, height| {
+            let position = Position { height: Height(height), index: 0 };
+            let movement = Movement::Fees { amount: Amount(2) };
+            let line = StatementLine { position, time_ms: Timestamp(7), movement };
+            statements.write(
+                Height(height),
+                vec![(AccountId(2), line)],
+                &Covered::of(&[(1, height)]),
+            )
+        };
+        let missing_lines = |folder: &Path| -> Result<usize> {
+            let statements = Index::open(folder)?;
+            (statements.covered()?.top().0 + 1..=4).try_for_each(|it| enter(&statements, it))?;
+            let page = statements.read(AccountId(2), StatementQuery::default(), ALL)?.unwrap();
+            Ok(page.last_height.0 as usize - page.lines.len())
+        };
+        // Block 1 is in a table, and the next two only in the journal.
+        let sound = tempfile::tempdir().unwrap();
+        let statements = Index::open(sound.path()).unwrap();
+        enter(&statements, 1).unwrap();
+        statements.lines.rotate_memtable_and_wait().unwrap();
+        (2..=3).for_each(|height| enter(&statements, height).unwrap());
+        drop(statements);
+
+        let originals = files(sound.path());
+        // Tables have checksums of their own, and the first tree only lists the others.
+        let is_tried = |path: &Path| !path.iter().any(|part| part == "tables" || part == "0");
+        for (victim, bytes) in originals.iter().filter(|(path, _)| is_tried(path)) {
+            for (at, bit) in (0..bytes.len()).flat_map(|at| [(at, 0), (at, 7)]) {
+                let copy = tempfile::tempdir().unwrap();
+                for (path, mut bytes) in originals.clone() {
+                    if path == *victim {
+                        bytes[at] ^= 1 << bit;
+                    }
+                    let path = copy.path().join(path.strip_prefix(sound.path()).unwrap());
+                    fs::create_dir_all(path.parent().unwrap()).unwrap();
+                    fs::write(path, bytes).unwrap();
+                }
+                let missing = missing_lines(copy.path()).unwrap_or(0);
+                assert_eq!(missing, 0, "bit {bit} of byte {at} of {}", victim.display());
+            }
+        }
     }
 }

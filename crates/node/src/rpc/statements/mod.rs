@@ -1,7 +1,7 @@
 //! Account statements: an index of the block log by account, which only followers keep.
 //!
 //! It is derived, so it is never synced, and it is thrown away and written again if damaged. It may
-//! fall any distance behind execution, and nothing waits for it.
+//! fall any distance behind execution, and nothing waits for it. Lines expire with their blocks.
 
 #![allow(clippy::disallowed_methods, reason = "only a real process keeps statements")]
 
@@ -25,7 +25,7 @@ use tollway_protocol::{
 
 use self::{
     covered::{Extent, Hole},
-    index::Index,
+    index::{Failure, Index},
 };
 use super::{
     Gateway, Rejection,
@@ -34,7 +34,10 @@ use super::{
 };
 use crate::{
     Watch,
-    limits::{STATEMENT_LAG_MAX, STATEMENT_REBUILD_PAUSE},
+    limits::{
+        STATEMENT_FAILURE_MEMORY, STATEMENT_FAILURES_MAX, STATEMENT_LAG_MAX,
+        STATEMENT_REBUILD_PAUSE,
+    },
 };
 
 #[derive(Clone)]
@@ -52,13 +55,28 @@ impl Statements {
         let help = "The highest block in the account statements";
         let height = host.metric("statements_height", help, Gauge::default());
         host.clone().spawn("statements", async move {
+            let mut failures = 0;
             loop {
+                let opened_at = host.clock();
                 let Err(error) = keeper.keep(&gateway, &folder, &height).await;
-                tracing::warn!(error = format!("{error:#}"), "writing the statements afresh");
                 keeper.index.set(None);
                 keeper.caught_up_at.set(None);
+                if host.since(opened_at) > STATEMENT_FAILURE_MEMORY {
+                    failures = 0;
+                }
+                let failure = Failure::of(&error);
+                if failure == Failure::Background {
+                    failures += 1;
+                }
+                let error = format!("{error:#}");
                 // Reads in flight let go of the old index meanwhile.
                 host.sleep(STATEMENT_REBUILD_PAUSE).await;
+                if failure != Failure::Damage && failures < STATEMENT_FAILURES_MAX {
+                    tracing::warn!(error, "opening the statements again");
+                    continue;
+                }
+                tracing::warn!(error, "writing the statements afresh");
+                failures = 0;
                 if let Err(error) = tokio::fs::remove_dir_all(&folder).await {
                     tracing::warn!(%error, "could not remove the old statements");
                 }
@@ -92,7 +110,9 @@ impl Statements {
             }
             Err(error) => {
                 tracing::warn!(error = format!("{error:#}"), "could not read a statement");
-                self.index.set(None);
+                if Failure::of(&error) == Failure::Damage {
+                    self.index.set(None);
+                }
                 Err(not_ready())
             }
         }
@@ -106,13 +126,31 @@ impl Statements {
         // A block that cannot be read is tried again only when no other is left. That happens to the
         // last k below a gap, since their receipts depend on headers in the gap.
         let mut tried = covered.clone();
+        // No block below `forgotten` is entered again, since the sweep may delete its lines.
+        let (mut forgotten, mut sweep) = (Height(1), None);
         while self.index.read(Option::is_some) {
+            let unexpired = node.retention.first_unexpired().unwrap_or_default();
+            if sweep.is_none() && covered.is_sweep_due(unexpired) {
+                forgotten = forgotten.max(unexpired);
+                covered.remove_below(forgotten);
+                let index = index.clone();
+                sweep = Some(spawn_blocking(move || index.forget(forgotten)).await??);
+            }
+            if let Some(rest) = sweep.take() {
+                let index = index.clone();
+                sweep = spawn_blocking(move || index.sweep(rest)).await??;
+            }
             shown.set(covered.top().0 as i64);
             let executed = node.tip.get().map(|tip| tip.executed.height());
             let current = current_height(gateway);
             self.caught_up_at.update(|height| *height = current.and(height.or(current)));
-            let next = executed.and_then(|top| tried.next(&node.store.runs(Height(1)), top));
-            let Some(height) = next else {
+            let lowest = forgotten.max(unexpired);
+            let kept = node.store.runs(lowest).into_iter();
+            let kept: Vec<_> = kept.map(|run| lowest.max(*run.start())..=*run.end()).collect();
+            let Some(height) = executed.and_then(|top| tried.next(&kept, top)) else {
+                if sweep.is_some() {
+                    continue;
+                }
                 tried = covered.clone();
                 let moved =
                     node.tip.until(|tip| tip.as_ref().map(|it| it.executed.height()) != executed);
@@ -123,7 +161,7 @@ impl Statements {
             if let Some(block) = read_block(gateway, height).await {
                 covered.insert(height);
                 let (index, covered) = (index.clone(), covered.clone());
-                spawn_blocking(move || index.write(lines(&block), &covered)).await??;
+                spawn_blocking(move || index.write(height, lines(&block), &covered)).await??;
             }
         }
         anyhow::bail!("a read found damage")
@@ -148,7 +186,7 @@ fn reach(
 /// The state is looked for first, so that a block is not read again and again in vain.
 async fn read_block(gateway: &Gateway, height: Height) -> Option<ExecutedBlock> {
     let Gateway { node, history, .. } = gateway;
-    history.state_after(height, &*tips::current(node).ok()?).await.ok()?;
+    history.state_after(height, Some(&*tips::current(node).ok()?)).await.ok()?;
     blocks::executed(history, height).await.ok()?
 }
 

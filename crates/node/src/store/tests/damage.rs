@@ -27,10 +27,10 @@ use crate::{
     },
 };
 
-type Image = Vec<(Vec<u8>, Vec<u8>)>;
+pub type Image = Vec<(Vec<u8>, Vec<u8>)>;
 
 /// The name and bytes of every file, after `blocks` were staged, stored and committed.
-fn image(blocks: &[Arc<Block>], seed: u64) -> Image {
+pub fn image(blocks: &[Arc<Block>], seed: u64) -> Image {
     let mut machine = Machine::with(Config::new().with_seed(seed));
     machine.run_with(TINY, async |store| {
         for block in blocks {
@@ -49,7 +49,7 @@ fn image(blocks: &[Arc<Block>], seed: u64) -> Image {
     })
 }
 
-async fn restore(context: &impl Runtime, image: &Image) {
+pub async fn restore(context: &impl Runtime, image: &Image) {
     let disk = disk::partition(context.child("restore"), PARTITION);
     for (name, bytes) in image {
         let (file, _) = disk.open(name).await.unwrap();
@@ -134,7 +134,7 @@ fn a_cut_or_deleted_file_reads_as_missing_and_can_be_repaired() {
 #[test]
 fn a_log_of_another_version_or_network_is_refused_and_left_alone() {
     let labels = [
-        (Label { version: FORMAT_VERSION + 1, network: spec().id() }, "in data format 4"),
+        (Label { version: FORMAT_VERSION + 1, network: spec().id() }, "in data format 5"),
         (Label { version: 2, network: spec_with(999).id() }, "in data format 2"),
         (Label { version: FORMAT_VERSION, network: spec_with(999).id() }, "another network"),
     ];

@@ -2,6 +2,7 @@ mod basics;
 mod chain;
 mod crashes;
 mod damage;
+mod loading;
 mod records;
 mod searches;
 

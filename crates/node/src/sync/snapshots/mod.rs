@@ -10,7 +10,10 @@ mod restorer;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
 use tollway_ledger::{Damaged, GenesisKeys, State};
@@ -22,7 +25,7 @@ use self::{
 };
 use crate::{
     Host, Priority, Runtime,
-    disk::{self, Disk, DiskError, is_damage, stop},
+    disk::{self, Disk, DiskError, stop},
     limits,
     p2p::{Response, SnapshotRequest},
 };
@@ -33,35 +36,54 @@ pub struct Snapshots {
     pub restorer: Restorer,
     disk: Arc<dyn Disk>,
     kept: Arc<Mutex<BTreeMap<Height, Arc<Snapshot>>>>,
+    /// Those that could not be read or failed a check. One may be the only copy of the balances, and
+    /// readable later, so its file stays until a later state is saved.
+    passed_over: Arc<Mutex<BTreeSet<Height>>>,
     /// Held while a snapshot is written, so that the disk sees one at a time.
     writing: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Snapshots {
-    /// Removes what was left unfinished. A failing disk stops the node, here and in every method.
+    /// Removes what was left unfinished. A failed write stops the node, here and in every method.
     pub async fn open(
         context: impl Runtime,
         host: Host,
         spec: Arc<ChainSpec>,
         genesis_keys: GenesisKeys,
     ) -> Self {
+        Self::on(disk::partition(context, file::PARTITION), host, spec, genesis_keys).await
+    }
+
+    /// For a command that only looks. It removes nothing.
+    pub async fn open_read_only(
+        context: impl Runtime,
+        host: Host,
+        spec: Arc<ChainSpec>,
+        genesis_keys: GenesisKeys,
+    ) -> Self {
+        match disk::read_only(disk::partition(context, file::PARTITION)).await {
+            Ok(disk) => Self::on(disk, host, spec, genesis_keys).await,
+            Err(error) => stop(&host, "list the snapshots", error).await,
+        }
+    }
+
+    async fn on(
+        disk: Box<dyn Disk>,
+        host: Host,
+        spec: Arc<ChainSpec>,
+        genesis_keys: GenesisKeys,
+    ) -> Self {
         let restorer = Restorer { host: host.clone(), spec: spec.clone(), genesis_keys };
-        let disk = disk::partition(context, file::PARTITION).into();
-        let (kept, writing) = Default::default();
-        let snapshots = Self { host, restorer, disk, kept, writing };
+        let (kept, passed_over, writing) = Default::default();
+        let snapshots = Self { host, restorer, disk: disk.into(), kept, passed_over, writing };
         let Self { disk, kept, .. } = &snapshots;
         for height in snapshots.or_stop("list the snapshots", file::heights(&**disk)).await {
-            let opening = async {
-                match Snapshot::open(&**disk, height).await {
-                    Err(error) if is_damage(&error) => Ok(None),
-                    opened => opened,
-                }
-            };
-            match snapshots.or_stop("open a snapshot", opening).await {
-                Some(snapshot) if snapshot.finality().verify(&spec).is_ok() => {
+            match Snapshot::open(&**disk, height).await {
+                Ok(Some(snapshot)) if snapshot.finality().verify(&spec).is_ok() => {
                     kept.lock().insert(height, Arc::new(snapshot));
                 }
-                _ => snapshots.discard(height).await,
+                Ok(_) => snapshots.discard(height).await,
+                Err(_) => snapshots.pass_over(height),
             }
         }
         snapshots
@@ -107,20 +129,34 @@ impl Snapshots {
         for old in self.heights().into_iter().rev().skip(limits::SNAPSHOTS_KEPT) {
             self.discard(old).await;
         }
+        let outdated = Vec::from_iter(self.passed_over.lock().extract_if(..=height, |_| true));
+        for old in outdated.into_iter().filter(|old| !self.heights().contains(old)) {
+            self.discard(old).await;
+        }
         tracing::debug!(%height, took = ?host.since(began), "saved a snapshot");
         Ok(())
     }
 
-    /// The newest saved state that is sound. Newer ones that are not are removed.
+    /// The newest saved state that is sound. Newer ones are passed over.
     pub async fn load(&self) -> Option<(State, Finality)> {
         loop {
             let snapshot = self.kept.lock().last_key_value()?.1.clone();
             if let Some(state) = self.restorer.read(&snapshot).await {
                 return Some((state, snapshot.finality().clone()));
             }
-            tracing::warn!(height = %snapshot.height(), "a snapshot is damaged: doing without it");
-            self.discard(snapshot.height()).await;
+            self.pass_over(snapshot.height());
         }
+    }
+
+    /// The highest state whose snapshot is on the disk and could not be used.
+    pub fn highest_passed_over(&self) -> Option<Height> {
+        self.passed_over.lock().last().copied()
+    }
+
+    fn pass_over(&self, height: Height) {
+        tracing::warn!(%height, "a snapshot is damaged or unreadable: doing without it");
+        self.kept.lock().remove(&height);
+        self.passed_over.lock().insert(height);
     }
 
     pub async fn serve(&self, request: SnapshotRequest) -> Response {

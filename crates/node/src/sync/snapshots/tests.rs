@@ -195,3 +195,20 @@ fn a_fetch_moves_on_when_peers_drop_its_snapshot() {
         assert_eq!(bed.fetch(&peers, 0).await, Some(30));
     });
 }
+
+#[test]
+fn a_snapshot_that_could_not_be_read_stays_until_a_later_one_is_saved() {
+    Testbed::run(4, 3, async |bed| {
+        let snapshots = bed.save(&[10, 20]).await;
+        let faults = bed.context().storage_fault_config();
+        faults.write().read_rate = commonware_utils::Probability::new(1, 1);
+        assert!(snapshots.load().await.is_none());
+        assert_eq!(bed.load().await, None);
+        faults.write().read_rate = None;
+        assert_eq!(bed.load().await, Some(20));
+
+        let (state, finality) = bed.settled(30);
+        snapshots.save(state, finality).await.unwrap();
+        assert_eq!(bed.context().scan("snapshots").await.unwrap().len(), 1);
+    });
+}

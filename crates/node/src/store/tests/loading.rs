@@ -1,0 +1,171 @@
+//! Reads that fail, full disks, and files that were copied in from another log.
+
+use std::{sync::Arc, time::Duration};
+
+use commonware_runtime::{
+    Storage, Supervisor,
+    deterministic::{Context, FaultConfig, PartialWriteMode, WriteConfig},
+};
+use commonware_utils::Probability;
+use tollway_protocol::{Block, Height};
+
+use super::{
+    Machine, TINY,
+    chain::{batches, chain, child, spec, spec_with},
+    damage::{Image, image, restore},
+    host, open,
+};
+use crate::{
+    disk::{self, Cache, Disk, DiskError, File, Io},
+    store::{PARTITION, Store, open::LABEL_NAME},
+};
+
+async fn holds_all(store: &Store, blocks: &[Arc<Block>]) -> bool {
+    for block in blocks {
+        if store.header(block.height()).await.is_none() || !store.holds(block).await {
+            return false;
+        }
+    }
+    true
+}
+
+async fn segments(context: &Context) -> Image {
+    let (disk, mut image) = (disk::partition(context.child("look"), PARTITION), Image::new());
+    for name in disk.names().await.unwrap().into_iter().filter(|name| name != LABEL_NAME) {
+        let (file, length) = disk.open(&name).await.unwrap();
+        image.push((name, file.read(0, length as usize, Cache::Keep).await.unwrap().into()));
+    }
+    image.retain(|(_, bytes)| !bytes.is_empty());
+    image
+}
+
+/// A disk on which one file cannot be read, for as long as `fails` says so.
+struct Failing {
+    disk: Box<dyn Disk>,
+    name: Vec<u8>,
+    fails: crate::Watch<bool>,
+}
+
+impl Disk for Failing {
+    fn open<'a>(&'a self, name: &'a [u8]) -> Io<'a, (Arc<dyn File>, u64)> {
+        match name == self.name && self.fails.get() {
+            true => Box::pin(async { Err(DiskError::ReadFailed) }),
+            false => self.disk.open(name),
+        }
+    }
+
+    fn remove<'a>(&'a self, name: &'a [u8]) -> Io<'a, ()> {
+        self.disk.remove(name)
+    }
+
+    fn names(&self) -> Io<'_, Vec<Vec<u8>>> {
+        self.disk.names()
+    }
+}
+
+#[test]
+fn a_file_that_cannot_be_read_at_the_start_is_not_pruned_and_is_used_once_it_can_be() {
+    let blocks = chain(8, 3, 3);
+    let image = image(&blocks, 0);
+    Machine::new().boot(async |context| {
+        restore(&context, &image).await;
+        let (name, fails) = (image[0].0.clone(), crate::Watch::new(true));
+        let disk = disk::partition(context.child("store"), PARTITION);
+        let disk = Box::new(Failing { disk, name, fails: fails.clone() });
+        let store = Store::on(disk, TINY, host(&context), spec()).await;
+        assert!(!holds_all(&store, &blocks).await);
+        store.prune(Height(1)).await;
+        store.settle().await;
+        fails.set(false);
+        store.settle().await;
+        assert!(holds_all(&store, &blocks).await, "its blocks are not back");
+    });
+}
+
+#[test]
+fn what_could_not_be_read_for_a_while_is_back_once_it_can_be() {
+    let (mut machine, blocks) = (Machine::new(), chain(4, 2, 3));
+    machine.run(async |store| store.keep(&blocks).await);
+    machine.boot(async |context| {
+        let store = open(&context, TINY).await;
+        let faults = context.storage_fault_config();
+        faults.write().read_rate = Probability::new(1, 1);
+        assert!(!store.holds(&blocks[0]).await && store.header(Height(3)).await.is_none());
+        store.settle().await;
+        assert_eq!(store.gaps(Height(1)).len(), 2, "peers would not be asked for them");
+        faults.write().read_rate = None;
+        store.settle().await;
+        assert_eq!(store.heights(), Some((1, 4)));
+        assert!(holds_all(&store, &blocks).await);
+    });
+}
+
+#[test]
+fn another_networks_file_is_neither_believed_nor_changed() {
+    let mut machine = Machine::new();
+    machine.boot(async |context| {
+        let store = Store::open(context.child("store"), host(&context), spec_with(999), None).await;
+        store.keep(&chain(3, 2, 3)).await;
+    });
+    let foreign = machine.boot(async |context| segments(&context).await);
+    let mut machine = Machine::new();
+    machine.boot(async |context| restore(&context, &foreign).await);
+    machine.run(async |store| {
+        assert_eq!(store.heights(), None);
+        store.prune(Height(9)).await;
+    });
+    assert_eq!(machine.boot(async |context| segments(&context).await), foreign);
+}
+
+#[test]
+fn a_backup_that_is_copied_into_a_used_log_is_read_whole() {
+    // So many batches that a block's are in several files.
+    let blocks = chain(8, 20, 3);
+    for seed in 1..=4 {
+        let mut machine = Machine::new();
+        for image in [image(&blocks[..4], seed), image(&blocks[4..], seed + 10)] {
+            machine.boot(async |context| restore(&context, &image).await);
+        }
+        machine.run(async |store| {
+            assert!(holds_all(&store, &blocks).await, "a file is ignored");
+            store.prune(Height(3)).await;
+        });
+        assert!(machine.run(async |store| holds_all(&store, &blocks[2..]).await));
+    }
+}
+
+#[test]
+fn files_of_two_chains_are_refused_and_left_alone() {
+    let ours = chain(2, 2, 3);
+    let rival = child(ours[0].header(), 9, batches(9, 2, 3));
+    let theirs = [child(rival.header(), 10, batches(10, 2, 3))];
+    let mut machine = Machine::new();
+    for image in [image(&ours, 1), image(&theirs, 2)] {
+        machine.boot(async |context| restore(&context, &image).await);
+    }
+    machine.boot(async |context| {
+        let (host, before) = (host(&context), context.storage_audit());
+        let opening = Store::open(context.child("store"), host.clone(), spec(), None);
+        assert!(host.timeout(Duration::from_secs(60), opening).await.is_none());
+        assert!(host.failure().await.contains("two chains, which differ at block 2"));
+        assert_eq!(context.storage_audit(), before);
+    });
+}
+
+#[test]
+fn a_log_can_be_pruned_on_a_disk_that_takes_no_write() {
+    let (mut machine, blocks) = (Machine::new(), chain(12, 3, 3));
+    machine.run_with(TINY, async |store| store.keep(&blocks).await);
+    machine.boot(async |context| {
+        let (always, mode) = (Probability::new(1, 1).unwrap(), PartialWriteMode::Prefix);
+        let full = WriteConfig { failure_rate: always, retention_rate: always, mode };
+        *context.storage_fault_config().write() = FaultConfig::default().write(full);
+        let before = context.scan(PARTITION).await.unwrap().len();
+        let log = Store::load(context.child("store"), host(&context), spec(), None).await;
+        log.store.prune(Height(10)).await;
+        assert!(context.scan(PARTITION).await.unwrap().len() < before);
+
+        *context.storage_fault_config().write() = FaultConfig::default();
+        assert!(holds_all(&log.start().await, &blocks[9..]).await);
+    });
+}

@@ -1,0 +1,14 @@
+# The runbook could not free a full disk, a stray name stopped every start, and a failed removal was ignored
+
+Found by an outside reviewer. It broke R1, R2 and O4.
+
+**How it showed.** With a lower `retention`, five starts of five failed on the full disk. `lost+found` in a folder of `data/` gave "partition corrupt". A file that could not be
+unlinked was taken for gone.
+
+**Cause.** Opening the log wrote to it, and pruning waited for new blocks. The runtime refuses a folder with any name that is not its own, and reports every failed unlink as a missing file.
+
+**Fix.** The log is loaded without a write, and a node with under 1 GiB free prunes before it starts writing. Stray names are passed over. A removal has failed if the file is still listed.
+
+**Cost.** A validator that is short of room waits up to 9 s at its start for a follower to say what it holds. With none running it frees nothing, since it may have the only copy.
+
+**Tests.** `a_log_can_be_pruned_on_a_disk_that_takes_no_write`, `stray_names_and_a_damaged_header_cost_a_node_no_block` and `a_file_that_is_still_there_was_not_removed`.
