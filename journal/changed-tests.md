@@ -174,6 +174,7 @@ The same review planted bugs by hand, and the tests of `core` and `ledger` misse
 |---|---|---|---|---|
 | `a_follower_fetches_what_lies_below_blocks_that_no_node_has` | Validators pruned while both followers were down | A third follower runs until they have pruned, and is then killed. Every check is kept | Validators now prune nothing that no follower holds | Not yet checked. |
 | `a_follower_knows_a_longer_chain_that_has_pruned_every_height_they_share` | The same, with its one follower down | A second follower is wiped with the validators, and killed once they have pruned. Every check is kept | The same | Not yet checked. |
+| `plans/dropped-snapshots.ron` | Four validators, and the only follower was wiped while they pruned | Seven validators and no follower. Validator 4 is wiped, with the same liar, times and path to reach. The old plan must still pass, in `past-failures/` | Validators no longer prune while their only follower recovers, so the old plan could not reach its path | Not yet checked. |
 | `a_mistake_in_the_configuration_is_reported_by_name` | Replaced `"12m"` with `"soon"` | Replaces `"forever"` | The default changed | Not yet checked. |
 | `HistoryMissing` in `alerts.test.yml` | A wiped validator raised no alert | It must raise one | The old case pinned the bug | Not yet checked. |
 | `a_log_of_another_version_or_network_is_refused_and_left_alone`, `a_data_folder_of_the_format_before_lanes_is_refused_under_a_new_genesis` | The messages named formats 4 and 3 | They name 5 and 4 | The format changed | Not yet checked. |
