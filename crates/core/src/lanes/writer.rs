@@ -24,6 +24,8 @@ pub struct Writer<T> {
     last: Option<(Header, LaneTip)>,
     /// Each follows the one before, from that tip.
     uncommitted: VecDeque<(BatchHeader, T)>,
+    /// How many of this lane's transfers the last committed block's cut named.
+    last_cut: u64,
     pace: Bucket,
     paced_at: Timestamp,
 }
@@ -46,6 +48,7 @@ impl<T> Writer<T> {
             earlier_birth: Timestamp(0),
             last: None,
             uncommitted: VecDeque::new(),
+            last_cut: 0,
             pace: Bucket::new(limits.rate(), limits.batch_length),
             paced_at: Timestamp(0),
         }
@@ -70,7 +73,8 @@ impl<T> Writer<T> {
 
         let last_cut = self.uncommitted.iter().position(|(batch, _)| batch.tip() == tip);
         let cut = self.uncommitted.drain(..last_cut.map_or(0, |index| index + 1));
-        let cut = cut.map(|(_, kept)| kept).collect();
+        let (batches, cut): (Vec<_>, _) = cut.unzip();
+        self.last_cut = batches.iter().map(|batch| u64::from(batch.length)).sum();
         let goes_on = self.uncommitted.front().is_none_or(|(oldest, _)| {
             oldest.previous == tip && self.rules.is_batch_live(oldest.birth, header.time)
         });
@@ -93,7 +97,7 @@ impl<T> Writer<T> {
         self.pace.refill(now.since(std::mem::replace(&mut self.paced_at, now)));
         self.next_place().filter(|_| !load.is_closed)?;
         let batches = self.limits.batches_written().saturating_sub(self.uncommitted.len() as u64);
-        Some(load.room().min(self.pace.tokens()).min(batches * load.batch_length_max()))
+        Some(self.ramped_room(load).min(self.pace.tokens()).min(batches * load.batch_length_max()))
     }
 
     /// How many transfers may wait for this lane rather than be forwarded: what its pace allows until
@@ -101,7 +105,18 @@ impl<T> Writer<T> {
     /// would reach the next block no sooner in another.
     pub fn room_in_time(&self, load: &Load) -> u64 {
         let paced = self.pace.tokens() + (load.rate() * load.next_frame_in.as_secs_f64()) as u64;
-        Load { intervals: load.intervals.max(1.0), ..*load }.room().min(paced)
+        self.ramped_room(&Load { intervals: load.intervals.max(1.0), ..*load }).min(paced)
+    }
+
+    /// A lane takes the room that others leave only once a block has had an equal part from it. Otherwise
+    /// the first gateways that a flood reaches would take the room of those that it reaches a moment later.
+    /// Blocks would then take an equal part of each lane, and light clients would wait behind the rest.
+    fn ramped_room(&self, load: &Load) -> u64 {
+        if self.last_cut >= load.equal_part() {
+            return load.room();
+        }
+        // Its part of the allowance at its largest.
+        load.room().min(Load { intervals: f64::MAX, ..*load }.spare())
     }
 
     /// Takes the batch as written, or gives `kept` back if a commit has dropped the lane since the

@@ -25,6 +25,9 @@ pub(super) struct Outlet {
     /// The room in that lane which has been on offer, and which guests have not used yet. An offer is
     /// kept even if clients want the room by the time that it is taken up.
     lent: u64,
+    /// The same for followers. With only their turns among the clients, what they handed over as a flood
+    /// began would take blocks to write, and their light clients would wait behind it.
+    lent_to_followers: u64,
     forwarder: Forwarder,
     /// When to forward next, while there is more than the lane can take.
     forward_at: Option<Timestamp>,
@@ -38,6 +41,7 @@ impl Outlet {
         Self {
             lane: None,
             lent: 0,
+            lent_to_followers: 0,
             forwarder: Forwarder::new(seed),
             forward_at: None,
             reviews: Reviews::default(),
@@ -57,21 +61,35 @@ impl Outlet {
         let [clients, guests] =
             [Class::Client, Class::Guest].map(|class| backlog.queue(class).size());
         self.lent = self.lent.max(load.to_lend(clients));
+        self.lent_to_followers = self.lent_to_followers.max(load.to_lend(clients));
         let may_go = guests.min(self.lent.max(load.guaranteed(lane.held_by(Source::GUESTS))));
         let count = lane.due(clients + guests, clients + may_go, load, now);
         let for_guests = may_go.min(count.div_ceil(2).max(count.saturating_sub(clients)));
         let places = load.limits.transfers_written().saturating_sub(load.own);
         let mut outgoing = Vec::new();
-        for (class, until) in [(Class::Guest, for_guests), (Class::Client, count)] {
+        let followers = backlog.queue(Class::Client).address_size(Source::FORWARDERS);
+        let for_followers = count.min(for_guests + followers.min(self.lent_to_followers));
+        let rounds = [
+            (Class::Guest, None, for_guests),
+            (Class::Client, Some(Source::FORWARDERS), for_followers),
+            (Class::Client, None, count),
+        ];
+        for (class, only, until) in rounds {
             for taken in outgoing.len() as u64..until {
-                let may_hold = |source| lane.may_hold(source, places - taken);
+                let may_hold = |source| {
+                    only.is_none_or(|only| only == source) && lane.may_hold(source, places - taken)
+                };
                 let next = backlog.dequeue((class, Flows::All), Stage::InLane, may_hold, tip, now);
                 let Some((serial, next)) = next else { break };
                 lane.hold(next.source);
-                outgoing.push((serial, next));
-                if let Class::Guest = class {
-                    self.lent = self.lent.saturating_sub(1);
+                match next.source {
+                    Source::GUESTS => self.lent = self.lent.saturating_sub(1),
+                    Source::FORWARDERS => {
+                        self.lent_to_followers = self.lent_to_followers.saturating_sub(1);
+                    }
+                    _ => {}
                 }
+                outgoing.push((serial, next));
             }
         }
         lane.batch(&in_order_of_acceptance(outgoing), load)

@@ -300,3 +300,40 @@ fn a_forwarders_transfers_keep_its_order_whatever_their_expiries() {
     assert_eq!(network.offer(0, follower, &rows), []);
     assert!(network.run().transfers().any(|signed| *signed == fare));
 }
+
+/// The block that was cut as the flood began has none of it.
+#[test]
+fn a_till_at_the_gateway_that_a_flood_reached_first_waits_for_two_full_blocks_at_most() {
+    let mut network = Network::new(7);
+    network.budget = 700;
+    network.offer(0, TILL, &network.fares(2000..3000));
+    network.wait_for_block();
+    network.commit_elsewhere(&[]);
+    let fare = network.fares(1000..1001);
+    assert_eq!(network.offer(0, Caller { source: Source(2), ..TILL }, &fare), []);
+    let is_ordered = (0..2).any(|block| {
+        (1..7).for_each(|gateway| network.flood(gateway, TILL, 7 * block + gateway as u32));
+        network.run().transfers().any(|signed| *signed == fare[0])
+    });
+    assert!(is_ordered);
+}
+
+#[test]
+fn room_that_was_offered_to_a_follower_is_kept_though_a_flood_comes_before_its_transfers() {
+    let mut network = Network::new(4);
+    network.budget = 400;
+    network.step();
+    for gateway in 0..4 {
+        for address in 0..4 {
+            let (caller, first) = (Caller { source: Source(10 + address), ..TILL }, 16 * address);
+            network.flood(gateway, caller, first as u32 + gateway as u32);
+        }
+        let first = 1000 + 100 * gateway as u32;
+        let handed = network.fares(first..first + 40);
+        assert_eq!(network.offer(gateway, Caller::forwarder(PeerId(4)), &handed), []);
+    }
+    (1..STEPS_A_BLOCK).for_each(|_| network.step());
+    let block = network.lead();
+    let is_followers = |from: AccountId| (1000..1400).contains(&from.0);
+    assert_eq!(block.transfers().filter(|signed| is_followers(signed.transfer.from)).count(), 160);
+}
