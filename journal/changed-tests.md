@@ -179,3 +179,7 @@ The same review planted bugs by hand, and the tests of `core` and `ledger` misse
 | `HistoryMissing` in `alerts.test.yml` | A wiped validator raised no alert | It must raise one | The old case pinned the bug | Not yet checked. |
 | `a_log_of_another_version_or_network_is_refused_and_left_alone`, `a_data_folder_of_the_format_before_lanes_is_refused_under_a_new_genesis` | The messages named formats 4 and 3 | They name 5 and 4 | The format changed | Not yet checked. |
 | The tests in `rpc/statements/index.rs` | `write(lines, covered)` | `write(height, lines, covered)`, with the same checks | Each write leaves a mark for its block | Not yet checked. |
+| `a_bad_signature_takes_the_word_of_more_nodes_than_can_lie`, Python's `test_a_refusal_takes_more_nodes_than_can_lie` and `test_what_cannot_be_paid_ends_in_a_certain_no`, and the replay in `last_resort.rs` | f + 1 listed nodes made a bad signature `Refused` | It is `Unknown` with that reason, whatever their number | They pinned [a bug](bug-refused-but-paid.md) | Not yet checked. |
+| `a_sponsored_account_pays_with_its_own_key…` | `pay` with the wrong key exits with 3 | With 4, and the same reason | The same | Not yet checked. |
+| The simulation's verdict that a transfer which expires in the calm gets an outcome | A forgery had to end as `Refused` | It has to end as `Unknown` with `bad_signature` as the reason. Only bytes that are truly forged may | The same | Not yet checked. |
+| `test_a_balance_is_what_is_proved_and_no_older_than_asked` | One honest node behind three bad ones | f + 1 honest nodes behind the same three | [A balance needs f + 1 answers](bug-stale-balance-called-verified.md) | Not yet checked. |

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::BytesMut;
 use reqwest::Response;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tollway_protocol::{
     Absence, Certificate, ChainSpec, Finality, Malformed, Position, ProofError, SignedTransfer,
     stream::{Event, QUEUE_HEADER, Refusal, Row},
@@ -153,17 +153,31 @@ impl Verifier {
                 return Ok(());
             }
             match self.turn.clone().try_acquire_owned() {
-                Ok(turn) => break turn,
+                Ok(permit) => break Turn { permit: Some(permit), verifier: self.clone() },
                 Err(_) => checked.await,
             }
         };
-        let (verifier, finalization) = (self.clone(), finality.finalization.clone());
-        let check = tokio::task::spawn_blocking(move || {
-            let verdict = verifier.spec.finalized(&finalization);
-            drop(turn);
-            verifier.checked.notify_waiters();
-            verdict
-        });
+        let finalization = finality.finalization.clone();
+        let check = tokio::task::spawn_blocking(move || turn.spec().finalized(&finalization));
         check.await.unwrap_or(Err(ProofError::Finalization)).map(drop)
+    }
+}
+
+/// Wakes the waiters when it is dropped, even by a runtime that shuts down before the check has run.
+struct Turn {
+    permit: Option<OwnedSemaphorePermit>,
+    verifier: Arc<Verifier>,
+}
+
+impl Turn {
+    fn spec(&self) -> &ChainSpec {
+        &self.verifier.spec
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        drop(self.permit.take());
+        self.verifier.checked.notify_waiters();
     }
 }

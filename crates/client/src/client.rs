@@ -1,14 +1,11 @@
 //! The client: a network's genesis, and some nodes to reach it through.
 
 use std::{
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicUsize, Ordering},
-    },
+    sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
 
-use tokio::task::JoinSet;
+use tokio::sync::Mutex;
 use tollway_protocol::{
     AccountId, Amount, ChainSpec, Code, Height, Payee, Position, Receipt, SignedTransfer,
     Timestamp, Transfer, TransferId,
@@ -16,34 +13,45 @@ use tollway_protocol::{
 };
 
 use crate::{
-    Error, Intake, Node, Outcome, Outcomes, Policy, pipeline::Handle, submitter::Kind,
-    timing::Timing,
+    Error, Intake, Node, Outcome, Outcomes, Policy, per_runtime::PerRuntime, pipeline::Handle,
+    reader::Reader, submitter::Kind,
 };
 
-/// Cheap to clone. Clones share connections, batches and what is known of each node's health.
+/// Cheap to clone. Within one Tokio runtime, clones share connections, batches and what is known of
+/// each node's health. It can be made outside a runtime, and used from any number of them.
 #[derive(Clone)]
 pub struct Client {
     spec: Arc<ChainSpec>,
     nodes: Arc<[Node]>,
-    /// Started on first use, so that a client can be made outside a runtime.
-    driver: Arc<OnceLock<Handle>>,
-    /// The node that last answered a read.
-    reader: Arc<AtomicUsize>,
+    reader: Arc<Reader>,
+    driver: Arc<PerRuntime<Handle>>,
+    last_survey: Arc<PerRuntime<Arc<Mutex<Option<Survey>>>>>,
+}
+
+/// A settled height that was fresh for any read which began before `began_at`.
+struct Survey {
+    began_at: Instant,
+    height: Height,
 }
 
 impl Client {
     /// Connects to nothing yet.
     ///
-    /// Certificates, balances and expiries are checked against genesis, whoever runs the nodes.
-    /// Refusals are not signed, so those take it that at most f of the listed nodes lie. To learn
-    /// of an expiry while f validators are down, list at least 2f + 1.
+    /// Every outcome, balance and receipt is checked against genesis, whoever runs the nodes. That a
+    /// balance is also fresh takes more honest nodes in the list than f, or no liar. To go on while f
+    /// validators are down, list at least 2f + 1.
     pub fn new(
         spec: Arc<ChainSpec>,
         addresses: impl IntoIterator<Item = impl AsRef<str>>,
     ) -> Result<Self, Error> {
         let nodes = Node::list(spec.clone(), addresses)?;
-        let reader = Arc::new(rand::random_range(0..nodes.len()).into());
-        Ok(Self { spec, nodes: nodes.into(), driver: Arc::default(), reader })
+        Ok(Self {
+            reader: Reader::new(&spec, &nodes).into(),
+            spec,
+            nodes: nodes.into(),
+            driver: PerRuntime::new().into(),
+            last_survey: PerRuntime::new().into(),
+        })
     }
 
     pub fn spec(&self) -> &Arc<ChainSpec> {
@@ -80,6 +88,7 @@ impl Client {
     }
 
     /// Opens a delivery for volume: transfers go in at one end, and outcomes come out at the other.
+    /// It works for as long as the current runtime runs.
     ///
     /// # Panics
     /// Outside a Tokio runtime.
@@ -89,21 +98,24 @@ impl Client {
 
     /// A settled balance, verified against genesis. `key` and `spendable` are the node's word.
     ///
-    /// A liar can prove an old balance. Give a certificate's height as `min_height` to be sure
-    /// that the balance takes that transfer in.
+    /// It is at most k blocks behind any certificate that was held when the call began. Give a
+    /// certificate's height as `min_height` to wait for a balance that takes that transfer in.
     pub async fn balance(
         &self,
         account: AccountId,
         min_height: Option<Height>,
         timeout: Duration,
     ) -> Result<api::Account, Error> {
+        let began_at = Instant::now();
+        let min_height = min_height.max(Some(self.fresh_height(timeout).await?));
         let query = api::AccountQuery { min_height, proof: true };
         let read = |node: Node| async move { node.account(account, query).await };
-        self.read(timeout, Some(Code::UnknownAccount), read).await
+        let left = timeout.saturating_sub(began_at.elapsed());
+        self.reader.any(left, Some(Code::UnknownAccount), read).await
     }
 
-    /// How far a transfer has come, verified as [`Node::transfer`] says. Only [`Self::resolve`] can
-    /// say for certain that it is not in the ledger.
+    /// How far a transfer has come, verified as [`Node::transfer`] says. It has a receipt only once
+    /// that is proved. Only [`Self::resolve`] can say for certain that it is not in the ledger.
     pub async fn transfer(
         &self,
         from: AccountId,
@@ -112,7 +124,11 @@ impl Client {
         timeout: Duration,
     ) -> Result<api::TransferReport, Error> {
         let read = |node: Node| async move { node.transfer(from, id, expires_at).await };
-        self.read(timeout, Some(Code::Pruned), read).await
+        let mut report = self.reader.any(timeout, Some(Code::Pruned), read).await?;
+        if report.status != Stage::Settled {
+            (report.receipt, report.receipt_proof) = (None, None);
+        }
+        Ok(report)
     }
 
     /// Waits until an ordered transfer is settled, and returns its verified receipt.
@@ -129,13 +145,13 @@ impl Client {
                 report.status == Stage::Settled && report.transfer == Some(signed.into());
             report.receipt.filter(|_| is_settled).ok_or(Error::TimedOut)
         };
-        self.read(timeout, None, read).await
+        self.reader.any(timeout, None, read).await
     }
 
-    /// The highest block that some ready node can prove committed.
+    /// The highest block that ready nodes prove committed, of which at least one is honest.
     pub async fn latest_block(&self, timeout: Duration) -> Result<api::Block, Error> {
         let read = |node: Node| async move { node.block(node.ready().await?.ordered_height).await };
-        self.read(timeout, None, read).await
+        self.reader.highest(timeout, |block: &api::Block| block.height, read).await
     }
 
     /// The feed's page at `cursor`, checked as [`Node::feed`] says. Waits for one that is yet to
@@ -147,7 +163,7 @@ impl Client {
         timeout: Duration,
     ) -> Result<api::FeedPage, Error> {
         let read = |node: Node| async move { node.feed(cursor, limit).await };
-        self.read(timeout, Some(Code::Pruned), read).await
+        self.reader.any(timeout, Some(Code::Pruned), read).await
     }
 
     async fn run(
@@ -156,8 +172,8 @@ impl Client {
         transfers: &[SignedTransfer],
         timeout: Duration,
     ) -> Vec<Outcome> {
-        let driver = self.driver.get_or_init(|| Handle::start(self, Policy::default()));
-        let (intake, mut outcomes) = driver.clone().open(kind, timeout);
+        let driver = self.driver.get_or_make(|| Handle::start(self, Policy::default()));
+        let (intake, mut outcomes) = driver.open(kind, timeout);
         let send = async move { intake.send((0..).zip(transfers.iter().copied())).await };
         let unknown = Outcome::Unknown { last_refusal: None, always_refused: false };
         let mut results = vec![unknown; transfers.len()];
@@ -172,60 +188,20 @@ impl Client {
         results
     }
 
-    /// Asks one node, then the next whenever one fails or is slow, in rounds until time runs out.
-    ///
-    /// `denial` ends the read early once enough nodes give it that one must be honest.
-    async fn read<T, Reading>(
-        &self,
-        timeout: Duration,
-        denial: Option<Code>,
-        read: impl Fn(Node) -> Reading,
-    ) -> Result<T, Error>
-    where
-        T: Send + 'static,
-        Reading: Future<Output = Result<T, Error>> + Send + 'static,
-    {
-        let (nodes, timing) = (self.nodes(), Timing::new(self.spec().rules()));
-        // So many of the listed nodes include an honest one, unless the list is shorter.
-        let enough = nodes.len().min(self.spec.faults() + 1);
-        // Any node may be the only one to keep an old block.
-        let witnesses = if denial == Some(Code::Pruned) { nodes.len() } else { enough };
-        let mut deniers = vec![false; nodes.len()];
-        let mut failure = Error::TimedOut;
-        let search = async {
-            let first = self.reader.load(Ordering::Relaxed);
-            let mut readings = JoinSet::new();
-            for turn in 0.. {
-                let (number, asked_at) = ((first + turn) % nodes.len(), Instant::now());
-                let reading = read(nodes[number].clone());
-                readings.spawn(async move { (number, reading.await) });
-                let reading = tokio::time::timeout(timing.interval, readings.join_next()).await;
-                let Ok(Some(Ok((number, result)))) = reading else { continue };
-                let error = match result {
-                    Ok(answer) => return Some((number, answer)),
-                    Err(error) => error,
-                };
-                deniers[number] = denial.is_some() && error.code() == denial;
-                if deniers.iter().filter(|&&denies| denies).count() >= witnesses {
-                    failure = error;
-                    break;
-                }
-                // One node's denial must not pass for the answer.
-                if deniers[number] {
-                    continue;
-                }
-                failure = error;
-                // Once there have been more failures than liars, it is likely just too early.
-                if turn + 1 >= enough {
-                    let pause = timing.backoff(0, &mut rand::rng());
-                    tokio::time::sleep_until((asked_at + pause).into()).await;
-                }
-            }
-            None
-        };
-        let found = tokio::time::timeout(timeout, search).await;
-        let (number, answer) = found.ok().flatten().ok_or(failure)?;
-        self.reader.store(number, Ordering::Relaxed);
-        Ok(answer)
+    /// A settled height no lower than an honest node would answer from. Concurrent calls share a survey.
+    async fn fresh_height(&self, timeout: Duration) -> Result<Height, Error> {
+        let (asked_at, last) = (Instant::now(), self.last_survey.get_or_make(Arc::default));
+        let last = tokio::time::timeout(timeout, last.lock()).await;
+        let mut last = last.map_err(|_| Error::TimedOut)?;
+        if let Some(survey) = last.as_ref().filter(|survey| survey.began_at > asked_at) {
+            return Ok(survey.height);
+        }
+        // Account 0 is in every state.
+        let query = api::AccountQuery { min_height: None, proof: true };
+        let read = |node: Node| async move { Ok(node.account(AccountId(0), query).await?.height) };
+        let (began_at, left) = (Instant::now(), timeout.saturating_sub(asked_at.elapsed()));
+        let height = self.reader.highest(left, |&height| height, read).await?;
+        *last = Some(Survey { began_at, height });
+        Ok(height)
     }
 }

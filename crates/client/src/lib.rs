@@ -34,7 +34,9 @@ mod error;
 mod limits;
 mod node;
 mod outcome;
+mod per_runtime;
 mod pipeline;
+mod reader;
 pub mod submitter;
 mod timing;
 

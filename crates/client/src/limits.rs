@@ -35,7 +35,14 @@ pub const ANSWER_GRACE: Duration = Duration::from_secs(10);
 /// How long one node may take over a read.
 pub const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// How long it may take over a block's transfers or all balances.
+/// A read waits one block interval before it asks another node too, and this many times longer for
+/// each copy of it that is known to be slow.
+pub const READ_PATIENCE_FACTOR: u32 = 4;
+
+/// How long a read that needs an honest node's answer waits for all but f of the listed nodes.
+pub const SURVEY_WAIT_INTERVALS: u32 = 10;
+
+/// How long a node may take over a block's transfers or all balances.
 pub const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// On a faster chain than this, timings stop shrinking: they would mistake noise for faults.

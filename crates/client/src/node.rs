@@ -1,6 +1,12 @@
 //! One node's HTTP API. What comes with a proof is checked, and the rest is the node's word.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use reqwest::{RequestBuilder, Response, Url, header};
 use serde::de::DeserializeOwned;
@@ -13,14 +19,34 @@ use tollway_protocol::{
     stream::{self, Submission},
 };
 
-use crate::{Attempt, Error, attempt::Verifier, limits};
+use crate::{Attempt, Error, attempt::Verifier, limits, per_runtime::PerRuntime};
 
 /// A connection to one node, with no retries and no failing over. Cheap to clone.
 #[derive(Clone)]
 pub struct Node {
     url: Arc<str>,
-    http: reqwest::Client,
+    connections: Arc<Connections>,
     verifier: Arc<Verifier>,
+    /// Set when the node begins to answer a read.
+    is_answering: Option<Arc<AtomicBool>>,
+}
+
+/// The pools of connections that a client's nodes share.
+struct Connections {
+    needs_tls: bool,
+    pools: PerRuntime<reqwest::Client>,
+}
+
+impl Connections {
+    fn new(needs_tls: bool) -> Result<Arc<Self>, Error> {
+        // Certificate roots that cannot be loaded are reported now, and not as a node's failure.
+        http_client(needs_tls)?;
+        Ok(Arc::new(Self { needs_tls, pools: PerRuntime::new() }))
+    }
+
+    fn pool(&self) -> Result<reqwest::Client, Error> {
+        Ok(self.pools.get_or_try(|| http_client(self.needs_tls))?)
+    }
 }
 
 impl Node {
@@ -32,7 +58,6 @@ impl Node {
         let mut urls: Vec<Arc<str>> = Vec::new();
         for address in addresses {
             let url = base_url(address.as_ref())?;
-            // A node that is listed twice must not count as two witnesses.
             if !urls.contains(&url) {
                 urls.push(url);
             }
@@ -40,19 +65,30 @@ impl Node {
         if urls.is_empty() {
             return Err(Error::NoNodes);
         }
-        let http = http_client(urls.iter().any(|url| url.starts_with("https")))?;
+        let connections = Connections::new(urls.iter().any(|url| url.starts_with("https")))?;
         let verifier = Verifier::new(spec);
-        let node = |url| Self { url, http: http.clone(), verifier: verifier.clone() };
+        let node = |url| Self {
+            url,
+            connections: connections.clone(),
+            verifier: verifier.clone(),
+            is_answering: None,
+        };
         Ok(urls.into_iter().map(node).collect())
     }
 
     /// One node, with the genesis that it gives taken on trust. For an operator's own node.
     pub async fn trusted(address: &str) -> Result<Self, Error> {
         let url = base_url(address)?;
-        let http = http_client(url.starts_with("https"))?;
-        let genesis = json(http.get(format!("{url}/v1/genesis")).timeout(limits::READ_TIMEOUT));
-        let spec = ChainSpec::new(genesis.await?).map_err(|_| Malformed("genesis"))?;
-        Ok(Self { url, http, verifier: Verifier::new(spec.into()) })
+        let connections = Connections::new(url.starts_with("https"))?;
+        let request = connections.pool()?.get(format!("{url}/v1/genesis"));
+        let genesis = parse(send(request.timeout(limits::READ_TIMEOUT)).await?).await?;
+        let spec = ChainSpec::new(genesis).map_err(|_| Malformed("genesis"))?;
+        Ok(Self { url, connections, verifier: Verifier::new(spec.into()), is_answering: None })
+    }
+
+    /// The same node, which sets the flag when it begins to answer a read.
+    pub(crate) fn watched(&self, is_answering: Arc<AtomicBool>) -> Self {
+        Self { is_answering: Some(is_answering), ..self.clone() }
     }
 
     pub fn spec(&self) -> &ChainSpec {
@@ -97,8 +133,8 @@ impl Node {
         number: AccountId,
         query: api::AccountQuery,
     ) -> Result<api::Account, Error> {
-        let request = self.get(&format!("accounts/{number}")).query(&query);
-        let mut account: api::Account = json(request).await?;
+        let request = self.get(&format!("accounts/{number}"))?.query(&query);
+        let mut account: api::Account = self.json(request).await?;
         require(account.account == number, "it is about another account")?;
         require(Some(account.height) >= query.min_height, "it is older than was asked for")?;
         require(account.proof.is_some() || !query.proof, "it has no proof")?;
@@ -112,15 +148,16 @@ impl Node {
     }
 
     /// From `ordered` on, `transfer` and `position` are verified. Once `settled`, so is `receipt`.
+    /// Until then the receipt is the node's word.
     pub async fn transfer(
         &self,
         from: AccountId,
         id: TransferId,
         expires_at: Option<Timestamp>,
     ) -> Result<api::TransferReport, Error> {
-        let request = self.get(&format!("transfers/{from}/{id}"));
+        let request = self.get(&format!("transfers/{from}/{id}"))?;
         let mut report: api::TransferReport =
-            json(request.query(&api::TransferQuery { expires_at })).await?;
+            self.json(request.query(&api::TransferQuery { expires_at })).await?;
         let signed = report.transfer.map(SignedTransfer::from);
         let is_it = |SignedTransfer { transfer, .. }| {
             (transfer.from, transfer.id) == (from, id)
@@ -154,7 +191,7 @@ impl Node {
 
     /// All but `state_root` and `settled` is verified.
     pub async fn block(&self, height: Height) -> Result<api::Block, Error> {
-        let mut block: api::Block = json(self.get(&format!("blocks/{height}"))).await?;
+        let mut block: api::Block = self.json(self.get(&format!("blocks/{height}"))?).await?;
         self.verify_block(&mut block, height).await.map(|()| block)
     }
 
@@ -169,7 +206,7 @@ impl Node {
     /// to leave no position out. What is at each position is the node's word.
     pub async fn feed(&self, cursor: Position, limit: Option<u32>) -> Result<api::FeedPage, Error> {
         let query = api::FeedQuery { height: cursor.height, index: cursor.index, limit };
-        let mut page: api::FeedPage = json(self.get("feed").query(&query)).await?;
+        let mut page: api::FeedPage = self.json(self.get("feed")?.query(&query)).await?;
         self.verify_block(&mut page.block, cursor.height).await?;
         require(page.is_unbroken_from(cursor), "it skips or repeats").map(|()| page)
     }
@@ -180,8 +217,8 @@ impl Node {
         account: AccountId,
         query: api::StatementQuery,
     ) -> Result<api::Statement, Error> {
-        let request = self.get(&format!("accounts/{account}/statement")).query(&query);
-        let statement: api::Statement = json(request).await?;
+        let request = self.get(&format!("accounts/{account}/statement"))?.query(&query);
+        let statement: api::Statement = self.json(request).await?;
         require(statement.account == account, "it is about another account").map(|()| statement)
     }
 
@@ -223,7 +260,8 @@ impl Node {
     ) -> Result<Attempt, Error> {
         let submission = Submission { network: self.spec().id(), transfers };
         let request = self
-            .http
+            .connections
+            .pool()?
             .post(format!("{}/v1/{path}?wait_ms={}", self.url, wait.as_millis()))
             .header(header::CONTENT_TYPE, stream::CONTENT_TYPE)
             .timeout(wait.saturating_add(limits::ANSWER_GRACE))
@@ -232,17 +270,26 @@ impl Node {
     }
 
     async fn status_at(&self, path: &str) -> Result<api::Status, Error> {
-        let status: api::Status = json(self.get(path)).await?;
+        let status: api::Status = self.json(self.get(path)?).await?;
         let is_ours = status.network == self.spec().id();
         require(is_ours, "it is of another network").map(|()| status)
     }
 
-    fn get(&self, path: &str) -> RequestBuilder {
-        self.http.get(format!("{}/v1/{path}", self.url)).timeout(limits::READ_TIMEOUT)
+    fn get(&self, path: &str) -> Result<RequestBuilder, Error> {
+        let request = self.connections.pool()?.get(format!("{}/v1/{path}", self.url));
+        Ok(request.timeout(limits::READ_TIMEOUT))
+    }
+
+    async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
+        let response = send(request).await?;
+        if let Some(is_answering) = &self.is_answering {
+            is_answering.store(true, Ordering::Relaxed);
+        }
+        parse(response).await
     }
 
     async fn download(&self, path: &str, bytes_max: usize) -> Result<Vec<u8>, Error> {
-        let request = self.get(path).header(header::ACCEPT, stream::CONTENT_TYPE);
+        let request = self.get(path)?.header(header::ACCEPT, stream::CONTENT_TYPE);
         body(send(request.timeout(limits::DOWNLOAD_TIMEOUT)).await?, bytes_max).await
     }
 }
@@ -282,8 +329,8 @@ async fn send(request: RequestBuilder) -> Result<Response, Error> {
     Err(problem.map_or(Error::Status(status.as_u16()), Error::Refused))
 }
 
-async fn json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Error> {
-    let bytes = body(send(request).await?, limits::JSON_BYTES_MAX).await?;
+async fn parse<T: DeserializeOwned>(response: Response) -> Result<T, Error> {
+    let bytes = body(response, limits::JSON_BYTES_MAX).await?;
     Ok(serde_json::from_slice(&bytes).map_err(|_| Malformed("JSON"))?)
 }
 

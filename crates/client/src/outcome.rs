@@ -8,7 +8,7 @@ use tollway_protocol::{Certificate, Code, Position};
 pub enum Outcome {
     /// It is in the ledger, for good. The certificate may cover other transfers too.
     Certified { position: Position, certificate: Arc<Certificate> },
-    /// No block can ever hold it: that is plain from its fields, or more nodes say so than can lie.
+    /// No block of any network can hold it, as is plain from its fields.
     Refused(Code),
     /// It is in no block and never will be, on the signed word of f + 1 validators. Signing the
     /// payment again is safe.
@@ -17,6 +17,10 @@ pub enum Outcome {
         last_refusal: Option<Code>,
     },
     /// Time ran out. It may be in the ledger, or be ordered yet: resolve it before paying again.
+    ///
+    /// Bytes that the nodes refuse as [`Code::BadSignature`] end so too, at once if all of them do.
+    /// Nobody signs that refusal, and the bytes may be a payment that another network has made, or a
+    /// damaged copy of one that this network has.
     Unknown {
         /// Why a node last turned it away.
         last_refusal: Option<Code>,

@@ -24,7 +24,7 @@ pub struct SecretKey(SigningKey);
 
 impl SecretKey {
     pub fn generate() -> Self {
-        Self::from_seed(rand::random())
+        Self::from_seed(system_random())
     }
 
     /// The key with this RFC 8032 seed.
@@ -61,6 +61,15 @@ impl PublicKey {
         let point = CompressedEdwardsY(self.0).decompress();
         point.is_none_or(|point| point.is_small_order())
     }
+}
+
+/// Straight from the operating system. A generator in this process's memory would be copied by a
+/// fork, and give both processes the same ids and keys.
+pub(crate) fn system_random<const LENGTH: usize>() -> [u8; LENGTH] {
+    let mut bytes = [0; LENGTH];
+    rand::TryRng::try_fill_bytes(&mut rand::rngs::SysRng, &mut bytes)
+        .expect("the operating system gives random bytes");
+    bytes
 }
 
 pub(crate) fn from_array<T: commonware_codec::Read<Cfg = ()>>(bytes: &[u8]) -> T {

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AccountId, Amount, ChainSpec, Code, PublicKey, Rules, SecretKey, Signature, Timestamp,
-    Verifier, encode, hash::hex_bytes,
+    Verifier, encode, hash::hex_bytes, keys::system_random,
 };
 
 hex_bytes! {
@@ -14,7 +14,7 @@ hex_bytes! {
 
 impl TransferId {
     pub fn random() -> Self {
-        Self(rand::random())
+        Self(system_random())
     }
 }
 

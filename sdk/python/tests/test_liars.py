@@ -8,11 +8,12 @@ from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import replace
 from functools import partial
+from typing import Any
 
 import pytest
 from test_vectors import SPEC, VECTORS, signed
 
-from tollway import Certificate, Certified, Client, Code, Expired, Refused, SecretKey, Unknown
+from tollway import Certificate, Certified, Client, Code, Expired, SecretKey, Unknown
 from tollway.errors import RefusedError
 from tollway.node import Node
 from tollway.transfer import SignedTransfer
@@ -42,6 +43,14 @@ def expired(validator: int) -> bytes:
 async def client_of(
     *bodies: bytes | None, asked: list[float] | None = None
 ) -> AsyncIterator[Client]:
+    async with nodes_that_say(*bodies, asked=asked) as urls, Client(SPEC, urls) as client:
+        yield client
+
+
+@asynccontextmanager
+async def nodes_that_say(
+    *bodies: bytes | None, asked: list[float] | None = None
+) -> AsyncIterator[list[str]]:
     """Each node gives one answer to every request. `None` stands for silence."""
 
     async def serve(
@@ -64,8 +73,7 @@ async def client_of(
             server = await asyncio.start_server(partial(serve, body), "127.0.0.1")
             stack.callback(server.close)
             urls.append(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}")
-        async with Client(SPEC, urls) as client:
-            yield client
+        yield urls
 
 
 @pytest.mark.parametrize(
@@ -88,11 +96,27 @@ async def test_an_expiry_takes_more_validators_than_can_lie() -> None:
         assert await client.deliver(TRANSFERS) == [Expired(None)]
 
 
-async def test_a_refusal_takes_more_nodes_than_can_lie() -> None:
-    async with client_of(*[refused(Code.BAD_SIGNATURE)] * 3) as client:
-        assert isinstance((await client.deliver(TRANSFERS, timeout=2))[0], Unknown)
-    async with client_of(*[refused(Code.BAD_SIGNATURE)] * 4) as client:
-        assert await client.deliver(TRANSFERS) == [Refused(Code.BAD_SIGNATURE)]
+@pytest.mark.parametrize("code", [code for code in Code if code.is_certain])
+async def test_no_number_of_unsigned_refusals_makes_it_safe_to_sign_again(code: Code) -> None:
+    """They may all be one liar's, under several names."""
+    async with client_of(*[refused(code)] * 4) as client:
+        assert await client.deliver(TRANSFERS, timeout=2) == [Unknown(code)]
+    async with client_of(*[refused(code)] * 4, CERTIFIED) as client:
+        for [outcome] in await asyncio.gather(*(client.deliver(TRANSFERS) for _ in range(5))):
+            assert isinstance(outcome, Certified)
+
+
+@pytest.mark.parametrize("length", [0, 15, 63, 65, 177])
+def test_a_signature_that_would_shift_the_rows_after_it_is_an_error(length: int) -> None:
+    with pytest.raises(ValueError, match="64 bytes"):
+        SignedTransfer(TRANSFERS[0].transfer, bytes(length))
+
+
+@pytest.mark.parametrize("field", ["sender", "payee", "amount", "fee_limit", "expires_at"])
+@pytest.mark.parametrize("value", [-1, 2**64, 2.5, "7"])
+def test_a_number_that_would_fail_its_whole_request_is_an_error(field: str, value: Any) -> None:
+    with pytest.raises(ValueError, match=field):
+        replace(TRANSFERS[0].transfer, **{field: value})
 
 
 async def pause_after(hint_ms: int) -> float:
@@ -147,9 +171,8 @@ async def test_a_balance_is_what_is_proved_and_no_older_than_asked() -> None:
     def account(proof: str) -> bytes:
         return json.dumps({"balance": "7", "spendable": "7", "proof": proof}).encode()
 
-    async with client_of(
-        None, b"[]", account(false["encoding"]), account(true["encoding"])
-    ) as client:
+    honest = [account(true["encoding"])] * (SPEC.faults + 1)
+    async with client_of(None, b"[]", account(false["encoding"]), *honest) as client:
         for _ in range(4):
             assert (await client.balance(3)).balance == int(true["result"]["balance"])
         with pytest.raises(TimeoutError):

@@ -3,15 +3,20 @@
 import asyncio
 import os
 import signal
+from dataclasses import replace
 from pathlib import Path
 
+import httpx
 import pytest
 from conftest import BALANCE, PAUPER, Devnet
+from test_liars import nodes_that_say
+from test_vectors import SPEC as OTHER_NETWORK
 
 from tollway import (
     Certificate,
     Certified,
     ChainSpec,
+    Client,
     Code,
     Expired,
     Folder,
@@ -23,6 +28,7 @@ from tollway import (
     SecretKey,
     SignedTransfer,
     Transfer,
+    Unknown,
 )
 
 pytestmark = pytest.mark.anyio
@@ -80,18 +86,44 @@ async def test_what_cannot_be_paid_ends_in_a_certain_no(folder: Folder) -> None:
     transfers = [
         Transfer.new(spec, 13, 13, 10).sign(spec, key),
         Transfer.new(spec, 13, NewAccount(bytes(32)), 10).sign(spec, key),
-        Transfer.new(spec, 14, 13, 10).sign(spec, key),
+        replace(Transfer.new(spec, 13, 14, 10, lifetime=5), fee_limit=0).sign(spec, key),
         payment(folder, PAUPER, lifetime=5),
     ]
     async with folder.client() as client:
         assert await client.deliver(transfers) == [
             Refused(Code.SELF_TRANSFER),
             Refused(Code.WEAK_KEY),
-            Refused(Code.BAD_SIGNATURE),
+            Expired(Code.FEE_LIMIT_TOO_LOW),
             Expired(Code.INSUFFICIENT_RESERVE),
         ]
         with pytest.raises(RefusedError, match="unknown_account"):
             await client.balance(1_000_000)
+
+
+async def test_bytes_of_another_network_are_never_called_unpaid(folder: Folder) -> None:
+    transfer, key = Transfer.new(folder.spec, 17, 13, 10, lifetime=5), folder.test_key(17)
+    cheaper = replace(transfer, fee_limit=0)
+    foreign = [each.sign(OTHER_NETWORK, key) for each in (transfer, cheaper)]
+    async with folder.client() as client:
+        assert await client.deliver(foreign) == [Unknown(Code.BAD_SIGNATURE)] * 2
+        assert await client.resolve(foreign) == [Unknown(Code.BAD_SIGNATURE)] * 2
+
+
+async def test_a_liar_under_many_names_cannot_pass_off_an_old_balance(folder: Folder) -> None:
+    async with folder.client() as client, httpx.AsyncClient() as http:
+        old = await client.balance(5)
+        url = f"{folder.urls[0]}/v1/accounts/5?proof=true&min_height={old.height}"
+        while not (recorded := await http.get(url)).is_success:
+            await asyncio.sleep(0.05)
+        [paid] = positions(await client.deliver([payment(folder, 5)]))
+        await client.balance(5, paid.height)
+    async with (
+        nodes_that_say(*[recorded.content] * 3) as names,
+        Client(folder.spec, [*names, *folder.urls[:3]]) as client,
+    ):
+        # Each starts at a different node.
+        for _ in range(6):
+            assert (await client.balance(5)).balance == BALANCE - 11
 
 
 async def test_after_its_expiry_a_transfer_is_still_known_paid_or_unpaid(folder: Folder) -> None:

@@ -83,7 +83,7 @@ def test_signing_gives_the_same_bytes() -> None:
 
 def test_invalid_terms_get_the_same_code() -> None:
     for case in VECTORS["terms"]:
-        expected = None if case["refusal"] == Code.WEAK_KEY else case["refusal"]
+        expected = case["refusal"]
         assert signed(case["encoding"]).transfer.flaw(SPEC.rules) == expected
 
 

@@ -84,8 +84,9 @@ impl fmt::Display for Report {
         formatter.write_str(match self.0.status {
             Stage::Unknown => "Unknown to the node asked, which proves nothing. `resolve` does.",
             Stage::Pending => "Accepted by the node asked, and not yet ordered.",
-            Stage::Ordered => "Ordered (verified against genesis), and not yet executed.",
-            Stage::Executed => "Ordered (verified against genesis) and executed.",
+            Stage::Ordered | Stage::Executed => {
+                "Ordered (verified against genesis). It has no proved receipt yet."
+            }
             Stage::Settled => "Settled (position and receipt verified against genesis).",
         })?;
         if let Some(Position { height, index }) = self.0.position {

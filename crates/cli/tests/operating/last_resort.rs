@@ -143,7 +143,9 @@ async fn a_stranded_followers_last_payment_can_be_spent_on_a_new_network_and_is_
     let height = certify(&new_client, spent.sign(new_client.spec(), &owner)).await;
 
     let replayed = new_client.deliver(&[last], TIMEOUT).await.remove(0);
-    assert!(matches!(replayed, Outcome::Refused(Code::BadSignature)), "it ended as {replayed:?}");
+    let is_in_doubt =
+        matches!(replayed, Outcome::Unknown { last_refusal: Some(Code::BadSignature), .. });
+    assert!(is_in_doubt, "a payment that the old network made ended as {replayed:?}");
     assert_eq!(new_client.balance(OPENED, Some(height), TIMEOUT).await.unwrap().balance, Amount(0));
 }
 

@@ -94,7 +94,7 @@ async fn a_sponsored_account_pays_with_its_own_key_and_no_more_than_it_has() {
     assert_eq!(balance(root, ACCOUNTS, &paid), 39);
     exit_with(root, &format!("{pay} --amount 39 --key rider.key"), REFUSED, "insufficient_reserve");
     let theft = "pay --dir network --from 1 --to 2 --amount 1 --key rider.key";
-    exit_with(root, theft, REFUSED, "signature");
+    exit_with(root, theft, UNKNOWN, "signature");
     exit_with(root, "balance --dir network 999", REFUSED, "no such account");
     network.ensure_alive().unwrap();
 }

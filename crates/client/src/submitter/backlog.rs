@@ -52,6 +52,15 @@ impl Backlog {
         self.probe_at.get_or_insert(probe_at);
     }
 
+    /// Call it for each transfer that has its outcome, which an earlier request can bring while it waits
+    /// here. Otherwise it would spend a resend and earn none, and behind many such only probes would go.
+    pub fn remove(&mut self, key: Key, transfer: &Transfer) {
+        let place = (transfer.expires_at, key);
+        if self.queues.iter_mut().any(|queue| queue.remove(&place).is_some()) {
+            uncount(&mut self.counts, transfer.from);
+        }
+    }
+
     pub fn oldest(&self) -> Option<Timestamp> {
         self.queues.iter().filter_map(|queue| Some(queue.first_key_value()?.0.0)).min()
     }
@@ -80,7 +89,6 @@ impl Backlog {
         keys
     }
 
-    /// Some of them may have been concluded by an earlier request meanwhile.
     pub fn take_before(&mut self, expiry: Timestamp, most: usize) -> Vec<Key> {
         let mut keys = Vec::new();
         let short = usize::from(self.queues[1].len() < self.queues[0].len());
@@ -88,13 +96,17 @@ impl Backlog {
             let oldest = self.queues[queue].extract_if(..(expiry, Key::default()), |_, _| true);
             for ((_, key), sender) in oldest.take(until - keys.len()) {
                 keys.push(key);
-                match self.counts.entry(sender) {
-                    Entry::Occupied(mut count) if *count.get() > 1 => *count.get_mut() -= 1,
-                    Entry::Occupied(count) => _ = count.remove(),
-                    Entry::Vacant(_) => unreachable!("it was counted when it was added"),
-                }
+                uncount(&mut self.counts, sender);
             }
         }
         keys
+    }
+}
+
+fn uncount(counts: &mut foldhash::HashMap<AccountId, u32>, sender: AccountId) {
+    match counts.entry(sender) {
+        Entry::Occupied(mut count) if *count.get() > 1 => *count.get_mut() -= 1,
+        Entry::Occupied(count) => _ = count.remove(),
+        Entry::Vacant(_) => unreachable!("it was counted when it was added"),
     }
 }

@@ -84,6 +84,10 @@ impl Gateways {
         }
     }
 
+    pub fn count(&self) -> usize {
+        self.gateways.len()
+    }
+
     /// Once a tick.
     pub fn tick(&mut self, now: Duration) {
         let memory = self.timing.interval * QUEUE_MEMORY_INTERVALS;

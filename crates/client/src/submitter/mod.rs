@@ -101,6 +101,10 @@ impl<T: Ticket> Submitter<T> {
             let key = self.pending.insert(Pending::new(ticket, signed, order));
             match signed.transfer.worst_case_debit(self.spec.rules()) {
                 Ok(_) => self.fresh.push(key),
+                Err(code @ Code::FeeLimitTooLow) => {
+                    self.pending[key].await_absence(code);
+                    self.fresh.push(key);
+                }
                 Err(code) => self.conclude(key, Outcome::Refused(code)),
             }
         }
@@ -140,6 +144,7 @@ impl<T: Ticket> Submitter<T> {
                 for (row, position) in rows.into_iter().zip(positions) {
                     let Some(key) = request.take(row) else { continue };
                     let Some(transfer) = self.pending.remove(key) else { continue };
+                    self.backlog.remove(key, &transfer.signed.transfer);
                     self.overtaking.on_certified(
                         request,
                         key,
@@ -190,6 +195,9 @@ impl<T: Ticket> Submitter<T> {
             let Some(transfer) = self.pending.get_mut(key) else { continue };
             if is_submission && end == End::Unreachable {
                 transfer.forget_copy();
+            }
+            if !is_submission && end == End::Finished {
+                transfer.is_turned_away = false;
             }
             transfer.note_failure(id, &request);
             match transfer.leave(id) {
@@ -326,6 +334,8 @@ impl<T: Ticket> Submitter<T> {
                 transfer.note_refusal(code);
             }
             transfer.note_failure(id, request);
+            // These rest on what one node has seen of the sender, so no other is likely to agree.
+            let is_local = matches!(code, Code::SenderThrottled | Code::IdPending);
             let refers = kind == Kind::Submit && matches!(code, Code::Duplicate | Code::Expired);
             if code == Code::BadSignature {
                 self.on_denial(now, id, key, Denial::Forged);
@@ -336,7 +346,7 @@ impl<T: Ticket> Submitter<T> {
             } else if refers || fails_over {
                 transfer.is_referred = refers;
                 self.ready.push(key);
-            } else if !follows_hint && transfer.failures == 0 {
+            } else if (is_local || !follows_hint) && transfer.failures == 0 {
                 // A second opinion comes before the first pause.
                 transfer.failures = 1;
                 self.timers.insert((now.elapsed, key));
@@ -356,7 +366,7 @@ impl<T: Ticket> Submitter<T> {
         let (node, faults) = (self.requests[&id].node, self.spec.faults());
         transfer.note_failure(id, &self.requests[&id]);
         let is_progress = !transfer.is_denied_by(node);
-        match transfer.note_denial(node, denial, faults) {
+        match transfer.note_denial((node, self.gateways.count()), denial, faults) {
             Some(outcome) => self.conclude(key, outcome),
             None if !transfer.leave(id) => {}
             None if is_progress => self.ready.push(key),
@@ -463,7 +473,9 @@ impl<T: Ticket> Submitter<T> {
     }
 
     fn conclude(&mut self, key: Key, outcome: Outcome) {
-        self.actions.extend(self.pending.remove(key).map(|transfer| transfer.done(outcome)));
+        let Some(transfer) = self.pending.remove(key) else { return };
+        self.backlog.remove(key, &transfer.signed.transfer);
+        self.actions.push(transfer.done(outcome));
     }
 }
 

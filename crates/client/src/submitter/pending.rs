@@ -20,6 +20,8 @@ pub(super) struct Pending<T> {
     pub request: Option<RequestId>,
     /// The last node said that it has an answer to look up.
     pub is_referred: bool,
+    /// A node has refused it or called it absent, and none has called it pending since.
+    pub is_turned_away: bool,
     pub failures: u8,
     /// The last gateway that failed it without being late, and that request. The gateway is to blame
     /// if the transfer is then certified, unless the whole network was full or down.
@@ -29,19 +31,20 @@ pub(super) struct Pending<T> {
     /// Submissions that may have reached a node which has not refused them.
     pub copies: u32,
     last_refusal: Option<Code>,
+    /// So many nodes have said so that it is the reason to give, whatever the others say.
+    is_called_forged: bool,
     /// With the node that gave each.
     denials: Vec<(usize, Denial)>,
 }
 
-/// One node's word that a transfer is in no block and never will be.
+/// One node's word that these bytes are in no block and never will be.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Denial {
+    /// Nobody signs this, and it says nothing of the payment that the bytes were meant to make.
     Forged,
     /// Counted by who signed it, since a node can pass on another's. A follower signs nothing, so
     /// its word only shows that others must be asked.
-    Absent {
-        validator: Option<u16>,
-    },
+    Absent { validator: Option<u16> },
 }
 
 impl<T> Pending<T> {
@@ -52,18 +55,22 @@ impl<T> Pending<T> {
             order,
             request: None,
             is_referred: false,
+            is_turned_away: false,
             failures: 0,
             suspect: None,
             submissions: 0,
             last_node: None,
             copies: 0,
             last_refusal: None,
+            is_called_forged: false,
             denials: Vec::new(),
         }
     }
 
-    pub fn is_fresh(&self) -> bool {
-        self.last_node.is_none()
+    /// For one that this network's rules refuse. It may be a payment that a network with other rules
+    /// has made, so only validators' absences can say that it is unpaid.
+    pub fn await_absence(&mut self, code: Code) {
+        (self.order.kind, self.last_refusal) = (Kind::LookUp, Some(code));
     }
 
     /// The first of `nodes` that may have something new to say.
@@ -76,8 +83,8 @@ impl<T> Pending<T> {
     }
 
     pub fn next_kind(&self, clock: Timestamp) -> Kind {
-        // The first try does not trust our own clock to say that it is too late.
-        let is_late = !self.is_fresh() && clock > self.signed.transfer.expires_at;
+        // Our own clock may be fast, so it is not enough to stop offering a transfer.
+        let is_late = self.is_turned_away && clock > self.signed.transfer.expires_at;
         if is_late || self.is_referred { Kind::LookUp } else { self.order.kind }
     }
 
@@ -117,6 +124,7 @@ impl<T> Pending<T> {
 
     /// A node refused a submission of it.
     pub fn note_refusal(&mut self, code: Code) {
+        self.is_turned_away = true;
         if code.rules_out_this_copy() {
             self.forget_copy();
         }
@@ -132,8 +140,15 @@ impl<T> Pending<T> {
         self.denials.iter().any(|&(by, _)| by == node)
     }
 
-    /// Takes a node's word, and concludes once more than `faults` agree.
-    pub fn note_denial(&mut self, node: usize, denial: Denial, faults: usize) -> Option<Outcome> {
+    /// Takes the word of one of so many `nodes`. It has expired once more than `faults` validators have
+    /// signed so. Once every node has called it forged, there is nothing more to learn.
+    pub fn note_denial(
+        &mut self,
+        (node, nodes): (usize, usize),
+        denial: Denial,
+        faults: usize,
+    ) -> Option<Outcome> {
+        self.is_turned_away = true;
         let is_alike = |(_, known): &&(usize, Denial)| discriminant(known) == discriminant(&denial);
         if self.denials.iter().filter(is_alike).any(|&(by, _)| by == node) {
             return None;
@@ -142,7 +157,8 @@ impl<T> Pending<T> {
         let mut agreeing =
             Vec::from_iter(self.denials.iter().filter(is_alike).map(|known| known.1));
         if denial == Denial::Forged {
-            return (agreeing.len() > faults).then_some(Outcome::Refused(Code::BadSignature));
+            self.is_called_forged = agreeing.len() > faults || agreeing.len() == nodes;
+            return (agreeing.len() == nodes).then(|| self.unknown());
         }
         agreeing.retain(|&known| known != Denial::Absent { validator: None });
         agreeing.sort_unstable();
@@ -154,7 +170,9 @@ impl<T> Pending<T> {
     pub fn unknown(&self) -> Outcome {
         let always_refused =
             self.order.kind == Kind::Submit && self.copies == 0 && self.last_refusal.is_some();
-        Outcome::Unknown { last_refusal: self.last_refusal, always_refused }
+        let last_refusal =
+            if self.is_called_forged { Some(Code::BadSignature) } else { self.last_refusal };
+        Outcome::Unknown { last_refusal, always_refused }
     }
 
     pub fn done(self, outcome: Outcome) -> Action<T> {

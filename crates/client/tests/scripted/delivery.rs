@@ -8,7 +8,10 @@ use tollway_protocol::{
     stream::{Event, Refusal},
 };
 
-use crate::server::{PLENTY, Script, Script::*, Stage};
+use crate::{
+    chain::Chain,
+    server::{PLENTY, Script, Script::*, Stage},
+};
 
 const BRIEF: Duration = Duration::from_secs(2);
 
@@ -126,14 +129,36 @@ async fn the_word_of_f_validators_is_not_an_expiry_however_many_nodes_repeat_it(
 }
 
 #[tokio::test]
-async fn a_bad_signature_takes_the_word_of_more_nodes_than_can_lie() {
-    let stage = Stage::new(&[Honest; 4]).await;
-    let mut forged = stage.payment(1, PLENTY);
-    forged.signature.0[0] ^= 1;
-    let outcomes = stage.client_of([0, 0]).deliver(&[forged], BRIEF).await;
+async fn a_liar_under_many_names_cannot_have_a_paid_transfer_called_unpaid() {
+    let stage = Stage::new(&[OrderAndRefuse(Code::BadSignature), Honest, Honest, Honest]).await;
+    let transfers = stage.payments(1);
+    let outcomes = stage.client_with_aliases(&[0, 0, 0]).deliver(&transfers, PLENTY).await;
     assert!(matches!(outcomes[0], Outcome::Unknown { .. }), "{outcomes:?}");
-    let outcomes = stage.client().deliver(&[forged], PLENTY).await;
-    assert_eq!(outcomes, [Outcome::Refused(Code::BadSignature)]);
+    pay_in_turn(&stage, &stage.client_with_aliases(&[0, 0, 0, 1]), 4).await;
+}
+
+#[tokio::test]
+async fn bytes_of_another_network_end_in_doubt_with_the_reason() {
+    let stage = Stage::new(&[Honest; 4]).await;
+    let foreign = Chain::new(1).payment(AccountId(1), stage.payment(1, PLENTY).transfer.expires_at);
+    let outcomes = stage.client().deliver(&[foreign], Duration::MAX).await;
+    let last_refusal = Some(Code::BadSignature);
+    assert_eq!(outcomes, [Outcome::Unknown { last_refusal, always_refused: true }]);
+}
+
+/// A network with a lower fee may have made the payment. Validators sign no absence of such bytes.
+#[tokio::test]
+async fn a_fee_limit_that_is_too_low_here_is_unpaid_only_on_the_validators_word() {
+    let stage = Stage::new(&[Refuse(Code::BadSignature, 0); 4]).await;
+    let mut signed = stage.payment(1, BRIEF);
+    signed.transfer.fee_limit = Amount::ZERO;
+    let outcomes = stage.client().deliver(&[signed], PLENTY).await;
+    assert!(matches!(outcomes[0], Outcome::Unknown { .. }), "{outcomes:?}");
+
+    stage.world().scripts.fill(Honest);
+    let outcomes = stage.client().deliver(&[signed], PLENTY).await;
+    assert_eq!(outcomes, [Outcome::Expired { last_refusal: Some(Code::FeeLimitTooLow) }]);
+    assert!(stage.world().submitted.is_empty());
 }
 
 #[tokio::test]

@@ -57,6 +57,8 @@ pub struct Model {
     /// blocks' worth before it in its queue.
     pub capacity: usize,
     pub is_halted: bool,
+    /// How far the clients' clocks are ahead of those that date the transfers and the blocks.
+    pub clock_error: Duration,
     /// Once so many nodes have been asked, all the others become honest.
     pub honest_after: Option<usize>,
     /// By number: which transfers are one service's. Each of the rest is another rider's.
@@ -98,6 +100,7 @@ impl Model {
             gateways: gateways.to_vec(),
             capacity,
             is_halted: false,
+            clock_error: Duration::ZERO,
             honest_after: None,
             is_service: |_| false,
             now_ms: 0,
@@ -132,6 +135,7 @@ impl Model {
                 self.clients[client].submit(order, [(number as u64, signed)]);
                 self.times.push((self.now_ms, None));
             }
+            let now = Now { clock: now.clock.plus(self.clock_error), ..now };
             self.order(now);
             for turn in 0..self.clients.len() {
                 self.poll(now, (turn + self.now_ms / STEP_MS / 2) % self.clients.len());
@@ -191,6 +195,13 @@ impl Model {
                 {
                     self.clients[client].on_answer(now, id, Answer::Refused(Vec::new()));
                     self.look_ups.push_back((self.now_ms + ms, client, id));
+                }
+                // Only a clock that is wrong has a live transfer looked up, and nothing comes of it.
+                Action::Send { id, kind: Kind::LookUp, wait, .. }
+                    if !self.clock_error.is_zero() =>
+                {
+                    self.clients[client].on_answer(now, id, Answer::Refused(Vec::new()));
+                    self.look_ups.push_back((self.now_ms + wait.as_millis() as usize, client, id));
                 }
                 Action::Send { id, node, transfers, .. } => {
                     self.serve(now, client, id, node, &transfers)

@@ -1,5 +1,7 @@
 //! When, where and in what order the submitter sends.
 
+use std::time::Duration;
+
 use tollway_protocol::Code::*;
 
 use crate::model::{Gateway::*, Model};
@@ -142,4 +144,28 @@ fn a_liar_that_calls_transfers_duplicates_and_then_finds_none_is_avoided() {
     let waits = &model.drain()[16_000..];
     let late = waits.iter().filter(|&&wait| wait > 2500).count() * 1000 / waits.len();
     assert!(late <= 25, "{late} in 1,000 took over 2.5 s");
+}
+
+#[test]
+fn a_client_whose_clock_is_fast_goes_on_offering_a_transfer_past_a_bad_node() {
+    let refusers = [Expired, ExpiryTooNear, NotReady, Overloaded].map(|code| Refuse(code, 0));
+    for fault in [Dead, Paused, Censor(1)].into_iter().chain(refusers) {
+        let mut model = Model::new(&[fault, Fifo, Fifo, Fifo], 24, 4000);
+        model.clock_error = Duration::from_secs(3600);
+        model.run(1000, 24);
+        assert!(model.submitted.iter().any(|row| row.1 == 0), "{fault:?} had no turn");
+        let worst = model.drain().into_iter().max().unwrap();
+        assert!(worst <= 10_000, "{fault:?}: waited {worst} ms");
+    }
+}
+
+#[test]
+fn a_first_payment_does_not_wait_out_a_refusal_that_is_about_one_node() {
+    for code in [SenderThrottled, IdPending] {
+        let mut model = Model::new(&[Refuse(code, 700), Fifo, Fifo, Fifo], 24, 4000);
+        model.run(1000, 24);
+        assert!(model.submitted.iter().any(|row| row.1 == 0), "{code:?} was never said");
+        let worst = model.drain().into_iter().max().unwrap();
+        assert!(worst <= 600, "{code:?}: waited {worst} ms");
+    }
 }

@@ -50,3 +50,41 @@ async fn an_account_is_unknown_only_on_the_word_of_more_nodes_than_can_lie() {
     let error = stage.client_of([0, 2, 3]).balance(missing, None, brief).await.unwrap_err();
     assert_eq!(error.code(), None);
 }
+
+#[tokio::test]
+async fn a_liar_cannot_pass_off_an_old_balance_under_any_number_of_names() {
+    let stage = Stage::new(&[Stale, Honest, Honest, Honest]).await;
+    let paid = stage.client().deliver(&stage.payments(1), PLENTY).await[0].position().unwrap();
+    stage.until(|world| world.chain.tip().carried.height >= paid.height).await;
+    for nodes in [&[0, 1][..], &[0, 1, 2, 3], &[0, 0, 0, 0, 0, 1, 2]] {
+        for _ in 0..8 {
+            let account =
+                stage.client_with_aliases(nodes).balance(AccountId(1), None, PLENTY).await;
+            assert_eq!(account.unwrap().balance, Amount(OPENING_BALANCE.0 - 11), "{nodes:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_receipt_without_its_proof_is_not_shown() {
+    let stage = Stage::new(&[Unproved]).await;
+    let (client, signed) = (stage.client(), stage.payment(1, PLENTY));
+    let position = client.deliver(&[signed], PLENTY).await[0].position();
+    let report = client.transfer(AccountId(1), signed.transfer.id, None, PLENTY).await.unwrap();
+    assert_eq!((report.position, report.receipt), (position, None));
+}
+
+#[tokio::test]
+async fn a_read_over_a_slow_link_is_not_copied_in_every_block() {
+    let stage = Stage::new(&[Trickle; 7]).await;
+    let client = stage.client();
+    let free_the_link = async {
+        stage.until(|world| world.reads.contains(&AccountId(1))).await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        stage.world().is_link_free = true;
+    };
+    tokio::join!(client.balance(AccountId(1), None, PLENTY), free_the_link).0.unwrap();
+    // It is 2, unless a crowded machine delays the first answers or the end of the wait.
+    let copies = stage.world().reads.iter().filter(|&&read| read == AccountId(1)).count();
+    assert!(copies <= 5, "{copies} copies");
+}

@@ -29,6 +29,8 @@ use crate::chain::{Chain, SEED};
 /// Far longer than any test needs, even on a crowded machine.
 pub const PLENTY: Duration = Duration::from_secs(120);
 
+const ALIASES: usize = 8;
+
 #[derive(Clone, Copy, Debug)]
 pub enum Script {
     Honest,
@@ -50,6 +52,10 @@ pub enum Script {
     Inflate,
     /// Proves the balances of genesis.
     Stale,
+    /// Gives a false receipt, as of a transfer that is executed and so needs no proof.
+    Unproved,
+    /// Begins to answer a read of a balance at once, and ends when [`World::is_link_free`].
+    Trickle,
 }
 
 pub struct World {
@@ -59,6 +65,9 @@ pub struct World {
     pub unfunded: HashSet<AccountId>,
     /// Every row submitted: through which node.
     pub submitted: Vec<(usize, SignedTransfer)>,
+    /// Every read of a balance.
+    pub reads: Vec<AccountId>,
+    pub is_link_free: bool,
     accepted: Vec<SignedTransfer>,
 }
 
@@ -78,6 +87,8 @@ impl Stage {
             scripts: scripts.to_vec(),
             unfunded: HashSet::new(),
             submitted: vec![],
+            reads: vec![],
+            is_link_free: false,
             accepted: vec![],
         };
         let mut stage = Self { world: Arc::new(world.into()), urls: vec![] };
@@ -93,6 +104,8 @@ impl Stage {
                 .route("/v1/accounts/{number}", get(account))
                 .route("/v1/transfers/{from}/{id}", get(transfer))
                 .with_state((stage.clone(), number));
+            let nest = |all: Router, name| all.nest(&format!("/as/{name}"), router.clone());
+            let router = (0..ALIASES).fold(router.clone(), nest);
             tokio::spawn(axum::serve(listener, router).into_future());
         }
         tokio::spawn(stage.clone().make_blocks());
@@ -109,8 +122,18 @@ impl Stage {
 
     /// With a network of its own, so that it remembers nothing that another checked.
     pub fn client_of(&self, nodes: impl IntoIterator<Item = usize>) -> Client {
+        self.client_at(nodes.into_iter().map(|node| self.urls[node].clone()))
+    }
+
+    /// Each node under another name each time that it is listed.
+    pub fn client_with_aliases(&self, nodes: &[usize]) -> Client {
+        let alias = |(name, &node): (usize, &usize)| format!("{}/as/{name}", self.urls[node]);
+        self.client_at(nodes.iter().enumerate().map(alias))
+    }
+
+    fn client_at(&self, urls: impl Iterator<Item = String>) -> Client {
         let spec = ChainSpec::new(self.world().chain.spec.genesis().clone()).unwrap();
-        Client::new(spec.into(), nodes.into_iter().map(|node| &self.urls[node])).unwrap()
+        Client::new(spec.into(), urls).unwrap()
     }
 
     pub fn payment(&self, from: u32, lifetime: Duration) -> SignedTransfer {
@@ -244,11 +267,24 @@ async fn account(
     Path(account): Path<AccountId>,
 ) -> Response {
     let script = stage.world().scripts[node];
-    let chain = match script {
-        Script::Paused => return std::future::pending().await,
-        Script::Refuse(code, _) => return problem(code),
-        _ => &stage.world().chain,
-    };
+    stage.world().reads.push(account);
+    match script {
+        Script::Paused => std::future::pending().await,
+        Script::Refuse(code, _) => problem(code),
+        // Account 0 is only asked for its height.
+        Script::Trickle if account != AccountId(0) => {
+            let body = async move {
+                stage.until(|world| world.is_link_free).await;
+                let response = proved_account(&stage.world().chain, account, script);
+                axum::body::to_bytes(response.into_body(), usize::MAX).await
+            };
+            Body::from_stream(futures::stream::once(body)).into_response()
+        }
+        _ => proved_account(&stage.world().chain, account, script),
+    }
+}
+
+fn proved_account(chain: &Chain, account: AccountId, script: Script) -> Response {
     let is_stale = matches!(script, Script::Stale);
     let height = if is_stale { Height::GENESIS } else { chain.tip().carried.height };
     let Some(proof) = chain.balance_proof(account, height) else {
@@ -273,14 +309,18 @@ async fn transfer(
         let proof = world.chain.receipt_proof(certificate.clone())?;
         let mut receipt = proof.verify(&world.chain.spec).unwrap()[0];
         receipt.fee.0 += u64::from(matches!(world.scripts[node], Script::Inflate));
+        let is_proved = !matches!(world.scripts[node], Script::Unproved);
+        if !is_proved {
+            receipt.opened = Some(AccountId(666));
+        }
         Some(api::TransferReport {
-            status: api::Stage::Settled,
+            status: if is_proved { api::Stage::Settled } else { api::Stage::Executed },
             height: world.chain.tip().height,
             transfer: Some(signed.into()),
             position: Some(receipt.position),
             certificate: Some(Hex(certificate)),
             receipt: Some(receipt),
-            receipt_proof: Some(Hex(proof)),
+            receipt_proof: is_proved.then_some(Hex(proof)),
         })
     };
     report().map_or_else(|| problem(Code::NotReady), |report| Json(report).into_response())

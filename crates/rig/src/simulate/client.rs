@@ -15,7 +15,7 @@ use tollway_client::{
     submitter::{self, Action, Kind, Now, Order, Progress, RequestId, Submitter},
 };
 use tollway_node::rpc::Caller;
-use tollway_protocol::SignedTransfer;
+use tollway_protocol::{Code, SignedTransfer};
 
 use super::{request::Request, waiting::Payment, world::World};
 use crate::check::{Exchange, Heard, Moment, Ticket, moment};
@@ -141,7 +141,7 @@ impl Driver {
             Action::Done { ticket: Waiter { ticket, signed, payment }, outcome, .. } => {
                 let certified_at = outcome.position().map(|_| self.world.moment());
                 _ = payment.send(Payment { offered_at: self.offers[&signed].1, certified_at });
-                self.note(ticket, outcome);
+                self.note(ticket, signed, outcome);
                 self.world.undecided.update(|undecided| *undecided -= 1);
             }
         }
@@ -160,8 +160,14 @@ impl Driver {
         self.world.spawn(Abortable::new(exchange, registration).map(drop));
     }
 
+    /// Only the accounts of genesis have keys from the seed, and only their signatures are forged.
+    fn is_forged(&self, signed: SignedTransfer) -> bool {
+        let (World { plan, spec, seed, .. }, from) = (&*self.world, signed.transfer.from);
+        from.0 < plan.accounts() && !signed.is_signed_by(spec, &seed.account_key(from).public())
+    }
+
     /// What the client concluded must be true, whichever nodes lie.
-    fn note(&self, ticket: Ticket, outcome: Outcome) {
+    fn note(&self, ticket: Ticket, signed: SignedTransfer, outcome: Outcome) {
         let (world, now) = (&self.world, self.world.moment());
         let (event, heard) = match outcome {
             Outcome::Certified { position, .. } => {
@@ -172,6 +178,13 @@ impl Driver {
                 ("client_got_refusal", heard)
             }
             Outcome::Expired { .. } => ("client_got_expiry", Heard::Absent(vec![ticket])),
+            // That is all that a client can learn of a forgery.
+            Outcome::Unknown { last_refusal: Some(code @ Code::BadSignature), .. }
+                if self.is_forged(signed) =>
+            {
+                let heard = Heard::Refused { ticket, code, is_certain: true, retry_after_ms: None };
+                ("client_got_refusal", heard)
+            }
             Outcome::Unknown { .. } => {
                 world.count("client_gave_up", 1);
                 let expired_at = now.saturating_sub(moment(OUTCOME_WAIT));

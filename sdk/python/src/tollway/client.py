@@ -17,6 +17,7 @@ from .codes import Code
 from .delivery import Delivery, Pending
 from .endpoints import Endpoints
 from .errors import MalformedError, ProofError, RefusedError, TollwayError
+from .freshness import Freshness
 from .history import FeedPage, Statement
 from .node import SHAPE_ERRORS, Node
 from .outcome import Outcome
@@ -38,12 +39,11 @@ class Account:
 class Client:
     """Use it in `async with`, and from one event loop. Every `timeout` is in seconds.
 
-    Certificates, balances and expiries are checked against genesis, whoever runs the nodes.
-    Refusals are not signed, so those take it that at most f of the listed nodes lie.
+    Every outcome, balance and receipt is checked against genesis, whoever runs the nodes. That a
+    balance is also fresh takes more honest nodes in the list than f, or no liar.
     """
 
     def __init__(self, spec: ChainSpec, urls: Iterable[str]) -> None:
-        # A node that is listed twice must not count as two witnesses.
         distinct = dict.fromkeys(str(httpx.URL(url)).rstrip("/") for url in urls)
         if not distinct:
             raise ValueError("a client needs the address of at least one node")
@@ -56,12 +56,14 @@ class Client:
         )
         self._endpoints = Endpoints([Node(spec, self._http, url) for url in distinct], spec.rules)
         self._backlog = Backlog()
+        self._freshness = Freshness(spec, self._endpoints)
         self._room = asyncio.Semaphore(limits.BATCHES_UNDER_WAY_MAX)
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *_: object) -> None:
+        await self._freshness.close()
         await self._http.aclose()
 
     async def deliver(
@@ -83,11 +85,11 @@ class Client:
         return await self._run(transfers, timeout, submits=False)
 
     async def balance(self, account: int, min_height: int = 0, timeout: float = 30) -> Account:
-        """A settled balance.
+        """A settled balance, at most k blocks behind any certificate held when the call began.
 
-        A liar can prove an old one. Give a certificate's height as `min_height` to be sure that
-        the balance takes that transfer in. Raises `RefusedError` if there is no such account, and
-        `TimeoutError` if no node proves an answer in time.
+        Give a certificate's height as `min_height` to wait for a balance that takes that transfer
+        in. Raises `RefusedError` if there is no such account, and `TimeoutError` if no fresh
+        answer is proved in time.
         """
 
         def check(answer: Any) -> Account:
@@ -97,8 +99,10 @@ class Client:
                 raise ProofError("the balance is older than was asked for")
             return Account(balance, height, int(answer["spendable"]))
 
-        query = {"proof": True, "min_height": min_height}
-        return await self._read(f"accounts/{account}", query, check, timeout, Code.UNKNOWN_ACCOUNT)
+        async with asyncio.timeout(timeout):
+            min_height = max(min_height, await self._freshness.height(timeout))
+            path, query = f"accounts/{account}", {"proof": True, "min_height": min_height}
+            return await self._read(path, query, check, timeout, Code.UNKNOWN_ACCOUNT)
 
     async def receipt(self, signed: SignedTransfer, timeout: float = 30) -> Receipt:
         """Waits until an ordered transfer is settled, and returns its verified receipt."""

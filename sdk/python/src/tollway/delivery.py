@@ -1,7 +1,6 @@
 """Seeing one request's worth of transfers to their outcomes."""
 
 import asyncio
-from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -22,19 +21,22 @@ from .transfer import SignedTransfer
 class Pending:
     """One transfer, and what the nodes' answers about it add up to."""
 
-    __slots__ = ("_absent_by", "_last_refusal", "_refused_by", "outcome", "signed")
+    __slots__ = ("_absent_by", "_forged_by", "_last_refusal", "outcome", "signed")
 
     def __init__(self, spec: ChainSpec, signed: SignedTransfer) -> None:
         self.signed = signed
         flaw = signed.transfer.flaw(spec.rules)
-        self.outcome: Outcome | None = Refused(flaw) if flaw else None
+        self.outcome: Outcome | None = None
+        # A network with a lower fee may have made the payment, so for that only an absence will do.
+        if flaw and flaw != Code.FEE_LIMIT_TOO_LOW:
+            self.outcome = Refused(flaw)
         self._last_refusal: Code | None = None
         #: Validators, not nodes, since one node can pass on another's word.
         self._absent_by: set[int] = set()
-        self._refused_by: defaultdict[Code, set[Node]] = defaultdict(set)
+        self._forged_by: set[Node] = set()
 
-    def hear(self, node: Node, answer: Answer, faults: int) -> bool:
-        """Whether the answer brings the outcome nearer."""
+    def hear(self, node: Node, answer: Answer, faults: int, nodes: int) -> bool:
+        """Whether the answer, from one of so many `nodes`, brings the outcome nearer."""
         match answer:
             case Certified():
                 self.outcome = answer
@@ -42,11 +44,12 @@ class Pending:
                 self._absent_by.add(validator)
                 if len(self._absent_by) > faults:
                     self.outcome = self.outcome or Expired(self._last_refusal)
-            case Refusal(code) if code.is_certain and node not in self._refused_by[code]:
-                self._last_refusal = code
-                self._refused_by[code].add(node)
-                if len(self._refused_by[code]) > faults:
-                    self.outcome = self.outcome or Refused(code)
+            case Refusal(Code.BAD_SIGNATURE) if node not in self._forged_by:
+                self._last_refusal = Code.BAD_SIGNATURE
+                self._forged_by.add(node)
+                # That proves nothing, but there is nobody left to ask.
+                if len(self._forged_by) == nodes:
+                    self.outcome = self.conclusion()
             case Refusal(Code.EXPIRY_TOO_NEAR):
                 # Every retried transfer ends so. An earlier refusal says why it was not taken.
                 self._last_refusal = self._last_refusal or Code.EXPIRY_TOO_NEAR
@@ -156,11 +159,13 @@ class Delivery:
         referred = []
 
         def hear(row: int, answer: Answer) -> None:
-            visit.has_helped |= transfers[row].hear(node, answer, self._spec.faults)
+            nodes = len(self._endpoints.nodes)
+            visit.has_helped |= transfers[row].hear(node, answer, self._spec.faults, nodes)
             if isinstance(answer, Refusal):
                 visit.hint = max(visit.hint, answer.retry_after)
                 visit.is_full |= answer.code in (Code.OVERLOADED, Code.NOT_READY)
-                if answer.code in (Code.DUPLICATE, Code.EXPIRED):
+                # A fee that is too low is said before an expiry, which only a look-up then shows.
+                if answer.code in (Code.DUPLICATE, Code.EXPIRED, Code.FEE_LIMIT_TOO_LOW):
                     referred.append(transfers[row])
 
         try:

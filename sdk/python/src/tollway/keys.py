@@ -9,6 +9,10 @@ from nacl.signing import SigningKey, VerifyKey
 
 from .wire import framed
 
+#: The curve is y² - x² = 1 + d x² y², over the integers modulo this prime.
+_PRIME = 2**255 - 19
+_D = -121665 * pow(121666, -1, _PRIME) % _PRIME
+
 
 class SecretKey:
     def __init__(self, seed: bytes) -> None:
@@ -40,6 +44,16 @@ class SecretKey:
 
     def __repr__(self) -> str:
         return f"SecretKey(for {self.public.hex()})"
+
+
+def is_weak(public_key: bytes) -> bool:
+    """Whether it is no point of the curve, or one of small order, for which anyone can sign."""
+    y = int.from_bytes(public_key, "little") % 2**255
+    yy = y * y % _PRIME
+    xx = (yy - 1) * pow(_D * yy + 1, -1, _PRIME) % _PRIME
+    is_point = pow(xx, (_PRIME - 1) // 2, _PRIME) <= 1
+    # These are the points of order 1 or 2, of order 4, and of order 8.
+    return not is_point or xx == 0 or yy == 0 or (xx + yy) % _PRIME == 0
 
 
 def is_signed(public_key: bytes, namespace: bytes, message: bytes, signature: bytes) -> bool:

@@ -16,7 +16,7 @@ class Certified:
 
 @dataclass(frozen=True, slots=True)
 class Refused:
-    """No block can ever hold it, as its terms show or as more nodes say than can lie."""
+    """No block of any network can hold it, as its own terms show."""
 
     code: Code
 
@@ -30,7 +30,12 @@ class Expired:
 
 @dataclass(frozen=True, slots=True)
 class Unknown:
-    """Time ran out. It may be in the ledger, or be ordered yet: resolve it before paying again."""
+    """Time ran out. It may be in the ledger, or be ordered yet: resolve it before paying again.
+
+    Bytes that the nodes refuse as `bad_signature` end so too, at once if all of them do. Nobody
+    signs that refusal, and the bytes may be a payment that another network has made, or a damaged
+    copy of one that this network has.
+    """
 
     last_refusal: Code | None
 

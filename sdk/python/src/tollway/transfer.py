@@ -7,10 +7,12 @@ from typing import Self
 
 from .chain_spec import ChainSpec, Rules
 from .codes import Code
-from .keys import SecretKey
+from .keys import SecretKey, is_weak
 from .wire import Decodable, Reader, u32, u64
 
 _ID_BYTES = 16
+_KEY_BYTES = 32
+_SIGNATURE_BYTES = 64
 
 
 @dataclass(frozen=True, slots=True)
@@ -20,8 +22,7 @@ class NewAccount:
     public_key: bytes
 
     def __post_init__(self) -> None:
-        if len(self.public_key) != 32:
-            raise ValueError("a public key is 32 bytes")
+        _fix_bytes(self, "public_key", _KEY_BYTES)
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,8 +36,13 @@ class Transfer(Decodable):
     expires_at: int
 
     def __post_init__(self) -> None:
-        if len(self.id) != _ID_BYTES:
-            raise ValueError(f"a transfer's id is {_ID_BYTES} bytes")
+        _fix_bytes(self, "id", _ID_BYTES)
+        _check_number("sender", self.sender, 32)
+        if not isinstance(self.payee, NewAccount):
+            _check_number("payee", self.payee, 32)
+        _check_number("amount", self.amount, 64)
+        _check_number("fee_limit", self.fee_limit, 64)
+        _check_number("expires_at", self.expires_at, 64)
 
     @classmethod
     def new(
@@ -65,7 +71,9 @@ class Transfer(Decodable):
         return _fee(rules, self.payee)
 
     def flaw(self, rules: Rules) -> Code | None:
-        """Why no block may ever hold it. A weak key is left for the nodes to find."""
+        """Why no block may ever hold it."""
+        if isinstance(self.payee, NewAccount) and is_weak(self.payee.public_key):
+            return Code.WEAK_KEY
         if self.payee == self.sender:
             return Code.SELF_TRANSFER
         if self.amount == 0 and not isinstance(self.payee, NewAccount):
@@ -79,7 +87,7 @@ class Transfer(Decodable):
     @classmethod
     def read(cls, reader: Reader) -> Self:
         sender = reader.u32()
-        payee = NewAccount(reader.take(32)) if reader.tag(2) else reader.u32()
+        payee = NewAccount(reader.take(_KEY_BYTES)) if reader.tag(2) else reader.u32()
         return cls(sender, payee, reader.u64(), reader.u64(), reader.take(_ID_BYTES), reader.u64())
 
     def encode(self) -> bytes:
@@ -98,12 +106,32 @@ class SignedTransfer(Decodable):
     transfer: Transfer
     signature: bytes
 
+    def __post_init__(self) -> None:
+        _fix_bytes(self, "signature", _SIGNATURE_BYTES)
+
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        return cls(Transfer.read(reader), reader.take(64))
+        return cls(Transfer.read(reader), reader.take(_SIGNATURE_BYTES))
 
     def encode(self) -> bytes:
         return self.transfer.encode() + self.signature
+
+
+def _fix_bytes(owner: object, name: str, length: int) -> None:
+    """Keeps a copy that cannot change.
+
+    Rows are sent end to end, so one of another length would give the rest each other's answers.
+    """
+    value = bytes(memoryview(getattr(owner, name)))
+    if len(value) != length:
+        raise ValueError(f"`{name}` must be {length} bytes, and is {len(value)}")
+    object.__setattr__(owner, name, value)
+
+
+def _check_number(name: str, value: object, bits: int) -> None:
+    """One that cannot be encoded would fail the whole request that it is in."""
+    if not isinstance(value, int) or not 0 <= value < 1 << bits:
+        raise ValueError(f"`{name}` must be a whole number of {bits} bits, and is {value!r}")
 
 
 def _fee(rules: Rules, payee: int | NewAccount) -> int:

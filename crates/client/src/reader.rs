@@ -1,0 +1,161 @@
+//! Reading from nodes of which some are down, slow or lying.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use rand::seq::SliceRandom;
+use tokio::{task::JoinSet, time::sleep};
+use tollway_protocol::{ChainSpec, Code, Height};
+
+use crate::{
+    Error, Node,
+    limits::{READ_PATIENCE_FACTOR, READ_TIMEOUT, SURVEY_WAIT_INTERVALS},
+    timing::Timing,
+};
+
+pub(crate) struct Reader {
+    /// Shuffled, since the nodes that fail may be neighbours in the caller's list.
+    nodes: Vec<Node>,
+    /// The one that last answered.
+    first: AtomicUsize,
+    faults: usize,
+    timing: Timing,
+}
+
+impl Reader {
+    pub fn new(spec: &ChainSpec, nodes: &[Node]) -> Self {
+        let mut nodes = nodes.to_vec();
+        nodes.shuffle(&mut rand::rng());
+        Self { nodes, first: 0.into(), faults: spec.faults(), timing: Timing::new(spec.rules()) }
+    }
+
+    /// Asks one node, then the next whenever one fails or is slow, in rounds until time runs out.
+    ///
+    /// `denial` ends the read early once enough nodes give it that one must be honest.
+    pub async fn any<T, Reading>(
+        &self,
+        timeout: Duration,
+        denial: Option<Code>,
+        read: impl Fn(Node) -> Reading,
+    ) -> Result<T, Error>
+    where
+        T: Send + 'static,
+        Reading: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        let count = self.nodes.len();
+        // Any node may be the only one to keep an old block.
+        let witnesses = if denial == Some(Code::Pruned) { count } else { self.enough() };
+        let mut deniers = vec![false; count];
+        let mut failure = Error::TimedOut;
+        let search = async {
+            let mut line = (0..count).cycle().skip(self.first.load(Relaxed));
+            let (mut readings, mut asked) = (JoinSet::new(), BTreeMap::new());
+            for turn in 1.. {
+                if let Some(number) = line.by_ref().take(count).find(|it| !asked.contains_key(it)) {
+                    let is_answering = Arc::new(AtomicBool::new(false));
+                    let reading = read(self.nodes[number].watched(is_answering.clone()));
+                    readings.spawn(async move { (number, reading.await) });
+                    asked.insert(number, is_answering);
+                }
+                let (asked_at, mut ended) = (Instant::now(), None);
+                // The patience grows if a node begins to answer meanwhile.
+                while ended.is_none()
+                    && let Some(left) = self.patience(&asked).checked_sub(asked_at.elapsed())
+                {
+                    ended = tokio::time::timeout(left, readings.join_next()).await.ok();
+                }
+                let Some(Some(Ok((number, result)))) = ended else { continue };
+                asked.remove(&number);
+                let error = match result {
+                    Ok(answer) => return Some((number, answer)),
+                    Err(error) => error,
+                };
+                deniers[number] = denial.is_some() && error.code() == denial;
+                if deniers.iter().filter(|&&denies| denies).count() >= witnesses {
+                    failure = error;
+                    break;
+                }
+                // One node's denial must not pass for the answer.
+                if !deniers[number] {
+                    failure = error;
+                }
+                // Once there have been more failures than liars, it is likely just too early.
+                if turn >= if deniers[number] { witnesses } else { self.enough() } {
+                    let pause = self.timing.backoff(0, &mut rand::rng());
+                    sleep(pause.saturating_sub(asked_at.elapsed())).await;
+                }
+            }
+            None
+        };
+        let found = tokio::time::timeout(timeout, search).await;
+        let (number, answer) = found.ok().flatten().ok_or(failure)?;
+        self.first.store(number, Relaxed);
+        Ok(answer)
+    }
+
+    /// Asks every node, and returns the highest answer once one of them must be an honest node's.
+    /// A liar can prove an old height, but not one that is yet to come.
+    ///
+    /// More than f answers would do if each came from another node. But a liar may be listed under
+    /// several names, so for a while it waits for all but f.
+    pub async fn highest<T, Reading>(
+        &self,
+        timeout: Duration,
+        height_of: impl Fn(&T) -> Height,
+        read: impl Fn(Node) -> Reading,
+    ) -> Result<T, Error>
+    where
+        T: Send + 'static,
+        Reading: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        let ask = |number: usize, failures: u8, pause: Duration| {
+            let reading = read(self.nodes[number].clone());
+            async move {
+                sleep(pause).await;
+                (number, failures, reading.await)
+            }
+        };
+        let mut readings: JoinSet<_> =
+            (0..self.nodes.len()).map(|number| ask(number, 0, Duration::ZERO)).collect();
+        let most = self.nodes.len().saturating_sub(self.faults).max(self.enough());
+        let wait = (self.timing.interval * SURVEY_WAIT_INTERVALS).min(timeout / 2);
+        let (began_at, mut answers, mut failure) = (Instant::now(), Vec::new(), Error::TimedOut);
+        while answers.len() < most {
+            let limit = if answers.len() < self.enough() { timeout } else { wait };
+            let left = limit.saturating_sub(began_at.elapsed());
+            let Ok(Some(Ok(ended))) = tokio::time::timeout(left, readings.join_next()).await else {
+                break;
+            };
+            match ended {
+                (.., Ok(answer)) => answers.push(answer),
+                (number, failures, Err(error)) => {
+                    let pause = self.timing.backoff(failures, &mut rand::rng());
+                    readings.spawn(ask(number, failures.saturating_add(1), pause));
+                    failure = error;
+                }
+            }
+        }
+        let is_enough = answers.len() >= self.enough();
+        answers.into_iter().max_by_key(height_of).filter(|_| is_enough).ok_or(failure)
+    }
+
+    /// So many of the listed nodes include an honest one, unless the list is shorter.
+    fn enough(&self) -> usize {
+        self.nodes.len().min(self.faults + 1)
+    }
+
+    /// How long to wait before one more node is asked. Answers share the client's link, so each that
+    /// is under way slows the others. And once more than f nodes are silent, an honest one is slow.
+    fn patience(&self, asked: &BTreeMap<usize, Arc<AtomicBool>>) -> Duration {
+        let answering = asked.values().filter(|is_answering| is_answering.load(Relaxed)).count();
+        let slow = answering.max(asked.len().saturating_sub(self.faults));
+        let factor = READ_PATIENCE_FACTOR.saturating_pow(slow as u32);
+        self.timing.interval.saturating_mul(factor).min(READ_TIMEOUT)
+    }
+}
