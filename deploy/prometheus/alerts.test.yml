@@ -158,6 +158,8 @@ tests:
     input_series:
       - { series: 'tollway_gateway_refused_total{code="overloaded", instance="well"}', values: 0+10x20 }
       - { series: 'tollway_gateway_refused_total{code="overloaded", instance="ill"}', values: 0+500x20 }
+      - { series: 'tollway_gateway_overloaded_total{limit="reads", instance="well"}', values: 0+500x20 }
+      - { series: 'tollway_gateway_overloaded_total{limit="connections", instance="full"}', values: 0+500x20 }
       - { series: 'tollway_gateway_accepted_total{instance="well"}', values: 0+1000x20 }
       - { series: 'tollway_gateway_accepted_total{instance="ill"}', values: 0+1000x20 }
     alert_rule_test:
@@ -165,7 +167,9 @@ tests:
         eval_time: 20m
         exp_alerts:
           - exp_labels: { instance: ill, severity: ticket }
-            exp_annotations: { summary: "The node is turning away more than one submission in twenty." }
+            exp_annotations: { summary: "The node is turning away more than one submission in twenty, or a connection or request a second." }
+          - exp_labels: { instance: full, severity: ticket }
+            exp_annotations: { summary: "The node is turning away more than one submission in twenty, or a connection or request a second." }
 
   - interval: 1m
     input_series:

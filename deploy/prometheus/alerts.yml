@@ -113,9 +113,10 @@ groups:
         expr: >-
           rate(tollway_gateway_refused_total{code="overloaded"}[2m])
           > ignoring (code) 0.05 * rate(tollway_gateway_accepted_total[2m])
+          or sum without (limit) (rate(tollway_gateway_overloaded_total{limit=~"connections|open_requests"}[2m])) > 1
         for: 5m
         labels: { severity: ticket }
-        annotations: { summary: "The node is turning away more than one submission in twenty." }
+        annotations: { summary: "The node is turning away more than one submission in twenty, or a connection or request a second." }
 
       - alert: StatementsBehind
         expr: tollway_executed_height - tollway_statements_height > 600

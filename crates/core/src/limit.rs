@@ -5,6 +5,8 @@
 pub enum Limit {
     #[error("too many connections are open")]
     Connections,
+    #[error("too many requests are open")]
+    OpenRequests,
     #[error("too many bytes of request bodies are being received")]
     BodyBytes,
     #[error("too many requests are waiting for their answers")]
@@ -35,6 +37,7 @@ impl Limit {
     pub fn name(self) -> &'static str {
         match self {
             Self::Connections => "connections",
+            Self::OpenRequests => "open_requests",
             Self::BodyBytes => "body_bytes",
             Self::WaitingRequests => "waiting_requests",
             Self::SubmittedTransfers => "submitted_transfers",

@@ -22,6 +22,7 @@ pub mod store;
 mod sync;
 #[cfg(test)]
 mod testbed;
+mod turns;
 mod watch;
 
 pub use host::{Host, Priority, Runtime, Workers};

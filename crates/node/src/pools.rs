@@ -48,7 +48,7 @@ impl Pools {
 }
 
 /// Drops any priority above the ordinary, and then adds `niceness`.
-fn give_way(niceness: i32) {
+pub(crate) fn give_way(niceness: i32) {
     let lower = |own: i32| rustix::process::setpriority_process(None, own.max(0) + niceness);
     // Only Linux gives each thread a niceness of its own.
     if cfg!(target_os = "linux")

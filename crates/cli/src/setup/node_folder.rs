@@ -61,7 +61,7 @@ pub fn config(
         listen,
         threads: None,
         test_network: false,
-        api: Api { listen: api, tls: None },
+        api: Api { listen: api, tls: None, proxies: None },
         history: History::default(),
         choice: None,
         validators,

@@ -19,6 +19,9 @@ pub const PEER_WRITE_MESSAGES_MAX: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 /// Handshakes under way at once.
 pub const HANDSHAKES_MAX: NonZeroU32 = NonZeroU32::new(1024).unwrap();
 
+/// They take at most one in this many of the files that the process may open. Anyone can begin one.
+pub const HANDSHAKE_FILES_ONE_IN: u64 = 8;
+
 /// Handshakes accepted from one address.
 pub const HANDSHAKES_PER_SECOND: NonZeroU32 = NonZeroU32::new(256).unwrap();
 
@@ -55,6 +58,9 @@ pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Threads that serve sockets and timers. Computing is done elsewhere, and more would only spin.
 pub const SOCKET_THREADS_MAX: usize = 8;
+
+/// Of a node's cores, one in so many may be serving clients' sockets.
+pub const CLIENT_CORES_ONE_IN: usize = 2;
 
 /// How much the background pool yields. Against a busy thread of another pool it gets a quarter of
 /// a core, so a flood of submissions slows execution without stopping it.

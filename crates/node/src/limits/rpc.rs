@@ -32,6 +32,9 @@ pub const HOT_SENDER_SHARE_MIN_PER_MILLE: u32 = 10;
 /// Clients' reads of the store at once.
 pub const HISTORY_READS_MAX: usize = 2;
 
+/// Pages of transfers being made at once. Each keeps its block in memory.
+pub const PAGES_MAX: usize = 8;
+
 /// Of the cores that execute, one in so many may be computing for clients' reads.
 pub const READ_CORES_ONE_IN: usize = 4;
 
@@ -41,9 +44,42 @@ pub const DOWNLOAD_PIECE_BALANCES: u32 = 1 << 16;
 /// The least in one piece of a block's download, but for the last.
 pub const DOWNLOAD_PIECE_BYTES: usize = 64 << 10;
 
-// HTTP, where one source may hold no more of a bound than it leaves free
+// HTTP, where whoever holds most of a bound gives way
+
+/// With less memory than this, the bounds on connections, requests and bytes shrink in proportion.
+/// At their full size they come to about a quarter of it.
+pub const MEMORY_FOR_FULL_BOUNDS: u64 = 12 << 30;
+
+/// They shrink no further than for this much, at which the largest request and answer still fit.
+pub const MEMORY_FOR_LEAST_BOUNDS: u64 = 1 << 30;
+
+/// A bound may be exceeded by one part in this many, while connections that gave way are closing.
+pub const OVERDRAFT_ONE_IN: usize = 4;
+
+/// How long a holder of a single unit is safe from a newcomer. Without it, a crowd of honest clients
+/// would close one another's connections before any had its answer.
+pub const HOLDING_GRACE: Duration = Duration::from_secs(1);
 
 pub const CONNECTIONS_MAX: usize = 16_384;
+
+/// Clients' part of the files that the process may open. With the overdraft it is half. A node that
+/// cannot open a file of its own stops.
+pub const CLIENT_FILES_PERCENT: u64 = 40;
+
+/// Connections that the kernel holds until they are accepted.
+pub const ACCEPT_BACKLOG: i32 = 4096;
+
+/// What the kernel holds for one connection and has not sent. Its default is some megabytes.
+pub const SOCKET_UNSENT_BYTES_MAX: u32 = 128 << 10;
+
+/// Connections that are being served, or are next. The rest wait for their turns.
+pub const CONNECTION_TURNS: usize = 16;
+
+/// How long one turn is. No read and no request is begun after it.
+pub const CONNECTION_TURN: Duration = Duration::from_millis(1);
+
+/// One read of a socket, which can hold 1,500 requests.
+pub const SOCKET_READ_BYTES_MAX: usize = 16 << 10;
 
 /// The pause after a connection could not be accepted, most likely for want of descriptors.
 pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -51,12 +87,23 @@ pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// How long a client has for each of its TLS handshake, its first request's head, and any body.
 pub const RECEIVE_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub const HEAD_BYTES_MAX: u32 = 64 << 10;
+/// From a request's head to the last byte of its answer. Its connection is then closed.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
+
+pub const HEAD_BYTES_MAX: u32 = 16 << 10;
+
+/// What all open requests hold, and what one is charged besides its path and headers. It leaves an
+/// address room to be refused with a hint when all of its waiting requests are open.
+pub const OPEN_REQUESTS_BYTES_MAX: usize = 768 << 20;
+pub const OPEN_REQUEST_BYTES: usize = 4 << 10;
+
+/// Refusals that found no room in that bound, and wait on one connection. One more closes it.
+pub const UNCHARGED_REFUSALS_MAX: usize = 16;
 
 /// A connection that starts no request for this long is asked to close.
 pub const CONNECTION_IDLE_MAX: Duration = Duration::from_secs(120);
 
-/// How long it then has to finish what it started.
+/// It is closed this much later, or once the requests that it started are over.
 pub const CLOSE_GRACE: Duration = Duration::from_secs(60);
 
 /// Requests at once on one HTTP/2 connection.
@@ -68,6 +115,9 @@ pub const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 
 /// One JSON body, which is room for the most transfers that a request may hold.
 pub const JSON_BYTES_MAX: usize = 4 << 20;
+
+/// About what a transfer takes in JSON, by which the rows of an unread body are estimated.
+pub const JSON_ROW_BYTES: usize = 300;
 
 /// All the bodies being received.
 pub const BODIES_BYTES_MAX: usize = 256 << 20;

@@ -68,14 +68,17 @@ pub const STORE_REREAD_PAUSE: Duration = Duration::from_secs(2);
 /// The further pause after each that still cannot be, which spares a failing disk.
 pub const STORE_REREAD_REST: Duration = Duration::from_millis(100);
 
-/// Queries waiting for a search.
-pub const STORE_QUERIES_MAX: usize = 1024;
+/// Queries whose turn has come: one that is being searched for, and the next.
+pub const STORE_QUERIES_MAX: usize = 2;
 
 /// A search takes in no further query once it is for this many transfers.
 pub const STORE_SEARCHED_TRANSFERS: usize = 16_384;
 
 /// A search is followed by a rest this many times as long, so searches get a fifth of one thread.
 pub const STORE_SEARCH_REST_FACTOR: u32 = 4;
+
+/// Shorter rests are added up, since a timer would round each up to this.
+pub const STORE_SEARCH_REST_MIN: Duration = Duration::from_millis(1);
 
 /// The longest rest. Without it, a process that was paused in a search would rest for minutes.
 pub const STORE_SEARCH_REST_MAX: Duration = Duration::from_secs(1);

@@ -20,6 +20,7 @@ use super::{
     Address,
     durable::{NewFile, Readers},
 };
+use crate::rpc::http::Proxies;
 use crate::{Choice, limits};
 
 /// Paths are relative to the node's folder.
@@ -46,6 +47,11 @@ pub struct Config {
 pub struct Api {
     pub listen: SocketAddr,
     pub tls: Option<TlsFiles>,
+    /// Off by default. With it, each client behind a proxy has its own share of the gateway. Without
+    /// it they have one between them, and a busy one once made every till wait 26 s. It is off because
+    /// whoever is listed can claim any address. Turn it on if clients come through an HTTP proxy that
+    /// you run. See `journal/bug-shared-connection.md`.
+    pub proxies: Option<Proxies>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -195,6 +201,15 @@ impl fmt::Display for Config {
             }
             None => r#"# tls = { certificate = "api-chain.pem", key = "api-key.pem" }"#.into(),
         };
+        let proxies = match &self.api.proxies {
+            Some(Proxies { addresses, header }) => {
+                let addresses: Vec<_> = addresses.iter().map(ToString::to_string).collect();
+                format!("proxies = {{ addresses = {addresses:?}, header = {:?} }}", header.name())
+            }
+            None => {
+                r#"# proxies = { addresses = ["10.0.0.2"], header = "x-forwarded-for" }"#.into()
+            }
+        };
         let choice = match self.choice {
             Some(Choice { number, height, hash }) => {
                 format!("choice = {{ number = {number}, height = {height}, hash = \"{hash}\" }}")
@@ -219,6 +234,7 @@ impl fmt::Display for Config {
             choice = choice,
             api = self.api.listen,
             tls = tls,
+            proxies = proxies,
             retention = self.history.retention,
             first_height = self.history.first_height,
             snapshot_interval = self.history.snapshot_interval,

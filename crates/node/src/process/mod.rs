@@ -26,6 +26,7 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use axum::{Extension, Router};
 use commonware_runtime::{Runner, Spawner, Supervisor, tokio as runtime};
+use tokio::task::JoinSet;
 use tollway_protocol::ValidatorSecret;
 
 pub use address::Address;
@@ -79,7 +80,6 @@ pub fn run(
     // The transport binds its own port, and tries only once. So wait here until the port is free.
     drop(os::bind(config.listen, "listen")?);
     let api = os::bind(config.api.listen, "api.listen")?;
-    api.set_nonblocking(true)?;
 
     let identity = setup.secret.identity.public();
     let threads = options.threads.or(config.threads).map(NonZeroUsize::get);
@@ -95,7 +95,10 @@ pub fn run(
         .with_tcp_nodelay(Some(true))
         .with_connect_timeout(limits::CONNECT_TIMEOUT)
         .with_read_write_timeout(limits::CONNECTION_SILENCE);
-    runtime::Runner::new(runtime).start(async |context| {
+    let clients = clients_runtime(threads)?;
+    let resources =
+        http::Resources { open_files: os::open_files_max(), memory_bytes: os::memory_bytes_max() };
+    let result = runtime::Runner::new(runtime).start(async |context| {
         let (wall, start) = (SystemTime::now(), Instant::now());
         let context = Reclocked::new(context, move || wall + start.elapsed()).in_folder(&data);
         let mut signals = StopSignals::listen()?;
@@ -111,9 +114,15 @@ pub fn run(
             }
             host.collect(metrics::NetworkMetrics(node.clone()));
             let statements = config.history.statements.then(|| data.join("statements"));
-            let router = wrap_router(router(node.clone(), statements), &node);
-            tracing::info!(%network, %identity, api = %config.api.listen, threads, "started");
-            http::serve(router, tokio::net::TcpListener::from_std(api)?, tls).await;
+            let gateway = Gateway::start(node.clone());
+            let server = http::Server::new(gateway.clone(), resources);
+            let server = server.with_tls(tls).with_proxies(config.api.proxies.clone());
+            let router = wrap_router(with_statements(server.router(), gateway, statements), &node);
+            let connections = resources.connections();
+            tracing::info!(%network, %identity, api = %config.api.listen, threads, connections, "started");
+            let mut serving = JoinSet::new();
+            serving.spawn_on(server.serve(router, api), clients.handle());
+            serving.join_next().await.transpose()?.transpose()?;
             Err(anyhow!("the API's listener closed"))
         };
         let mut serve = std::pin::pin!(serve);
@@ -127,13 +136,24 @@ pub fn run(
         // What was promised is on disk already, so a task that is slow to stop loses nothing.
         drop(context.child("stop").stop(0, Some(limits::SHUTDOWN_TIMEOUT)).await);
         result
-    })
+    });
+    clients.shutdown_background();
+    result
 }
 
-/// The API, with statements if there is a folder to keep them in.
-fn router(node: Node, statements: Option<PathBuf>) -> Router {
-    let gateway = Gateway::start(node);
-    let router = http::router(gateway.clone());
+/// Clients have threads of their own, or each vote would wait behind all of their requests.
+fn clients_runtime(threads: usize) -> std::io::Result<tokio::runtime::Runtime> {
+    let threads = threads.div_ceil(limits::CLIENT_CORES_ONE_IN).min(limits::SOCKET_THREADS_MAX);
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads)
+        .thread_name("clients")
+        .on_thread_start(|| crate::pools::give_way(0))
+        .enable_all()
+        .build()
+}
+
+/// Adds statements to the API, if there is a folder to keep them in.
+fn with_statements(router: Router, gateway: Gateway, statements: Option<PathBuf>) -> Router {
     match statements {
         Some(folder) => router.layer(Extension(Statements::start(gateway, folder))),
         None => router,

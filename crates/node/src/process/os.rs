@@ -72,6 +72,31 @@ pub fn allow_open_files() {
     }
 }
 
+pub fn open_files_max() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// The machine's memory, or less if a control group that holds this process has a limit.
+pub fn memory_bytes_max() -> u64 {
+    let read = |path: &Path| fs::read_to_string(path).unwrap_or_default();
+    let machine = read(Path::new("/proc/meminfo"));
+    let machine = machine.lines().find_map(|line| line.strip_prefix("MemTotal:"));
+    let kilobytes = machine.and_then(|it| it.trim_end_matches("kB").trim().parse::<u64>().ok());
+    let mut most = kilobytes.map_or(u64::MAX, |kilobytes| kilobytes * 1024);
+    for line in read(Path::new("/proc/self/cgroup")).lines() {
+        let (root, file, group) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
+            [_, "", group] => ("/sys/fs/cgroup", "memory.max", group),
+            [_, "memory", group] => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes", group),
+            _ => continue,
+        };
+        for group in Path::new(group.trim_start_matches('/')).ancestors() {
+            let limit = read(&Path::new(root).join(group).join(file));
+            most = most.min(limit.trim().parse().unwrap_or(u64::MAX));
+        }
+    }
+    most
+}
+
 /// SIGTERM and SIGINT. From when this is made, they no longer end the process by themselves.
 pub struct StopSignals {
     terminate: Signal,

@@ -2,7 +2,7 @@
 
 use std::{
     net::{IpAddr, Ipv4Addr, SocketAddr},
-    num::NonZeroUsize,
+    num::{NonZeroU32, NonZeroUsize},
     time::Duration,
 };
 
@@ -124,12 +124,18 @@ fn settings(
         dial_timeout: limits::CONNECT_TIMEOUT + limits::HANDSHAKE_TIMEOUT,
         peer_connection_cooldown: limits::REDIAL_PAUSE,
         dial_frequency: limits::DIAL_SPACING,
-        max_concurrent_handshakes: limits::HANDSHAKES_MAX,
+        max_concurrent_handshakes: handshakes_max(),
         allowed_handshake_rate_per_ip: handshake_rate,
         allowed_handshake_rate_per_subnet: handshake_rate,
         ping_frequency: limits::PING_INTERVAL,
         block_duration: limits::PEER_BAN,
     }
+}
+
+fn handshakes_max() -> NonZeroU32 {
+    let files = super::os::open_files_max() / limits::HANDSHAKE_FILES_ONE_IN;
+    let files = NonZeroU32::new(files.try_into().unwrap_or(u32::MAX)).unwrap_or(NonZeroU32::MIN);
+    files.min(limits::HANDSHAKES_MAX)
 }
 
 #[cfg(test)]

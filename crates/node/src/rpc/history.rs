@@ -2,19 +2,18 @@
 
 use std::sync::Arc;
 
-use tokio::sync::Semaphore;
 use tollway_protocol::{
     Batch, Block, Code, Entry, Finality, Height, Inclusion, Payee, SignedTransfer, StateSummary,
     Transfer, api::Gap,
 };
 
 use super::Rejection;
-use crate::{Commit, Node, Priority, Tip, limits::HISTORY_READS_MAX, store::Search};
+use crate::{Commit, Node, Priority, Tip, limits::HISTORY_READS_MAX, store::Search, turns::Turns};
 
 pub struct History {
     pub node: Arc<Node>,
     /// Limits clients' reads of the disk, which votes have to wait for too.
-    reads: Semaphore,
+    pub reads: Turns,
 }
 
 /// One entry of a committed block, with all that it takes to prove its transfers.
@@ -36,23 +35,23 @@ pub struct Execution {
 
 impl History {
     pub fn new(node: Arc<Node>) -> Self {
-        Self { node, reads: Semaphore::new(HISTORY_READS_MAX) }
+        Self { node, reads: Turns::new(HISTORY_READS_MAX) }
     }
 
     pub async fn finality(&self, height: Height) -> Result<Finality, Rejection> {
         if let Some(commit) = self.in_memory(height).await {
             return Ok(commit.finality);
         }
-        let _permit = self.reads.acquire().await;
-        self.node.store.finality(height).await.ok_or_else(|| self.why_missing(height))
+        let read = self.read(async move |node| node.store.finality(height).await);
+        read.await.ok_or_else(|| self.why_missing(height))
     }
 
     pub async fn block(&self, height: Height) -> Result<Arc<Block>, Rejection> {
         if let Some(block) = self.node.store.cached_block_at(height) {
             return Ok(block);
         }
-        let _permit = self.reads.acquire().await;
-        self.node.store.block_at(height).await.ok_or_else(|| self.why_missing(height))
+        let read = self.read(async move |node| node.store.block_at(height).await);
+        read.await.ok_or_else(|| self.why_missing(height))
     }
 
     /// The state after committed block `height` if it is known, and the committed block that
@@ -121,9 +120,9 @@ impl History {
         indexes: &[u32],
     ) -> Result<Vec<Excerpt>, Rejection> {
         let Some(Commit { block, finality }) = self.in_memory(height).await else {
-            let _permit = self.reads.acquire().await;
-            let excerpts = self.read_excerpts(height, indexes).await;
-            return excerpts.ok_or_else(|| self.why_missing(height));
+            let indexes = indexes.to_vec();
+            let read = self.read(async move |node| read_excerpts(&node, height, &indexes).await);
+            return read.await.ok_or_else(|| self.why_missing(height));
         };
         let excerpt = |number: u32| {
             let blank = block.prove(finality.clone(), number as usize, Vec::new());
@@ -170,32 +169,38 @@ impl History {
         Rejection { detail: gap.map(describe), ..code.into() }
     }
 
-    async fn read_excerpts(&self, height: Height, indexes: &[u32]) -> Option<Vec<Excerpt>> {
-        let finality = self.node.store.finality(height).await?;
-        let hash = finality.header.hash();
-        let entries = self.node.store.compact(hash).await?.entries;
-        let numbers = entries_holding(&entries, indexes);
-        let batches = self.node.store.batches(hash, &numbers).await?;
-        let assemble = move || {
-            let tree = Entry::tree(&entries);
-            let excerpt = |(entry_number, bytes): (u32, _)| {
-                let entry = entries[entry_number as usize].clone();
-                let batch =
-                    Batch::decode(bytes).ok().filter(|batch| batch.digest() == entry.batch)?;
-                let blank = Inclusion {
-                    finality: finality.clone(),
-                    entry,
-                    entry_number,
-                    entry_siblings: tree.prove([entry_number as usize]),
-                    slots: Vec::new(),
-                    siblings: Vec::new(),
-                };
-                Some(Excerpt::new(Arc::new(batch), blank))
-            };
-            numbers.into_iter().zip(batches).map(excerpt).collect()
-        };
-        self.node.host.compute(Priority::Intake, assemble).await
+    async fn read<T: Send + 'static, F: Future<Output = Option<T>> + Send + 'static>(
+        &self,
+        read: impl FnOnce(Arc<Node>) -> F,
+    ) -> Option<T> {
+        self.reads.finish(&self.node.host, read(self.node.clone())).await?
     }
+}
+
+async fn read_excerpts(node: &Node, height: Height, indexes: &[u32]) -> Option<Vec<Excerpt>> {
+    let finality = node.store.finality(height).await?;
+    let hash = finality.header.hash();
+    let entries = node.store.compact(hash).await?.entries;
+    let numbers = entries_holding(&entries, indexes);
+    let batches = node.store.batches(hash, &numbers).await?;
+    let assemble = move || {
+        let tree = Entry::tree(&entries);
+        let excerpt = |(entry_number, bytes): (u32, _)| {
+            let entry = entries[entry_number as usize].clone();
+            let batch = Batch::decode(bytes).ok().filter(|batch| batch.digest() == entry.batch)?;
+            let blank = Inclusion {
+                finality: finality.clone(),
+                entry,
+                entry_number,
+                entry_siblings: tree.prove([entry_number as usize]),
+                slots: Vec::new(),
+                siblings: Vec::new(),
+            };
+            Some(Excerpt::new(Arc::new(batch), blank))
+        };
+        numbers.into_iter().zip(batches).map(excerpt).collect()
+    };
+    node.host.compute(Priority::Intake, assemble).await
 }
 
 impl Excerpt {

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::{StreamExt, channel::mpsc};
 use prometheus_client::metrics::{counter::Counter, family::Family};
 use tollway_core::{
-    Caller, Limit,
+    Limit,
     mempool::{Lag, Submission, Verdict, limits::SIGNATURE_BATCH_MAX},
 };
 use tollway_protocol::{
@@ -18,7 +18,7 @@ use super::{
     events::Events,
     lookup::Lookup,
     mempool::{MempoolHandle, Submitter},
-    quota::Quota,
+    quota::{Holder, Quota},
     rejection::{Rejection, Rejections},
 };
 use crate::{Node, limits::WATCHED_TRANSFERS_MAX};
@@ -50,7 +50,7 @@ impl Intake {
 
     pub async fn submit(
         &self,
-        caller: Caller,
+        holder: &Holder,
         transfers: &[SignedTransfer],
         wait: Duration,
     ) -> Result<Events, Rejection> {
@@ -62,7 +62,9 @@ impl Intake {
         let (notices, inbox) = mpsc::unbounded();
         let submitter = Arc::new(Submitter { arrived_at, verdicts, notices });
         for (first_row, part) in (0..).step_by(SIGNATURE_BATCH_MAX).zip(parts.clone()) {
-            self.mempool.submit(Submission::new(caller, submitter.clone(), first_row, part)).await;
+            self.mempool
+                .submit(Submission::new(holder.caller, submitter.clone(), first_row, part))
+                .await;
         }
         // While this holds the submitter the channel stays open. So if the node is stopping the
         // request never ends, which is better than a wrong verdict.
@@ -81,7 +83,7 @@ impl Intake {
         let mut events = Events::new(self.lookup.clone(), inbox, wait);
         events.queue_wait = Some(queue_wait);
         if !repeated.is_empty() {
-            match self.watched.take(caller.source, repeated.len()) {
+            match self.watched.take(holder, repeated.len()) {
                 Ok(permit) => events.watch(repeated, permit),
                 Err(reached) => {
                     refused.extend(repeated.into_iter().map(|(row, _)| (row, Code::Overloaded)));
@@ -111,6 +113,11 @@ impl Intake {
             let code = damaged(&self.node, damage);
             unfunded.chain([first]).for_each(|refusal| refusal.1 = code);
         }
+    }
+
+    /// For transfers that a bound of the server kept from coming this far.
+    pub fn count_overloaded(&self, transfers: usize) {
+        self.refused[Code::Overloaded as usize].inc_by(transfers as u64);
     }
 
     /// Refuses a whole request. `limit` is the reason if the code is [`Code::Overloaded`].

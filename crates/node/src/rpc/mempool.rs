@@ -103,7 +103,7 @@ impl MempoolHandle {
 
     /// The verdict goes to the submitter.
     pub async fn submit(&self, mut submission: Submission<Arc<Submitter>>) {
-        match self.slots.take(submission.caller.source, 1) {
+        match self.slots.take(&submission.caller.into(), 1) {
             Ok(_place) => _ = self.requests.send(Request::Submit { submission, _place }).await,
             Err(limit) => {
                 submission.refuse_all(limit);

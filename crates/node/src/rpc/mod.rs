@@ -30,7 +30,7 @@ use tollway_protocol::{
     AccountId, Block, Code, Height, SignedTransfer, Timestamp, TransferId, api,
 };
 
-pub use self::{events::Events, rejection::Rejection};
+pub use self::{events::Events, quota::Holder, rejection::Rejection};
 use self::{
     history::History, intake::Intake, lookup::Lookup, mempool::MempoolHandle,
     read_limiter::ReadLimiter, rejection::Rejections,
@@ -65,12 +65,12 @@ impl Gateway {
     /// What was accepted stays accepted if the events are dropped.
     pub async fn submit(
         &self,
-        caller: Caller,
+        holder: impl Into<Holder>,
         transfers: Vec<SignedTransfer>,
         wait: Duration,
     ) -> Result<Events, Rejection> {
         rejection::check_length(&transfers)?;
-        self.intake.submit(caller, &transfers, wait).await
+        self.intake.submit(&holder.into(), &transfers, wait).await
     }
 
     /// Tells what became of `transfers`, and what becomes of them for as long as `wait`.
@@ -136,6 +136,11 @@ impl Gateway {
     /// `None` for genesis, which holds no transfers.
     pub async fn block_contents(&self, height: Height) -> Result<Option<Arc<Block>>, Rejection> {
         self.hinted(blocks::contents(&self.history, height).await)
+    }
+
+    /// Waits a little for `height` to be committed, if a quorum may have done so.
+    pub async fn await_commit(&self, height: Height) -> Result<(), Rejection> {
+        self.hinted(tips::reaching(&self.node, height).await.map(drop))
     }
 
     /// Waits a little for `height` to be executed, if it is ordered or is the next to be.

@@ -1,28 +1,27 @@
 //! Limits the cores that clients' reads may use. Reads pay no fee, and compete with execution.
 
-use std::sync::Arc;
-
-use tokio::sync::Semaphore;
-
-use crate::{Host, Priority, limits::READ_CORES_ONE_IN};
+use crate::{Host, Priority, limits::READ_CORES_ONE_IN, turns::Turns};
 
 #[derive(Clone)]
 pub struct ReadLimiter {
     host: Host,
-    permits: Arc<Semaphore>,
+    turns: Turns,
 }
 
 impl ReadLimiter {
     pub fn new(host: Host) -> Self {
         let cores = host.parallelism().div_ceil(READ_CORES_ONE_IN);
-        Self { host, permits: Arc::new(Semaphore::new(cores)) }
+        Self { host, turns: Turns::new(cores) }
     }
 
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let permit = self.permits.clone().acquire_owned().await.expect("it is never closed");
-        // The work holds the permit, since it goes on if its client hangs up.
-        let (result, _) = self.host.compute(Priority::Background, move || (work(), permit)).await;
-        result
+        let turn = self.turns.take().await;
+        // The work holds the turn, since it goes on if its client hangs up.
+        let work = move || {
+            let _held_until_the_end = turn;
+            work()
+        };
+        self.host.compute(Priority::Background, work).await
     }
 }
 

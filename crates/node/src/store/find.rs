@@ -9,12 +9,15 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
+use commonware_macros::select;
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::sync::{
-    mpsc::{Receiver, Sender},
+    mpsc::{Receiver, Sender, UnboundedReceiver, UnboundedSender, unbounded_channel},
     oneshot,
 };
 use tollway_protocol::{
@@ -32,9 +35,10 @@ use crate::{
     Host, Priority,
     disk::Cache,
     limits::{
-        STORE_SEARCH_REST_FACTOR, STORE_SEARCH_REST_MAX, STORE_SEARCHED_BLOCKS_MAX,
-        STORE_SEARCHED_TRANSFERS,
+        STORE_QUERIES_MAX, STORE_SEARCH_REST_FACTOR, STORE_SEARCH_REST_MAX, STORE_SEARCH_REST_MIN,
+        STORE_SEARCHED_BLOCKS_MAX, STORE_SEARCHED_TRANSFERS,
     },
+    turns::{Turn, Turns},
 };
 
 /// What the kept history says of a transfer.
@@ -48,11 +52,71 @@ pub enum Search {
     Pruned,
 }
 
-/// Transfers that expire in the same period, which is as long as the longest lifetime.
-pub struct Query {
-    period: u64,
+/// The queries that wait. Callers take turns, and a search also answers others of its period.
+#[derive(Clone)]
+pub struct Queries {
+    waiting: Arc<Mutex<Waiting>>,
+    turns: Turns,
+    due: UnboundedSender<(Place, Turn)>,
+}
+
+#[derive(Default)]
+struct Waiting {
+    queries: BTreeMap<Place, Query>,
+    count: u64,
+}
+
+/// A query's period, which is as long as the longest lifetime, and its number.
+type Place = (u64, u64);
+
+/// Transfers that expire in the same period.
+struct Query {
     transfers: Vec<Transfer>,
     answers: oneshot::Sender<Vec<Search>>,
+}
+
+impl Queries {
+    pub fn new() -> (Self, UnboundedReceiver<(Place, Turn)>) {
+        let (due, inbox) = unbounded_channel();
+        (Self { waiting: Arc::default(), turns: Turns::new(STORE_QUERIES_MAX), due }, inbox)
+    }
+
+    async fn ask(&self, period: u64, transfers: Vec<Transfer>) -> Vec<Search> {
+        let (answers, answered) = oneshot::channel();
+        let place = {
+            let mut waiting = self.waiting.lock();
+            waiting.count += 1;
+            let place = (period, waiting.count);
+            waiting.queries.insert(place, Query { transfers, answers });
+            place
+        };
+        scopeguard::defer! { self.waiting.lock().queries.remove(&place); }
+        let take_turn = async {
+            let _ = self.due.send((place, self.turns.take().await));
+            std::future::pending().await
+        };
+        let answers = select! {
+            answers = answered => answers.ok(),
+            never = take_turn => never,
+        };
+        // The node is stopping, and no answer is better than a wrong one.
+        let Some(answers) = answers else { return std::future::pending().await };
+        answers
+    }
+
+    /// The query at `place` if it still waits, with as many others of its period as a search takes.
+    fn take_with_others(&self, place @ (period, _): Place) -> Vec<Query> {
+        let queries = &mut self.waiting.lock().queries;
+        let (mut taken, mut transfers, mut next) = (Vec::new(), 0, Some(place));
+        while transfers < STORE_SEARCHED_TRANSFERS
+            && let Some(query) = next.and_then(|place| queries.remove(&place))
+        {
+            transfers += query.transfers.len();
+            taken.push(query);
+            next = queries.range((period, 0)..=(period, u64::MAX)).next().map(|(place, _)| *place);
+        }
+        taken
+    }
 }
 
 impl Store {
@@ -73,44 +137,28 @@ impl Store {
         let mut found = vec![Search::Pruned; transfers.len()];
         // One period at a time, so that asking about many keeps nobody else waiting.
         for (period, (numbers, transfers)) in periods {
-            let (answers, answered) = oneshot::channel();
-            let _ = self.queries.send(Query { period, transfers, answers }).await;
-            // The node is stopping, and no answer is better than a wrong one.
-            let Ok(answers) = answered.await else { return std::future::pending().await };
+            let answers = self.queries.ask(period, transfers).await;
             numbers.into_iter().zip(answers).for_each(|(number, answer)| found[number] = answer);
         }
         found
     }
 
-    pub(super) async fn answer_queries(self, mut inbox: Receiver<Query>) {
-        while let Some(first) = inbox.recv().await {
-            let (mut periods, mut transfers) = (BTreeMap::<u64, Vec<Query>>::new(), 0);
-            let mut next = Some(first);
-            while let Some(query) = next.take() {
-                if !query.answers.is_closed() {
-                    transfers += query.transfers.len();
-                    periods.entry(query.period).or_default().push(query);
-                }
-                if transfers < STORE_SEARCHED_TRANSFERS {
-                    next = inbox.try_recv().ok();
-                }
+    /// Rests between searches, which leaves the core to consensus and lets more queries be merged.
+    pub(super) async fn answer_queries(self, mut due: UnboundedReceiver<(Place, Turn)>) {
+        let (host, mut rest) = (&self.log.host, Duration::ZERO);
+        while let Some((place, _turn)) = due.recv().await {
+            let started = host.clock();
+            let queries = self.queries.take_with_others(place);
+            let all: Vec<_> = queries.iter().flat_map(|it| &it.transfers).copied().collect();
+            let mut found = self.find_group(&all).await.into_iter();
+            for Query { transfers, answers } in queries {
+                let _ = answers.send(found.by_ref().take(transfers.len()).collect());
             }
-            for queries in periods.into_values() {
-                self.answer_together(queries).await;
+            rest += host.since(started) * STORE_SEARCH_REST_FACTOR;
+            if rest >= STORE_SEARCH_REST_MIN {
+                host.sleep(std::mem::take(&mut rest).min(STORE_SEARCH_REST_MAX)).await;
             }
         }
-    }
-
-    /// Pauses afterwards, which leaves the core to consensus and lets more queries be merged.
-    async fn answer_together(&self, queries: Vec<Query>) {
-        let started = self.log.host.clock();
-        let all: Vec<_> = queries.iter().flat_map(|it| &it.transfers).copied().collect();
-        let mut found = self.find_group(&all).await.into_iter();
-        for Query { transfers, answers, .. } in queries {
-            let _ = answers.send(found.by_ref().take(transfers.len()).collect());
-        }
-        let rest = self.log.host.since(started) * STORE_SEARCH_REST_FACTOR;
-        self.log.host.sleep(rest.min(STORE_SEARCH_REST_MAX)).await;
     }
 
     /// The times of the blocks that could hold the transfer.

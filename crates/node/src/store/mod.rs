@@ -41,7 +41,7 @@ use tollway_protocol::{
 pub use self::find::Search;
 use self::{
     files::Files,
-    find::Query,
+    find::Queries,
     load::Leftovers,
     open::OpenError,
     record::Commit,
@@ -53,9 +53,8 @@ use crate::{
     Host, Runtime,
     disk::{self, Disk},
     limits::{
-        STORE_DESCENDANTS_MAX, STORE_JOBS_MAX, STORE_QUERIES_MAX, STORE_READS_MAX,
-        STORE_SEGMENT_BYTES, STORE_STAGED_WRITE_BYTES, STORE_STAGING_CREDIT_BYTES,
-        STORE_UNFINGERPRINTED_MAX,
+        STORE_DESCENDANTS_MAX, STORE_JOBS_MAX, STORE_READS_MAX, STORE_SEGMENT_BYTES,
+        STORE_STAGED_WRITE_BYTES, STORE_STAGING_CREDIT_BYTES, STORE_UNFINGERPRINTED_MAX,
     },
 };
 
@@ -66,7 +65,7 @@ pub struct Store {
     log: Arc<Log>,
     jobs: mpsc::Sender<Job>,
     unfingerprinted: mpsc::Sender<Arc<Block>>,
-    queries: mpsc::Sender<Query>,
+    queries: Queries,
 }
 
 /// What the handles share with the store's own tasks.
@@ -212,7 +211,7 @@ impl Store {
         let (jobs, queue) = mpsc::channel(STORE_JOBS_MAX);
         let (unfingerprinted, blocks) = mpsc::channel(STORE_UNFINGERPRINTED_MAX);
         host.spawn("store_fingerprints", find::fingerprint(host.clone(), blocks, jobs.clone()));
-        let (queries, inbox) = mpsc::channel(STORE_QUERIES_MAX);
+        let (queries, inbox) = Queries::new();
         let store = Self { log, jobs, unfingerprinted, queries };
         host.spawn("store_searches", store.clone().answer_queries(inbox));
         Ok(Unstarted { store, leftovers, jobs: queue, next_number })

@@ -3,18 +3,18 @@ use std::time::Duration;
 use reqwest::{Certificate, Version};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpStream},
+    net::TcpStream,
 };
 use tollway_node::{
     limits::{CERTIFIED_AT_ONCE_MAX, LOOKED_UP_TRANSFERS_MAX},
     rpc::{
         Caller, Source,
-        http::{self, Tls},
+        http::{Server, Tls},
     },
 };
 use tollway_protocol::{Code, limits::SUBMISSION_TRANSFERS_MAX, stream::Event};
 
-use crate::served::{Served, problem, serve, unsigned};
+use crate::served::{AMPLE, Served, listen, problem, serve, unsigned};
 
 /// All that the node says to `request` before it closes the connection.
 async fn exchange(served: &Served, request: &str) -> String {
@@ -59,15 +59,33 @@ fn http2_is_spoken_in_the_clear_and_over_tls() {
         assert!(Tls::load(&certificate, &key).err().unwrap().to_string().contains("key.pem"));
         std::fs::write(&key, issued.signing_key.serialize_pem()).unwrap();
 
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let url = format!("https://{}/v1/status", listener.local_addr().unwrap());
         let tls = Tls::load(&certificate, &key).unwrap();
-        tokio::spawn(http::serve(http::router(served.gateway.clone()), listener, Some(tls)));
+        let address = listen(Server::new(served.gateway.clone(), AMPLE).with_tls(Some(tls)));
+        let url = format!("https://{address}/v1/status");
         let root = Certificate::from_der(issued.cert.der()).unwrap();
         let secure = reqwest::Client::builder().no_proxy().tls_certs_only([root]).build().unwrap();
         let response = secure.get(url).send().await.unwrap();
         assert_eq!((response.status().as_u16(), response.version()), (200, Version::HTTP_2));
     });
+}
+
+#[test]
+fn a_tls_key_that_has_lost_its_line_breaks_is_not_quoted_in_the_error() {
+    let issued = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let (certificate, key) = (folder.path().join("chain.pem"), folder.path().join("key.pem"));
+    std::fs::write(&certificate, issued.cert.pem()).unwrap();
+    let secret = issued.signing_key.serialize_pem();
+    let line = secret.lines().nth(1).unwrap();
+    let as_numbers = format!("{:?}", line.as_bytes());
+    for line_break in [" ", "\\n", ""] {
+        std::fs::write(&key, secret.replace('\n', line_break)).unwrap();
+        for chain in [&certificate, &key] {
+            let error = format!("{:?}", Tls::load(chain, &key).err().unwrap());
+            assert!(error.contains("key.pem"), "{error}");
+            assert!(!error.contains(line) && !error.contains(as_numbers.trim_matches(['[', ']'])));
+        }
+    }
 }
 
 #[test]

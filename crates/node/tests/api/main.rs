@@ -8,3 +8,4 @@ mod connections;
 mod payments;
 mod reads;
 mod served;
+mod strangers;

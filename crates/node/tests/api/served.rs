@@ -1,7 +1,7 @@
 //! One validator in this process, behind a real socket.
 
 use std::{
-    net::SocketAddr,
+    net::{SocketAddr, TcpListener},
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -11,12 +11,14 @@ use commonware_runtime::{Runner, deterministic, tokio as runtime};
 use futures::{StreamExt, stream::pending};
 use reqwest::{RequestBuilder, Response, header::CONTENT_TYPE};
 use serde::de::DeserializeOwned;
-use tokio::net::TcpListener;
 use tollway_ledger::State;
 use tollway_node::{
     Host, Pools, Runtime, Setup, Workers,
     p2p::{Channel, Directory, Link, Outbox, PeerId, To},
-    rpc::{Gateway, http},
+    rpc::{
+        Gateway,
+        http::{Resources, Server},
+    },
 };
 use tollway_protocol::{
     AccountId, Amount, ChainSpec, Code, Genesis, Hash, Payee, Position, Rules, SignedTransfer,
@@ -31,8 +33,10 @@ use tollway_protocol::{
 pub const ACCOUNTS: u32 = 100;
 pub const BALANCE: u64 = 1_000_000;
 pub const SEED: TestSeed = TestSeed([7; 32]);
+pub const AMPLE: Resources = Resources { open_files: u64::MAX, memory_bytes: u64::MAX };
 const TIMEOUT: Duration = Duration::from_secs(120);
 
+#[derive(Clone)]
 pub struct Served {
     pub spec: Arc<ChainSpec>,
     pub gateway: Gateway,
@@ -69,13 +73,18 @@ pub fn serve_with(rules: Rules, validators: u16, test: impl AsyncFnOnce(Served))
     runtime::Runner::new(config.with_worker_threads(2)).start(async |context| {
         let workers = Workers::Pools(Arc::new(Pools::start(2).unwrap()));
         let gateway = start(&context, workers, setup).await;
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = listener.local_addr().unwrap();
-        tokio::spawn(http::serve(http::router(gateway.clone()), listener, None));
+        let address = listen(Server::new(gateway.clone(), AMPLE));
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
         let test = test(Served { spec, gateway, address, client });
         tokio::time::timeout(TIMEOUT, test).await.expect("the test is stuck");
     });
+}
+
+pub fn listen(server: Server) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, router) = (listener.local_addr().unwrap(), server.router());
+    tokio::spawn(server.serve(router, listener));
+    address
 }
 
 /// Runs `test` on a lone validator with no socket, in simulated time.

@@ -8,6 +8,7 @@ mod overload;
 mod races;
 mod repeats;
 mod reserve;
+mod strangers;
 mod tampering;
 mod trial;
 mod waste;

@@ -26,7 +26,7 @@ use super::{Api, Parameters, Segments, problem::Problems};
 use crate::rpc::quota::Permit;
 use crate::{
     limits::DOWNLOAD_PIECE_BYTES,
-    rpc::{Rejection, Source, statements::Statements},
+    rpc::{Holder, Rejection, statements::Statements},
 };
 
 /// A committed block
@@ -55,15 +55,18 @@ pub(super) async fn transfers(
     State(api): State<Api>,
     Segments(height): Segments<Height>,
     Parameters(Page { start, limit }): Parameters<Page>,
-    source: Source,
+    holder: Holder,
     headers: HeaderMap,
 ) -> Result<Response, Rejection> {
-    let permit = api.take(&api.quotas.downloads, source, 1)?;
-    let block = api.gateway.block_contents(height).await?;
+    api.gateway.await_commit(height).await?;
     let accept = headers.get(ACCEPT).and_then(|accept| accept.to_str().ok());
     if accept.is_some_and(|accept| accept.contains(stream::CONTENT_TYPE)) {
+        let permit = api.take(&api.quotas.downloads, &holder, 1)?;
+        let block = api.gateway.block_contents(height).await?;
         return Ok(([(CONTENT_TYPE, stream::CONTENT_TYPE)], binary(block, permit)).into_response());
     }
+    let _turn = api.quotas.pages.take().await;
+    let block = api.gateway.block_contents(height).await?;
     let limit = limit.unwrap_or(PAGE_TRANSFERS_MAX).clamp(1, PAGE_TRANSFERS_MAX);
     let all = block.iter().flat_map(|block| block.transfers());
     let transfers = all.skip(start as usize).take(limit as usize).map(|&t| t.into()).collect();
@@ -101,13 +104,13 @@ fn binary(block: Option<Arc<tollway_protocol::Block>>, permit: Permit) -> Body {
 pub(super) async fn feed(
     State(api): State<Api>,
     Parameters(query): Parameters<FeedQuery>,
-    source: Source,
+    holder: Holder,
 ) -> Result<Response, Rejection> {
-    let _waiting = api.take(&api.quotas.waiting_requests, source, 1)?;
+    let _waiting = api.take(&api.quotas.waiting_requests, &holder, 1)?;
     api.gateway.await_execution(query.height).await?;
-    let _downloading = api.take(&api.quotas.downloads, source, 1)?;
+    let _turn = api.quotas.pages.take().await;
     let page = api.gateway.feed(query).await?;
-    // Megabytes of JSON would hold up the sockets that carry votes.
+    // Megabytes of JSON would hold up other clients' sockets.
     let write = move || Json(page).into_response();
     Ok(api.gateway.limiter.compute(write).await)
 }
@@ -157,7 +160,7 @@ mod tests {
 
         let body = binary(
             Some(Arc::new(block)),
-            Quota::new(Limit::Downloads, 2).take(Source(1), 1).unwrap(),
+            Quota::new(Limit::Downloads, 2).take(&Holder::default(), 1).unwrap(),
         );
         let frames: Vec<_> = block_on(body.into_data_stream().try_collect()).unwrap();
         assert_eq!(frames, [encode(&transfers)]);

@@ -4,17 +4,27 @@
 
 mod answer;
 mod blocks;
+mod connection;
 mod dashboard;
 mod document;
 mod problem;
+mod proxies;
 mod quota;
 mod reads;
+mod requests;
 mod server;
+mod socket;
 mod transfers;
 
 use std::sync::Arc;
 
-use axum::{Json, Router, http::StatusCode, middleware::from_fn_with_state, routing::get};
+use axum::{
+    Router,
+    body::Bytes,
+    http::{StatusCode, header::CONTENT_TYPE},
+    middleware::from_fn_with_state,
+    routing::get,
+};
 use tollway_protocol::Code;
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -22,7 +32,9 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use self::quota::{Quotas, limit_reads, limit_unsent};
 pub use self::{
     problem::{Parameters, Segments},
-    server::{Tls, serve},
+    proxies::{ForwardingHeader, Proxies},
+    quota::Resources,
+    server::{Server, Tls},
 };
 use super::{Gateway, Rejection};
 
@@ -32,8 +44,7 @@ struct Api {
     quotas: Arc<Quotas>,
 }
 
-pub fn router(gateway: Gateway) -> Router {
-    let api = Api { gateway: Arc::new(gateway), quotas: Arc::default() };
+fn router(api: Api) -> Router {
     let (router, document) = OpenApiRouter::with_openapi(document::Document::openapi())
         .routes(routes!(reads::account))
         .routes(routes!(reads::transfer))
@@ -51,9 +62,10 @@ pub fn router(gateway: Gateway) -> Router {
         .routes(routes!(reads::genesis))
         .routes(routes!(reads::metrics))
         .split_for_parts();
-    let document = Arc::new(document::make_exact(&document, api.gateway.node.spec.id()));
+    let document = document::make_exact(&document, api.gateway.node.spec.id());
+    let document = ([(CONTENT_TYPE, "application/json")], Bytes::from(document.to_string()));
     router
-        .route("/v1/openapi.json", get(async move || Json(document.as_ref().clone())))
+        .route("/v1/openapi.json", get(document))
         .merge(dashboard::routes())
         .route_layer(from_fn_with_state(api.clone(), limit_unsent))
         .fallback(async || Rejection::because(Code::NotFound, "see /v1/openapi.json"))

@@ -19,7 +19,7 @@ use tollway_protocol::{
 use super::{Api, Parameters, Segments, problem::Problems};
 use crate::{
     limits::DOWNLOAD_PIECE_BALANCES,
-    rpc::{Rejection, Source},
+    rpc::{Holder, Rejection},
 };
 
 /// An account's balance, and what it can spend now
@@ -64,9 +64,9 @@ pub(super) async fn transfer(
 )]
 pub(super) async fn balances(
     State(api): State<Api>,
-    source: Source,
+    holder: Holder,
 ) -> Result<Response, Rejection> {
-    let permit = api.take(&api.quotas.downloads, source, 1)?;
+    let permit = api.take(&api.quotas.downloads, &holder, 1)?;
     let state = api.gateway.whole_state().await?;
     let summary = encode(state.summary());
     let starts = (0..state.accounts()).step_by(DOWNLOAD_PIECE_BALANCES as usize);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::{
     body::{Body, HttpBody},
     extract::{FromRequest, FromRequestParts, Request, State},
-    http::header::CONTENT_TYPE,
+    http::{HeaderMap, header::CONTENT_TYPE},
     response::{IntoResponse, Response},
 };
 use futures::StreamExt;
@@ -20,12 +20,11 @@ use tollway_protocol::{
 use super::{
     Api, Parameters, answer,
     problem::{Problems, malformed},
-    quota::caller_of,
 };
 use crate::{
-    limits::{JSON_BYTES_MAX, RECEIVE_TIMEOUT},
+    limits::{JSON_BYTES_MAX, JSON_ROW_BYTES, RECEIVE_TIMEOUT},
     rpc::{
-        Caller, Events, Gateway, Rejection, Source,
+        Events, Gateway, Holder, Rejection,
         quota::{Permit, Quota},
         rejection::check_length,
     },
@@ -46,9 +45,20 @@ const BINARY_BYTES_MAX: usize = 64 + SUBMISSION_TRANSFERS_MAX * TRANSFER_BYTES_M
         Problems,
     ),
 )]
-pub(super) async fn submit(State(api): State<Api>, posted: Posted) -> Result<Response, Rejection> {
-    let reply = posted.reply(&api, &api.quotas.submitted_transfers)?;
-    let events = api.gateway.submit(posted.caller, posted.transfers, posted.wait).await?;
+pub(super) async fn submit(
+    State(api): State<Api>,
+    request: Request,
+) -> Result<Response, Rejection> {
+    let count = |rejection: &Rejection, rows| {
+        if rejection.code == Code::Overloaded {
+            api.gateway.intake.count_overloaded(rows);
+        }
+    };
+    let rows = announced_rows(&request);
+    let posted = Posted::from_request(request, &api).await.inspect_err(|it| count(it, rows))?;
+    let reply = posted.reply(&api, &api.quotas.submitted_transfers);
+    let reply = reply.inspect_err(|it| count(it, posted.transfers.len()))?;
+    let events = api.gateway.submit(posted.holder, posted.transfers, posted.wait).await?;
     Ok(reply.send(&api.gateway, events))
 }
 
@@ -70,7 +80,7 @@ pub(super) async fn certificates(
 }
 
 pub(super) struct Posted {
-    caller: Caller,
+    holder: Holder,
     transfers: Vec<SignedTransfer>,
     wait: Duration,
     is_binary: bool,
@@ -85,8 +95,8 @@ struct Reply {
 impl Posted {
     fn reply(&self, api: &Api, transfers: &Quota) -> Result<Reply, Rejection> {
         let permits = [
-            api.take(&api.quotas.waiting_requests, self.caller.source, 1)?,
-            api.take(transfers, self.caller.source, self.transfers.len())?,
+            api.take(&api.quotas.waiting_requests, &self.holder, 1)?,
+            api.take(transfers, &self.holder, self.transfers.len())?,
         ];
         Ok(Reply { json: (!self.is_binary).then(|| self.transfers.clone()), permits })
     }
@@ -98,14 +108,11 @@ impl FromRequest<Api> for Posted {
     async fn from_request(request: Request, api: &Api) -> Result<Self, Rejection> {
         let (mut head, body) = request.into_parts();
         let Parameters(Wait { wait_ms }) = Parameters::from_request_parts(&mut head, api).await?;
-        let caller = caller_of(&head);
-        let content_type = head.headers.get(CONTENT_TYPE).map(|value| value.as_bytes());
-        let is_binary =
-            content_type.is_some_and(|t| t.starts_with(stream::CONTENT_TYPE.as_bytes()));
+        let Ok(holder) = Holder::from_request_parts(&mut head, api).await;
+        let is_binary = is_binary(&head.headers);
 
         let limit = if is_binary { BINARY_BYTES_MAX } else { JSON_BYTES_MAX };
-        let bytes =
-            tokio::time::timeout(RECEIVE_TIMEOUT, receive(api, caller.source, body, limit)).await;
+        let bytes = tokio::time::timeout(RECEIVE_TIMEOUT, receive(api, &holder, body, limit)).await;
         let bytes = bytes.map_err(|_| malformed("the body came too slowly"))??;
         let stream::Submission { network, transfers } = parse(&bytes, is_binary)?;
         let ours = api.gateway.node.spec.id();
@@ -114,14 +121,25 @@ impl FromRequest<Api> for Posted {
         }
         check_length(&transfers)?;
         let wait = Duration::from_millis(wait_ms.unwrap_or(WAIT_DEFAULT_MS).min(WAIT_MAX_MS));
-        Ok(Self { caller, transfers, wait, is_binary })
+        Ok(Self { holder, transfers, wait, is_binary })
     }
+}
+
+fn is_binary(headers: &HeaderMap) -> bool {
+    let content_type = headers.get(CONTENT_TYPE).map(|value| value.as_bytes());
+    content_type.is_some_and(|it| it.starts_with(stream::CONTENT_TYPE.as_bytes()))
+}
+
+/// About how many transfers a body holds, for when it is refused unread.
+fn announced_rows(request: &Request) -> usize {
+    let row_bytes = if is_binary(request.headers()) { TRANSFER_BYTES_MAX } else { JSON_ROW_BYTES };
+    (request.body().size_hint().lower() as usize / row_bytes).clamp(1, SUBMISSION_TRANSFERS_MAX)
 }
 
 /// Memory is charged as bytes arrive, so that announcing a large body reserves nothing.
 async fn receive(
     api: &Api,
-    source: Source,
+    holder: &Holder,
     body: Body,
     limit: usize,
 ) -> Result<Vec<u8>, Rejection> {
@@ -129,7 +147,7 @@ async fn receive(
     if body.size_hint().lower() > limit as u64 {
         return Err(oversized());
     }
-    let (mut bytes, mut permit) = (Vec::new(), api.take(&api.quotas.body_bytes, source, 0)?);
+    let (mut bytes, mut permit) = (Vec::new(), api.quotas.body_bytes.nothing(holder));
     let mut chunks = body.into_data_stream();
     while let Some(chunk) = chunks.next().await.transpose().map_err(malformed)? {
         if bytes.len() + chunk.len() > limit {

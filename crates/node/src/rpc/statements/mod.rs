@@ -96,7 +96,12 @@ impl Statements {
         let interval = gateway.node.spec.rules().block_interval();
         let reach = reach(self.caught_up_at.get(), current_height(gateway), interval);
         let extent = Extent { floor: gateway.node.retention.floor(), reach };
-        let read = spawn_blocking(move || index.read(account, query, extent)).await;
+        let turn = gateway.history.reads.take().await;
+        let read = move || {
+            let _held_until_the_end = turn;
+            index.read(account, query, extent)
+        };
+        let read = spawn_blocking(read).await;
         match read.map_err(|_| not_ready())? {
             Ok(Ok(statement)) => Ok(statement),
             Ok(Err(Hole::Unknown)) => Err(not_ready()),

@@ -1,3 +1,6 @@
+use tollway_core::{Caller, Source};
+
+use crate::turns::CALLER;
 use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 
 use allocation_counter::measure;
@@ -186,5 +189,23 @@ fn slow_searches_take_at_most_a_fifth_of_the_time() {
         assert_eq!(store.find(&transfer(1, 1)).await, found(1, 1));
         let between_answers = host.since(first_answered);
         assert!(between_answers >= 5 * SEARCH, "{between_answers:?}");
+    });
+}
+
+#[test]
+fn a_search_does_not_wait_for_all_of_another_callers() {
+    Machine::new().run(async |store| {
+        let period_ms = store.log.spec.rules().lifetime_max_ms;
+        let answered = parking_lot::Mutex::new(Vec::new());
+        let search = async |(source, period): (u64, u64)| {
+            let sought = Transfer { expires_at: Timestamp(period * period_ms), ..transfer(1, 0) };
+            let caller = Caller { source: Source(source), port: 0 };
+            CALLER.scope(caller, store.find(&sought)).await;
+            answered.lock().push(source);
+        };
+        let searches = (1..500).map(|period| (1, period)).chain([(2, 500)]);
+        futures::future::join_all(searches.map(search)).await;
+        let before = answered.lock().iter().position(|&source| source == 2).unwrap();
+        assert!(before < 10, "it waited for {before} searches");
     });
 }

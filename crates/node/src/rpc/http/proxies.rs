@@ -1,0 +1,102 @@
+//! Who is asking, when a request comes through a proxy that the operator has listed.
+
+use std::net::{IpAddr, SocketAddr};
+
+use axum::http::HeaderMap;
+use serde::Deserialize;
+use tollway_core::Caller;
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Proxies {
+    pub addresses: Vec<IpAddr>,
+    /// Only one is read. A proxy passes the other on as its client wrote it.
+    pub header: ForwardingHeader,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ForwardingHeader {
+    Forwarded,
+    XForwardedFor,
+}
+
+impl ForwardingHeader {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Forwarded => "forwarded",
+            Self::XForwardedFor => "x-forwarded-for",
+        }
+    }
+
+    /// The address in one of the header's elements, with its port if it has one.
+    fn parse(self, element: &[u8]) -> Option<(IpAddr, Option<u16>)> {
+        let element = str::from_utf8(element).ok()?;
+        let text = match self {
+            Self::XForwardedFor => element,
+            Self::Forwarded => {
+                let mut pairs = element.rsplit(';').filter_map(|pair| pair.split_once('='));
+                pairs.find(|(name, _)| name.trim().eq_ignore_ascii_case("for"))?.1
+            }
+        };
+        let text = text.trim().trim_matches('"');
+        match text.parse::<SocketAddr>() {
+            Ok(address) => Some((address.ip(), Some(address.port()))),
+            Err(_) => Some((text.trim_matches(['[', ']']).parse().ok()?, None)),
+        }
+    }
+}
+
+impl Proxies {
+    pub(super) fn lists(&self, address: IpAddr) -> bool {
+        self.addresses.iter().any(|listed| listed.to_canonical() == address.to_canonical())
+    }
+
+    /// Each proxy adds the address that it was called from. So the last that is not a proxy's is the
+    /// client's, and whatever stands before that is the client's own claim.
+    pub(super) fn client(&self, headers: &HeaderMap, proxy_port: u16) -> Option<Caller> {
+        let lines = headers.get_all(self.header.name()).into_iter().rev();
+        let elements = lines.flat_map(|line| line.as_bytes().rsplit(|&byte| byte == b','));
+        let mut hops = elements.map_while(|element| self.header.parse(element));
+        let (address, port) = hops.find(|(address, _)| !self.lists(*address))?;
+        Some(SocketAddr::new(address, port.unwrap_or(proxy_port)).into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{ForwardingHeader::*, *};
+
+    #[test]
+    fn the_client_is_the_last_hop_that_is_no_proxy_in_the_header_that_was_chosen() {
+        let (plain, standard) = (XForwardedFor.name(), Forwarded.name());
+        for (header, lines, expected) in [
+            (XForwardedFor, vec![(plain, "1.1.1.1")], Some("1.1.1.1:7")),
+            (XForwardedFor, vec![(plain, "6.6.6.6, 1.1.1.1:80, 10.0.0.2")], Some("1.1.1.1:80")),
+            (
+                XForwardedFor,
+                vec![(plain, "6.6.6.6"), (plain, "2001:db8::1")],
+                Some("[2001:db8::1]:7"),
+            ),
+            (XForwardedFor, vec![(plain, "6.6.6.6, unknown")], None),
+            (XForwardedFor, vec![(standard, "for=6.6.6.6")], None),
+            (
+                Forwarded,
+                vec![(standard, r#"for="6.6.6.6, For=1.1.1.1;proto=h2"#)],
+                Some("1.1.1.1:7"),
+            ),
+            (Forwarded, vec![(standard, r#"for="[2001:db8::1]:80""#)], Some("[2001:db8::1]:80")),
+            (Forwarded, vec![(standard, r#"for="[2001:db8::1]""#)], Some("[2001:db8::1]:7")),
+            (Forwarded, vec![(standard, "for=6.6.6.6, for=_hidden")], None),
+            (Forwarded, vec![(plain, "6.6.6.6")], None),
+        ] {
+            let proxies = Proxies { addresses: vec![[10, 0, 0, 2].into()], header };
+            let mut headers = HeaderMap::new();
+            for (name, value) in &lines {
+                headers.append(*name, value.parse().unwrap());
+            }
+            let expected = expected.map(|it| Caller::from(it.parse::<SocketAddr>().unwrap()));
+            assert_eq!(proxies.client(&headers, 7), expected, "{lines:?}");
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! A connection's open requests. Each counts from its head until the last byte of its answer has
+//! left, whatever its path and whatever the answer.
+
+use std::{
+    collections::BTreeMap,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use axum::{
+    Router,
+    body::{Body, Bytes, HttpBody},
+    extract::Request,
+    http::{
+        HeaderValue,
+        header::{ACCEPT, CONTENT_TYPE},
+    },
+    response::{IntoResponse, Response},
+};
+use hyper::body::{Frame, Incoming, SizeHint};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use tollway_core::{Caller, Limit};
+use tower_service::Service;
+
+use super::{Api, quota::charged};
+use crate::{
+    limits::{OPEN_REQUEST_BYTES, UNCHARGED_REFUSALS_MAX},
+    rpc::{Holder, quota::Permit},
+    turns::CALLER,
+};
+
+pub struct Requests {
+    api: Api,
+    router: Router,
+    holder: Holder,
+    open: Arc<Mutex<Open>>,
+}
+
+struct Open {
+    /// By the requests' numbers.
+    began: BTreeMap<u64, Instant>,
+    last: Option<(u64, Instant)>,
+    bytes: usize,
+    /// The most that `bytes` has been. The tables that HTTP/2 keeps for a connection never shrink.
+    permit: Permit,
+    uncharged_refusals: usize,
+}
+
+/// One request's place among them.
+struct Entry {
+    open: Arc<Mutex<Open>>,
+    number: u64,
+    charge: Charge,
+}
+
+enum Charge {
+    /// So many of the connection's bytes.
+    Connection(usize),
+    /// To a client behind a proxy. `None` if it was refused, since a proxy reads its refusals.
+    Client(Option<Permit>),
+    Refused,
+}
+
+impl Requests {
+    pub fn new(api: Api, router: Router, holder: &Holder) -> Self {
+        let permit = api.quotas.open_requests.nothing(holder);
+        let open =
+            Open { began: BTreeMap::new(), last: None, bytes: 0, permit, uncharged_refusals: 0 };
+        Self { api, router, holder: holder.clone(), open: Arc::new(Mutex::new(open)) }
+    }
+
+    pub fn last_began(&self) -> Option<Instant> {
+        self.open.lock().last.map(|(_, began)| began)
+    }
+
+    pub fn oldest_began(&self) -> Option<Instant> {
+        self.open.lock().began.values().next().copied()
+    }
+
+    /// `client` is who sent it, if that was through a proxy.
+    pub fn answer(
+        &self,
+        request: Request<Incoming>,
+        client: Option<Holder>,
+    ) -> impl Future<Output = Response<Answer>> + Send + use<> {
+        let (mut request, size) = trim(request);
+        let entry = Arc::new(self.enter(size, client.as_ref()));
+        let holder = client.unwrap_or_else(|| self.holder.clone());
+        let (caller, api, mut router) = (holder.caller, self.api.clone(), self.router.clone());
+        request.extensions_mut().insert(holder);
+        CALLER.scope(caller, async move {
+            let Ok(response) = match entry.charge {
+                Charge::Refused | Charge::Client(None) => {
+                    Ok(api.gateway.rejections.overloaded(Limit::OpenRequests).into_response())
+                }
+                _ => router.call(request).await,
+            };
+            response.map(|body| Answer { body, caller, entry })
+        })
+    }
+
+    fn enter(&self, size: usize, client: Option<&Holder>) -> Entry {
+        let open = &mut *self.open.lock();
+        let (number, now) = (open.last.map_or(0, |(number, _)| number + 1), Instant::now());
+        open.last = Some((number, now));
+        open.began.insert(number, now);
+        let lacking = (open.bytes + size).saturating_sub(open.permit.size());
+        let charge = if let Some(client) = client {
+            Charge::Client(self.api.quotas.open_requests.take(client, size).ok())
+        } else if open.permit.grow(lacking).is_ok() {
+            open.bytes += size;
+            Charge::Connection(size)
+        } else {
+            open.uncharged_refusals += 1;
+            if open.uncharged_refusals > UNCHARGED_REFUSALS_MAX
+                && let Some(closer) = &self.holder.closer
+            {
+                closer.close(Limit::OpenRequests);
+            }
+            Charge::Refused
+        };
+        Entry { open: self.open.clone(), number, charge }
+    }
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        let mut open = self.open.lock();
+        open.began.remove(&self.number);
+        match self.charge {
+            Charge::Connection(size) => open.bytes -= size,
+            Charge::Client(_) => {}
+            Charge::Refused => open.uncharged_refusals -= 1,
+        }
+    }
+}
+
+/// The request with only the headers that are read, and what it is charged.
+///
+/// A header can take one byte on the wire and seventy here. What is kept is copied, because it may
+/// be a slice of a far larger buffer.
+fn trim(request: Request<Incoming>) -> (Request<Incoming>, usize) {
+    let (head, body) = request.into_parts();
+    let mut request = Request::new(body);
+    let path = head.uri.path_and_query().map_or("", |path| path.as_str());
+    let mut size = OPEN_REQUEST_BYTES + head.method.as_str().len() + path.len();
+    *request.uri_mut() = path.parse().unwrap_or_default();
+    (*request.method_mut(), *request.version_mut()) = (head.method, head.version);
+    for name in [ACCEPT, CONTENT_TYPE] {
+        if let Some(value) = head.headers.get(&name)
+            && let Ok(value) = HeaderValue::from_bytes(value.as_bytes())
+        {
+            size += value.len();
+            request.headers_mut().insert(name, value);
+        }
+    }
+    (request, size)
+}
+
+/// A body of which every piece keeps its request open.
+pub struct Answer {
+    body: Body,
+    caller: Caller,
+    entry: Arc<Entry>,
+}
+
+impl HttpBody for Answer {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        let frame = CALLER.sync_scope(self.caller, || Pin::new(&mut self.body).poll_frame(context));
+        frame.map_ok(|frame| frame.map_data(|bytes| charged(bytes, self.entry.clone())))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}

@@ -1,0 +1,207 @@
+//! A bound on what clients hold, at which whoever holds most gives way.
+//!
+//! An address may take as much as it leaves free. Beyond that it gets only what another has too
+//! much of: an address that holds twice as much, or else such a connection of its own address. That
+//! connection is closed, which frees all that it holds without its client's help.
+
+mod ranking;
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
+
+use parking_lot::Mutex;
+use tollway_core::{Caller, Limit};
+
+use self::ranking::Ranking;
+use crate::{Watch, limits::OVERDRAFT_ONE_IN};
+
+#[derive(Clone)]
+pub struct Quota(Arc<Mutex<Usage>>);
+
+struct Usage {
+    limit: Limit,
+    size: usize,
+    free: usize,
+    /// What closed connections have yet to drop. It counts as free, or one need would close many.
+    closing: usize,
+    /// By source, and then by [`Holder::number`].
+    addresses: Ranking<Ranking<Option<Closer>>>,
+}
+
+/// Whom a permit is charged to.
+#[derive(Clone, Default)]
+pub struct Holder {
+    pub caller: Caller,
+    /// Without one it cannot be made to give way.
+    pub closer: Option<Closer>,
+}
+
+/// Ends one connection, or one request that a proxy has passed on.
+#[derive(Clone)]
+pub struct Closer {
+    number: u64,
+    reason: Watch<Option<Limit>>,
+}
+
+/// Goes back to its quota when dropped.
+pub struct Permit {
+    quota: Quota,
+    holder: Holder,
+    size: usize,
+}
+
+impl From<Caller> for Holder {
+    fn from(caller: Caller) -> Self {
+        Self { caller, closer: None }
+    }
+}
+
+impl Holder {
+    fn number(&self) -> u64 {
+        self.closer.as_ref().map_or(0, |closer| closer.number)
+    }
+}
+
+impl Default for Closer {
+    fn default() -> Self {
+        static NEXT: AtomicU64 = AtomicU64::new(1);
+        Self { number: NEXT.fetch_add(1, Ordering::Relaxed), reason: Watch::default() }
+    }
+}
+
+impl Closer {
+    pub fn close(&self, reason: Limit) {
+        self.reason.set(Some(reason));
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.reason.read(Option::is_some)
+    }
+
+    pub async fn closed(&self) -> Limit {
+        self.reason.find(|reason| *reason).await
+    }
+}
+
+impl Quota {
+    pub fn new(limit: Limit, size: usize) -> Self {
+        let usage = Usage { limit, size, free: size, closing: 0, addresses: Ranking::default() };
+        Self(Arc::new(Mutex::new(usage)))
+    }
+
+    /// Never waits: a queue of requests would be one more thing to bound.
+    pub fn take(&self, holder: &Holder, size: usize) -> Result<Permit, Limit> {
+        let mut permit = self.nothing(holder);
+        permit.grow(size).map(|()| permit)
+    }
+
+    /// A permit that has yet to grow.
+    pub fn nothing(&self, holder: &Holder) -> Permit {
+        Permit { quota: self.clone(), holder: holder.clone(), size: 0 }
+    }
+}
+
+impl Usage {
+    /// Whether `holder` may have `more`. If so, that much is free.
+    fn make_room(&mut self, holder: &Holder, more: usize) -> bool {
+        let source = holder.caller.source.0;
+        let overdraft = self.size / OVERDRAFT_ONE_IN;
+        if more > self.free + overdraft - self.closing {
+            return false;
+        }
+        if self.free >= self.addresses.size(source) + 2 * more {
+            return true;
+        }
+        while let Some(other) = self.addresses.giving_way_to(source, more)
+            && let Some(largest) = self.addresses.get(other).and_then(Ranking::largest)
+            && let Some(closer) = self.closer(other, largest)
+        {
+            if self.free < more {
+                self.close(other, &closer);
+            }
+            if self.free >= more {
+                return true;
+            }
+        }
+        let neighbours = self.addresses.get(source);
+        let neighbour = neighbours.and_then(|it| it.giving_way_to(holder.number(), more));
+        let Some(closer) = neighbour.and_then(|it| self.closer(source, it)) else { return false };
+        self.close(source, &closer);
+        true
+    }
+
+    fn closer(&self, source: u64, number: u64) -> Option<Closer> {
+        self.addresses.get(source)?.get(number)?.clone()
+    }
+
+    fn close(&mut self, source: u64, closer: &Closer) {
+        closer.close(self.limit);
+        let size = self.held(source, closer.number);
+        self.release(source, closer.number, size);
+        self.closing += size;
+    }
+
+    fn held(&self, source: u64, number: u64) -> usize {
+        self.addresses.get(source).map_or(0, |connections| connections.size(number))
+    }
+
+    fn charge(&mut self, holder: &Holder, size: usize) {
+        self.free -= size;
+        self.addresses.change(holder.caller.source.0, |held, connections| {
+            *held += size;
+            connections.change(holder.number(), |held, closer| {
+                *held += size;
+                closer.clone_from(&holder.closer);
+            });
+        });
+    }
+
+    fn release(&mut self, source: u64, number: u64, size: usize) {
+        self.free += size;
+        self.addresses.change(source, |held, connections| {
+            *held -= size;
+            connections.change(number, |held, _| *held -= size);
+        });
+    }
+}
+
+impl Permit {
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
+    pub fn grow(&mut self, more: usize) -> Result<(), Limit> {
+        if more == 0 {
+            return Ok(());
+        }
+        let mut usage = self.quota.0.lock();
+        let is_closed = self.holder.closer.as_ref().is_some_and(Closer::is_closed);
+        if is_closed || !usage.make_room(&self.holder, more) {
+            return Err(usage.limit);
+        }
+        usage.charge(&self.holder, more);
+        self.size += more;
+        Ok(())
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        if self.size == 0 {
+            return;
+        }
+        let mut usage = self.quota.0.lock();
+        let (source, number) = (self.holder.caller.source.0, self.holder.number());
+        // A holder that this quota has closed is out of its ranking, and takes nothing more.
+        if usage.held(source, number) == 0 {
+            usage.closing -= self.size;
+        } else {
+            usage.release(source, number, self.size);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

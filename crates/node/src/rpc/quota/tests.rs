@@ -1,0 +1,60 @@
+use tollway_core::Source;
+
+use super::*;
+
+fn connection(source: u64) -> Holder {
+    Holder { caller: Caller { source: Source(source), port: 0 }, closer: Some(Closer::default()) }
+}
+
+fn is_closed(holder: &Holder) -> bool {
+    holder.closer.as_ref().unwrap().is_closed()
+}
+
+fn grab(quota: &Quota, holder: &Holder) -> Vec<Permit> {
+    std::iter::from_fn(|| quota.take(holder, 1).ok()).collect()
+}
+
+#[test]
+fn each_greedy_source_gets_half_of_what_is_left_and_gives_it_back() {
+    let quota = Quota::new(Limit::Reads, 64);
+    let holder = |source| Holder { closer: None, ..connection(source) };
+    let permits = [1, 2, 3].map(|source| grab(&quota, &holder(source)));
+    assert_eq!(permits.each_ref().map(Vec::len), [32, 16, 8]);
+    drop(permits);
+    assert_eq!(quota.0.lock().addresses.largest(), None);
+    assert_eq!(quota.take(&holder(1), usize::MAX).err(), Some(Limit::Reads));
+    assert!(quota.take(&holder(1), 32).is_ok());
+}
+
+#[test]
+fn nobody_is_closed_while_there_is_room_and_then_the_largest_is() {
+    let quota = Quota::new(Limit::Reads, 64);
+    let holders = [1, 2, 3, 4].map(connection);
+    let mut permits: Vec<_> = holders[..3].iter().map(|holder| grab(&quota, holder)).collect();
+    assert_eq!(permits.iter().map(Vec::len).collect::<Vec<_>>(), [32, 16, 16]);
+    assert!(!holders.iter().any(is_closed));
+
+    permits.push(vec![quota.take(&holders[3], 1).unwrap()]);
+    assert_eq!(holders.each_ref().map(is_closed), [true, false, false, false]);
+    assert!(quota.take(&holders[0], 1).is_err());
+    drop(permits);
+    let usage = quota.0.lock();
+    assert_eq!((usage.free, usage.closing, usage.addresses.largest()), (64, 0, None));
+}
+
+#[test]
+fn a_connection_gives_way_to_a_smaller_one_of_its_address() {
+    let quota = Quota::new(Limit::Reads, 64);
+    let [greedy, as_large, till] = [1, 1, 1].map(connection);
+    let _held = quota.take(&greedy, 30).unwrap();
+    assert!(quota.take(&as_large, 16).is_err() && !is_closed(&greedy));
+    assert!(quota.take(&till, 3).is_ok() && is_closed(&greedy));
+}
+
+#[test]
+fn holders_that_come_faster_than_others_close_overdraw_it_only_a_little() {
+    let quota = Quota::new(Limit::Connections, 64);
+    let take_twice = |source| [(); 2].map(|()| quota.take(&connection(source), 1).ok());
+    let permits: Vec<_> = (0..1000).flat_map(take_twice).flatten().collect();
+    assert_eq!(permits.len(), 64 + 64 / OVERDRAFT_ONE_IN);
+}

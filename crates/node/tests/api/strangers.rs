@@ -1,0 +1,260 @@
+//! Clients that take what they can of a node, and give nothing back.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
+
+use axum::routing::get;
+use futures::{FutureExt, future::select_all};
+use reqwest::{Client, Response};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpSocket, TcpStream},
+};
+use tollway_node::{
+    limits::{LOOKED_UP_TRANSFERS_MAX, STREAMS_MAX},
+    rpc::http::{ForwardingHeader, Proxies, Resources, Server},
+};
+use tollway_protocol::limits::SUBMISSION_TRANSFERS_MAX;
+
+use crate::served::{AMPLE, Served, eventually, listen, serve, unsigned};
+
+const SCARCE: Resources = Resources { open_files: 100, memory_bytes: 0 };
+
+/// The two methods, as HTTP/2 encodes them.
+const GET: &[u8] = b"\x82";
+const HEAD: &[u8] = b"\x02\x04HEAD";
+
+fn stranger(number: u8) -> Ipv4Addr {
+    Ipv4Addr::new(127, 0, 1, number)
+}
+
+fn http2_client(from: Ipv4Addr) -> Client {
+    let builder = Client::builder().no_proxy().http2_prior_knowledge();
+    builder.local_address(Some(from.into())).build().unwrap()
+}
+
+async fn connect(from: Ipv4Addr, to: SocketAddr) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(4096).unwrap();
+    socket.bind((from, 0).into()).unwrap();
+    socket.connect(to).await.unwrap()
+}
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+/// Opens an HTTP/2 connection with a window of 0, so that no answer's body can ever be sent.
+fn requests(method: &[u8], path: &str, count: u32) -> Vec<u8> {
+    let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    bytes.extend(frame(4, 0, 0, &[0, 4, 0, 0, 0, 0]));
+    let head = [method, b"\x86\x04", &[path.len() as u8], path.as_bytes()].concat();
+    bytes.extend((0..count).flat_map(|number| frame(1, 5, 2 * number + 1, &head)));
+    bytes
+}
+
+async fn until_closed(socket: &mut TcpStream) {
+    while socket.read(&mut [0; 4096]).await.is_ok_and(|length| length > 0) {}
+}
+
+fn metric(served: &Served, series: &str) -> usize {
+    let metrics = served.gateway.node.host.metrics_text();
+    let value = metrics.lines().find_map(|line| line.strip_prefix(series));
+    value.map_or(0, |value| value.trim().parse().unwrap())
+}
+
+fn overloaded(served: &Served, limit: &str) -> usize {
+    metric(served, &format!(r#"tollway_gateway_overloaded_total{{limit="{limit}"}}"#))
+}
+
+#[test]
+fn a_connection_that_leaves_too_many_requests_open_is_closed_whatever_their_path() {
+    serve(async |served| {
+        let address = listen(Server::new(served.gateway.clone(), SCARCE));
+        let mut socket = connect(stranger(1), address).await;
+        let (mut reader, mut writer) = socket.split();
+        let (flood, mut sink) = (requests(GET, "/nowhere", STREAMS_MAX), tokio::io::sink());
+        let _ = tokio::join!(writer.write_all(&flood), tokio::io::copy(&mut reader, &mut sink));
+        eventually(async || (overloaded(&served, "open_requests") > 0).then_some(())).await;
+    });
+}
+
+/// An answer with no body is handed over at once, and then nothing can be charged for it.
+#[test]
+fn a_client_that_does_not_read_its_socket_is_not_read_either() {
+    serve(async |served| {
+        let (address, answered) = listen_and_count(&served);
+        let (_unread, mut writer) = connect(stranger(1), address).await.into_split();
+        tokio::spawn(async move {
+            let _ = writer.write_all(&requests(HEAD, "/counted", STREAMS_MAX)).await;
+            std::future::pending::<()>().await;
+        });
+        // Each of another client's requests gives this connection a turn, if it wants one.
+        let (other, mut seen) = (http2_client(stranger(2)), 0);
+        while seen == 0 || seen < answered.load(Ordering::Relaxed) {
+            seen = answered.load(Ordering::Relaxed);
+            for _ in 0..100 {
+                other.get(format!("http://{address}/v1/status")).send().await.unwrap();
+            }
+        }
+        assert!(seen < STREAMS_MAX as usize / 2, "{seen} answers are held");
+    });
+}
+
+/// Adds the path `/counted`, whose head is long and which keeps a core busy for a moment.
+fn listen_and_count(served: &Served) -> (SocketAddr, Arc<AtomicUsize>) {
+    let (server, count) =
+        (Server::new(served.gateway.clone(), AMPLE), Arc::new(AtomicUsize::new(0)));
+    let counter = count.clone();
+    let counted = async move || {
+        std::thread::sleep(std::time::Duration::from_micros(100));
+        [("etag", format!("{:0>200}", counter.fetch_add(1, Ordering::Relaxed)))]
+    };
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, router) = (listener.local_addr().unwrap(), server.router());
+    tokio::spawn(server.serve(router.route("/counted", get(counted)), listener));
+    (address, count)
+}
+
+#[test]
+fn a_request_does_not_wait_for_another_addresses_backlog() {
+    const CONNECTIONS: usize = 100;
+    const EACH: usize = 1000;
+    serve(async |served| {
+        let (address, answered) = listen_and_count(&served);
+        let mut sockets = Vec::new();
+        for _ in 0..CONNECTIONS {
+            let mut socket = connect(stranger(1), address).await;
+            socket.write_all(&requests(GET, "/counted", EACH as u32)).await.unwrap();
+            sockets.push(socket);
+        }
+        for mut socket in sockets {
+            tokio::spawn(async move { until_closed(&mut socket).await });
+        }
+        let status = http2_client(stranger(2)).get(format!("http://{address}/v1/status"));
+        assert!(status.send().await.unwrap().status().is_success());
+        assert!(answered.load(Ordering::Relaxed) < CONNECTIONS * EACH / 2);
+    });
+}
+
+#[test]
+fn idle_connections_get_part_of_the_open_files_and_give_way_to_a_newcomer() {
+    serve(async |served| {
+        let address = listen(Server::new(served.gateway.clone(), SCARCE));
+        let mut sockets = Vec::new();
+        for number in 0..SCARCE.open_files as u8 {
+            let mut socket = connect(stranger(number), address).await;
+            // A connection that has made a request may stay for minutes.
+            let _ = socket.write_all(b"GET /nowhere HTTP/1.1\r\n\r\n").await;
+            sockets.push(socket);
+        }
+        let mut open: Vec<_> = sockets.iter_mut().map(|it| until_closed(it).boxed()).collect();
+        while open.len() > SCARCE.connections() {
+            open = select_all(open).await.2;
+        }
+        eventually(async || served.client.get(format!("http://{address}/")).send().await.ok())
+            .await;
+    });
+}
+
+/// Look-ups of so many rows that wait, until `client` is refused. `address` is its `X-Forwarded-For`.
+async fn take(served: &Served, client: &Client, address: &str, rows: usize) -> Vec<Response> {
+    let (never_sent, mut waiting) = (vec![served.sign(unsigned(1, 2, 5)); rows], Vec::new());
+    loop {
+        let request = served.post_binary("/v1/certificates?wait_ms=120000", &never_sent);
+        let request = request.header("x-forwarded-for", address).build().unwrap();
+        let mut response = client.execute(request).await.unwrap();
+        match response.status().as_u16() {
+            200 => assert!(response.chunk().await.unwrap().is_some()),
+            429 => return waiting,
+            _ => continue,
+        }
+        waiting.push(response);
+    }
+}
+
+/// The short requests take whatever the long ones leave.
+async fn take_all(served: &Served, client: &Client) -> Vec<Response> {
+    let mut waiting = Vec::new();
+    for halvings in 0..=SUBMISSION_TRANSFERS_MAX.ilog2() {
+        waiting.extend(take(served, client, "", SUBMISSION_TRANSFERS_MAX >> halvings).await);
+    }
+    waiting
+}
+
+/// Whether a look-up of two rows is taken.
+async fn may_look_up(served: &Served, client: &Client, address: &str) -> bool {
+    let rows = [served.sign(unsigned(3, 4, 5)); 2];
+    let answer = async || {
+        let request = served.post_binary("/v1/certificates?wait_ms=0", &rows);
+        let request = request.header("x-forwarded-for", address).build().unwrap();
+        Some(client.execute(request).await.unwrap().status()).filter(|&status| status != 503)
+    };
+    eventually(answer).await.is_success()
+}
+
+#[test]
+fn many_addresses_that_wait_for_all_they_can_keep_nobody_out() {
+    serve(async |served| {
+        let mut waiting = Vec::new();
+        for number in 0..=LOOKED_UP_TRANSFERS_MAX.ilog2() as u8 {
+            waiting.push(take_all(&served, &http2_client(stranger(number))).await);
+        }
+        assert!(may_look_up(&served, &served.client, "").await);
+    });
+}
+
+#[test]
+fn a_neighbour_that_waits_for_all_it_can_gives_way() {
+    serve(async |served| {
+        let mut waiting = take_all(&served, &http2_client(stranger(1))).await;
+        assert!(may_look_up(&served, &http2_client(stranger(1)), "").await);
+        assert!(waiting.pop().unwrap().bytes().await.is_err());
+    });
+}
+
+#[test]
+fn clients_have_shares_of_their_own_only_behind_a_listed_proxy() {
+    serve(async |served| {
+        let header = ForwardingHeader::XForwardedFor;
+        let proxies = Proxies { addresses: vec![stranger(1).into()], header };
+        for (number, is_listed) in [(1, true), (2, false)] {
+            let server = Server::new(served.gateway.clone(), AMPLE);
+            let address = listen(server.with_proxies(Some(proxies.clone())));
+            let (served, proxy) =
+                (Served { address, ..served.clone() }, http2_client(stranger(number)));
+            let _waiting = take(&served, &proxy, "10.0.0.1", SUBMISSION_TRANSFERS_MAX).await;
+            assert_eq!(may_look_up(&served, &proxy, "10.0.0.2").await, is_listed);
+            if is_listed {
+                // The requests that give way to this one are closed, and the proxy's connection is not.
+                let _waiting = take(&served, &proxy, "10.0.0.2", SUBMISSION_TRANSFERS_MAX).await;
+                let _waiting = take(&served, &proxy, "10.0.0.3", SUBMISSION_TRANSFERS_MAX).await;
+                assert!(may_look_up(&served, &proxy, "10.0.0.4").await);
+            }
+        }
+    });
+}
+
+#[test]
+fn submissions_that_the_servers_bounds_refuse_count_as_overloaded() {
+    serve(async |served| {
+        let address = listen(Server::new(served.gateway.clone(), SCARCE));
+        // Its client reads nothing, so each request stays open however its rows end.
+        let builder = Client::builder().no_proxy().http2_prior_knowledge();
+        let client = builder.http2_initial_stream_window_size(0).build().unwrap();
+        let served = Served { address, client, ..served };
+        let invalid = vec![served.sign(unsigned(1, 1, 5)); SUBMISSION_TRANSFERS_MAX];
+        let mut unread = Vec::new();
+        while overloaded(&served, "submitted_transfers") == 0 {
+            unread.push(served.post_binary("/v1/transfers", &invalid).send().await.unwrap());
+        }
+        let refused = metric(&served, r#"tollway_gateway_refused_total{code="overloaded"}"#);
+        assert!(refused >= SUBMISSION_TRANSFERS_MAX, "{refused} are counted");
+    });
+}

@@ -1,0 +1,16 @@
+# One anonymous connection made a node hold gigabytes
+
+Found by an outside reviewer. It broke S1.
+
+**How it showed.** One HTTP/2 connection sent 44 MB of heads, and the node grew by 3 GB in 5 s. So did 61 connections that never read their 404s.
+
+**Cause.** Nothing counted open requests. A header takes one byte on the wire and about seventy in memory, and refusals were charged to nobody.
+
+**Fix.** Every request is charged to [a quota](bug-silent-connections.md) from its head until its last byte has left, and only the two headers that are read are kept. A connection
+is charged the most that it has had open, since HTTP/2's tables never shrink. Without room a request is refused with a hint, and a connection with over 16 such refusals unread is closed.
+Answers with no body cannot be charged, so a socket is not read while a write to it waits. A request that is open after 300 s closes its connection.
+
+**Cost.** A head may be 16 KB long, where it was 64. There is a new limit, `open_requests`: about 98,000 for an address, and fewer with under 12 GB of memory. The kernel's
+buffers for what is received are still bounded only by the kernel.
+
+**Tests.** `a_connection_that_leaves_too_many_requests_open_is_closed_whatever_their_path`, `a_client_that_does_not_read_its_socket_is_not_read_either`.
