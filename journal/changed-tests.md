@@ -160,7 +160,7 @@ The same review planted bugs by hand, and the tests of `core` and `ledger` misse
 
 | Test | Old | New | Reason | Verdict |
 |---|---|---|---|---|
-| `a_seed_and_the_burn_rounds_decide_every_byte` | 13 files | 17 files | `init` leaves a mark for each validator | Not yet checked. |
+| `a_seed_and_the_burn_rounds_decide_every_byte` | 13 files | 21 files | `init` leaves a mark and a label for each validator | Not yet checked. |
 | `a_node_that_cannot_write_exits_with_a_failure_and_says_why` | Made `data` | Uses the one that `init` made | The same | Not yet checked. |
 | The simulation's seeds, and `early-loss.ron` | Machines began on empty disks. Faults waited for first votes, and the plan had to reach `loss_refused_before_a_first_vote` | They begin with the mark, some late. No fault waits, the loss is carried out, and the plan has to reach `loss_before_a_first_vote` | The rule hid a bug | Not yet checked. |
 ## When the known bugs were fixed
@@ -183,3 +183,4 @@ The same review planted bugs by hand, and the tests of `core` and `ledger` misse
 | `a_sponsored_account_pays_with_its_own_key…` | `pay` with the wrong key exits with 3 | With 4, and the same reason | The same | Not yet checked. |
 | The simulation's verdict that a transfer which expires in the calm gets an outcome | A forgery had to end as `Refused` | It has to end as `Unknown` with `bad_signature` as the reason. Only bytes that are truly forged may | The same | Not yet checked. |
 | `test_a_balance_is_what_is_proved_and_no_older_than_asked` | One honest node behind three bad ones | f + 1 honest nodes behind the same three | [A balance needs f + 1 answers](bug-stale-balance-called-verified.md) | Not yet checked. |
+| `a_journal_that_this_engine_did_not_write_counts_as_empty` | Another validator's journal counted as empty | That case is `another_validators_journal_stops_the_node_and_stays_as_it_is`. The others must also be found set aside | It pinned the deletion of another node's journal | Not yet checked. |

@@ -6,6 +6,7 @@ mod deploy;
 mod devnet;
 mod durability;
 mod export;
+mod foreign_folders;
 mod gaps;
 mod history;
 mod init;

@@ -28,6 +28,11 @@ impl Choice {
         u64::from(self.number.get()) * VIEWS_BETWEEN_CHOICES
     }
 
+    /// The view of the first choice that could be made after `view`.
+    pub fn next_view_after(view: u64) -> u64 {
+        (view / VIEWS_BETWEEN_CHOICES + 1).saturating_mul(VIEWS_BETWEEN_CHOICES)
+    }
+
     /// Whether a finalization of `block` in `view` may be acted on. The chosen block's ancestors do
     /// not pass, since their own finalizations look like the other chain's. Their hashes prove them.
     pub fn trusts(&self, view: u64, block: Hash) -> bool {

@@ -2,14 +2,21 @@
 
 use std::{
     fs::{self, File},
-    io,
+    io::{self, ErrorKind},
     path::Path,
 };
 
-use anyhow::{Context, Result};
-use tollway_protocol::PublicKey;
+use anyhow::{Context, Result, bail};
+use tollway_protocol::{Hash, PublicKey};
 
-use crate::UnusedKey;
+use crate::{Journal, UnusedKey};
+
+/// Names the node that the folder belongs to. Its second line is a checksum, so that a flipped bit is
+/// not taken for another node.
+const OWNER: &str = "owner";
+
+/// Where names that are no part of the vote journal are moved to.
+const STRAYS: &str = "strays";
 
 /// Notes in the folder of the validator in `dir` that it has never voted on its network.
 pub fn mark_key_as_unused(dir: &Path, identity: PublicKey) -> Result<()> {
@@ -17,6 +24,8 @@ pub fn mark_key_as_unused(dir: &Path, identity: PublicKey) -> Result<()> {
     let marks = data.join(UnusedKey::PARTITION);
     // The runtime names files in hexadecimal.
     let mark = marks.join(hex::encode(UnusedKey::new(identity).name()));
+    fs::create_dir_all(&data).with_context(|| format!("cannot create {}", data.display()))?;
+    claim(&data, identity)?;
     let write = || {
         fs::create_dir_all(&marks)?;
         File::create(&mark)?.sync_all()?;
@@ -25,6 +34,98 @@ pub fn mark_key_as_unused(dir: &Path, identity: PublicKey) -> Result<()> {
     write().with_context(|| format!("cannot create {}", mark.display()))
 }
 
+/// Refuses another node's folder, and changes nothing in it. One that names no owner becomes this node's.
+pub(super) fn claim(data: &Path, identity: PublicKey) -> Result<()> {
+    let path = data.join(OWNER);
+    let found = match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        read => read.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    match owner_in(&String::from_utf8_lossy(&found)) {
+        Some(owner) if owner == identity => Ok(()),
+        Some(owner) => bail!(
+            "{} belongs to node {owner}, and this is node {identity}: give each its own folder. If \
+             it is a copy of a follower's that this node is meant to take over, remove {}",
+            data.display(),
+            path.display()
+        ),
+        None => {
+            let write = || {
+                fs::write(&path, label(identity))?;
+                File::open(&path)?.sync_all()?;
+                sync_folder(data)
+            };
+            write().with_context(|| format!("cannot write {}", path.display()))
+        }
+    }
+}
+
+fn label(owner: PublicKey) -> String {
+    format!("{owner}\n{}\n", Hash::tagged("tollway/owner", &owner))
+}
+
+fn owner_in(text: &str) -> Option<PublicKey> {
+    let owner = PublicKey(hex::FromHex::from_hex(text.lines().next()?).ok()?);
+    (text == label(owner)).then_some(owner)
+}
+
+/// Moves whatever the node did not write out of the vote journal's folders. The engine cannot read a
+/// journal with a stray name in it, and the validator would count among the f for nothing.
+pub(super) fn move_strays(data: &Path) -> Result<()> {
+    for (partition, name_bytes) in Journal::FOLDERS {
+        let folder = data.join(partition);
+        let clear = || {
+            let entries = match fs::read_dir(&folder) {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+                entries => entries?,
+            };
+            for entry in entries {
+                let entry = entry?;
+                let is_ours = |name: &str| {
+                    hex::decode(name)
+                        .is_ok_and(|bytes| bytes.len() == name_bytes && hex::encode(bytes) == name)
+                };
+                // A link may lead to a part of the journal, so it is left for the fence to doubt.
+                let is_own_name = entry.file_name().to_str().is_some_and(is_ours);
+                if !is_own_name || entry.file_type()?.is_dir() {
+                    move_into(&entry.path(), &data.join(STRAYS))?;
+                }
+            }
+            io::Result::Ok(())
+        };
+        clear().with_context(|| format!("cannot clear {} of stray names", folder.display()))?;
+    }
+    Ok(())
+}
+
+fn move_into(stray: &Path, strays: &Path) -> io::Result<()> {
+    fs::create_dir_all(strays)?;
+    let name = stray.file_name().unwrap_or_default().display();
+    let mut targets = (1..).map(|number| strays.join(format!("{number}-{name}")));
+    let target = targets.find(|it| it.symlink_metadata().is_err()).expect("some number is free");
+    tracing::warn!(from = %stray.display(), to = %target.display(), "moving a stray name");
+    fs::rename(stray, target)
+}
+
 fn sync_folder(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_flipped_bit_or_lost_end_makes_a_label_name_another_owner() {
+        let owner = PublicKey([7; 32]);
+        let whole = label(owner).into_bytes();
+        assert_eq!(owner_in(&label(owner)), Some(owner));
+        for bit in 0..8 * whole.len() {
+            let mut flipped = whole.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            for damaged in [&flipped, &whole[..bit / 8]] {
+                assert_eq!(owner_in(&String::from_utf8_lossy(damaged)), None, "bit {bit}");
+            }
+        }
+    }
 }

@@ -76,12 +76,14 @@ pub fn run(
     let tls = tls.transpose().context("cannot use `api.tls`")?;
     let data = dir.join("data");
     let _lock = os::lock_folder(&data)?;
+    let identity = setup.secret.identity.public();
+    data_folder::claim(&data, identity)?;
+    data_folder::move_strays(&data)?;
     begin::forget(&data)?;
     // The transport binds its own port, and tries only once. So wait here until the port is free.
     drop(os::bind(config.listen, "listen")?);
     let api = os::bind(config.api.listen, "api.listen")?;
 
-    let identity = setup.secret.identity.public();
     let threads = options.threads.or(config.threads).map(NonZeroUsize::get);
     let threads = threads.unwrap_or_else(|| config.default_threads(identity));
     if threads <= limits::SMALL_NODE_THREADS {

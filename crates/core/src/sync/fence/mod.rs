@@ -44,7 +44,7 @@ pub enum FenceAction {
     /// Drop the open requests and wait for `MayBegin`, with no `Tick` until then.
     AwaitBegin,
     /// Start the engine once there is a finalization that `floor` allows. If the journal is old,
-    /// remove it first.
+    /// set it aside first.
     Start { floor: Floor, is_journal_old: bool },
 }
 

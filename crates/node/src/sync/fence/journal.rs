@@ -5,6 +5,7 @@
 use std::{
     collections::BTreeSet,
     convert::Infallible,
+    future::pending,
     num::{NonZeroU16, NonZeroUsize},
 };
 
@@ -25,18 +26,24 @@ use super::{
 };
 use crate::{
     Host, Runtime, Watch,
-    disk::{Cache, DiskError, is_damage, names, partition, read_small, remove, stop},
+    disk::{Cache, DiskError, File, is_damage, names, partition, read_small, remove, stop},
     limits::{JOURNAL_BUFFER_BYTES, LAST_VOTE_BYTES_MAX},
     p2p::PeerId,
 };
 
-/// Holds a mark while the journal is being removed. Half a journal could pass for a whole one.
+/// Holds a mark while the journal is being set aside. Half a journal could pass for a whole one.
 pub(super) const REMOVAL_MARK: &str = "votes-condemned";
+pub(super) const REMOVAL_MARK_NAME: &[u8] = b"mark";
 pub(super) const LAST_VOTE_PARTITION: &str = "last-vote";
 pub(super) const LAST_VOTE_NAME: &[u8] = b"vote";
 
 const PAGE_BYTES: NonZeroU16 = NonZeroU16::new(4084).unwrap();
 const CACHED_PAGES: NonZeroUsize = NonZeroUsize::new(64).unwrap();
+
+/// Where the journals that were set aside are, counting from 1. The node never reads them again.
+pub(super) fn set_aside_partition(number: u32) -> String {
+    format!("votes-set-aside-{number}")
+}
 
 #[derive(Default)]
 pub struct Journal {
@@ -45,26 +52,47 @@ pub struct Journal {
     pub(super) evidence: Vec<Evidence>,
     pub(super) votes: VoteLog,
     last_vote: Option<Evidence>,
+    mark: Option<UnusedKey>,
 }
 
 impl Journal {
     /// Where the engine must keep its journal.
     pub const PARTITION: &str = "votes";
 
+    /// The folders that are read as the journal, each with the length of its files' names.
+    pub(crate) const FOLDERS: [(&str, usize); 4] = [
+        (Self::PARTITION, size_of::<u64>()),
+        (LAST_VOTE_PARTITION, LAST_VOTE_NAME.len()),
+        (REMOVAL_MARK, REMOVAL_MARK_NAME.len()),
+        (UnusedKey::PARTITION, UnusedKey::NAME_BYTES),
+    ];
+
     /// The cache that the engine must be given, since its page size is part of the format.
     pub fn page_cache() -> CacheRef {
         CacheRef::new(PAGE_BYTES, CACHED_PAGES)
     }
 
-    /// A damaged journal is removed, and is then empty. A failing disk stops the node.
+    /// A damaged journal is set aside, and is then empty. Another validator's stops the node, and so
+    /// does a failing disk.
     pub async fn inspect(
         mut context: impl Runtime,
         host: &Host,
         spec: &ChainSpec,
         me: PeerId,
     ) -> Self {
+        let is_half_moved = match names(&context, REMOVAL_MARK).await {
+            Ok(marks) => !marks.is_empty(),
+            Err(error) => stop(host, "read the vote journal", error).await,
+        };
+        if is_half_moved && let Err(error) = Self::move_files(&context).await {
+            return stop(host, "set the vote journal aside", error).await;
+        }
         let flaw = match Self::read(&context, spec, me).await {
-            Ok(journal) => match journal.flaw(spec, participant(spec, me), &mut context) {
+            Ok(journal) if journal.has_votes_of_another(participant(spec, me)) => {
+                host.fail("data/votes is another validator's journal: give each its own data");
+                return pending().await;
+            }
+            Ok(journal) => match journal.flaw(spec, &mut context) {
                 Some(flaw) => flaw.to_owned(),
                 None => return journal,
             },
@@ -74,7 +102,7 @@ impl Journal {
             Err(error) => error.to_string(),
         };
         tracing::warn!(flaw, "the vote journal is damaged: carrying on as if it were lost");
-        Self::discard(&context, host).await;
+        Self::set_aside(&context, host, None).await;
         Self::default()
     }
 
@@ -101,9 +129,10 @@ impl Journal {
     }
 
     /// Notes that the engine will start from a finalization in `view` or later, so that no vote up to
-    /// there counts as lost. An empty journal stays empty: it may have lost later votes too.
+    /// there counts as lost. An empty journal may have lost later votes too, and stays empty unless its
+    /// mark rules that out.
     pub fn close_views_up_to(&mut self, view: u64) {
-        if !self.votes.0.is_empty() {
+        if !self.votes.0.is_empty() || self.mark.is_some_and(|mark| mark.above_view <= view) {
             self.votes.0.insert(Signed { view, kind: Kind::Finalize, is_certificate: true });
         }
     }
@@ -133,20 +162,40 @@ impl Journal {
         stop(&host, "copy a vote", error).await
     }
 
-    pub(super) async fn discard(context: &impl Runtime, host: &Host) {
-        let removed: Result<(), DiskError> = async {
-            if names(context, REMOVAL_MARK).await?.is_empty() {
-                context.open(REMOVAL_MARK, b"mark").await?;
+    /// Leaves an empty journal, with `mark` or with none.
+    pub(super) async fn set_aside(context: &impl Runtime, host: &Host, mark: Option<UnusedKey>) {
+        let moved = async {
+            match mark {
+                Some(mark) => mark.write(context).await?,
+                None => UnusedKey::remove(context).await?,
             }
-            UnusedKey::remove(context).await?;
-            remove(context, Self::PARTITION, None).await?;
-            remove(context, LAST_VOTE_PARTITION, None).await?;
-            remove(context, REMOVAL_MARK, None).await
+            context.open(REMOVAL_MARK, REMOVAL_MARK_NAME).await?;
+            Self::move_files(context).await
+        };
+        if let Err(error) = moved.await {
+            stop(host, "set the vote journal aside", error).await
         }
-        .await;
-        if let Err(error) = removed {
-            stop(host, "remove the vote journal", error).await
+    }
+
+    /// The runtime cannot rename a file, so each is copied to a new folder before any is removed.
+    async fn move_files(context: &impl Runtime) -> Result<(), DiskError> {
+        let mut number = 1;
+        while !names(context, &set_aside_partition(number)).await?.is_empty() {
+            number += 1;
         }
+        for name in names(context, Self::PARTITION).await? {
+            let (file, length) = match context.open(Self::PARTITION, &name).await {
+                // No engine could ever read it again.
+                Err(error) if is_damage(&error) => continue,
+                opened => opened?,
+            };
+            let bytes = file.read(0, length as usize, Cache::Keep).await?;
+            let (copy, _) = context.open(&set_aside_partition(number), &name).await?;
+            copy.write_durably(0, bytes).await?;
+        }
+        remove(context, Self::PARTITION, None).await?;
+        remove(context, LAST_VOTE_PARTITION, None).await?;
+        remove(context, REMOVAL_MARK, None).await
     }
 
     async fn read(
@@ -154,9 +203,6 @@ impl Journal {
         spec: &ChainSpec,
         me: PeerId,
     ) -> Result<Self, journal::Error> {
-        if !names(context, REMOVAL_MARK).await?.is_empty() {
-            return Err(journal::Error::Corruption("its removal was interrupted".into()));
-        }
         let config = variable::Config {
             partition: Self::PARTITION.into(),
             compression: None,
@@ -179,27 +225,25 @@ impl Journal {
         let evidence: Vec<_> = artifacts.iter().cloned().filter_map(Evidence::new).collect();
         let mut votes = VoteLog(evidence.iter().map(|evidence| evidence.signed).collect());
         let identity = spec.validators().get(me.index()).map(|keys| keys.identity);
-        if UnusedKey::read(context, identity).await?.is_some() {
+        let mark = UnusedKey::read(context, identity).await?;
+        if mark.is_some_and(|mark| mark.above_view == 0) {
             votes.0.insert(Signed::GENESIS);
         }
         let disk = partition(context.child("last_vote"), LAST_VOTE_PARTITION);
         let last_vote = read_small(&*disk, LAST_VOTE_NAME, LAST_VOTE_BYTES_MAX).await?;
-        Ok(Self { artifacts, evidence, votes, last_vote: Evidence::leading_vote(last_vote) })
+        Ok(Self { artifacts, evidence, votes, last_vote: Evidence::leading_vote(last_vote), mark })
+    }
+
+    fn has_votes_of_another(&self, me: Option<Participant>) -> bool {
+        let votes = self.evidence.iter().filter(|evidence| !evidence.signed.is_certificate);
+        votes.flat_map(Evidence::signers).any(|voter| Some(voter) != me)
     }
 
     /// What shows that this node's engine did not leave the journal as it is. A bad page is cut off
     /// silently as a torn write, so damage may show only by what is missing.
-    fn flaw(
-        &self,
-        spec: &ChainSpec,
-        me: Option<Participant>,
-        rng: &mut impl rand::CryptoRng,
-    ) -> Option<&'static str> {
-        let votes = self.evidence.iter().filter(|evidence| !evidence.signed.is_certificate);
+    fn flaw(&self, spec: &ChainSpec, rng: &mut impl rand::CryptoRng) -> Option<&'static str> {
         let lost = self.last_vote.as_ref().filter(|vote| self.votes.lacks(vote.signed));
-        if votes.flat_map(Evidence::signers).any(|voter| Some(voter) != me) {
-            Some("it is another validator's")
-        } else if self.evidence.last().is_some_and(|last| !last.is_genuine(spec, rng)) {
+        if self.evidence.last().is_some_and(|last| !last.is_genuine(spec, rng)) {
             Some("it is another network's")
         } else if self.votes.has_gap(TermLength::NODE) {
             Some("it lacks the certificate behind one of its votes")

@@ -13,7 +13,9 @@ use commonware_macros::select;
 use futures::{FutureExt, StreamExt, future, stream::FuturesUnordered};
 use tollway_core::{
     leaders::TermLength,
-    sync::{Fence, FenceAction, FenceEvent, Floor, PeerStatus, SeenVotes, limits::FENCE_ROUND},
+    sync::{
+        Choice, Fence, FenceAction, FenceEvent, Floor, PeerStatus, SeenVotes, limits::FENCE_ROUND,
+    },
 };
 
 pub use self::{
@@ -27,7 +29,7 @@ use crate::{
     p2p::{Peers, Request, Response, VoteReport},
 };
 
-/// Waits until enough validators have reported, and removes the journal if they show it to be old.
+/// Waits until enough validators have reported, and sets the journal aside if they show it to be old.
 /// If nobody knows of a block, it also waits for `may_begin`, or for others to finalize one.
 ///
 /// Returns which finalizations this validator's engine may start from, and the fence's
@@ -50,7 +52,10 @@ pub async fn clear(
             witness.set_floor(floor);
             if is_journal_old {
                 tracing::warn!("the vote journal is old: a peer showed a vote that it lacks");
-                Journal::discard(&context, host).await;
+                let shown_view = floor.lowest_view.max(driver.fence.earlier_view());
+                let identity = spec.validators()[peers.me().index()].identity;
+                let mark = UnusedKey { identity, above_view: Choice::next_view_after(shown_view) };
+                Journal::set_aside(&context, host, Some(mark)).await;
             }
             if floor != Floor::GENESIS {
                 tracing::info!(

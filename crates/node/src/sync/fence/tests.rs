@@ -1,5 +1,6 @@
 use std::{future::ready, num::NonZeroUsize, time::Duration};
 
+use bytes::Bytes;
 use commonware_codec::Encode;
 use commonware_consensus::{Viewable, simplex::types::Vote};
 use commonware_cryptography::{certificate::Verifier, sha256};
@@ -12,6 +13,7 @@ use super::{
     *,
 };
 use crate::{
+    disk,
     p2p::PeerId,
     testbed::{ME, Testbed, block_in, round},
 };
@@ -33,6 +35,16 @@ impl Testbed {
             (log, _, _) = log.append(artifact.view().get(), artifact).await.unwrap();
         }
         log.sync_all().await.unwrap();
+    }
+
+    async fn files(&self, partition: &str) -> Vec<(Vec<u8>, Bytes)> {
+        let (disk, mut files) = (self.context(), Vec::new());
+        for name in disk::names(&disk, partition).await.unwrap() {
+            let (file, length) = disk.open(partition, &name).await.unwrap();
+            let read = disk::File::read(&file, 0, length as usize, disk::Cache::Keep);
+            files.push((name, read.await.unwrap()));
+        }
+        files
     }
 
     async fn journal(&self) -> Journal {
@@ -137,7 +149,7 @@ fn only_genuine_signatures_raise_a_floor_or_have_a_journal_removed() {
             for node in [2, 3] {
                 let mut said = [shows(&history[2..3]), shows(&history[2..3]), None, None];
                 said[node] = third.clone();
-                Journal::discard(&bed.context(), &bed.host).await;
+                Journal::set_aside(&bed.context(), &bed.host, None).await;
                 assert_eq!(bed.floor(said.clone()).await, Some(floors[0]), "{case}");
                 bed.write_journal(&history).await;
                 assert_eq!(bed.floor(said).await, Some(floors[1]), "{case}");
@@ -172,7 +184,7 @@ fn genesis_waits_for_consent_or_a_block_and_a_proof_that_came_meanwhile_outweigh
             ("others begin", vec![], wiped(), None, false, 0),
             ("a proof", vec![], shows(&[]), remembers(&bed, 5040), true, 5042),
         ] {
-            Journal::discard(&bed.context(), &bed.host).await;
+            Journal::set_aside(&bed.context(), &bed.host, None).await;
             bed.write_journal(&journal).await;
             let fence = bed.start_fence([said.clone(), said, None, None], false).await;
             assert_eq!(fence.floor().await, None, "{case}");
@@ -197,7 +209,7 @@ fn an_unused_key_is_not_fenced_unless_the_mark_is_anothers_or_a_vote_is_shown() 
             ("another's mark", 1, OTHERS, 5013, 5013),
             ("a copy from before its first vote", 0, WITH_ME, 5013, 5013),
         ] {
-            Journal::discard(&bed.context(), &bed.host).await;
+            Journal::set_aside(&bed.context(), &bed.host, None).await;
             let mark = UnusedKey::new(bed.spec.validators()[marked].identity);
             bed.context().open(UnusedKey::PARTITION, &mark.name()).await.unwrap();
             for (by, floor) in [(signers, floor), (OTHERS, floor_after_restart)] {
@@ -231,10 +243,44 @@ fn a_journal_that_this_engine_did_not_write_counts_as_empty() {
     Testbed::run(4, 3, async |bed| {
         let mut gapped = bed.history();
         gapped.retain(|artifact| artifact.view().get() != 5011);
-        let borrowed = vec![Artifact::Nullify(bed.nullify(1, 1))];
-        for artifacts in [gapped, borrowed, bed.other_spec().history()] {
+        for (number, artifacts) in [(1, gapped), (2, bed.other_spec().history())] {
             bed.write_journal(&artifacts).await;
+            let written = bed.files(Journal::PARTITION).await;
             assert!(bed.journal().await.evidence.is_empty());
+            assert_eq!(bed.files(&journal::set_aside_partition(number)).await, written);
+        }
+    });
+}
+
+#[test]
+fn another_validators_journal_stops_the_node_and_stays_as_it_is() {
+    Testbed::run(4, 3, async |bed| {
+        bed.write_journal(&[Artifact::Nullify(bed.nullify(1, 1))]).await;
+        let written = bed.files(Journal::PARTITION).await;
+        assert!(bed.host.timeout(Duration::from_secs(1), bed.journal()).await.is_none());
+        assert!(bed.host.failure().await.contains("another validator's"));
+        assert_eq!(bed.files(Journal::PARTITION).await, written);
+    });
+}
+
+/// The vote that it lacks may be of a chain that the operators then give up.
+#[test]
+fn a_journal_that_was_found_old_is_kept_aside_and_is_no_loss_after_a_later_choice() {
+    Testbed::run(4, 3, async |bed| {
+        let first_choice = Choice::next_view_after(0);
+        for (number, lost_view, is_whole_after_the_choice) in
+            [(1, 5030, true), (2, first_choice + 30, false)]
+        {
+            bed.write_journal(&bed.history()).await;
+            let written = bed.files(Journal::PARTITION).await;
+            let shown = shows(&[Artifact::Notarization(bed.notarization(WITH_ME, lost_view))]);
+            assert_eq!(bed.floor([shown.clone(), shown, None, None]).await, Some(lost_view + 2));
+            assert_eq!(bed.files(&journal::set_aside_partition(number)).await, written);
+
+            let mut journal = bed.journal().await;
+            assert!(journal.votes.0.is_empty());
+            journal.close_views_up_to(first_choice);
+            assert_eq!(!journal.votes.0.is_empty(), is_whole_after_the_choice, "{lost_view}");
         }
     });
 }
