@@ -184,3 +184,4 @@ The same review planted bugs by hand, and the tests of `core` and `ledger` misse
 | The simulation's verdict that a transfer which expires in the calm gets an outcome | A forgery had to end as `Refused` | It has to end as `Unknown` with `bad_signature` as the reason. Only bytes that are truly forged may | The same | Not yet checked. |
 | `test_a_balance_is_what_is_proved_and_no_older_than_asked` | One honest node behind three bad ones | f + 1 honest nodes behind the same three | [A balance needs f + 1 answers](bug-stale-balance-called-verified.md) | Not yet checked. |
 | `a_journal_that_this_engine_did_not_write_counts_as_empty` | Another validator's journal counted as empty | That case is `another_validators_journal_stops_the_node_and_stays_as_it_is`. The others must also be found set aside | It pinned the deletion of another node's journal | Not yet checked. |
+| `a_conflict_met_just_before_a_snapshot_is_remembered_after_a_restart` | Called `may_skip_to` | Calls `tie_own_blocks`, and expects `Halted` | The comparison with peers moved there, before the fetch | Not yet checked. |

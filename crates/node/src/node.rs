@@ -129,6 +129,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     let folder = |name| disk::partition(context.child("conflicts"), name);
     let conflicts =
         Conflicts::start(folder, &host, &spec, &peers, &store, &chain, setup.choice).await;
+    conflicts.disown_foreign(&snapshots).await;
     let latest = conflicts.finalized.clone();
     let finalized = Finalizations { latest, lanes: lanes.clone(), conflicts: conflicts.clone() };
     let committed = {

@@ -148,6 +148,7 @@ impl Chain {
             Event::CaughtUp(view) if self.has_reached(view) => self.status = SyncStatus::Current,
             Event::Executed(..) | Event::Progress(_) | Event::CaughtUp(_) => {}
         }
+        self.check_first_state();
         let settled = self.settle();
         let has_changed = commit.is_some() || settled.is_some() || self.tip_heights() != before;
         has_changed.then(|| Update { commit, settled, tip: self.tip().map(Arc::new) })
@@ -212,6 +213,17 @@ impl Chain {
     fn diverge(&mut self, evidence: String) {
         if self.divergence().is_none() {
             self.status = SyncStatus::Diverged(evidence);
+        }
+    }
+
+    /// A snapshot comes with a proof of its root, but the proof may be another chain's.
+    fn check_first_state(&mut self) {
+        let first = self.committed.front().and_then(|entry| entry.state.as_ref());
+        let carrier = self.committed.get(self.rules.k as usize).map(Entry::header);
+        if let Some((ours, committed)) = first.map(State::summary).zip(carrier)
+            && *ours != committed.carried
+        {
+            self.diverge(format!("committed: {committed:#?}\nstarted from: {ours:#?}"));
         }
     }
 

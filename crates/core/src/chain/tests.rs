@@ -248,6 +248,24 @@ fn a_committed_root_that_differs_leaves_no_tip_in_the_very_update_that_commits_i
 }
 
 #[test]
+fn a_state_from_another_chains_snapshot_diverges_at_the_block_that_carries_its_root() {
+    for k in [0, 1, 3] {
+        let (mut ours, mut other, mut node) = (Node::new(k), Node::new(k), Node::new(k));
+        other.commit_next(&[other.payment(1, 10)]);
+        other.execute_all();
+        let foreign = other.chain.executed().unwrap().clone();
+        node.apply(Event::Reset);
+        node.apply(Event::Start(ours.commit_next(&[]), None, foreign));
+        for _ in 0..k {
+            ours.execute_all();
+            node.finalize(&ours.commit_next(&[]));
+        }
+        node.apply(Event::CaughtUp(1));
+        assert!(node.chain.divergence().is_some() && node.chain.tip().is_none(), "k = {k}");
+    }
+}
+
+#[test]
 fn the_tips_reserve_counts_every_committed_debit_once_however_execution_lags() {
     let mut node = Node::new(2);
     let available = |node: &Node| {

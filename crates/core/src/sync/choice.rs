@@ -6,7 +6,7 @@
 
 use std::num::NonZeroU8;
 
-use tollway_protocol::{ChainSpec, Hash, Header, Height, StateSummary};
+use tollway_protocol::{Block, ChainSpec, Hash, Header, Height, LaneTip, StateSummary};
 
 /// A term that ends early skips the rest of its views. If one ended every second, this many would last
 /// 34 years.
@@ -46,23 +46,24 @@ impl Choice {
 
     /// The empty block with which the chain goes on. It has no leader: every validator makes the same
     /// one, so signing it again after a restart is safe.
-    pub fn next_header(&self, spec: &ChainSpec, chosen: &Header, carried: StateSummary) -> Header {
+    ///
+    /// Every lane starts again from a tip that only this choice has. Gateways may have written after any
+    /// other tip on the abandoned chain, and a second batch in such a place would convict them of a fork.
+    pub fn next_block(&self, spec: &ChainSpec, chosen: &Header, carried: StateSummary) -> Block {
         let height = self.height.next();
         assert_eq!((chosen.height, chosen.hash()), (self.height, self.hash));
         assert_eq!(carried.height, spec.rules().carried_height(height));
-        Header {
-            height,
-            view: self.view(),
-            parent: self.hash,
-            time: chosen.time.plus(spec.rules().block_interval()),
-            carried,
-            ..spec.genesis_header()
-        }
+        let hash = Hash::tagged("tollway/choice", &(self.view(), self.hash));
+        let lanes = vec![LaneTip { number: 0, hash }; spec.validators().len()];
+        let time = chosen.time.plus(spec.rules().block_interval());
+        Block::seal(chosen, self.view(), time, carried, Vec::new(), lanes)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tollway_protocol::{ForkProof, Timestamp};
+
     use super::*;
     use crate::chain::tests::Node;
 
@@ -85,5 +86,25 @@ mod tests {
             assert_eq!(choice.trusts(header.view, header.hash()), is_trusted, "{case}");
             assert_eq!(choice.abandons(&header), is_abandoned, "{case}");
         }
+    }
+
+    /// A lying leader can date blocks at will after a choice, so the two batches may be born together.
+    #[test]
+    fn no_batch_after_a_choice_forks_a_lane_with_one_of_the_abandoned_chain() {
+        let node = Node::new(3);
+        let (genesis, carried) = (node.spec.genesis_header(), node.spec.genesis().state);
+        let first_batch =
+            |previous, id| node.batch(0, previous, Timestamp(5000), &[node.payment(id, 10)]).signed;
+        let after_choice = |number| {
+            let number = NonZeroU8::new(number).unwrap();
+            let choice = Choice { number, height: genesis.height, hash: genesis.hash() };
+            choice.next_block(&node.spec, &genesis, carried).compact().lane(0)
+        };
+        let convicts = |one, other| {
+            ForkProof([first_batch(one, 1), first_batch(other, 2)]).verify(&node.spec).is_ok()
+        };
+        assert!(convicts(after_choice(1), after_choice(1)));
+        assert!(!convicts(LaneTip::default(), after_choice(1)));
+        assert!(!convicts(after_choice(1), after_choice(2)));
     }
 }

@@ -213,6 +213,7 @@ impl Syncer {
 
     async fn restart_locally(&mut self) {
         self.note("loading the last snapshot".into());
+        self.source.conflicts.disown_foreign(&self.snapshots).await;
         match self.snapshots.load().await {
             Some((state, carrier)) => self.restart_from(state, Some(&carrier)).await,
             None => self.restart_from(self.genesis().await, None).await,
@@ -221,7 +222,8 @@ impl Syncer {
 
     /// Whether the chain now starts from a peer's snapshot.
     async fn fetch_snapshot(&mut self, above: Height) -> bool {
-        if self.source.conflicts.is_halted() {
+        if let Err(untied) = self.source.conflicts.tie_own_blocks().await {
+            self.note(untied.to_string());
             return false;
         }
         // A snapshot from before a choice of one chain would be fetched only to be refused.

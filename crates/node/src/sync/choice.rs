@@ -18,10 +18,7 @@ use commonware_macros::select;
 use commonware_parallel::Sequential;
 use commonware_utils::non_empty;
 use futures::{StreamExt, stream::FuturesUnordered};
-use tollway_core::{
-    chain::{Chain, ValidBlock},
-    sync::Choice,
-};
+use tollway_core::{chain::Chain, sync::Choice};
 use tollway_protocol::{EngineFinalization, Finalization, VoteScheme};
 
 use super::{BlockSource, Finalizations, Snapshots, Witness, fence::Evidence};
@@ -95,10 +92,10 @@ impl Resumer {
         let carried = move || if rules.k == 0 { base.execute(&rules, &[]) } else { Ok(base) };
         let carried = host.compute(Priority::Background, carried).await;
         let carried = carried.expect("an empty block touches no account");
-        let header = choice.next_header(spec, &chosen, *carried.summary());
-        let round = Round::new(Epoch::zero(), View::new(header.view));
-        let proposal = Proposal::new(round, View::new(chosen.view), header.hash().into());
-        store.put(ValidBlock::empty(header).block).await;
+        let block = choice.next_block(spec, &chosen, *carried.summary());
+        let round = Round::new(Epoch::zero(), View::new(choice.view()));
+        let proposal = Proposal::new(round, View::new(chosen.view), block.hash().into());
+        store.put(block.into()).await;
         self.vote.set(Finalize::sign(signer, proposal));
         tracing::info!(after = %choice.height, "signed the operators' choice of a chain");
         pending().await

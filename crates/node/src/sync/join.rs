@@ -40,7 +40,7 @@ impl Joiner {
         context: impl Runtime,
         start_engine: Option<impl FnOnce(Option<EngineFinalization>, Inbox) -> Handle<()>>,
     ) {
-        let BlockSource { host, peers, conflicts, .. } = &self.source;
+        let BlockSource { host, peers, chain, conflicts, .. } = &self.source;
         if let Some(choice) = conflicts.choice {
             // The vote that passes a choice is cast outside the engine, so no journal has it.
             self.journal.close_views_up_to(choice.view());
@@ -67,6 +67,9 @@ impl Joiner {
         let floor = self.finalized.latest.get();
         if let Some(start_engine) = start_engine.filter(|_| !conflicts.is_halted()) {
             tracing::info!(after_view = self.finalized.view(), "voting");
+            let earlier_view = self.earlier_view.get().unwrap_or_default();
+            let landmarks = conflicts.landmarks.clone();
+            host.spawn("landmark", landmarks.keep_first_after(earlier_view, chain.clone()));
             let mut engine = start_engine(floor, certificates);
             self.stage.set(Join::Voting);
             select! {

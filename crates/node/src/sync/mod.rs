@@ -8,6 +8,7 @@ pub mod fence;
 mod finalized;
 mod freshness;
 mod join;
+mod landmarks;
 mod proofs;
 mod retention;
 mod serve;

@@ -27,6 +27,9 @@ const FENCED: &str = "in which it may have voted";
 
 const ABANDONED_PROOFS: &str = "tollway_abandoned_chain_proofs_total";
 
+/// Validators that keep a few seconds of blocks.
+const BRIEF: &str = "--snapshot-interval 100ms --retention 1s --lifetime-ms 3000";
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_follower_keeps_wiped_validators_from_beginning_again() -> Result<()> {
     let mut nodes = Nodes::begin("--followers 1").await?;
@@ -126,6 +129,69 @@ async fn a_follower_keeps_its_chain_when_validators_on_old_disks_went_another_wa
     nodes.restore_validators(copies)?;
     nodes.start_and_reach(VALIDATORS, Height(own.len() as u64 + 5)).await?;
     nodes.bring_back(FOLLOWER, &own).await?;
+    nodes.end()
+}
+
+/// The two chains share their first blocks, so the proof of block 1 does not tell them apart.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_knows_a_fork_whose_other_branch_has_pruned_every_height_they_share()
+-> Result<()> {
+    let mut nodes = Nodes::begin(BRIEF).await?;
+    let copies = nodes.back_up_validators()?;
+    nodes.grow(3, 15).await?;
+    nodes.network.kill(3);
+    let top = nodes.height(0).await?;
+    nodes.wipe(0..3)?;
+    for (node, copy) in (0..3).zip(copies) {
+        fs::rename(copy, nodes.network.data_path(node))?;
+    }
+    nodes.start_and_reach(0..3, Height(1)).await?;
+    nodes.prune_beyond(0..3, top.plus(20)).await?;
+    nodes.halts_on_its_return(3, top.plus(10)).await?;
+    nodes.end()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_that_missed_the_choice_of_another_chain_does_not_join_it() -> Result<()> {
+    let mut nodes = Nodes::begin(BRIEF).await?;
+    nodes.network.kill(3);
+    let top = nodes.height(0).await?;
+    nodes.wipe(0..3)?;
+    nodes.start_and_reach(0..3, top.plus(10)).await?;
+    nodes.network.kill(2);
+    let choice = nodes.choice_of_last_block(1, 0..2).await?;
+    for node in VALIDATORS {
+        nodes.network.kill(node);
+        nodes.configure(node, choice)?;
+    }
+    nodes.start_and_reach(0..3, Height(1)).await?;
+    nodes.prune_beyond(0..3, choice.height.plus(10)).await?;
+    nodes.halts_on_its_return(3, top.plus(10)).await?;
+    nodes.end()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_that_finds_another_chains_snapshot_in_its_folder_halts() -> Result<()> {
+    let mut nodes = Nodes::begin("--snapshot-interval 100ms").await?;
+    let (snapshots, foreign) =
+        (nodes.network.data_path(3).join("snapshots"), nodes.root.path().join("foreign"));
+    // A quiet chain saves one at least every 32 intervals.
+    nodes.grow(3, 50).await?;
+    let top = nodes.height(3).await?;
+    nodes.network.kill(3);
+    fs::rename(&snapshots, &foreign)?;
+    nodes.wipe(VALIDATORS)?;
+    nodes.start_and_reach(VALIDATORS, top.plus(10)).await?;
+    let own = nodes.set_aside(3).await?;
+    VALIDATORS.for_each(|node| nodes.network.kill(node));
+    fs::remove_dir_all(&snapshots)?;
+    fs::rename(&foreign, &snapshots)?;
+
+    nodes.network.start(3)?;
+    let status = nodes.network.wait_for(3, |_| true).await?;
+    ensure!(nodes.status(3).await["conflicting_chain"] == true, "it took the snapshot: {status}");
+    nodes.keeps(3, &own).await?;
+    ensure!(nodes.network.probe(3).count(r#"tollway_events_total{kind="divergence"}"#).await? == 0);
     nodes.end()
 }
 
@@ -417,6 +483,26 @@ impl Nodes {
         self.network.kill(node);
         self.network.start(0)?;
         self.halts(0).await
+    }
+
+    async fn prune_beyond(&self, nodes: Range<usize>, height: Height) -> Result<()> {
+        for node in nodes {
+            let earliest = async || self.status(node).await["earliest_height"].as_u64();
+            let has_pruned = async || earliest().await > Some(height.0);
+            self.network.until("the validator prunes", has_pruned).await?;
+        }
+        Ok(())
+    }
+
+    /// Starts a node whose own chain ends below `beyond`, among those of a longer one.
+    async fn halts_on_its_return(&mut self, node: usize, beyond: Height) -> Result<()> {
+        self.network.start(node)?;
+        let has_joined = async || self.height(node).await.is_ok_and(|height| height > beyond);
+        let has_decided =
+            async || self.status(node).await["conflicting_chain"] == true || has_joined().await;
+        self.network.until("the node halts or goes on", has_decided).await?;
+        ensure!(!has_joined().await, "node {node} has joined the other chain");
+        self.halts(node).await
     }
 
     /// Follows the guide, up to starting the nodes again: `chosen` are those whose chain goes on.

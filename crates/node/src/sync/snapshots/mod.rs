@@ -99,6 +99,16 @@ impl Snapshots {
         Some(self.kept.lock().last_key_value()?.1.finality().clone())
     }
 
+    /// The proofs of the states that are saved.
+    pub fn finalities(&self) -> Vec<Finality> {
+        self.kept.lock().values().map(|kept| kept.finality().clone()).collect()
+    }
+
+    /// Neither loads nor offers this snapshot any more. Its file stays.
+    pub fn disown(&self, height: Height) {
+        self.kept.lock().remove(&height);
+    }
+
     /// Saves a settled state, and then drops the oldest snapshots. `finality` is of the block that
     /// carries it. It pauses between chunks, and so takes seconds, because votes share the disk.
     pub async fn save(&self, state: State, finality: Finality) -> Result<(), Damaged> {

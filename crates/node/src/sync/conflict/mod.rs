@@ -4,15 +4,20 @@
 //! commits and accepts nothing more, and gives no balances, until its operator removes the evidence.
 //! Once the operators have made a [`Choice`], proofs of the other chain are only reported.
 
-use std::{collections::BTreeSet, slice, sync::Arc};
+mod snapshots;
+#[cfg(test)]
+mod tests;
 
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use std::{collections::BTreeSet, sync::Arc};
+
+use futures::future::join_all;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tollway_core::sync::{Choice, Conflict};
 use tollway_protocol::{
     ChainSpec, EngineFinalization, Finality, Finalization, Hash, Header, Height, decode, encode,
 };
 
+use super::landmarks::{self, Landmarks};
 use crate::{
     Host, Priority, Watch,
     chain::ChainHandle,
@@ -42,6 +47,7 @@ pub struct Conflicts {
     /// differ there. Without it, a node could take the longer for a continuation of its own, once no
     /// peer keeps a height that it has too.
     pub first_block: Watch<Option<Finality>>,
+    pub landmarks: Landmarks,
     /// Set once the node has halted, to a height at or above which the chains differ.
     halted: Watch<Option<Height>>,
     pub choice: Option<Choice>,
@@ -73,14 +79,14 @@ impl Conflicts {
             alarm: host.metric("conflicting_chain", help, Gauge::default()),
             evidence: folder(PARTITION).into(),
             first_block: Watch::default(),
+            landmarks: Landmarks::open(host, folder(landmarks::PARTITION)).await,
             halted: Watch::default(),
             choice,
             abandoned_proofs: host.metric("abandoned_chain_proofs", abandoned, Counter::default()),
             reported: Watch::default(),
         };
         let disk = folder(FIRST_BLOCK_PARTITION);
-        let saved = match read_small(&*disk, FIRST_BLOCK_NAME, limits::FIRST_BLOCK_BYTES_MAX).await
-        {
+        let saved = match read_small(&*disk, FIRST_BLOCK_NAME, limits::KEPT_PROOF_BYTES_MAX).await {
             Ok(bytes) => decode(&bytes).ok().filter(|proof| is_first(spec, proof)),
             Err(error) => stop(host, "read the proof of the first block", error).await,
         };
@@ -126,39 +132,23 @@ impl Conflicts {
         self.find(ancestry).await.map(|conflict| self.report(conflict)).is_none()
     }
 
-    /// Whether a snapshot that the proven `carrier` commits to may be of this node's chain. The
-    /// blocks between are not fetched, so peers are asked for theirs at this node's own height.
-    pub async fn may_skip_to(&self, carrier: &Finality) -> bool {
-        if !self.trusts_proof(carrier) {
-            return false;
-        }
-        if let Some(ours) = self.own_finality(Height(u64::MAX)).await {
-            let compare = |peer| self.compare_with(peer, &ours);
-            let mut unheard: FuturesUnordered<_> = self.peers.others().map(compare).collect();
-            while unheard.len() > self.spec.faults() {
-                unheard.next().await;
-            }
-        }
-        let headers = slice::from_ref(&carrier.header).iter().chain(&*carrier.descendants).rev();
-        let mut finalization = Some(carrier.finalization.clone());
-        let ancestry: Vec<_> =
-            headers.map(|header| (header.clone(), finalization.take())).collect();
-        self.fits_own_chain(&ancestry).await && !self.is_halted()
-    }
-
-    /// Checks a peer's block, and returns this node's at or below that height.
+    /// Checks a peer's block, and returns this node's at or below that height, or else its highest.
     pub async fn answer_comparison(&self, peer: PeerId, theirs: Finality) -> Option<Finality> {
         let height = theirs.header.height;
         if !self.check_shown(peer, theirs).await {
             self.peers.block(peer, "a false proof of a conflicting block");
             return None;
         }
-        self.own_finality(height).await
+        match self.own_finality(height).await {
+            Some(ours) => Some(ours),
+            None => self.own_finality(Height(u64::MAX)).await,
+        }
     }
 
     /// Proof of the block at `height`, or else of the nearest below it that this node can prove.
     pub async fn own_finality(&self, height: Height) -> Option<Finality> {
-        self.stored_finality(height).await.or_else(|| self.first_block.get())
+        let stored = self.stored_finality(height).await;
+        stored.or_else(|| self.landmarks.at_or_below(height)).or_else(|| self.first_block.get())
     }
 
     async fn stored_finality(&self, height: Height) -> Option<Finality> {
@@ -190,12 +180,13 @@ impl Conflicts {
         }
     }
 
-    async fn compare_with(&self, peer: PeerId, ours: &Finality) {
+    /// Returns what the peer showed, which may be false.
+    async fn compare_with(&self, peer: PeerId, ours: &Finality) -> Option<Finality> {
         let request = Request::Compare(Box::new(ours.clone()));
         let answer = self.peers.ask(peer, request, limits::COMPARISON_INTERVAL).await;
-        if let Some(Response::Compared(theirs)) = answer {
-            self.check_shown(peer, *theirs).await;
-        }
+        let Some(Response::Compared(theirs)) = answer else { return None };
+        self.check_shown(peer, (*theirs).clone()).await;
+        Some(*theirs)
     }
 
     /// Halts if a block that a peer shows is finalized and conflicts, unless the operators have
@@ -335,99 +326,6 @@ impl Conflicts {
 /// A liar could pad a true proof with descendants, until it was too long to show to anyone.
 fn is_first(spec: &ChainSpec, proof: &Finality) -> bool {
     proof.header.height == Height(1)
-        && encode(proof).len() <= limits::FIRST_BLOCK_BYTES_MAX
+        && encode(proof).len() <= limits::KEPT_PROOF_BYTES_MAX
         && proof.verify(spec).is_ok()
-}
-
-#[cfg(test)]
-mod tests {
-    use std::{future::ready, num::NonZeroU8};
-
-    use futures::FutureExt;
-    use tollway_core::chain::ValidBlock;
-    use tollway_protocol::Timestamp;
-
-    use super::*;
-    use crate::{
-        disk::{File, Io, partition},
-        testbed::Testbed,
-    };
-
-    /// The simulated disk never makes a caller wait, and so never lets one be dropped.
-    struct Slow(Host, Box<dyn Disk>);
-
-    impl Disk for Slow {
-        fn open<'a>(&'a self, name: &'a [u8]) -> Io<'a, (Arc<dyn File>, u64)> {
-            self.0.sleep(limits::COMPARISON_INTERVAL / 4).then(|()| self.1.open(name)).boxed()
-        }
-
-        fn remove<'a>(&'a self, name: &'a [u8]) -> Io<'a, ()> {
-            self.1.remove(name)
-        }
-
-        fn names(&self) -> Io<'_, Vec<Vec<u8>>> {
-            self.1.names()
-        }
-    }
-
-    /// An empty node has no block to tell the chains apart by.
-    #[test]
-    fn after_a_choice_an_empty_node_takes_no_snapshot_from_before_it() {
-        Testbed::run(4, 3, async |bed| {
-            let choice = Choice { number: NonZeroU8::MIN, height: Height(10), hash: Hash::ZERO };
-            let store = Store::open(bed.context(), bed.host.clone(), bed.spec.clone(), None).await;
-            let (peers, chain) = (bed.peers(|_, _| ready(None)), bed.chain());
-            let folder = |name| partition(bed.context(), name);
-            let conflicts = Conflicts::start(
-                folder,
-                &bed.host,
-                &bed.spec,
-                &peers,
-                &store,
-                &chain,
-                Some(choice),
-            );
-            let conflicts = conflicts.await;
-            let carrier = |view| {
-                bed.finality(Header {
-                    height: Height(50),
-                    view,
-                    time: Timestamp(1),
-                    ..bed.spec.genesis_header()
-                })
-            };
-            assert!(!conflicts.may_skip_to(&carrier(60)).await);
-            assert!(conflicts.may_skip_to(&carrier(choice.view() + 60)).await);
-        });
-    }
-
-    /// Every peer shows the conflict at once. The first answer halts the node, so the others are
-    /// dealt with sooner than it, and it is the one that [`Conflicts::may_skip_to`] drops.
-    #[test]
-    fn a_conflict_met_just_before_a_snapshot_is_remembered_after_a_restart() {
-        Testbed::run(4, 3, async |bed| {
-            let first = |view| Header { height: Height(1), view, ..bed.spec.genesis_header() };
-            let [ours, theirs] = [3, 4].map(|view| bed.finality(first(view)));
-            let store = Store::open(bed.context(), bed.host.clone(), bed.spec.clone(), None).await;
-            store.put(ValidBlock::empty(ours.header.clone()).block).await;
-            store.commit(&ours.header, Some(ours.finalization.clone())).await;
-            let start = async |shown: Option<Finality>| {
-                let peers = bed.peers(move |_, _| {
-                    ready(shown.clone().map(|it| Response::Compared(it.into())))
-                });
-                let folder =
-                    |name| Box::new(Slow(bed.host.clone(), partition(bed.context(), name))) as _;
-                Conflicts::start(folder, &bed.host, &bed.spec, &peers, &store, &bed.chain(), None)
-                    .await
-            };
-            assert!(!start(Some(theirs)).await.may_skip_to(&ours).await);
-            bed.host.sleep(limits::COMPARISON_INTERVAL / 2).await;
-            let restarted = start(None).await;
-            assert!(restarted.is_halted());
-            assert_eq!(
-                restarted.finalized.get().unwrap().proposal.payload,
-                ours.header.hash().into()
-            );
-        });
-    }
 }
