@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tollway_node::process::{Address, Api, Config, History, Peer, secret_file};
+use tollway_node::process::{Address, Api, Config, History, Peer, durable, secret_file};
 use tollway_protocol::Hash;
 
 pub const KEY_FILE: &str = "node.key";
@@ -24,7 +24,7 @@ pub fn create(folder: &Path, seed: &[u8; 32]) -> Result<()> {
 /// Call it only for a key that has just been made.
 pub fn start_list_of_networks(folder: &Path) -> Result<()> {
     let path = folder.join(NETWORKS_FILE);
-    let create = || File::create(&path)?.sync_all().and_then(|()| File::open(folder)?.sync_all());
+    let create = || File::create(&path)?.sync_all().and_then(|()| durable::sync_name(&path));
     create().with_context(|| format!("cannot create {}", path.display()))
 }
 

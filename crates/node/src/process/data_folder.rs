@@ -1,14 +1,15 @@
 //! A node's `data` folder, before the node's runtime has it.
 
 use std::{
-    fs::{self, File},
-    io::{self, ErrorKind},
+    fs,
+    io::{self, ErrorKind, Write},
     path::Path,
 };
 
 use anyhow::{Context, Result, bail};
 use tollway_protocol::{Hash, PublicKey};
 
+use super::durable::{self, NewFile, Readers};
 use crate::{Journal, UnusedKey};
 
 /// Names the node that the folder belongs to. Its second line is a checksum, so that a flipped bit is
@@ -24,13 +25,9 @@ pub fn mark_key_as_unused(dir: &Path, identity: PublicKey) -> Result<()> {
     let marks = data.join(UnusedKey::PARTITION);
     // The runtime names files in hexadecimal.
     let mark = marks.join(hex::encode(UnusedKey::new(identity).name()));
-    fs::create_dir_all(&data).with_context(|| format!("cannot create {}", data.display()))?;
+    durable::create_folder(&data).with_context(|| format!("cannot create {}", data.display()))?;
     claim(&data, identity)?;
-    let write = || {
-        fs::create_dir_all(&marks)?;
-        File::create(&mark)?.sync_all()?;
-        [&marks, &data, dir].into_iter().try_for_each(sync_folder)
-    };
+    let write = || durable::create_folder(&marks).and_then(|()| replace(&mark, ""));
     write().with_context(|| format!("cannot create {}", mark.display()))
 }
 
@@ -49,14 +46,8 @@ pub(super) fn claim(data: &Path, identity: PublicKey) -> Result<()> {
             data.display(),
             path.display()
         ),
-        None => {
-            let write = || {
-                fs::write(&path, label(identity))?;
-                File::open(&path)?.sync_all()?;
-                sync_folder(data)
-            };
-            write().with_context(|| format!("cannot write {}", path.display()))
-        }
+        None => replace(&path, &label(identity))
+            .with_context(|| format!("cannot write {}", path.display())),
     }
 }
 
@@ -107,8 +98,10 @@ fn move_into(stray: &Path, strays: &Path) -> io::Result<()> {
     fs::rename(stray, target)
 }
 
-fn sync_folder(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
+fn replace(path: &Path, contents: &str) -> io::Result<()> {
+    let mut file = NewFile::begin(path, Readers::Anyone)?;
+    file.write_all(contents.as_bytes())?;
+    file.replace()
 }
 
 #[cfg(test)]

@@ -69,6 +69,7 @@ pub async fn clear(
         select! {
             _ = may_begin.until(|&may_begin| may_begin) => {},
             _ = witness.finalization_after(0) => {},
+            never = driver.listen_for_a_block() => never,
         }
     }
 }
@@ -117,6 +118,21 @@ impl Driver<'_> {
                 Some(FenceAction::AwaitBegin) => return None,
                 Some(FenceAction::Start { floor, is_journal_old }) => {
                     return Some((floor, is_journal_old));
+                }
+            }
+        }
+    }
+
+    /// A node that remembers the chain may start at any time, and tells nobody unless it is asked.
+    async fn listen_for_a_block<Never>(&mut self) -> Never {
+        let (host, peers) = (self.host, self.peers);
+        let ask = |peer| peers.ask(peer, Request::VoteReport, limits::COMPARISON_INTERVAL);
+        loop {
+            host.sleep(limits::COMPARISON_INTERVAL).await;
+            let mut answers: FuturesUnordered<_> = peers.others().map(ask).collect();
+            while let Some(answer) = answers.next().await {
+                if let Some(Response::VoteReport(report)) = answer {
+                    self.verify(report).await;
                 }
             }
         }

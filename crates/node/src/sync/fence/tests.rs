@@ -201,6 +201,18 @@ fn genesis_waits_for_consent_or_a_block_and_a_proof_that_came_meanwhile_outweigh
 }
 
 #[test]
+fn a_validator_that_waits_to_begin_hears_of_a_block_from_a_follower_that_starts_later() {
+    Testbed::run(4, 3, async |bed| {
+        let fence = bed.start_fence([wiped(), wiped(), wiped(), None], false).await;
+        assert_eq!(fence.floor().await, None);
+        fence.said.update(|said| said[3] = remembers(&bed, 5040));
+        assert_eq!(fence.floor().await, None);
+        assert_eq!(fence.witness.finalized_view(), 5040);
+        assert!(fence.witness.has_lost_votes());
+    });
+}
+
+#[test]
 fn an_unused_key_is_not_fenced_unless_the_mark_is_anothers_or_a_vote_is_shown() {
     Testbed::run(4, 3, async |bed| {
         let certificate = |by| shows(&[Artifact::Notarization(bed.notarization(by, 5011))]);
