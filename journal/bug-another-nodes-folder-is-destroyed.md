@@ -10,7 +10,7 @@ and the chain never went on. A validator that was started on a follower's folder
 
 **Fix.** `data/owner` names the node's key, and is checked before anything is written. In a folder from before that label, another validator's
 journal stops the node. A journal that is damaged or old is copied to `data/votes-set-aside-N` before it is removed, all but files whose
-header is unreadable. Stray names are moved to `data/strays` before the journal is read.
+header is unreadable. Stray names are passed over.
 
 **Cost.** To restore one follower's backup as another follower, the operator removes `data/owner`. A folder without a label becomes the first
 node's that starts on it, so a follower's is safe only once that follower has run with this program. Journals that were set aside stay until the

@@ -10,7 +10,7 @@ compared only the later ones with committed roots.
 
 **Fix.** The chain compares its first state with the block that carries its root, before it gives a tip. At each start and each repair, a snapshot
 whose proof conflicts with the node's blocks is neither loaded nor offered, and its file is left alone. It proves that two chains exist, so the node
-halts, unless the operators have already given that chain up.
+halts, unless the operators have already given that chain up. `export-state` refuses such a snapshot by name.
 
 **Cost.** One comparison of roots for each event of the chain. Not measured.
 

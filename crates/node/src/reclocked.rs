@@ -25,7 +25,7 @@ use commonware_runtime::{
 use futures::{FutureExt, future::BoxFuture};
 use rand::{TryCryptoRng, TryRng};
 
-use crate::{process::data_files, watch::or_never};
+use crate::{Journal, process::data_files, watch::or_never};
 
 pub struct Reclocked<R> {
     runtime: R,
@@ -202,12 +202,14 @@ impl<R: Storage> Storage for Reclocked<R> {
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        match (self.runtime.scan(partition).await, &self.folder) {
+        let mut names = match (self.runtime.scan(partition).await, &self.folder) {
             (Err(Error::PartitionCorrupt(_)), Some(folder)) => {
                 data_files::names(folder.join(partition)).await
             }
             (scanned, _) => scanned,
-        }
+        }?;
+        names.retain(|name| !Journal::is_stray(partition, name));
+        Ok(names)
     }
 }
 

@@ -84,5 +84,4 @@ async fn stray_names_do_not_cost_a_validator_its_vote_journal() {
     }
     let goal = network.wait_for(0, |_| true).await.unwrap().ordered_height.plus(5);
     network.wait_for(0, |status| status.voting && status.executed_height >= goal).await.unwrap();
-    assert_eq!(fs::read(network.data_path(1).join("strays/1-notes.txt")).unwrap(), b"a note");
 }

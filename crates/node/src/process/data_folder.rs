@@ -10,14 +10,11 @@ use anyhow::{Context, Result, bail};
 use tollway_protocol::{Hash, PublicKey};
 
 use super::durable::{self, NewFile, Readers};
-use crate::{Journal, UnusedKey};
+use crate::UnusedKey;
 
 /// Names the node that the folder belongs to. Its second line is a checksum, so that a flipped bit is
 /// not taken for another node.
 const OWNER: &str = "owner";
-
-/// Where names that are no part of the vote journal are moved to.
-const STRAYS: &str = "strays";
 
 /// Notes in the folder of the validator in `dir` that it has never voted on its network.
 pub fn mark_key_as_unused(dir: &Path, identity: PublicKey) -> Result<()> {
@@ -58,44 +55,6 @@ fn label(owner: PublicKey) -> String {
 fn owner_in(text: &str) -> Option<PublicKey> {
     let owner = PublicKey(hex::FromHex::from_hex(text.lines().next()?).ok()?);
     (text == label(owner)).then_some(owner)
-}
-
-/// Moves whatever the node did not write out of the vote journal's folders. The engine cannot read a
-/// journal with a stray name in it, and the validator would count among the f for nothing.
-pub(super) fn move_strays(data: &Path) -> Result<()> {
-    for (partition, name_bytes) in Journal::FOLDERS {
-        let folder = data.join(partition);
-        let clear = || {
-            let entries = match fs::read_dir(&folder) {
-                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-                entries => entries?,
-            };
-            for entry in entries {
-                let entry = entry?;
-                let is_ours = |name: &str| {
-                    hex::decode(name)
-                        .is_ok_and(|bytes| bytes.len() == name_bytes && hex::encode(bytes) == name)
-                };
-                // A link may lead to a part of the journal, so it is left for the fence to doubt.
-                let is_own_name = entry.file_name().to_str().is_some_and(is_ours);
-                if !is_own_name || entry.file_type()?.is_dir() {
-                    move_into(&entry.path(), &data.join(STRAYS))?;
-                }
-            }
-            io::Result::Ok(())
-        };
-        clear().with_context(|| format!("cannot clear {} of stray names", folder.display()))?;
-    }
-    Ok(())
-}
-
-fn move_into(stray: &Path, strays: &Path) -> io::Result<()> {
-    fs::create_dir_all(strays)?;
-    let name = stray.file_name().unwrap_or_default().display();
-    let mut targets = (1..).map(|number| strays.join(format!("{number}-{name}")));
-    let target = targets.find(|it| it.symlink_metadata().is_err()).expect("some number is free");
-    tracing::warn!(from = %stray.display(), to = %target.display(), "moving a stray name");
-    fs::rename(stray, target)
 }
 
 fn replace(path: &Path, contents: &str) -> io::Result<()> {

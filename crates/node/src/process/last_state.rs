@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
-use tollway_core::chain::unsigned;
+use tollway_core::{chain::unsigned, sync::Conflict};
 use tollway_ledger::{GenesisKeys, State};
 use tollway_protocol::{Amount, ChainSpec, Finality, Height};
 
@@ -53,7 +53,10 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
             let snapshots =
                 Snapshots::open_read_only(snapshots, host.clone(), spec.clone(), keys.clone()).await;
             let start = match snapshots.load().await {
-                Some((state, carrier)) => (state, Some(carrier)),
+                Some((state, carrier)) => {
+                    ensure_own_chain(&store, &carrier).await?;
+                    (state, Some(carrier))
+                }
                 None => (genesis(&folder, &spec, keys)?, None),
             };
             let last = replay(&host, spec, &store, start, through).await?;
@@ -73,6 +76,21 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
             result = read => result,
         }
     })
+}
+
+/// A snapshot's proof holds on any chain that the same validators have signed.
+async fn ensure_own_chain(store: &Store, carrier: &Finality) -> Result<()> {
+    let (height, mut ours) = (carrier.header.height, Vec::new());
+    let stored = store.history().map_or(Height::GENESIS, |kept| *kept.end());
+    for height in Conflict::heights_to_compare(height, height, stored) {
+        ours.extend(store.header(height).await.map(|(header, _)| header));
+    }
+    ensure!(
+        Conflict::find(ours, &[(carrier.header.clone(), None)]).is_none(),
+        "data/snapshots/{:016x} is of another chain than this node's blocks: move it aside",
+        carrier.header.carried.height.0
+    );
+    Ok(())
 }
 
 fn genesis(folder: &Folder, spec: &ChainSpec, keys: GenesisKeys) -> Result<State> {

@@ -78,7 +78,6 @@ pub fn run(
     let _lock = os::lock_folder(&data)?;
     let identity = setup.secret.identity.public();
     data_folder::claim(&data, identity)?;
-    data_folder::move_strays(&data)?;
     begin::forget(&data)?;
     // The transport binds its own port, and tries only once. So wait here until the port is free.
     drop(os::bind(config.listen, "listen")?);

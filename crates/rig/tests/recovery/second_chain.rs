@@ -7,7 +7,10 @@ use reqwest::StatusCode;
 use serde_json::Value;
 use tempfile::TempDir;
 use tollway_client::{Client, Outcome};
-use tollway_node::{Choice, process::Config};
+use tollway_node::{
+    Choice,
+    process::{Config, last_state},
+};
 use tollway_protocol::{AccountId, Amount, Hash, Height, Payee, SignedTransfer, encode, stream};
 use tollway_rig::{
     funding::Funding,
@@ -186,6 +189,10 @@ async fn a_validator_that_finds_another_chains_snapshot_in_its_folder_halts() ->
     VALIDATORS.for_each(|node| nodes.network.kill(node));
     fs::remove_dir_all(&snapshots)?;
     fs::rename(&foreign, &snapshots)?;
+    let folder = nodes.network.folder().node_path(3);
+    let exported = tokio::task::spawn_blocking(move || last_state::read(&folder, None)).await?;
+    let refusal = exported.err().map(|error| error.to_string()).unwrap_or_default();
+    ensure!(refusal.contains("of another chain"), "the export says {refusal:?}");
 
     nodes.network.start(3)?;
     let status = nodes.network.wait_for(3, |_| true).await?;

@@ -33,7 +33,7 @@ use crate::{
 
 /// Holds a mark while the journal is being set aside. Half a journal could pass for a whole one.
 pub(super) const REMOVAL_MARK: &str = "votes-condemned";
-pub(super) const REMOVAL_MARK_NAME: &[u8] = b"mark";
+const REMOVAL_MARK_NAME: &[u8] = b"mark";
 pub(super) const LAST_VOTE_PARTITION: &str = "last-vote";
 pub(super) const LAST_VOTE_NAME: &[u8] = b"vote";
 
@@ -59,13 +59,11 @@ impl Journal {
     /// Where the engine must keep its journal.
     pub const PARTITION: &str = "votes";
 
-    /// The folders that are read as the journal, each with the length of its files' names.
-    pub(crate) const FOLDERS: [(&str, usize); 4] = [
-        (Self::PARTITION, size_of::<u64>()),
-        (LAST_VOTE_PARTITION, LAST_VOTE_NAME.len()),
-        (REMOVAL_MARK, REMOVAL_MARK_NAME.len()),
-        (UnusedKey::PARTITION, UnusedKey::NAME_BYTES),
-    ];
+    /// Whether a file cannot be part of the journal, though it is in its folder. The engine would refuse
+    /// the whole journal for it, and the validator would count among the f for nothing.
+    pub(crate) fn is_stray(partition: &str, name: &[u8]) -> bool {
+        partition == Self::PARTITION && name.len() != size_of::<u64>()
+    }
 
     /// The cache that the engine must be given, since its page size is part of the format.
     pub fn page_cache() -> CacheRef {
@@ -81,7 +79,7 @@ impl Journal {
         me: PeerId,
     ) -> Self {
         let is_half_moved = match names(&context, REMOVAL_MARK).await {
-            Ok(marks) => !marks.is_empty(),
+            Ok(marks) => marks.iter().any(|name| name == REMOVAL_MARK_NAME),
             Err(error) => stop(host, "read the vote journal", error).await,
         };
         if is_half_moved && let Err(error) = Self::move_files(&context).await {

@@ -20,7 +20,6 @@ pub struct UnusedKey {
 
 impl UnusedKey {
     pub const PARTITION: &str = "not-voted";
-    pub(super) const NAME_BYTES: usize = size_of::<PublicKey>() + size_of::<u64>();
 
     /// Only whoever knows that the key has never run on this network may write it.
     pub fn new(identity: PublicKey) -> Self {
