@@ -185,3 +185,5 @@ The same review planted bugs by hand, and the tests of `core` and `ledger` misse
 | `test_a_balance_is_what_is_proved_and_no_older_than_asked` | One honest node behind three bad ones | f + 1 honest nodes behind the same three | [A balance needs f + 1 answers](bug-stale-balance-called-verified.md) | Not yet checked. |
 | `a_journal_that_this_engine_did_not_write_counts_as_empty` | Another validator's journal counted as empty | That case is `another_validators_journal_stops_the_node_and_stays_as_it_is`. The others must also be found set aside | It pinned the deletion of another node's journal | Not yet checked. |
 | `a_conflict_met_just_before_a_snapshot_is_remembered_after_a_restart` | Called `may_skip_to` | Calls `tie_own_blocks`, and expects `Halted` | The comparison with peers moved there, before the fetch | Not yet checked. |
+| Python: `test_what_a_full_network_refused_is_sent_again_oldest_first` | Eight single calls are eight requests, and are sent again in order of expiry | Eight calls of 1,024 are refused, and every row is then sent in order of expiry, one request at a time | Calls now share requests | Not yet checked. |
+| Python: `test_a_bad_node_neither_stops_a_payment…`, `test_no_number_of_unsigned_refusals…` and `test_payments_get_past_a_paused_validator` | Concurrent calls, so that each began at another node | Calls one after another, which take the nodes in turn | Concurrent calls would share one request, and might not meet the bad node | Not yet checked. |

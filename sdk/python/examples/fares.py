@@ -1,24 +1,40 @@
 """A fare back end that charges each tap exactly once, wherever it is killed.
 
 It reads taps (`tap,rider,amount`) from a CSV file, and can be run on the same file any number of
-times. Three rules do it all:
+times. Four rules do it all:
 
 1. A signed transfer is on disk before it is sent.
 2. After a crash or a timeout, the saved bytes are sent again. They cannot be ordered twice.
 3. A tap is signed anew only once its transfer is certain never to be ordered.
+4. A rider is declined on a proved balance, and never on one node's word.
+
+It exits with 1 if a line is faulty or a fare is still open. Run it again for those.
 """
 
 import argparse
 import asyncio
 import csv
 import sqlite3
+import sys
+from collections.abc import Iterator
 from pathlib import Path
 
-from tollway import Certified, Client, Code, Expired, Folder, Refused, SignedTransfer, Transfer
+from tollway import (
+    Certified,
+    Client,
+    Code,
+    Expired,
+    Folder,
+    Outcome,
+    Refused,
+    RefusedError,
+    SignedTransfer,
+    Transfer,
+)
 
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS fares (
-    tap TEXT PRIMARY KEY,
+    tap TEXT PRIMARY KEY NOT NULL,
     rider INTEGER NOT NULL,
     amount INTEGER NOT NULL,
     signed BLOB,
@@ -29,63 +45,139 @@ CREATE TABLE IF NOT EXISTS fares (
 
 BATCH_FARES = 200
 
-#: Reasons for an expiry that another try would only meet again.
-DECLINES = (Code.INSUFFICIENT_RESERVE, Code.UNKNOWN_ACCOUNT)
+#: Seconds after which the next batch begins, though this one still has a fare in doubt.
+PATIENCE = 5
+
+#: How often one run signs a fare anew.
+TRIES = 3
 
 
-async def charge_batch(
-    database: sqlite3.Connection, folder: Folder, client: Client, collector: int
-) -> bool:
-    """Takes some open fares a step further. Returns whether there were any."""
-    query = "SELECT tap, rider, amount, signed FROM fares WHERE verdict IS NULL LIMIT ?"
-    batch = {}
-    with database:
-        # Of two back ends on one database, only one may sign a tap.
-        database.execute("BEGIN IMMEDIATE")
-        for tap, rider, amount, saved in database.execute(query, [BATCH_FARES]).fetchall():
-            if saved is None:
-                # A real rider's card or phone would sign this.
-                transfer = Transfer.new(folder.spec, rider, collector, amount)
-                saved = transfer.sign(folder.spec, folder.test_key(rider)).encode()
-                database.execute("UPDATE fares SET signed = ? WHERE tap = ?", [saved, tap])
-            batch[saved] = SignedTransfer.decode(saved), tap
-
-    outcomes = await client.deliver([signed for signed, _ in batch.values()])
-
-    with database:
-        for (saved, (_, tap)), outcome in zip(batch.items(), outcomes, strict=True):
-            update: tuple[bytes | None, str | None, bytes | None]
-            match outcome:
-                case Certified(certificate=certificate):
-                    update = saved, "paid", certificate.encode()
-                case Refused(code):
-                    update = saved, code, None
-                case Expired(Code() as code) if code in DECLINES:
-                    update = saved, code, None
-                case Expired():
-                    update = None, None, None
-                case _:
-                    continue
-            database.execute(
-                "UPDATE fares SET signed = ?, verdict = ?, certificate = ?"
-                " WHERE tap = ? AND signed = ?",
-                [*update, tap, saved],
-            )
-    return bool(batch)
+def parse(line: bytes, columns: list[str]) -> tuple[str, int, int]:
+    if not line.endswith(b"\n"):
+        raise ValueError("it has no end yet")
+    row = dict(zip(columns, next(csv.reader([line.decode()], strict=True)), strict=True))
+    tap, rider, amount = row["tap"], int(row["rider"]), int(row["amount"])
+    if not (tap and 0 <= rider < 2**32 and 0 < amount < 2**63):
+        raise ValueError("a field is empty or out of range")
+    return tap, rider, amount
 
 
-async def main(folder: Folder, taps: Path, database_path: Path, collector: int) -> None:
-    database = sqlite3.connect(database_path)
+def store_taps(database: sqlite3.Connection, taps: Path) -> Iterator[str]:
+    """Yields what is wrong with each line that is left out. A stored tap is charged for good."""
+    with database, taps.open("rb") as file:
+        columns = next(csv.reader([file.readline().decode("utf-8-sig")]), [])
+        for number, line in enumerate(file, start=2):
+            if not line.strip():
+                continue
+            try:
+                fare = parse(line, columns)
+            except (ValueError, KeyError, csv.Error) as error:
+                yield f"line {number} is not charged: {error!r}"
+                continue
+            insert = "INSERT OR IGNORE INTO fares (tap, rider, amount) VALUES (?, ?, ?)"
+            database.execute(insert, fare)
+            query = "SELECT tap, rider, amount FROM fares WHERE tap = ?"
+            if database.execute(query, fare[:1]).fetchone() != fare:
+                yield f"line {number} is not charged: its tap is stored with other terms"
+
+
+class BackEnd:
+    def __init__(
+        self,
+        database: sqlite3.Connection,
+        folder: Folder,
+        client: Client,
+        options: argparse.Namespace,
+    ) -> None:
+        self.database, self.folder, self.client = database, folder, client
+        self.collector, self.timeout = options.collector, options.timeout
+
+    async def charge_all(self) -> None:
+        query = "SELECT tap FROM fares WHERE verdict IS NULL ORDER BY rowid"
+        taps = [tap for (tap,) in self.database.execute(query)]
+        async with asyncio.TaskGroup() as batches:
+            for start in range(0, len(taps), BATCH_FARES):
+                batch = batches.create_task(self.charge(taps[start : start + BATCH_FARES]))
+                await asyncio.wait([batch], timeout=PATIENCE)
+
+    async def charge(self, taps: list[str]) -> None:
+        for _ in range(TRIES):
+            fares = self.sign(taps)
+            outcomes = await self.client.deliver(list(fares.values()), self.timeout)
+            verdicts = await asyncio.gather(*map(self.verdict, fares.values(), outcomes))
+            taps = []
+            with self.database:
+                for (tap, signed), outcome, verdict in zip(
+                    fares.items(), outcomes, verdicts, strict=True
+                ):
+                    saved = signed.encode()
+                    update: tuple[bytes | None, str | None, bytes | None] = saved, verdict, None
+                    if isinstance(outcome, Certified):
+                        update = saved, verdict, outcome.certificate.encode()
+                    elif isinstance(outcome, Expired) and verdict is None:
+                        update = None, None, None
+                        taps.append(tap)
+                    self.database.execute(
+                        "UPDATE fares SET signed = ?, verdict = ?, certificate = ?"
+                        " WHERE tap = ? AND signed = ? AND verdict IS NULL",
+                        [*update, tap, saved],
+                    )
+
+    def sign(self, taps: list[str]) -> dict[str, SignedTransfer]:
+        """The saved transfer of each tap that is still open."""
+        spec, fares = self.folder.spec, {}
+        query = "SELECT rider, amount, signed FROM fares WHERE tap = ? AND verdict IS NULL"
+        with self.database:
+            # Of two back ends on one database, only one may sign a tap.
+            self.database.execute("BEGIN IMMEDIATE")
+            for tap in taps:
+                for rider, amount, saved in self.database.execute(query, [tap]).fetchall():
+                    if saved is None:
+                        # A real rider's card or phone would sign this.
+                        transfer = Transfer.new(spec, rider, self.collector, amount)
+                        saved = transfer.sign(spec, self.folder.test_key(rider)).encode()
+                        update = "UPDATE fares SET signed = ? WHERE tap = ?"
+                        self.database.execute(update, [saved, tap])
+                    fares[tap] = SignedTransfer.decode(saved)
+        return fares
+
+    async def verdict(self, signed: SignedTransfer, outcome: Outcome) -> str | None:
+        """None while the fare is open."""
+        match outcome:
+            case Certified():
+                return "paid"
+            case Refused(code):
+                return code
+            case Expired():
+                return await self.decline(signed.transfer)
+        return None
+
+    async def decline(self, transfer: Transfer) -> Code | None:
+        """Why the rider cannot pay, if that can be shown."""
+        try:
+            account = await self.client.balance(transfer.sender, timeout=self.timeout)
+        except RefusedError as refusal:
+            return refusal.code if refusal.code == Code.UNKNOWN_ACCOUNT else None
+        except TimeoutError:
+            return None
+        can_pay = account.balance >= transfer.amount + transfer.fee_limit
+        return None if can_pay else Code.INSUFFICIENT_RESERVE
+
+
+async def main(options: argparse.Namespace) -> bool:
+    """Returns whether every line has its verdict."""
+    database = sqlite3.connect(options.database)
     database.execute("PRAGMA synchronous = EXTRA")
-    with database, taps.open() as file:
-        database.execute(SCHEMA)
-        insert = "INSERT OR IGNORE INTO fares (tap, rider, amount) VALUES (:tap, :rider, :amount)"
-        database.executemany(insert, csv.DictReader(file))
-    async with folder.client() as client:
-        while await charge_batch(database, folder, client, collector):
-            pass
-    for verdict, count in database.execute("SELECT verdict, count(*) FROM fares GROUP BY verdict"):
-        print(f"{verdict}: {count}")
+    database.execute(SCHEMA)
+    faults = list(store_taps(database, options.taps))
+    for fault in faults:
+        print(fault, file=sys.stderr)
+    async with options.dir.client() as client:
+        await BackEnd(database, options.dir, client, options).charge_all()
+    counts = dict(database.execute("SELECT verdict, count(*) FROM fares GROUP BY verdict"))
+    for verdict, count in counts.items():
+        print(f"{verdict or 'open'}: {count}")
+    return not faults and None not in counts
 
 
 if __name__ == "__main__":
@@ -94,5 +186,5 @@ if __name__ == "__main__":
     parser.add_argument("--taps", type=Path, required=True)
     parser.add_argument("--database", type=Path, default="fares.sqlite")
     parser.add_argument("--collector", type=int, default=1, help="the account that is paid")
-    options = parser.parse_args()
-    asyncio.run(main(options.dir, options.taps, options.database, options.collector))
+    parser.add_argument("--timeout", type=float, default=60, help="seconds to wait for a fare")
+    sys.exit(0 if asyncio.run(main(parser.parse_args())) else 1)

@@ -8,17 +8,18 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
-from conftest import BALANCE
+from conftest import BALANCE, PAUPER
 
 from tollway import Certificate, Certified, Folder, SignedTransfer, Transfer
 
 pytestmark = pytest.mark.anyio
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
+PYTHON = [sys.executable]
 
 
 def command(example: str, *arguments: object) -> list[str]:
-    return [sys.executable, str(EXAMPLES / example), *map(str, arguments)]
+    return [*PYTHON, str(EXAMPLES / example), *map(str, arguments)]
 
 
 def run(example: str, *arguments: object) -> str:
@@ -92,3 +93,61 @@ async def test_top_ups_outspend_the_opening_balance_until_the_treasury_is_empty(
     # The two accounts opened with enough for ten blocks.
     *_, reason, summary = run("top_ups.py", "--dir", folder.path, "--blocks", 6).splitlines()
     assert reason == "the money ran out after 4 blocks" and summary.startswith("16000 certified")
+
+
+def charge(folder: Path, tmp_path: Path, taps: str, *more: object) -> tuple[int, list[str]]:
+    """The exit code of `fares.py`, and the lines that it prints."""
+    (tmp_path / "taps.csv").write_text(taps)
+    files = "--taps", tmp_path / "taps.csv", "--database", tmp_path / "fares.sqlite"
+    words = command("fares.py", "--dir", folder, *files, "--collector", 23, *more)
+    done = subprocess.run(words, capture_output=True, text=True, timeout=100)
+    assert "Traceback" not in done.stderr, done.stderr
+    return done.returncode, done.stdout.splitlines()
+
+
+def save_fares(tmp_path: Path, fares: dict[str, SignedTransfer]) -> None:
+    with closing(sqlite3.connect(tmp_path / "fares.sqlite")) as database, database:
+        database.executemany(
+            "INSERT INTO fares (tap, rider, amount, signed) VALUES (?, ?, ?, ?)",
+            [(tap, s.transfer.sender, s.transfer.amount, s.encode()) for tap, s in fares.items()],
+        )
+
+
+async def test_a_faulty_line_is_charged_only_once_it_is_mended(
+    folder: Folder, tmp_path: Path
+) -> None:
+    faulty = "rider,amount,tap\n30,250,a\n31,2.50,b\n32,250\n30,9,a\n33,250,d"
+    assert charge(folder.path, tmp_path, faulty) == (1, ["paid: 1"])
+    whole = "rider,amount,tap\n30,250,a\n31,250,b\n32,250,c\n33,250,d7\n"
+    assert charge(folder.path, tmp_path, whole) == (0, ["paid: 4"])
+    for rider in range(30, 34):
+        assert await final_balance(folder, rider) == BALANCE - 251
+
+
+async def test_a_rider_is_declined_on_a_proved_balance_and_not_on_a_refusal(
+    folder: Folder, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    assert charge(folder.path, tmp_path, "tap,rider,amount\n") == (0, [])
+    stale = {
+        tap: Transfer.new(folder.spec, rider, 23, 5, -1).sign(folder.spec, folder.test_key(rider))
+        for tap, rider in [("funded", 34), ("unfunded", PAUPER)]
+    }
+    save_fares(tmp_path, stale)
+    # As if a liar had been the last to refuse them.
+    lie = "import runpy, sys, tollway as t; sys.argv = sys.argv[1:]; deliver = t.Client.deliver\n"
+    lie += "async def lied_to(*a): return [t.Expired(t.Code.INSUFFICIENT_RESERVE)"
+    lie += " if isinstance(o, t.Expired) else o for o in await deliver(*a)]\n"
+    lie += "t.Client.deliver = lied_to; runpy.run_path(sys.argv[0], run_name='__main__')"
+    monkeypatch.setattr(sys.modules[__name__], "PYTHON", [sys.executable, "-c", lie])
+    verdicts = charge(folder.path, tmp_path, "tap,rider,amount\n")
+    assert verdicts == (0, ["insufficient_reserve: 1", "paid: 1"])
+
+
+def test_fares_in_doubt_do_not_stop_the_others(folder: Folder, tmp_path: Path) -> None:
+    assert charge(folder.path, tmp_path, "tap,rider,amount\n") == (0, [])
+    # No node takes these or rules them out, since they expire tomorrow.
+    far = (Transfer.new(folder.spec, 35, 23, 5, 86_400) for _ in range(200))
+    key = folder.test_key(35)
+    save_fares(tmp_path, {str(n): it.sign(folder.spec, key) for n, it in enumerate(far)})
+    verdicts = charge(folder.path, tmp_path, "tap,rider,amount\nlater,36,5\n", "--timeout", 10)
+    assert verdicts == (1, ["open: 200", "paid: 1"])

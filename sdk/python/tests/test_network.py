@@ -139,9 +139,10 @@ async def test_payments_get_past_a_paused_validator(devnet: Devnet) -> None:
     os.kill(devnet.pids[0], signal.SIGSTOP)
     try:
         async with devnet.folder.client() as client:
-            # One starts at each node.
-            deliveries = [client.deliver([payment(devnet.folder, 16)]) for _ in range(4)]
-            paid = [positions(outcomes)[0] for outcomes in await asyncio.gather(*deliveries)]
+            # They go to each node in turn.
+            paid = [
+                positions(await client.deliver([payment(devnet.folder, 16)]))[0] for _ in range(4)
+            ]
             assert (await client.balance(16, max(paid).height)).balance == BALANCE - 4 * 11
     finally:
         os.kill(devnet.pids[0], signal.SIGCONT)

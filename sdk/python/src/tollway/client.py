@@ -1,30 +1,29 @@
 """The client: a network's genesis, and some nodes to reach it through."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
-from typing import Any, Self, TypeVar
+from typing import Any, Self
 
 import httpx
 
-from . import limits
-from .backlog import Backlog
 from .certificate import Position
 from .chain_spec import ChainSpec
 from .codes import Code
-from .delivery import Delivery, Pending
+from .delivery import Delivery
 from .endpoints import Endpoints
-from .errors import MalformedError, ProofError, RefusedError, TollwayError
+from .errors import ProofError, RefusedError
 from .freshness import Freshness
 from .history import FeedPage, Statement
-from .node import SHAPE_ERRORS, Node
+from .node import Node
 from .outcome import Outcome
+from .pending import Pending
+from .reading import Reader
 from .state import BalanceProof, Receipt, ReceiptProof
 from .transfer import SignedTransfer
-
-T = TypeVar("T")
+from .uplink import Uplink
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,21 +47,24 @@ class Client:
         if not distinct:
             raise ValueError("a client needs the address of at least one node")
         self.spec = spec
-        self._http = httpx.AsyncClient(
-            timeout=httpx.Timeout(None, connect=limits.CONNECT_TIMEOUT),
+        # A bare transport, since httpx's client acts on a node's cookies and redirections.
+        self._http = httpx.AsyncHTTPTransport(
             # With a cap, requests stuck at a bad node would keep others from a good one.
             limits=httpx.Limits(max_connections=None, max_keepalive_connections=len(distinct) * 8),
-            headers={"accept-encoding": "identity"},
         )
         self._endpoints = Endpoints([Node(spec, self._http, url) for url in distinct], spec.rules)
-        self._backlog = Backlog()
+        uplink = Uplink()
+        self._submissions = Delivery(self._endpoints, uplink, submits=True)
+        self._look_ups = Delivery(self._endpoints, uplink, submits=False)
+        self._read = Reader(self._endpoints).read
         self._freshness = Freshness(spec, self._endpoints)
-        self._room = asyncio.Semaphore(limits.BATCHES_UNDER_WAY_MAX)
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *_: object) -> None:
+        await self._submissions.close()
+        await self._look_ups.close()
         await self._freshness.close()
         await self._http.aclose()
 
@@ -71,9 +73,9 @@ class Client:
     ) -> list[Outcome]:
         """Gets each transfer ordered if it can be, and returns their outcomes in the same order.
 
-        Delivering the same signed bytes again is safe, at any time.
+        Delivering the same signed bytes again is safe, at any time. Calls share requests.
         """
-        return await self._run(transfers, timeout, submits=True)
+        return await self._run(self._submissions, transfers, timeout)
 
     async def resolve(
         self, transfers: Sequence[SignedTransfer], timeout: float = 60
@@ -82,7 +84,7 @@ class Client:
 
         One that is in no block has no certain outcome until it expires, and this waits for that.
         """
-        return await self._run(transfers, timeout, submits=False)
+        return await self._run(self._look_ups, transfers, timeout)
 
     async def balance(self, account: int, min_height: int = 0, timeout: float = 30) -> Account:
         """A settled balance, at most k blocks behind any certificate held when the call began.
@@ -149,73 +151,13 @@ class Client:
         return await self._read(path, query, Statement.parse, timeout, Code.NOT_FOUND)
 
     async def _run(
-        self, transfers: Sequence[SignedTransfer], timeout: float, submits: bool
+        self, delivery: Delivery, transfers: Sequence[SignedTransfer], timeout: float
     ) -> list[Outcome]:
         pending = [Pending(self.spec, signed) for signed in transfers]
-        oldest_first = sorted(pending, key=lambda each: each.signed.transfer.expires_at)
-
-        async def run(batch: list[Pending]) -> None:
-            async with self._room:
-                await Delivery(self.spec, self._endpoints, self._backlog, batch, submits).run()
-
         with suppress(TimeoutError):
-            async with asyncio.timeout(timeout), asyncio.TaskGroup() as batches:
-                for start in range(0, len(pending), limits.REQUEST_ROWS_MAX):
-                    batches.create_task(run(oldest_first[start : start + limits.REQUEST_ROWS_MAX]))
-        return [each.conclusion() for each in pending]
-
-    async def _read(
-        self,
-        path: str,
-        query: Mapping[str, int | bool],
-        check: Callable[[Any], T],
-        timeout: float,
-        denial: Code | None = None,
-    ) -> T:
-        """Asks the next node whenever one fails or is slow, until one proves its answer.
-
-        `denial` ends the read early once enough nodes give it.
-        """
-        endpoints = self._endpoints
-        # Any honest node knows every account, but one alone may keep a block or statements.
-        witnesses = len(endpoints.nodes)
-        if denial == Code.UNKNOWN_ACCOUNT:
-            witnesses = min(witnesses, self.spec.faults + 1)
-        deniers: set[Node] = set()
-        readings: dict[asyncio.Task[T], Node] = {}
-
-        async def read(node: Node) -> T:
-            try:
-                return check(await node.get(path, query))
-            except SHAPE_ERRORS as error:
-                raise MalformedError("the answer is not what was asked for") from error
-
-        nodes = endpoints.rounds()
-        try:
             async with asyncio.timeout(timeout):
-                while True:
-                    node = next(nodes)
-                    readings[asyncio.create_task(read(node))] = node
-                    done, _ = await asyncio.wait(
-                        readings, timeout=endpoints.interval, return_when=asyncio.FIRST_COMPLETED
-                    )
-                    for reading in done:
-                        node = readings.pop(reading)
-                        try:
-                            return reading.result()
-                        except RefusedError as refusal:
-                            if denial and refusal.code in (denial, Code.PRUNED):
-                                deniers.add(node)
-                            if len(deniers) >= witnesses:
-                                raise
-                        except TollwayError:
-                            endpoints.avoid(node)
-                    if done:
-                        await asyncio.sleep(endpoints.pause(0))
-        finally:
-            for reading in readings:
-                reading.cancel()
-            await asyncio.gather(*readings, return_exceptions=True)
+                await delivery.run(pending)
+        return [each.conclusion() for each in pending]
 
 
 def _paging(start: Position | None, limit: int | None) -> dict[str, int]:

@@ -1,181 +1,223 @@
-"""Seeing one request's worth of transfers to their outcomes."""
+"""Seeing transfers to their outcomes. Concurrent calls share requests, oldest transfer first."""
 
 import asyncio
+import time
 from collections.abc import Sequence
-from contextlib import suppress
-from dataclasses import dataclass
-from typing import Any
 
 from . import limits
-from .backlog import Backlog
-from .chain_spec import ChainSpec
+from .backlog import Backlog, Call, Errand
 from .codes import Code
 from .endpoints import Endpoints
 from .errors import RefusedError, TollwayError
+from .gateways import Gateways
 from .node import Node
-from .outcome import Certified, Expired, Outcome, Refused, Unknown
-from .stream import Absent, Answer, Refusal
-from .transfer import SignedTransfer
+from .outcome import Certified
+from .pending import Pending
+from .stream import Answer, Refusal
+from .uplink import Uplink
 
-
-class Pending:
-    """One transfer, and what the nodes' answers about it add up to."""
-
-    __slots__ = ("_absent_by", "_forged_by", "_last_refusal", "outcome", "signed")
-
-    def __init__(self, spec: ChainSpec, signed: SignedTransfer) -> None:
-        self.signed = signed
-        flaw = signed.transfer.flaw(spec.rules)
-        self.outcome: Outcome | None = None
-        # A network with a lower fee may have made the payment, so for that only an absence will do.
-        if flaw and flaw != Code.FEE_LIMIT_TOO_LOW:
-            self.outcome = Refused(flaw)
-        self._last_refusal: Code | None = None
-        #: Validators, not nodes, since one node can pass on another's word.
-        self._absent_by: set[int] = set()
-        self._forged_by: set[Node] = set()
-
-    def hear(self, node: Node, answer: Answer, faults: int, nodes: int) -> bool:
-        """Whether the answer, from one of so many `nodes`, brings the outcome nearer."""
-        match answer:
-            case Certified():
-                self.outcome = answer
-            case Absent(int(validator)) if validator not in self._absent_by:
-                self._absent_by.add(validator)
-                if len(self._absent_by) > faults:
-                    self.outcome = self.outcome or Expired(self._last_refusal)
-            case Refusal(Code.BAD_SIGNATURE) if node not in self._forged_by:
-                self._last_refusal = Code.BAD_SIGNATURE
-                self._forged_by.add(node)
-                # That proves nothing, but there is nobody left to ask.
-                if len(self._forged_by) == nodes:
-                    self.outcome = self.conclusion()
-            case Refusal(Code.EXPIRY_TOO_NEAR):
-                # Every retried transfer ends so. An earlier refusal says why it was not taken.
-                self._last_refusal = self._last_refusal or Code.EXPIRY_TOO_NEAR
-                return False
-            case Refusal(code) if code != Code.EXPIRED:
-                self._last_refusal = code
-                return False
-            case _:
-                return False
-        return True
-
-    def conclusion(self) -> Outcome:
-        return self.outcome or Unknown(self._last_refusal)
-
-
-@dataclass
-class _Visit:
-    """How it went at one node."""
-
-    is_broken: bool = False
-    has_helped: bool = False
-    is_full: bool = False
-    hint: float = 0
+#: A fee that is too low is said before an expiry, which only a look-up then shows.
+_REASONS_TO_LOOK_UP = (Code.DUPLICATE, Code.EXPIRED, Code.FEE_LIMIT_TOO_LOW)
 
 
 class Delivery:
-    def __init__(
-        self,
-        spec: ChainSpec,
-        endpoints: Endpoints,
-        backlog: Backlog,
-        transfers: Sequence[Pending],
-        submits: bool,
-    ) -> None:
-        self._spec = spec
-        self._endpoints = endpoints
-        self._backlog = backlog
-        self._transfers = transfers
-        self._submits = submits
-        self._hedge_delay = endpoints.interval * limits.HEDGE_DELAY_INTERVALS
-        #: A visit that is given up on goes on listening, in case it brings a proof yet.
-        self._visits: set[asyncio.Task[_Visit]] = set()
+    """A transfer takes room only while a node has it, so a refused one holds up no other."""
+
+    def __init__(self, endpoints: Endpoints, uplink: Uplink, submits: bool) -> None:
+        self.endpoints = endpoints
+        self.uplink = uplink
+        self.gateways = Gateways(endpoints)
+        self.submits = submits
+        self._backlog = Backlog()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._under_way = 0
+        #: Requests that were too slow, oldest first. They may bring a proof yet.
+        self._late: dict[asyncio.Task[None], None] = {}
+        self._timer: asyncio.Handle | None = None
+        self._is_due = False
+
+    async def run(self, transfers: Sequence[Pending]) -> None:
+        """Returns once every transfer has its outcome."""
+        waiting = [pending for pending in transfers if pending.outcome is None]
+        if waiting:
+            call = Call(len(waiting))
+            for pending in waiting:
+                self.queue(Errand(pending, call), 0)
+            await call.ended
+
+    async def close(self) -> None:
+        self._is_due = True
+        if self._timer:
+            self._timer.cancel()
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def queue(self, errand: Errand, not_before: float) -> None:
+        self._backlog.add(errand, not_before)
+        self.wake()
+
+    def wake(self) -> None:
+        if not self._is_due:
+            if self._timer:
+                self._timer.cancel()
+            self._timer, self._is_due = asyncio.get_running_loop().call_soon(self._send), True
+
+    def _send(self) -> None:
+        now, self._is_due = time.monotonic(), False
+        while self._under_way < limits.REQUESTS_UNDER_WAY_MAX and (rows := self.uplink.room(now)):
+            oldest = self._backlog.oldest(now)
+            node = oldest and self.gateways.pick(oldest.tried)
+            if not node:
+                break
+            self._under_way += 1
+            visit = _Visit(self, node, self._backlog.take(now, rows))
+            task = asyncio.create_task(self._oversee(visit))
+            self._tasks.add(task)
+            task.add_done_callback(self._tasks.discard)
+        times = [self._backlog.next_due_at(), self.gateways.next_opening(now)]
+        if self._backlog.oldest(now):
+            times.append(now + self.endpoints.pause(0))
+        if (next_at := min((at for at in times if at is not None), default=None)) is not None:
+            self._timer = asyncio.get_running_loop().call_later(next_at - now, self._send)
+
+    async def _oversee(self, visit: "_Visit") -> None:
+        request = asyncio.create_task(visit.run())
+        try:
+            # A node that says it is full earns more time.
+            while not request.done() and (seconds := visit.deadline() - time.monotonic()) > 0:
+                await asyncio.wait([request], timeout=seconds)
+            self._under_way -= 1
+            visit.end(is_late=not request.done())
+            self.wake()
+            if request.done():
+                return request.result()
+            self._late[request] = None
+            if len(self._late) > limits.REQUESTS_UNDER_WAY_MAX:
+                next(iter(self._late)).cancel()
+            while not request.done() and any(errand.is_open for errand in visit.errands):
+                await asyncio.wait([request], timeout=self.endpoints.interval)
+        except Exception as error:
+            # No node can cause this, so it is a bug, which the callers must hear of.
+            for errand in visit.errands:
+                if not errand.call.ended.done():
+                    errand.call.ended.set_exception(error)
+        finally:
+            self._late.pop(request, None)
+            request.cancel()
+            await asyncio.gather(request, return_exceptions=True)
+
+
+class _Visit:
+    """One node's turn with some transfers. Each that is not done goes back to the backlog."""
+
+    def __init__(self, delivery: Delivery, node: Node, errands: list[Errand]) -> None:
+        self.errands = errands
+        self._delivery = delivery
+        self._node = node
+        self._held = set(errands)
+        self._is_answered = self._is_broken = self._has_arrived = False
+        self._left_at = time.monotonic()
+        self._upload_time = delivery.uplink.begin(self, len(errands))
+        #: When transfers go again, by their failures and hint, so that they stay together.
+        self._retries: dict[tuple[int, float], float] = {}
+
+    def deadline(self) -> float:
+        patience = self._delivery.gateways.patience(self._node, self.errands[0].stalls)
+        # A look-up may rightly take all the time that the node was given.
+        waiting = 0 if self._delivery.submits else self._look_up_wait()
+        return self._left_at + self._upload_time + patience + waiting
 
     async def run(self) -> None:
-        """Returns once every transfer has its outcome."""
-        delay, failures = self._hedge_delay, 0
+        errands = self.errands
         try:
-            for turn, node in enumerate(self._endpoints.rounds()):
-                if not self._waiting():
-                    return
-                task = asyncio.create_task(self._visit(node))
-                self._visits.add(task)
-                # A look-up may rightly take all the time that the node was given.
-                await self._listen(delay if self._submits else 2 * self._hedge_delay, task)
-                if not self._waiting():
-                    return
-                if not task.done():
-                    self._endpoints.avoid(node)
-                    delay = min(delay * limits.HEDGE_DELAY_GROWTH, limits.SUBMISSION_WAIT)
-                    continue
-                visit = task.result()
-                has_untried = turn + 1 < len(self._endpoints.nodes)
-                pause = self._endpoints.pause(failures, visit.hint)
-                if visit.is_full:
-                    expires_at = min(each.signed.transfer.expires_at for each in self._waiting())
-                    await self._listen(None, self._backlog.turn(expires_at, pause))
-                    failures += 1
-                elif visit.hint or not (visit.has_helped or (visit.is_broken and has_untried)):
-                    await self._listen(pause)
-                    failures += 1
-        finally:
-            for task in self._visits:
-                task.cancel()
-            await asyncio.gather(*self._visits, return_exceptions=True)
-
-    async def _listen(
-        self, seconds: float | None, awaited: asyncio.Future[Any] | None = None
-    ) -> None:
-        """Waits that long, or until `awaited` ends, or until no transfer is waiting."""
-        awaited = awaited or asyncio.get_running_loop().create_future()
-        with suppress(TimeoutError):
-            async with asyncio.timeout(seconds):
-                while self._waiting() and not awaited.done():
-                    done, _ = await asyncio.wait(
-                        {awaited, *self._visits}, return_when=asyncio.FIRST_COMPLETED
-                    )
-                    self._visits -= done
-
-    async def _visit(self, node: Node) -> _Visit:
-        visit, transfers = _Visit(), self._waiting()
-        try:
-            if self._submits:
-                transfers = await self._ask(
-                    node, "transfers", transfers, limits.SUBMISSION_WAIT, visit
-                )
-            if transfers:
-                await self._ask(node, "certificates", transfers, self._hedge_delay, visit)
+            if self._delivery.submits:
+                errands = await self._ask("transfers", errands, limits.SUBMISSION_WAIT)
+            if errands:
+                await self._ask("certificates", errands, self._look_up_wait())
         except TollwayError:
-            self._endpoints.avoid(node)
-            visit.is_broken = True
-        return visit
+            self._delivery.endpoints.avoid(self._node)
+            self._is_broken = True
 
-    async def _ask(
-        self, node: Node, path: str, transfers: list[Pending], wait: float, visit: _Visit
-    ) -> list[Pending]:
-        """Returns the transfers of which the node says that it has an answer to look up."""
+    def end(self, is_late: bool) -> None:
+        self._delivery.uplink.forget(self)
+        self._answered()
+        if is_late and any(errand.is_open for errand in self._held):
+            self._delivery.endpoints.avoid(self._node)
+        for errand in self.errands:
+            if is_late and errand in self._held:
+                errand.stalls += 1
+            has_untried = len(errand.tried | {self._node}) < len(self._delivery.endpoints.nodes)
+            self._retry(errand, goes_now=is_late or (self._is_broken and has_untried))
+
+    async def _ask(self, path: str, errands: list[Errand], wait: float) -> list[Errand]:
+        """Returns those of which the node says that it has an answer to look up."""
         referred = []
 
         def hear(row: int, answer: Answer) -> None:
-            nodes = len(self._endpoints.nodes)
-            visit.has_helped |= transfers[row].hear(node, answer, self._spec.faults, nodes)
-            if isinstance(answer, Refusal):
-                visit.hint = max(visit.hint, answer.retry_after)
-                visit.is_full |= answer.code in (Code.OVERLOADED, Code.NOT_READY)
-                # A fee that is too low is said before an expiry, which only a look-up then shows.
-                if answer.code in (Code.DUPLICATE, Code.EXPIRED, Code.FEE_LIMIT_TOO_LOW):
-                    referred.append(transfers[row])
+            errand = errands[row]
+            has_helped = self._add(errand, answer)
+            if not isinstance(answer, Refusal):
+                self._retry(errand, goes_now=has_helped)
+            elif answer.code in (Code.OVERLOADED, Code.NOT_READY):
+                self._give_back(
+                    errand, self._delivery.gateways.close(self._node, answer.retry_after)
+                )
+            elif answer.code in _REASONS_TO_LOOK_UP and path == "transfers":
+                referred.append(errand)
+            else:
+                self._retry(errand, has_helped and not answer.retry_after, answer.retry_after)
 
+        transfers = [errand.pending.signed for errand in errands]
         try:
-            await node.post(path, [pending.signed for pending in transfers], wait, hear)
+            await self._node.post(path, transfers, wait, hear, self._arrived)
         except RefusedError as refusal:
             if refusal.code != Code.OVERLOADED:
                 raise
-            for row in range(len(transfers)):
+            for row in range(len(errands)):
                 hear(row, Refusal(refusal.code, refusal.retry_after))
         return referred
 
-    def _waiting(self) -> list[Pending]:
-        return [pending for pending in self._transfers if pending.outcome is None]
+    def _add(self, errand: Errand, answer: Answer) -> bool:
+        was_open, nodes = errand.is_open, len(self._delivery.endpoints.nodes)
+        has_helped = errand.pending.hear(self._node, answer, self._node.spec.faults, nodes)
+        if isinstance(answer, Certified):
+            self._delivery.gateways.certified(self._node)
+        if was_open and errand.pending.outcome:
+            errand.call.left -= 1
+            if not errand.call.left:
+                errand.call.ended.set_result(None)
+        return has_helped
+
+    def _retry(self, errand: Errand, goes_now: bool, hint: float = 0) -> None:
+        if errand not in self._held or not errand.is_open:
+            return
+        if goes_now:
+            return self._give_back(errand, 0)
+        if (key := (errand.failures, hint)) not in self._retries:
+            self._retries[key] = time.monotonic() + self._delivery.endpoints.pause(*key)
+        errand.failures += 1
+        self._give_back(errand, self._retries[key])
+
+    def _give_back(self, errand: Errand, not_before: float) -> None:
+        if errand in self._held:
+            self._held.remove(errand)
+            errand.tried.add(self._node)
+            if len(errand.tried) == len(self._delivery.endpoints.nodes):
+                errand.tried.clear()
+            self._delivery.queue(errand, not_before)
+
+    def _arrived(self) -> None:
+        if not self._has_arrived:
+            self._has_arrived = True
+            self._delivery.uplink.arrived(self, self._left_at, len(self.errands))
+            self._answered()
+
+    def _answered(self) -> None:
+        if not self._is_answered:
+            self._is_answered = True
+            self._delivery.gateways.answered(self._node, self._has_arrived)
+            self._delivery.wake()
+
+    def _look_up_wait(self) -> float:
+        return self._delivery.endpoints.interval * limits.HEDGE_DELAY_INTERVALS

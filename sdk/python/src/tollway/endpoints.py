@@ -12,7 +12,8 @@ from .node import Node
 
 class Endpoints:
     def __init__(self, nodes: Sequence[Node], rules: Rules) -> None:
-        self.nodes = nodes
+        # Nodes that fail together are often neighbours in the list.
+        self.nodes = random.sample(nodes, len(nodes))
         self.interval = max(rules.block_interval_ms / 1000, limits.INTERVAL_MIN)
         self._turns = itertools.count(random.randrange(len(nodes)))
         self._avoided_until: dict[Node, float] = {}

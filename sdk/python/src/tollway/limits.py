@@ -12,8 +12,18 @@ JSON_BYTES_MAX = 16 << 20
 #: Transfers in one request.
 REQUEST_ROWS_MAX = 1024
 
-#: Requests' worth of transfers that one client has under way.
-BATCHES_UNDER_WAY_MAX = 64
+#: Submissions that one client waits for, and look-ups likewise. As many more may be late.
+REQUESTS_UNDER_WAY_MAX = 64
+
+#: The client sends as many rows at once as nodes acknowledge in this time, and at least so many.
+UPLOAD_TIME = 1.0
+UPLOAD_ROWS_MIN = 64
+
+#: Reads whose latest request is under a block interval old.
+READS_STARTING_MAX = 32
+
+#: How long a read waits, for each answer that is arriving, before it asks another node.
+ARRIVING_READ_INTERVALS = 4
 
 #: Blocks whose finalizations need no second pairing.
 REMEMBERED_BLOCKS = 256
@@ -27,10 +37,14 @@ ANSWER_GRACE = 10.0
 #: On a faster chain than this, timings stop shrinking: they would mistake noise for faults.
 INTERVAL_MIN = 0.2
 
-#: How long a request may take before another node is tried too. It grows each time, so that a
-#: slow chain does not draw more and more traffic.
+#: How long a request may take before another node is tried too. Once f nodes have been slow it
+#: grows each time, so that a slow chain does not draw more and more traffic.
 HEDGE_DELAY_INTERVALS = 2.5
 HEDGE_DELAY_GROWTH = 1.5
+
+#: For so long after a node was full, its queue may take so many times as long.
+FULL_FOR = 5.0
+FULL_QUEUE_PATIENCE = 3
 
 #: The first pause after a refusal. It doubles each time, up to the second.
 BACKOFF_MIN_INTERVALS = 0.25

@@ -2,10 +2,10 @@
 
 import asyncio
 import json
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
-from contextlib import asynccontextmanager
-from typing import Any
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from typing import Any, TypeVar
 
+import anyio
 import httpx
 
 from . import limits, stream
@@ -14,13 +14,15 @@ from .codes import Code
 from .errors import MalformedError, NodeError, RefusedError
 from .transfer import SignedTransfer
 
+T = TypeVar("T")
+
 #: What picking apart JSON of the wrong shape raises.
 SHAPE_ERRORS = (ValueError, TypeError, KeyError, AttributeError, OverflowError, RecursionError)
 
 
 class Node:
-    def __init__(self, spec: ChainSpec, http: httpx.AsyncClient, url: str) -> None:
-        self._spec = spec
+    def __init__(self, spec: ChainSpec, http: httpx.AsyncBaseTransport, url: str) -> None:
+        self.spec = spec
         self._http = http
         self.url = url
 
@@ -30,39 +32,68 @@ class Node:
         transfers: Sequence[SignedTransfer],
         wait: float,
         hear: Callable[[int, stream.Answer], None],
+        on_verdict: Callable[[], None] = lambda: None,
     ) -> None:
-        """Calls `hear` with each row's verified answer as it comes."""
-        request = self._http.build_request(
+        """Calls `hear` with each row's verified answer as it comes.
+
+        Calls `on_verdict` once the node has said which rows it refuses.
+        """
+        request = httpx.Request(
             "POST",
             f"{self.url}/v1/{path}",
             params={"wait_ms": round(wait * 1000)},
             headers={"content-type": "application/octet-stream"},
-            content=stream.submission(self._spec, transfers),
+            content=stream.submission(self.spec, transfers),
         )
-        answers = stream.AnswerReader(self._spec, transfers)
-        async with self._exchange(request, wait) as response:
+        answers = stream.AnswerReader(self.spec, transfers)
+
+        async def listen(response: httpx.Response) -> None:
             async for chunk in response.aiter_raw():
                 for row, answer in answers.feed(chunk):
                     hear(row, answer)
+                if answers.events:
+                    on_verdict()
 
-    async def get(self, path: str, query: Mapping[str, int | bool]) -> Any:
-        request = self._http.build_request("GET", f"{self.url}/v1/{path}", params=query)
-        async with self._exchange(request, 0) as response:
+        await self._exchange(request, wait, listen)
+
+    async def get(
+        self, path: str, query: Mapping[str, int | bool], on_head: Callable[[], None] = lambda: None
+    ) -> Any:
+        async def read(response: httpx.Response) -> Any:
+            on_head()
             return await _json(response)
 
-    @asynccontextmanager
-    async def _exchange(self, request: httpx.Request, wait: float) -> AsyncIterator[httpx.Response]:
-        try:
-            async with asyncio.timeout(wait + limits.ANSWER_GRACE):
-                response = await self._http.send(request, stream=True)
+        request = httpx.Request("GET", f"{self.url}/v1/{path}", params=query)
+        return await self._exchange(request, 0, read)
+
+    async def _exchange(
+        self, request: httpx.Request, wait: float, use: Callable[[httpx.Response], Awaitable[T]]
+    ) -> T:
+        # The transport shields the closing of a socket only from anyio's cancellation. So it runs
+        # in a task that asyncio's never reaches.
+        scope = anyio.CancelScope(deadline=anyio.current_time() + wait + limits.ANSWER_GRACE)
+        request.extensions["timeout"] = {"connect": limits.CONNECT_TIMEOUT}
+
+        async def exchange() -> T:
+            with scope:
+                response = await self._http.handle_async_request(request)
                 try:
                     if not response.is_success:
                         raise _refusal(await _json(response))
-                    yield response
+                    return await use(response)
                 finally:
-                    await response.aclose()
-        except (httpx.HTTPError, TimeoutError) as error:
+                    with anyio.CancelScope(shield=True):
+                        await response.stream.aclose()  # type: ignore[union-attr]
+            raise TimeoutError
+
+        task = asyncio.create_task(exchange())
+        try:
+            return await asyncio.shield(task)
+        except (httpx.HTTPError, OSError) as error:
             raise NodeError(f"{self.url}: {error!r}") from error
+        finally:
+            scope.cancel()
+            await asyncio.shield(asyncio.gather(task, return_exceptions=True))
 
 
 async def _json(response: httpx.Response) -> Any:

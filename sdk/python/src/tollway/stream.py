@@ -44,7 +44,7 @@ class AnswerReader:
         self._spec = spec
         self._unanswered = dict(enumerate(transfers))
         self._received = bytearray()
-        self._events = 0
+        self.events = 0
 
     def feed(self, chunk: bytes) -> Iterator[tuple[int, Answer]]:
         self._received += chunk
@@ -58,9 +58,9 @@ class AnswerReader:
             del self._received[: 4 + length]
             answers = (self._refused, self._certified, self._expired)[reader.tag(3)](reader)
             reader.finish()
-            self._events += 1
+            self.events += 1
             # This bounds what a node can make the client check.
-            if not answers and self._events > 1:
+            if not answers and self.events > 1:
                 raise MalformedError("an event is about no row")
             yield from answers
 

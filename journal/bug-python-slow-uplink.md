@@ -1,0 +1,14 @@
+# On a slow uplink, the Python client's backlog collapsed
+
+Found by an independent tester. It broke C6, P6 and C3.
+
+**How it showed.** At 1 Mbit/s, with 13 s of backlog, 44 of 14,380 fares were paid and the rest were `Unknown`.
+
+**Cause.** Every request left at once, and was copied when late. They shared the link, and none arrived within the 10 s that a node allows for a body.
+
+**Fix.** The client keeps a window of rows that nodes have not acknowledged. It begins at one request, grows while they arrive within half a second, and halves when one takes over a second.
+A request's time on the link does not count against its node.
+
+**Cost.** A new client's first burst takes a few round trips to reach its full rate.
+
+**Tests.** `test_a_backlog_does_not_all_go_on_a_link_that_has_yet_to_carry_anything` and `test_the_rows_sent_at_once_follow_how_fast_they_arrive`, in `sdk/python/tests/test_load.py`.

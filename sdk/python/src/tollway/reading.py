@@ -1,0 +1,95 @@
+"""Getting one read answered, by whichever node can."""
+
+import asyncio
+import itertools
+import time
+from collections.abc import Callable, Mapping
+from typing import Any, TypeVar
+
+from . import limits
+from .codes import Code
+from .endpoints import Endpoints
+from .errors import MalformedError, RefusedError, TollwayError
+from .node import SHAPE_ERRORS, Node
+
+T = TypeVar("T")
+
+
+class Reader:
+    def __init__(self, endpoints: Endpoints) -> None:
+        self._endpoints = endpoints
+        self._room = asyncio.Semaphore(limits.READS_STARTING_MAX)
+        #: It is asked first, so that a series of reads does not wait at each silent node.
+        self._last_to_answer: list[Node] = []
+
+    async def read(
+        self,
+        path: str,
+        query: Mapping[str, int | bool],
+        check: Callable[[Any], T],
+        timeout: float,
+        denial: Code | None = None,
+    ) -> T:
+        """Asks the next node whenever one fails or is slow, until one proves its answer.
+
+        `denial` ends the read early once enough nodes give it.
+        """
+        endpoints = self._endpoints
+        # Any honest node knows every account, but one alone may keep a block or statements.
+        witnesses = len(endpoints.nodes)
+        if denial == Code.UNKNOWN_ACCOUNT:
+            witnesses = min(witnesses, endpoints.nodes[0].spec.faults + 1)
+        deniers: set[Node] = set()
+        readings: dict[asyncio.Task[T], Node] = {}
+        #: The nodes whose answers are arriving.
+        sending: set[Node] = set()
+
+        async def read(node: Node) -> T:
+            try:
+                return check(await node.get(path, query, lambda: sending.add(node)))
+            except SHAPE_ERRORS as error:
+                raise MalformedError("the answer is not what was asked for") from error
+            finally:
+                sending.discard(node)
+
+        async def wait(seconds: float) -> set[asyncio.Task[T]]:
+            done, _ = await asyncio.wait(
+                readings, timeout=seconds, return_when=asyncio.FIRST_COMPLETED
+            )
+            return done
+
+        nodes = itertools.chain(self._last_to_answer, endpoints.rounds())
+        try:
+            async with asyncio.timeout(timeout):
+                while True:
+                    # Room is held for one interval, so a read that waits holds up no other.
+                    async with self._room:
+                        asked_at = time.monotonic()
+                        is_answered = any(reading.done() for reading in readings)
+                        if not is_answered and (node := next(nodes)) not in readings.values():
+                            readings[asyncio.create_task(read(node))] = node
+                        done = await wait(endpoints.interval)
+                    # A copy would share the link with the answers that are arriving.
+                    if not done:
+                        intervals = limits.ARRIVING_READ_INTERVALS * len(sending)
+                        done = await wait(
+                            asked_at + endpoints.interval * intervals - time.monotonic()
+                        )
+                    for reading in done:
+                        node = readings.pop(reading)
+                        try:
+                            answer, self._last_to_answer = reading.result(), [node]
+                            return answer
+                        except RefusedError as refusal:
+                            if denial and refusal.code in (denial, Code.PRUNED):
+                                deniers.add(node)
+                            if len(deniers) >= witnesses:
+                                raise
+                        except TollwayError:
+                            endpoints.avoid(node)
+                    if done:
+                        await asyncio.sleep(endpoints.pause(0))
+        finally:
+            for reading in readings:
+                reading.cancel()
+            await asyncio.gather(*readings, return_exceptions=True)

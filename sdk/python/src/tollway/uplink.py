@@ -1,0 +1,47 @@
+"""How many transfers to put on the link at once.
+
+Requests that share a slow link all arrive late, and nodes give up on a body that is slow to come.
+"""
+
+import math
+import time
+
+from . import limits
+
+
+class Uplink:
+    def __init__(self) -> None:
+        self._window = limits.REQUEST_ROWS_MAX
+        self._narrowed_at = -math.inf
+        #: When each request left that has had no verdict, and its rows.
+        self._uploads: dict[object, tuple[float, int]] = {}
+
+    def room(self, now: float) -> int:
+        """The rows that the next request may have."""
+        # A silent node must not keep the link, so its request counts only for a while.
+        self._uploads = {
+            request: upload
+            for request, upload in self._uploads.items()
+            if now - upload[0] < limits.UPLOAD_TIME
+        }
+        room = self._window - sum(rows for _, rows in self._uploads.values())
+        # Waiting for more room keeps requests from growing ever shorter.
+        is_enough = room >= min(self._window // 2, limits.REQUEST_ROWS_MAX)
+        return min(room, limits.REQUEST_ROWS_MAX) if is_enough else 0
+
+    def begin(self, request: object, rows: int) -> float:
+        """Returns how long it may take to arrive."""
+        self._uploads[request] = time.monotonic(), rows
+        return limits.UPLOAD_TIME * sum(rows for _, rows in self._uploads.values()) / self._window
+
+    def arrived(self, request: object, left_at: float, rows: int) -> None:
+        now = time.monotonic()
+        self.forget(request)
+        if now - left_at < limits.UPLOAD_TIME / 2:
+            most = limits.REQUEST_ROWS_MAX * limits.REQUESTS_UNDER_WAY_MAX
+            self._window = min(self._window + rows, most)
+        elif now - left_at > limits.UPLOAD_TIME and left_at > self._narrowed_at:
+            self._window, self._narrowed_at = max(self._window // 2, limits.UPLOAD_ROWS_MIN), now
+
+    def forget(self, request: object) -> None:
+        self._uploads.pop(request, None)
