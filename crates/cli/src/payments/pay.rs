@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use serde::Serialize;
-use tollway_client::{Client, Outcome};
+use tollway_client::{Client, Node, Outcome};
 use tollway_node::process::secret_file;
 use tollway_protocol::{
     AccountId, Amount, ChainSpec, Code, Height, Payee, Position, SecretKey, SignedTransfer,
@@ -187,6 +187,9 @@ async fn finish(
 
 /// Why no node can be reached, such as a certificate that is not trusted. Empty if one may be.
 async fn unreachable_because(client: &Client) -> String {
+    // A client of its own, since a connection that the other is making would hide the error.
+    let urls = client.nodes().iter().map(Node::url);
+    let Ok(client) = Client::new(client.spec().clone(), urls) else { return String::new() };
     let asked = client.nodes().iter().map(|node| Box::pin(node.status()));
     match tokio::time::timeout(DIAGNOSIS_TIME, futures::future::select_ok(asked)).await {
         Ok(Err(error)) => format!(" ({:#})", anyhow::Error::new(error)),

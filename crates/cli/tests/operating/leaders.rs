@@ -102,3 +102,17 @@ async fn assert_metrics_match_status(network: &LocalNetwork, node: usize) {
     })
     .await;
 }
+
+#[tokio::test]
+async fn an_eviction_is_logged_as_routine() {
+    let root = tempdir().unwrap();
+    let network = running_network(root.path(), "").await;
+    let leader = usize::from(common_term(&network, &EVERY_NODE, 0).await.leaders[0]);
+    network.pause(leader).unwrap();
+    let line = eventually("an eviction is logged", async || {
+        let log = std::fs::read_to_string(network.log_path((leader + 1) % 4)).unwrap();
+        log.lines().find(|line| line.contains("term ended early")).map(String::from)
+    });
+    let line = line.await;
+    assert!(line.contains(r#""level":"INFO""#), "{line}");
+}

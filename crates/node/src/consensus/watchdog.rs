@@ -144,7 +144,7 @@ impl Consensus {
             && before.endings.last().is_none_or(|ending| ending.term != term)
         {
             let leader = leaders.of_term(term);
-            tracing::warn!(term = term.0, %leader, ?bound, "a leader's term ended early: {cause}");
+            tracing::info!(term = term.0, %leader, ?bound, "a leader's term ended early: {cause}");
             let is_eviction = matches!(cause, Cause::Evicted(_));
             metrics.event(if is_eviction { "leader_evicted" } else { "term_abandoned" });
         }

@@ -57,3 +57,7 @@ pub const STALLER_MEMORY: Duration = Duration::from_secs(30);
 
 /// The pause after a peer says that it lacks the data, which may still be on its way there.
 pub const FETCH_PAUSE: Duration = Duration::from_millis(5);
+
+/// Raised with every change to what nodes say to one another, or to how they vote. Genesis has the
+/// version of what clients sign and check.
+pub const PEER_PROTOCOL_VERSION: u16 = 3;

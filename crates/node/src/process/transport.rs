@@ -108,8 +108,8 @@ fn settings(
     let handshake_rate = Quota::per_second(limits::HANDSHAKES_PER_SECOND);
     lookup::Config {
         handshake: Cups::new(handshake, cups::Version::V1),
-        // The network's id covers the protocol's version, so a node of another one is turned away.
-        namespace: spec.namespace("transport"),
+        // A node of another network, or with other rules for leaders, is turned away.
+        namespace: spec.namespace(&format!("transport/{}", limits::PEER_PROTOCOL_VERSION)),
         listen: config.listen,
         allow_private_ips: true,
         allow_dns: true,
