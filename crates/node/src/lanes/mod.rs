@@ -4,7 +4,7 @@
 mod driver;
 mod fetch;
 
-use std::{sync::Arc, time::SystemTime};
+use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
 
 use tollway_core::lanes::{self, Action, Check, Config, Cut, Event, Forgery, Named, Repair};
 use tollway_protocol::{Block, ChainSpec, api::Hex, encode};
@@ -172,7 +172,7 @@ impl Lanes {
         if let Some(damage) = checked.damage {
             executor.chain.report_damaged_key(damage);
         }
-        for lane in checked.forgers() {
+        for lane in BTreeSet::from_iter(checked.forgers()) {
             tracing::warn!(%lane, "a lane is blocked until its batch expires: it holds a forgery");
             metrics.event("lane_forged");
         }

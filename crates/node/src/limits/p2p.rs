@@ -1,6 +1,6 @@
 //! Bounds on messages between nodes, and on asking peers for data.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use tollway_protocol::limits::{BATCH_TRANSFERS_MAX, TRANSFER_BYTES_MAX, VALIDATORS_MAX};
 
@@ -27,6 +27,13 @@ pub const VOTES_QUEUED_A_PEER: usize = 64;
 /// shared equally among the validators, who may each go over by the burst.
 pub const UNASKED_BYTES_A_SECOND: u32 = 100_000_000;
 pub const UNASKED_BURST_BYTES: usize = 16 << 20;
+
+/// What may wait for peers' sockets. Each peer has an equal part, within this range.
+pub const UNSENT_BYTES: usize = 800 << 20;
+pub const UNSENT_BYTES_A_PEER: RangeInclusive<usize> = 16 << 20..=64 << 20;
+
+/// Messages up to this length are bounded only by their number. No vote or certificate is longer.
+pub const UNCOUNTED_BYTES_MAX: usize = ENGINE_MESSAGE_BYTES_MAX;
 
 /// The least that a message is charged as, since a short one costs a wake-up too.
 pub const MESSAGE_COST_BYTES: usize = 4 << 10;

@@ -77,3 +77,7 @@ pub const SMALL_NODE_THREADS: usize = 2;
 
 /// With less room than this on its disk, a starting node prunes before it writes.
 pub const DISK_FREE_BYTES_MIN: u64 = 1 << 30;
+
+/// One statement writes a line of the log at most this often, after a burst. That is about 20 MB a day.
+pub const LOG_LINE_GAP: Duration = Duration::from_secs(1);
+pub const LOG_BURST_LINES: u32 = 200;

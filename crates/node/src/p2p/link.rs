@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 pub use tollway_core::PeerId;
 use tollway_protocol::{ChainSpec, PublicKey};
 
+use super::unsent::BoundedOutbox;
 use crate::limits;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -170,6 +171,7 @@ where
         known.fuse().boxed()
     });
     let outbox = Transport { directory: directory.clone(), senders, blocker: Mutex::new(blocker) };
+    let outbox = BoundedOutbox::new(outbox, directory.keys().len());
     Link { directory, outbox: Arc::new(outbox), inboxes }
 }
 

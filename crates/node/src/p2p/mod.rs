@@ -5,6 +5,7 @@ mod link;
 mod message;
 mod rate_limit;
 mod unanswered;
+mod unsent;
 
 use std::{
     sync::{

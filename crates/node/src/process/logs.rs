@@ -4,9 +4,15 @@ use std::{
     backtrace::Backtrace,
     io::{IsTerminal, stderr},
     panic::PanicHookInfo,
+    time::Instant,
 };
 
-use tracing_subscriber::EnvFilter;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tracing::{Event, Level, Subscriber, callsite::Identifier};
+use tracing_subscriber::{EnvFilter, Layer, layer::Context, prelude::*};
+
+use crate::limits::{LOG_BURST_LINES, LOG_LINE_GAP};
 
 /// The engine warns of every slow or absent peer, which our own logs and metrics tell better.
 const DEFAULT_FILTER: &str = "error,tollway=info";
@@ -28,7 +34,34 @@ pub fn start() {
         .with_ansi(is_terminal)
         .log_internal_errors(false);
     // A program that embeds the node may have set up logs of its own, and those stay.
-    drop(if is_json { logs.json().flatten_event(true).try_init() } else { logs.try_init() });
+    drop(match is_json {
+        true => logs.json().flatten_event(true).finish().with(Rations::default()).try_init(),
+        false => logs.finish().with(Rations::default()).try_init(),
+    });
+}
+
+/// Bounds the lines that each statement writes, since peers and clients decide how often many of them run.
+/// What an operator turns on for debugging is not bounded.
+#[derive(Default)]
+struct Rations {
+    /// For each statement, when the lines so far would have ended at the steady pace.
+    paid_until: Mutex<HashMap<Identifier, Instant>>,
+}
+
+impl<S: Subscriber> Layer<S> for Rations {
+    fn event_enabled(&self, event: &Event<'_>, _: Context<'_, S>) -> bool {
+        if *event.metadata().level() > Level::INFO {
+            return true;
+        }
+        let (now, mut statements) = (Instant::now(), self.paid_until.lock());
+        let paid_until = statements.entry(event.metadata().callsite()).or_insert(now);
+        let next = now.max(*paid_until) + LOG_LINE_GAP;
+        let fits = next <= now + LOG_LINE_GAP * LOG_BURST_LINES;
+        if fits {
+            *paid_until = next;
+        }
+        fits
+    }
 }
 
 /// A node with one task dead would look alive. It is safe to crash, so it does.
@@ -71,4 +104,26 @@ pub fn exit_on_unreadable_mapping() {
     }
     // SAFETY: the handler has the signature that `signal` expects, and touches no state.
     unsafe { libc::signal(libc::SIGBUS, stop as *const () as libc::sighandler_t) };
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, sync::Arc};
+
+    use super::*;
+
+    #[test]
+    fn a_statement_that_runs_without_end_writes_little_and_silences_no_other() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let logs = tracing_subscriber::fmt().with_writer(Arc::new(file.reopen().unwrap()));
+        let began = Instant::now();
+        tracing::subscriber::with_default(logs.finish().with(Rations::default()), || {
+            (0..100_000).for_each(|_| tracing::warn!("a peer's offence"));
+            tracing::warn!("something else");
+        });
+        let later = began.elapsed().div_duration_f64(LOG_LINE_GAP) as usize;
+        let (text, burst) = (fs::read_to_string(file.path()).unwrap(), LOG_BURST_LINES as usize);
+        assert!((burst..=burst + later).contains(&text.matches("offence").count()));
+        assert!(text.contains("something else"));
+    }
 }
