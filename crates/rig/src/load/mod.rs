@@ -278,6 +278,9 @@ fn write_outcomes(
             Part::Raced { .. } => report::Class::Raced,
         };
         record.add(class, line.row.at_us, outcome);
+        if matches!(class, report::Class::Funded { .. }) && tally.has_expired(line.slot) {
+            record.expired += 1;
+        }
     }
     file.finish()?;
     record.send_lateness = tally.send_lateness.clone();

@@ -86,6 +86,7 @@ fn note(tally: &mut Tally, delivered: Vec<Delivered>) -> Vec<(Tag, Transfer)> {
         match outcome {
             Outcome::Certified { position, .. } => tally.certify(tag as Slot, position, at),
             Outcome::Expired { .. } if !tally.is_ending => {
+                tally.sign_again(tag as Slot);
                 expired.push((tag, transfer));
                 continue;
             }
@@ -111,4 +112,25 @@ async fn sign_again(expired: Vec<(Tag, Transfer)>, intake: Intake, signer: Signe
         expired.into_par_iter().map(sign).collect::<Vec<(Tag, SignedTransfer)>>()
     };
     intake.send(tokio::task::spawn_blocking(sign).await.expect("signing does not panic")).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use tollway_protocol::{AccountId, Amount, Height, Payee, Position, Timestamp, TransferId};
+
+    use super::*;
+    use crate::load::tally::Fates;
+
+    #[test]
+    fn a_row_that_was_signed_again_and_then_certified_still_counts_as_expired() {
+        let (at, amount) = (Instant::now(), Amount(1));
+        let (from, to, id) = (AccountId(1), Payee::Account(AccountId(2)), TransferId([0; 16]));
+        let transfer =
+            Transfer { from, to, amount, fee_limit: amount, id, expires_at: Timestamp(0) };
+        let mut tally = Tally::new(at, Fates::open(2));
+        let outcome = Outcome::Expired { last_refusal: None };
+        assert_eq!(note(&mut tally, vec![Delivered { tag: 0, transfer, outcome, at }]).len(), 1);
+        (0..2).for_each(|slot| tally.certify(slot, Position { height: Height(1), index: 0 }, at));
+        assert_eq!([0, 1].map(|slot| tally.has_expired(slot)), [true, false]);
+    }
 }

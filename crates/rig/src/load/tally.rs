@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use tollway_protocol::{Code, Height, Position};
 
 use super::script::{Line, Slot};
@@ -32,6 +32,8 @@ pub struct Tally {
     fates: Vec<Fate>,
     /// By original: how many of its repeats a node may have taken.
     unrefused_repeats: HashMap<Slot, u32>,
+    /// The rows that expired and were signed again.
+    signed_again: HashSet<Slot>,
     pub sent: u64,
     pub concluded: u64,
     pub certified: u64,
@@ -56,6 +58,7 @@ impl Tally {
             zero,
             fates,
             unrefused_repeats: HashMap::default(),
+            signed_again: HashSet::default(),
             sent: 0,
             concluded: 0,
             certified: 0,
@@ -86,6 +89,15 @@ impl Tally {
         if !matches!(self.fates[slot], Fate::Certified { .. }) {
             self.fates[slot] = Fate::Expired(code);
         }
+    }
+
+    pub fn sign_again(&mut self, slot: Slot) {
+        self.signed_again.insert(slot);
+    }
+
+    /// Whether the row's first bytes expired, whatever became of later ones.
+    pub fn has_expired(&self, slot: Slot) -> bool {
+        self.signed_again.contains(&slot) || matches!(self.fates[slot], Fate::Expired(_))
     }
 
     /// Call before the repeat leaves.

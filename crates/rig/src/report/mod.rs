@@ -50,6 +50,9 @@ pub struct Report {
     pub lag_max: u64,
     /// Of the whole run: rows by class, and then by outcome.
     pub outcomes: BTreeMap<String, BTreeMap<String, u64>>,
+    /// Of the whole run: funded rows that expired, and so were starved (P6).
+    #[serde(default)]
+    pub expired: u64,
     pub nodes: Vec<NodeCost>,
     pub stages: Vec<StageTime>,
     pub load: LoadCost,
@@ -118,6 +121,7 @@ impl Report {
             longest_gap_ms: within.iter().map(|second| second.gap_ms).max().unwrap_or(0),
             lag_max: within.iter().filter_map(|second| second.lag).max().unwrap_or(0),
             outcomes: record.outcomes.clone(),
+            expired: record.expired,
             nodes: nodes::costs(record, &seconds, rate),
             stages: nodes::stages(record, &seconds),
             load: load_cost(record),

@@ -20,6 +20,9 @@ pub struct Record {
     pub commits: BTreeMap<Height, u64>,
     /// Rows by class, and then by outcome.
     pub outcomes: BTreeMap<String, BTreeMap<String, u64>>,
+    /// Funded rows whose bytes expired, even if they were signed again and then certified.
+    #[serde(default)]
+    pub expired: u64,
     pub nodes: BTreeMap<usize, Vec<Sample>>,
     pub send_lateness: Waits,
     pub read_lateness: Waits,
@@ -131,6 +134,7 @@ impl Record {
                 *entry(entry(&mut self.outcomes, &class), &outcome) += count;
             }
         }
+        self.expired += other.expired;
         self.nodes.extend(other.nodes);
         self.send_lateness.merge(&other.send_lateness);
         self.read_lateness.merge(&other.read_lateness);

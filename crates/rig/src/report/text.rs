@@ -31,9 +31,10 @@ impl Report {
         format!(
             "p99_ms={p99_ms} rate={rate:.0} cpu_us={:.1} offered={offered:.0} never={never} \
              gap_ms={longest_gap_ms} lag={lag_max} private_mb={private_mb} load_bound={} \
-             worst_ms={worst_ms} fifo_worst_ms={fifo_worst_ms}",
+             worst_ms={worst_ms} fifo_worst_ms={fifo_worst_ms} expired={}",
             self.cpu_us(),
             self.load.was_bottleneck,
+            self.expired,
         )
     }
 
@@ -77,6 +78,10 @@ impl Report {
         for (class, outcomes) in &self.outcomes {
             let counts = outcomes.iter().map(|(outcome, count)| format!("{count} {outcome}"));
             writeln!(out, "{class} rows: {}", counts.collect::<Vec<_>>().join(", "))?;
+        }
+        if self.expired > 0 {
+            let expired = self.expired;
+            writeln!(out, "{expired} FUNDED ROWS EXPIRED, and their waits include signing again.")?;
         }
 
         let LoadCost { cores, sent_late_p99_ms, sent_late_worst_ms, read_late_p99_ms, .. } =
