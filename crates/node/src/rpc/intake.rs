@@ -20,8 +20,9 @@ use super::{
     mempool::{MempoolHandle, Submitter},
     quota::{Holder, Quota},
     rejection::{Rejection, Rejections},
+    tips,
 };
-use crate::{Node, limits::WATCHED_TRANSFERS_MAX};
+use crate::{Node, Tip, limits::WATCHED_TRANSFERS_MAX};
 
 pub struct Intake {
     node: Arc<Node>,
@@ -55,7 +56,8 @@ impl Intake {
         wait: Duration,
     ) -> Result<Events, Rejection> {
         let arrived_at = self.node.host.clock();
-        check_lag(&self.node).map_err(|code| self.reject(code, Limit::ExecutionLag, transfers))?;
+        let is_fresh = check_freshness(&self.node).await;
+        is_fresh.map_err(|code| self.reject(code, Limit::ExecutionLag, transfers))?;
 
         let parts = transfers.chunks(SIGNATURE_BATCH_MAX);
         let (verdicts, mut decided) = mpsc::unbounded();
@@ -142,6 +144,23 @@ impl Intake {
         };
         Event::Refused(refused.into_iter().map(refusal).collect())
     }
+}
+
+/// Fails if some client may hold a certificate that is over k blocks ahead of this node (P4). The lease
+/// cannot tell, since it is up to a period old, so this takes a round of questions as a read does.
+async fn check_freshness(node: &Node) -> Result<(), Code> {
+    check_lag(node)?;
+    let bound = node.certified_bound().await.ok_or(Code::NotReady)?;
+    let k = node.spec.rules().k;
+    let lag_at = |tip: &Tip| {
+        let (ordered, executed) = (tip.ordered.height, tip.executed.height());
+        Lag { quorum: Some(bound), stored: ordered, ordered, executed }.check(k)
+    };
+    // The bound counts votes, so it can be of a block that is about to commit here.
+    let caught_up = node.tip.until(|tip| tip.as_deref().is_some_and(|tip| lag_at(tip).is_ok()));
+    node.host.timeout(node.spec.rules().block_interval(), caught_up).await;
+    lag_at(&*tips::current(node)?)?;
+    check_lag(node)
 }
 
 /// Fails if this node should take nothing: it is recovering, cut off or too far behind.

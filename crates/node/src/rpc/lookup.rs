@@ -7,12 +7,13 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use prometheus_client::metrics::counter::Counter;
 use tollway_core::mempool::check_each;
+use tollway_ledger::State;
 use tollway_protocol::{
     Absence, Code, Height, Position, SignedTransfer,
     stream::{Event, Refusal, Row},
 };
 
-use super::{History, ReadLimiter, Rejections};
+use super::{History, ReadLimiter, Rejections, tips};
 use crate::{Node, limits::CERTIFIED_AT_ONCE_MAX, store::Search};
 
 /// A transfer, and its row in the request.
@@ -203,7 +204,7 @@ impl Lookup {
     /// in no block, but saying so would invite another payment.
     async fn refuse_unsigned(&self, findings: &mut Findings) {
         let absent = std::mem::take(&mut findings.absent);
-        let Some(keys) = self.node.tip.get().map(|tip| tip.executed.clone()) else {
+        let Ok(keys) = self.keys_of(&absent).await else {
             return findings.unreadable.extend(absent);
         };
         let transfers: Vec<_> = absent.iter().map(|&(_, signed)| signed).collect();
@@ -223,6 +224,18 @@ impl Lookup {
                 findings.unreadable.extend(absent);
             }
         }
+    }
+
+    /// The state whose keys `rows` are checked against. A node that is behind does not know the accounts
+    /// that have opened since, and would check nothing of theirs. So it takes a fresh state to call a
+    /// sender unknown, and a validator signs no absence without one.
+    async fn keys_of(&self, rows: &[Asked]) -> Result<State, Code> {
+        let mut tip = tips::current(&self.node)?;
+        let is_known = |(_, signed): &Asked| tip.executed.balance(signed.transfer.from).is_some();
+        if self.node.validator.is_some() || !rows.iter().all(is_known) {
+            tip = tips::executed(&self.node).await?;
+        }
+        Ok(tip.executed.clone())
     }
 
     pub fn declare_absent(&self, mut absent: Vec<Asked>) -> Event {
