@@ -187,3 +187,6 @@ The same review planted bugs by hand, and the tests of `core` and `ledger` misse
 | `a_conflict_met_just_before_a_snapshot_is_remembered_after_a_restart` | Called `may_skip_to` | Calls `tie_own_blocks`, and expects `Halted` | The comparison with peers moved there, before the fetch | Not yet checked. |
 | Python: `test_what_a_full_network_refused_is_sent_again_oldest_first` | Eight single calls are eight requests, and are sent again in order of expiry | Eight calls of 1,024 are refused, and every row is then sent in order of expiry, one request at a time | Calls now share requests | Not yet checked. |
 | Python: `test_a_bad_node_neither_stops_a_payment…`, `test_no_number_of_unsigned_refusals…` and `test_payments_get_past_a_paused_validator` | Concurrent calls, so that each began at another node | Calls one after another, which take the nodes in turn | Concurrent calls would share one request, and might not meet the bad node | Not yet checked. |
+| `empty_blocks_that_are_committed_do_not_save_their_leader` | 6 rides a block | 60, with the same seed and bounds | Its lower bound shows that the lie does harm, and needs a ride within about 0.1 s of the last honest cut. With 6 that was chance, and the round of questions for submissions moved it: the longest wait was 684 ms. It is now 1,103 ms, and the upper bound is harder to keep | Not yet checked. |
+| The planted bug `lease-long` | The lease lasts three periods | And submissions skip their round of questions | With that round, a long lease admits nothing | Not yet checked. |
+| `QuorumAtRisk` in `alerts.test.yml` | By `tollway_validators_heard` | By `tollway_validators_voting` | The alert changed | Not yet checked. |

@@ -49,8 +49,8 @@ tests:
 
   - interval: 1m
     input_series:
-      - { series: 'tollway_validators_heard{instance="well"}', values: 6+0x20 }
-      - { series: 'tollway_validators_heard{instance="ill"}', values: 7+0x5 5+0x14 }
+      - { series: 'tollway_validators_voting{instance="well"}', values: 6+0x20 }
+      - { series: 'tollway_validators_voting{instance="ill"}', values: 7+0x5 5+0x14 }
       - { series: 'tollway_quorum{instance="well"}', values: 5+0x20 }
       - { series: 'tollway_quorum{instance="ill"}', values: 5+0x20 }
       - { series: 'tollway_validators{instance="well"}', values: 7+0x20 }
@@ -223,6 +223,17 @@ tests:
         exp_alerts:
           - exp_labels: { instance: ill, severity: ticket }
             exp_annotations: { summary: "The node's clock is seconds ahead of the blocks that it commits." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_clock_behind_ms{instance="well"}', values: 0+0x10 1500 0+0x8 }
+      - { series: 'tollway_clock_behind_ms{instance="ill"}', values: 0+0x15 3600000-60000x4 }
+    alert_rule_test:
+      - alertname: ClockBehind
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: page }
+            exp_annotations: { summary: "The last block is dated ahead of the node's clock." }
 
   # A whole term takes a little over eight minutes, and a row of dead leaders may follow each.
   - interval: 1m

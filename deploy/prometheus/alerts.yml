@@ -29,8 +29,8 @@ groups:
 
       - alert: QuorumAtRisk
         expr: >-
-          tollway_validators_heard <= tollway_quorum
-          and tollway_validators_heard < tollway_validators
+          tollway_validators_voting <= tollway_quorum
+          and tollway_validators_voting < tollway_validators
         for: 2m
         labels: { severity: page }
         annotations: { summary: "One more failure would stop the chain." }
@@ -123,6 +123,12 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "The follower's statements are far behind." }
+
+      - alert: ClockBehind
+        expr: tollway_clock_behind_ms > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "The last block is dated ahead of the node's clock." }
 
       # The minimum leaves out blocks that were slow to commit.
       - alert: ClockAhead

@@ -6,6 +6,7 @@
 
 mod caller;
 pub mod chain;
+pub mod clock;
 pub mod lanes;
 pub mod leaders;
 mod limit;

@@ -4,6 +4,7 @@ mod chain;
 mod consensus;
 mod disk;
 mod executor;
+mod few_files;
 #[cfg(test)]
 mod fuzz;
 mod host;

@@ -36,6 +36,7 @@ pub struct Metrics {
     pub backlog: Gauge,
     pub closed_lanes: Gauge,
     pub voting: Gauge,
+    pub clock_behind_ms: Gauge,
     pub in_touch: Gauge,
     pub leader: Gauge,
     pub leader_bound_ms: Gauge,
@@ -63,7 +64,11 @@ impl Metrics {
             budget: gauge("budget_transfers", "Transfers a block that this node can execute"),
             backlog: gauge("backlog_transfers", "Unordered transfers held, from every gateway"),
             closed_lanes: gauge("closed_lanes", "Lanes that are closed for having forked"),
-            voting: gauge("voting", "Whether this node vouches for new blocks"),
+            voting: gauge("voting", "Whether this node's votes count now"),
+            clock_behind_ms: gauge(
+                "clock_behind_ms",
+                "How far the last block is dated ahead of this node's clock, if too far for a vote",
+            ),
             in_touch: gauge("in_touch", "Whether a quorum has lately answered this node"),
             leader: gauge("leader", "The number of the validator that leads"),
             leader_bound_ms: gauge(

@@ -18,7 +18,7 @@ use tollway_protocol::{ChainSpec, Hash, Header, Height, SecretKey, ValidatorSecr
 use crate::{
     Host, Leaders, Runtime, Watch,
     chain::ChainHandle,
-    consensus::{Consensus, Deriver, Oversight, Proposer, Voter},
+    consensus::{Consensus, Deriver, Oversight, Proposer, Standing, Voter},
     disk,
     executor::Executor,
     lanes::{Fetcher, Lanes},
@@ -76,6 +76,7 @@ pub struct Node {
     pub(crate) earlier_view: Watch<Option<u64>>,
     leaders: Leaders,
     oversight: Oversight,
+    standing: Standing,
     freshness: Freshness,
     finalized: Finalizations,
     witness: Witness,
@@ -162,6 +163,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         earlier_view: Watch::default(),
         leaders: Leaders::new(&spec),
         oversight: Oversight::default(),
+        standing: Standing::new(host.clone(), chain.clone(), freshness.clone()),
         freshness: freshness.clone(),
         finalized: finalized.clone(),
         witness: witness.clone(),
@@ -186,6 +188,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         fetcher: fetcher.clone(),
         store: store.clone(),
         finalized: finalized.clone(),
+        standing: node.standing.clone(),
         metrics: metrics.clone(),
     };
     let source = BlockSource { host: host.clone(), spec, peers, store, fetcher, chain, conflicts };
@@ -202,6 +205,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         is_behind: node.is_behind.clone(),
         metrics: metrics.clone(),
         position: Position::default(),
+        fetch: None,
     };
     let resumer = Resumer {
         source: source.clone(),
@@ -296,6 +300,11 @@ impl Node {
         self.freshness.quorum_height().filter(|_| !self.is_halted())
     }
 
+    /// How many validators have lately answered this node that their votes count, itself included.
+    pub fn validators_voting(&self) -> usize {
+        self.freshness.voters()
+    }
+
     /// Whether the node has met a conflicting chain. If so it only serves the blocks that it has.
     pub fn is_halted(&self) -> bool {
         self.finalized.conflicts.is_halted()
@@ -368,7 +377,7 @@ impl Node {
             }
             SyncStatus::Current if voting => "voting".into(),
             SyncStatus::Current if self.validator.is_none() => "following".into(),
-            SyncStatus::Current if self.join.get() == Join::Voting => "behind".into(),
+            SyncStatus::Current if self.join.get() == Join::Voting => self.why_not_voting(),
             SyncStatus::Current => "waiting out the views in which it may have voted".into(),
         };
         let now = self.host.now();
@@ -417,8 +426,19 @@ impl Node {
     /// being current only by the fence.
     fn lacks_witnesses(&self) -> bool {
         let (view, witness) = (self.finalized.view(), &self.witness);
-        let reached = self.chain.snapshot().ordered().map(|header| header.view);
+        let reached = self.chain.snapshot().ordered_view();
         self.validator.is_some() && witness.has_lost_votes() && view > 0 && reached >= Some(view)
+    }
+
+    /// For a validator that is current, and whose engine runs.
+    fn why_not_voting(&self) -> String {
+        match self.standing.clock_behind().map(|behind| behind.as_secs()) {
+            Some(seconds) => {
+                format!("waiting for its clock: the last block is dated {seconds} s ahead")
+            }
+            None if self.standing.is_cut_off() => "out of touch with a quorum".into(),
+            None => "behind".into(),
+        }
     }
 
     /// Whether it could vote for a block proposed now, give or take one still executing.
@@ -427,11 +447,17 @@ impl Node {
             && !self.is_halted()
             && !self.is_behind.get()
             && self.chain.snapshot().keeps_up()
+            && self.standing.hindrance().is_none()
+            && !self.standing.is_cut_off()
     }
 
     async fn show_voting(self, metrics: Metrics) {
         loop {
-            metrics.voting.set(self.is_voting().into());
+            let is_voting = self.is_voting();
+            self.freshness.is_voting.set(is_voting);
+            metrics.voting.set(is_voting.into());
+            let clock_behind = self.standing.clock_behind().unwrap_or_default();
+            metrics.clock_behind_ms.set(clock_behind.as_millis() as i64);
             metrics.leader.set(self.leaders.of(self.lanes.view().get()).0.into());
             metrics.in_touch.set(self.quorum_height().is_some().into());
             self.host.sleep(self.spec.rules().block_interval()).await;

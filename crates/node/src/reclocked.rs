@@ -2,7 +2,8 @@
 //!
 //! Commonware's rate limits and deadlines are times on its runtime's clock, which is the wall's. Set
 //! that back a minute, and a node hears nothing from its peers for a minute. So a process runs on
-//! a clock that nobody can set. The alarm is how the engine is made to end a term.
+//! a clock that nobody can set. The alarm is how the engine is made to end a term, and a slowed clock is
+//! how its fixed timeouts are made longer.
 //!
 //! A process also tells it where its data folder is, so that it can do what [`data_files`] does.
 
@@ -25,59 +26,114 @@ use commonware_runtime::{
 use futures::{FutureExt, future::BoxFuture};
 use rand::{TryCryptoRng, TryRng};
 
-use crate::{Journal, process::data_files, watch::or_never};
+use crate::{
+    Journal, Watch,
+    few_files::{FewFiles, File},
+    process::data_files,
+    watch::or_never,
+};
 
-pub struct Reclocked<R> {
+/// `F` stands in for the runtime's own storage, unless it is `()`.
+pub struct Reclocked<R, F = ()> {
     runtime: R,
+    files: F,
     clock: Option<Arc<dyn Fn() -> SystemTime + Send + Sync>>,
     alarm: Option<Alarm>,
     folder: Option<Arc<Path>>,
     label: &'static str,
+    /// In the alarm's context and below it.
+    pace: Option<Watch<Pace>>,
+}
+
+/// A clock that runs so many times slower than the runtime's, from a moment at which both were read.
+#[derive(Clone, Copy)]
+pub struct Pace {
+    stretch: u32,
+    real: SystemTime,
+    slowed: SystemTime,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self { stretch: 1, real: SystemTime::UNIX_EPOCH, slowed: SystemTime::UNIX_EPOCH }
+    }
+}
+
+impl Pace {
+    pub fn stretch(&mut self, stretch: u32, now: SystemTime) {
+        *self = Self { stretch, real: now, slowed: self.at(now) };
+    }
+
+    fn at(&self, now: SystemTime) -> SystemTime {
+        self.slowed + now.duration_since(self.real).unwrap_or_default() / self.stretch
+    }
 }
 
 #[derive(Clone)]
 struct Alarm {
-    /// Of the context whose sleep it ends.
+    /// Of the context whose sleep it ends, and whose clock it slows.
     label: &'static str,
+    pace: Watch<Pace>,
     rings: Arc<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>,
 }
 
 impl<R> Reclocked<R> {
     /// `clock` must run at the runtime's pace. If it jumps, what is already asleep takes no notice.
     pub fn new(runtime: R, clock: impl Fn() -> SystemTime + Send + Sync + 'static) -> Self {
-        Self { runtime, clock: Some(Arc::new(clock)), alarm: None, folder: None, label: "" }
+        Self {
+            runtime,
+            files: (),
+            clock: Some(Arc::new(clock)),
+            alarm: None,
+            folder: None,
+            label: "",
+            pace: None,
+        }
     }
 
     /// `folder` is where the runtime keeps its files.
     pub fn in_folder(self, folder: &Path) -> Self {
         Self { folder: Some(folder.into()), ..self }
     }
+}
 
-    /// In a child context with this `label`, `sleep_until` also returns when `rings` does.
+impl<R: Supervisor> Reclocked<R, FewFiles<R>> {
+    /// For the engine and its journal, on the runtime's own clock.
+    pub fn with_few_files(runtime: R) -> Self {
+        let files = FewFiles::new(runtime.child("files"));
+        Self { runtime, files, clock: None, alarm: None, folder: None, label: "", pace: None }
+    }
+
+    /// In a child context with this `label`, `sleep_until` also returns when `rings` does, and time
+    /// passes at `pace`.
     pub fn with_alarm<Ring: Future<Output = ()> + Send + 'static>(
-        runtime: R,
+        self,
         label: &'static str,
+        pace: Watch<Pace>,
         rings: impl Fn() -> Ring + Send + Sync + 'static,
     ) -> Self {
-        let alarm = Alarm { label, rings: Arc::new(move || rings().boxed()) };
-        Self { runtime, clock: None, alarm: Some(alarm), folder: None, label: "" }
+        Self {
+            alarm: Some(Alarm { label, pace, rings: Arc::new(move || rings().boxed()) }),
+            ..self
+        }
     }
 }
 
-impl<R: Clock> Clock for Reclocked<R> {
+impl<R: Clock, F: Clone + Send + Sync + 'static> Clock for Reclocked<R, F> {
     fn current(&self) -> SystemTime {
-        self.clock.as_ref().map_or_else(|| self.runtime.current(), |clock| clock())
+        let now = self.clock.as_ref().map_or_else(|| self.runtime.current(), |clock| clock());
+        self.pace.as_ref().map_or(now, |pace| pace.get().at(now))
     }
 
-    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<R> {
-        self.runtime.sleep(duration)
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<R, F> {
+        self.runtime.sleep(duration * self.pace.as_ref().map_or(1, |pace| pace.get().stretch))
     }
 
     fn sleep_until(
         &self,
         deadline: SystemTime,
-    ) -> impl Future<Output = ()> + Send + 'static + use<R> {
-        let sleep = self.runtime.sleep(deadline.duration_since(self.current()).unwrap_or_default());
+    ) -> impl Future<Output = ()> + Send + 'static + use<R, F> {
+        let sleep = self.sleep(deadline.duration_since(self.current()).unwrap_or_default());
         let alarm = self.alarm.as_ref().filter(|alarm| alarm.label == self.label);
         let ring = or_never(alarm.map(|alarm| (alarm.rings)()));
         async {
@@ -86,7 +142,7 @@ impl<R: Clock> Clock for Reclocked<R> {
     }
 }
 
-impl<R: Clock> governor::clock::Clock for Reclocked<R> {
+impl<R: Clock, F: Clone + Send + Sync + 'static> governor::clock::Clock for Reclocked<R, F> {
     type Instant = SystemTime;
 
     fn now(&self) -> SystemTime {
@@ -94,22 +150,28 @@ impl<R: Clock> governor::clock::Clock for Reclocked<R> {
     }
 }
 
-impl<R: Clock> governor::clock::ReasonablyRealtime for Reclocked<R> {}
+impl<R: Clock, F: Clone + Send + Sync + 'static> governor::clock::ReasonablyRealtime
+    for Reclocked<R, F>
+{
+}
 
 // All that follows, but for storage, only passes calls on.
 
-impl<R: Supervisor> Supervisor for Reclocked<R> {
+impl<R: Supervisor, F: Clone + Send + Sync + 'static> Supervisor for Reclocked<R, F> {
     fn name(&self) -> Name {
         self.runtime.name()
     }
 
     fn child(&self, label: &'static str) -> Self {
+        let alarm = self.alarm.as_ref().filter(|alarm| alarm.label == label);
         Self {
             runtime: self.runtime.child(label),
+            files: self.files.clone(),
             clock: self.clock.clone(),
             alarm: self.alarm.clone(),
             folder: self.folder.clone(),
             label,
+            pace: self.pace.clone().or_else(|| Some(alarm?.pace.clone())),
         }
     }
 
@@ -118,7 +180,7 @@ impl<R: Supervisor> Supervisor for Reclocked<R> {
     }
 }
 
-impl<R: Spawner> Spawner for Reclocked<R> {
+impl<R: Spawner, F: Clone + Send + Sync + 'static> Spawner for Reclocked<R, F> {
     fn shared(self, blocking: bool) -> Self {
         Self { runtime: self.runtime.shared(blocking), ..self }
     }
@@ -127,14 +189,15 @@ impl<R: Spawner> Spawner for Reclocked<R> {
         Self { runtime: self.runtime.dedicated(), ..self }
     }
 
-    fn spawn<F, Task, T>(self, start: F) -> Handle<T>
+    fn spawn<Start, Task, T>(self, start: Start) -> Handle<T>
     where
-        F: FnOnce(Self) -> Task + Send + 'static,
+        Start: FnOnce(Self) -> Task + Send + 'static,
         Task: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { runtime, clock, alarm, folder, label } = self;
-        runtime.spawn(move |runtime| start(Self { runtime, clock, alarm, folder, label }))
+        let Self { runtime, files, clock, alarm, folder, label, pace } = self;
+        runtime
+            .spawn(move |runtime| start(Self { runtime, files, clock, alarm, folder, label, pace }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
@@ -146,7 +209,7 @@ impl<R: Spawner> Spawner for Reclocked<R> {
     }
 }
 
-impl<R: Metrics> Metrics for Reclocked<R> {
+impl<R: Metrics, F: Clone + Send + Sync + 'static> Metrics for Reclocked<R, F> {
     fn register<N: Into<String>, H: Into<String>, M: Metric>(
         &self,
         name: N,
@@ -213,7 +276,28 @@ impl<R: Storage> Storage for Reclocked<R> {
     }
 }
 
-impl<R: TryRng> TryRng for Reclocked<R> {
+impl<R: Storage> Storage for Reclocked<R, FewFiles<R>> {
+    type Blob = File<R>;
+
+    async fn open_versioned(
+        &self,
+        partition: &str,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
+        self.files.open_versioned(partition, name, versions).await
+    }
+
+    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.files.remove(partition, name).await
+    }
+
+    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        self.files.scan(partition).await
+    }
+}
+
+impl<R: TryRng, F: Clone + Send + Sync + 'static> TryRng for Reclocked<R, F> {
     type Error = R::Error;
 
     fn try_next_u32(&mut self) -> Result<u32, Self::Error> {
@@ -229,4 +313,4 @@ impl<R: TryRng> TryRng for Reclocked<R> {
     }
 }
 
-impl<R: TryCryptoRng> TryCryptoRng for Reclocked<R> {}
+impl<R: TryCryptoRng, F: Clone + Send + Sync + 'static> TryCryptoRng for Reclocked<R, F> {}

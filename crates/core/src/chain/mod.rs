@@ -25,6 +25,9 @@ pub use self::update::{Commit, Settled, Tip, Update};
 /// Uncommitted blocks without children that stay in memory, besides the newest.
 const DEAD_ENDS_MAX: usize = 3;
 
+/// The longest run of uncommitted blocks. Each takes memory, and lengthens the proofs of those below it.
+pub const UNCOMMITTED_MAX: u64 = 32;
+
 /// A block that this node or a quorum has judged valid.
 #[derive(Clone)]
 pub struct ValidBlock {
@@ -50,6 +53,8 @@ pub enum Event {
     /// The child of the last committed block is final. An empty tree takes any block, and only
     /// publishes it: a node that skips to a snapshot goes through those that may hold a live transfer.
     Finalized(ValidBlock, Finality),
+    /// The committed block at this height was finalized in this view, which is later than its own.
+    Repeated(Height, u64),
     Executed(Job, Result<State, Breach>),
     /// This node's own state is wrong. The text is the evidence.
     Diverged(String),
@@ -91,6 +96,8 @@ pub struct Chain {
     committed: VecDeque<Entry>,
     /// Descendants of the last committed block.
     tentative: BTreeMap<(Height, Hash), Entry>,
+    /// The latest view in which a committed block was finalized as a repeat.
+    repeated_in: u64,
     /// The highest commit in the stream. Blocks replayed after a reset are not published again.
     published: Height,
     resets: u64,
@@ -107,6 +114,7 @@ impl Chain {
             status: SyncStatus::Recovering("starting".into()),
             committed: VecDeque::new(),
             tentative: BTreeMap::new(),
+            repeated_in: 0,
             published: Height::GENESIS,
             resets: 0,
             rollbacks: 0,
@@ -130,11 +138,16 @@ impl Chain {
                     commit = Some(Commit { block, finality });
                 }
             }
+            Event::Repeated(height, view) => {
+                if self.ordered().is_some_and(|ordered| ordered.height >= height) {
+                    self.repeated_in = self.repeated_in.max(view);
+                }
+            }
             Event::Executed(job, result) if job.resets == self.resets => self.record(job, result),
             Event::Diverged(evidence) => self.diverge(evidence),
             Event::Reset => {
                 self.status = SyncStatus::Recovering("loading recent blocks".into());
-                (self.committed, self.tentative) = Default::default();
+                (self.committed, self.tentative, self.repeated_in) = Default::default();
                 self.resets += 1;
             }
             Event::Start(valid, finality, state) => {
@@ -279,7 +292,7 @@ impl Chain {
             return false;
         };
         matches!(self.status, SyncStatus::Recovering(_))
-            && ordered.view >= view
+            && self.ordered_view() >= Some(view)
             && ordered.height >= self.published
             && self.live_ids.remembers(ordered.time)
             && settled == self.rules.carried_height(ordered.height)
@@ -305,6 +318,14 @@ impl Chain {
         heights.is_some_and(|(parent, ordered)| parent.header().height >= ordered.height)
     }
 
+    /// Whether a child of `parent` would make the run of uncommitted blocks too long.
+    pub fn is_run_full(&self, parent: Hash) -> bool {
+        let ends = self.get(parent).zip(self.ordered());
+        ends.is_some_and(|(parent, ordered)| {
+            parent.header().height.above(ordered.height) >= UNCOMMITTED_MAX
+        })
+    }
+
     /// The committed block at `height`, if it is still here and is not genesis.
     pub fn commit_at(&self, height: Height) -> Option<Commit> {
         let entry = self.committed.iter().rfind(|entry| entry.header().height == height)?;
@@ -315,6 +336,11 @@ impl Chain {
     /// The highest committed block.
     pub fn ordered(&self) -> Option<&Header> {
         self.committed.back().map(Entry::header)
+    }
+
+    /// The view of the latest finalization that the committed blocks have reached.
+    pub fn ordered_view(&self) -> Option<u64> {
+        Some(self.ordered()?.view.max(self.repeated_in))
     }
 
     /// The state after the highest committed block that is executed.

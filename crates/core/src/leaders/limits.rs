@@ -36,3 +36,13 @@ pub const STRIKE_LASTS: Duration = Duration::from_secs(60);
 
 /// How many of the terms that ended early are remembered for operators.
 pub const ENDINGS_KEPT: usize = 16;
+
+/// The engine's timeouts double, up to [`STRETCH_MAX`] times their length, once so many terms have ended
+/// and so long has passed without a commit. A row of liars is evicted sooner.
+pub const BARREN_TERMS: u64 = 3;
+pub const BARREN_TIME: Duration = Duration::from_secs(6);
+pub const STRETCH_MAX: u32 = 4;
+
+/// They halve after so many commits in a row, each within an interval and this delay of the last.
+pub const QUICK_COMMITS: u32 = 16;
+pub const QUICK_COMMIT_DELAY: Duration = Duration::from_millis(250);

@@ -19,6 +19,7 @@
 
 mod bound;
 pub mod limits;
+mod patience;
 mod term;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,7 @@ use self::{
 };
 pub use self::{
     bound::{Delay, Delays},
+    patience::Patience,
     term::{TERM_VIEWS, Term, TermLength, is_near},
 };
 use crate::{

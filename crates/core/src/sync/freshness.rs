@@ -1,7 +1,8 @@
 //! How far the chain has got, from the answers of a quorum. No wall clock is trusted.
 //!
-//! One question is put to every validator, and the answers serve two ends. A read waits for a round
-//! that began after it did. A submission cannot wait, so it goes by the latest answers: the lease.
+//! One question is put to every validator, and the answers serve two ends. A read or a submission waits
+//! for a round that began after it did. The latest answers are the lease, which shows without waiting
+//! that a node is cut off or far behind.
 
 use std::time::{Duration, SystemTime};
 
@@ -18,6 +19,8 @@ pub struct Progress {
     pub voted: Height,
     /// Its highest committed block.
     pub committed: Height,
+    /// What its status says.
+    pub is_voting: bool,
 }
 
 /// The height above which this validator has voted to finalize nothing.
@@ -96,8 +99,8 @@ impl ReadRound {
 pub struct Lease {
     quorum: usize,
     period: Duration,
-    /// For each validator, when the latest question that it answered left, and its committed height.
-    latest: Vec<Option<(SystemTime, Height)>>,
+    /// For each validator, when the latest question that it answered left, and its answer.
+    latest: Vec<Option<(SystemTime, Progress)>>,
 }
 
 impl Lease {
@@ -118,16 +121,37 @@ impl Lease {
     pub fn record(&mut self, validator: PeerId, asked_at: SystemTime, answer: Progress) {
         let latest = &mut self.latest[validator.index()];
         if latest.is_none_or(|(earlier, _)| earlier < asked_at) {
-            *latest = Some((asked_at, answer.committed));
+            *latest = Some((asked_at, answer));
         }
     }
 
     /// The lowest height that a quorum had not gone beyond when last asked. A liar can raise it only
     /// while some honest validator's answer does not count. `None` if the lease is not held.
     pub fn quorum_height(&self, now: SystemTime) -> Option<Height> {
-        let counted = self.latest.iter().flatten().filter(|(asked, _)| now < *asked + self.period);
-        let mut heights: Vec<_> = counted.map(|&(_, height)| height).collect();
-        (heights.len() >= self.quorum).then(|| *heights.select_nth_unstable(self.quorum - 1).1)
+        self.heights(now).get(self.quorum - 1).copied()
+    }
+
+    /// A height that some honest validator has committed.
+    pub fn proven_height(&self, now: SystemTime) -> Height {
+        let faults = self.latest.len() - self.quorum;
+        self.heights(now).into_iter().nth_back(faults).unwrap_or_default()
+    }
+
+    /// How many validators have lately answered that they are voting.
+    pub fn voters(&self, now: SystemTime) -> usize {
+        self.answers(now).filter(|answer| answer.is_voting).count()
+    }
+
+    /// The committed heights in the answers that count, ascending.
+    fn heights(&self, now: SystemTime) -> Vec<Height> {
+        let mut heights: Vec<_> = self.answers(now).map(|answer| answer.committed).collect();
+        heights.sort_unstable();
+        heights
+    }
+
+    fn answers(&self, now: SystemTime) -> impl Iterator<Item = Progress> {
+        let latest = self.latest.iter().flatten();
+        latest.filter(move |(asked, _)| now < *asked + self.period).map(|&(_, answer)| answer)
     }
 }
 
@@ -155,13 +179,24 @@ mod tests {
         for (case, heard, expected) in cases {
             let mut lease = Lease::new(&Rules { k: 0, ..Rules::default() }, 3, 1);
             for &(validator, ms, height) in heard {
-                let answer = Progress { voted: Height(HIGH), committed: Height(height) };
+                let answer =
+                    Progress { voted: Height(HIGH), committed: Height(height), is_voting: true };
                 lease.record(PeerId(validator), at(ms), answer);
             }
             assert_eq!(lease.quorum_height(at(2000)), expected.map(Height), "{case}");
         }
         let period = |k| Lease::new(&Rules { k, ..Rules::default() }, 3, 1).period();
         assert_eq!([0, 3].map(period), [1000, 1500].map(Duration::from_millis));
+    }
+
+    #[test]
+    fn f_liars_cannot_make_a_validator_think_that_it_is_left_behind() {
+        let (mut lease, now) = (Lease::new(&Rules::default(), 3, 1), SystemTime::UNIX_EPOCH);
+        for (validator, height, proven) in [(0, u64::MAX, 0), (1, 7, 7), (2, 9, 9), (3, 8, 9)] {
+            let answer = Progress { voted: Height(0), committed: Height(height), is_voting: true };
+            lease.record(PeerId(validator), now, answer);
+            assert_eq!(lease.proven_height(now), Height(proven));
+        }
     }
 
     #[test]
@@ -180,7 +215,11 @@ mod tests {
         for (case, heights, bound, is_tight) in cases {
             let mut round = ReadRound::new(3, 1);
             for &voted in heights {
-                round.record(Progress { voted: Height(voted), committed: Height(0) });
+                round.record(Progress {
+                    voted: Height(voted),
+                    committed: Height(0),
+                    is_voting: true,
+                });
             }
             assert_eq!((round.bound(), round.is_tight()), (bound.map(Height), is_tight), "{case}");
         }

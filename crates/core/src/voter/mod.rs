@@ -8,6 +8,8 @@
 //! may be this node's own, as with a root that differs, the voter abstains.
 
 mod derive;
+mod hindrance;
+mod repeat;
 #[cfg(test)]
 mod tests;
 
@@ -16,7 +18,11 @@ use std::{sync::Arc, time::Duration};
 use tollway_ledger::{Damaged, Reserve};
 use tollway_protocol::{Block, ChainSpec, Hash, Header, Rules, Timestamp};
 
-pub use self::derive::{Body, derive};
+pub use self::{
+    derive::{Body, derive},
+    hindrance::Hindrance,
+    repeat::{judge_repeat, may_repeat_in},
+};
 use crate::{
     chain::{Chain, ValidBlock},
     lanes::{Cut, Forgery, Named},
@@ -61,6 +67,8 @@ pub enum Need {
     Derivation(Reserve, Arc<Block>, Named),
     /// The block has to be in the tree before it gets a vote.
     Insertion(ValidBlock),
+    /// Too many of the block's ancestors are uncommitted.
+    Commit,
     /// The block's time is this far beyond what the clock allows.
     Time(Duration),
 }
@@ -177,6 +185,7 @@ impl Ballot {
         match self.verdict(spec, chain) {
             Valid(derived) if derived != proposal.block => Abstain(Doubt::Digest),
             Valid(derived) if is_overfull(derived) => Abstain(Doubt::Overfull),
+            Valid(_) if chain.is_run_full(proposal.parent) => Wait(Need::Commit),
             Valid(_) if early_by > view_timeout => Abstain(Doubt::Early),
             Valid(_) if !early_by.is_zero() => Wait(Need::Time(early_by)),
             verdict => verdict,

@@ -108,7 +108,7 @@ impl Deriver {
             };
             let cut = ballot.cut.clone();
             match need {
-                Need::Parent => self.chain.changed(&chain).await,
+                Need::Parent | Need::Commit => self.chain.changed(&chain).await,
                 Need::Batches(parent) => {
                     // A liar's batches may never come, and the snapshot would keep states in memory.
                     drop(chain);

@@ -66,6 +66,7 @@ impl Consensus {
         // The engine insists that its timeouts differ. The stall timeout, in `elector`, is the longest.
         let (view_timeout, step) = (view_timeout(spec.rules()), Duration::from_millis(1));
         self.oversight.note_view(floor.as_ref().map_or(0, |floor| floor.view().get()) + 1);
+        self.voter.standing.note_active();
         host.spawn("watchdog", self.clone().watch_leaders());
         let filter = VoteFilter::new(self.peers.clone());
         let config = Config {
@@ -103,8 +104,11 @@ impl Consensus {
         let (storage, sent) = (context.child("last_vote"), votes.0.last_sent.clone());
         host.spawn("last_vote", Journal::keep_last_vote(storage, host.clone(), sent));
         let oversight = self.oversight.clone();
-        let context =
-            Reclocked::with_alarm(context, VOTER_LABEL, move || oversight.clone().alarm());
+        let context = Reclocked::with_few_files(context).with_alarm(
+            VOTER_LABEL,
+            oversight.pace.clone(),
+            move || oversight.clone().alarm(),
+        );
         Engine::new(context, config).start(votes, certificates, repairs)
     }
 
@@ -136,7 +140,9 @@ impl Automaton for Consensus {
         let (proposer, view) = (self.proposer.clone(), context.view().get());
         self.answer("propose", async move {
             (Term::of(view).0 > BLANK_TERMS).then_some(())?;
-            proposer.propose(view, context.parent.1.into()).await.map(Digest::from)
+            let block = proposer.propose(view, context.parent.1.into()).await?;
+            proposer.voter.standing.vouch().await;
+            Some(block.into())
         })
     }
 
@@ -149,7 +155,10 @@ impl Automaton for Consensus {
                 .verify(Proposal { view, parent: parent.into(), block: payload.into() })
                 .await
             {
-                Ok(()) => Some(true),
+                Ok(()) => {
+                    voter.standing.vouch().await;
+                    Some(true)
+                }
                 Err(objection) => {
                     tracing::warn!(view, ?leader, %objection, "not voting for a proposal");
                     voter.metrics.event("proposal_refused");

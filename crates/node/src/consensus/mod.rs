@@ -14,6 +14,7 @@
 mod deriver;
 mod engine;
 mod proposer;
+mod standing;
 mod transport;
 mod vote_filter;
 mod voter;
@@ -23,6 +24,7 @@ pub use self::{
     deriver::Deriver,
     engine::Consensus,
     proposer::Proposer,
+    standing::Standing,
     voter::{Voter, view_timeout},
     watchdog::Oversight,
 };

@@ -6,7 +6,7 @@ use tollway_core::{
     chain::Event,
     lanes::{Cut, Salt},
     proposer::Turn,
-    voter::Ballot,
+    voter::{Ballot, Proposal, may_repeat_in},
 };
 use tollway_ledger::Reserve;
 use tollway_protocol::{Block, Hash};
@@ -23,26 +23,32 @@ pub struct Proposer {
 }
 
 impl Proposer {
-    /// Proposes a child of the notarized `parent`. `None` gives up the turn.
+    /// Proposes a child of the notarized `parent`, or repeats that. `None` gives up the turn.
     pub async fn propose(&self, view: u64, parent: Hash) -> Option<Hash> {
-        let Voter { host, spec, chain, lanes, deriver, metrics, .. } = &self.voter;
-        if !chain.snapshot().is_current() {
+        let Voter { host, spec, chain, lanes, deriver, standing, metrics, .. } = &self.voter;
+        if !chain.snapshot().is_current() || standing.hindrance().is_some() {
             return None;
         }
         lanes.enter(view);
         self.voter.adopt(parent).await;
+        if chain.snapshot().is_run_full(parent) && may_repeat_in(view) {
+            metrics.event("block_repeated");
+            self.voter.verify_repeat(Proposal { view, parent, block: parent }).await.ok()?;
+            return Some(parent);
+        }
+        chain.until(|chain| !chain.is_run_full(parent)).await;
         let Some(turn) = Turn::take(&chain.snapshot(), view, parent) else {
             metrics.event("turn_given_up");
             return None;
         };
-        host.sleep(turn.delay(host.now())).await;
+        host.sleep(turn.delay(standing.now())).await;
         let (reserve, parent) = chain
             .find(|chain| Some((chain.reserve(parent)?, chain.get(parent)?.valid.block.clone())))
             .await;
 
         let (started, salt) = (host.clock(), Salt(host.random()));
         // An overdue block is made smaller, in case its size is why views are failing.
-        let (time, halvings) = (turn.time(host.now()), turn.halvings(host.now()));
+        let (time, halvings) = (turn.time(standing.now()), turn.halvings(standing.now()));
         let reaches = lanes.update(|machine, now| {
             machine.choose(parent.compact(), machine.budget(now) >> halvings, salt, now)
         });

@@ -91,6 +91,6 @@ impl Receiver for Incoming {
     }
 
     fn capacity(&self) -> NonZeroUsize {
-        limits::ENGINE_MAILBOX
+        limits::ENGINE_INBOX
     }
 }

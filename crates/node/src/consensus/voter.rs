@@ -6,11 +6,11 @@ use commonware_macros::select;
 use futures::future::join_all;
 use tollway_core::{
     chain::{Chain, Event, ValidBlock},
-    voter::{Ballot, Doubt, Objection, Proposal},
+    voter::{Ballot, Doubt, Objection, Proposal, Verdict, judge_repeat},
 };
 use tollway_protocol::{Block, ChainSpec, Hash, Rules};
 
-use super::Deriver;
+use super::{Deriver, Standing};
 use crate::{
     Host, Priority,
     chain::ChainHandle,
@@ -31,27 +31,42 @@ pub struct Voter {
     pub fetcher: Fetcher,
     pub store: Store,
     pub finalized: Finalizations,
+    pub standing: Standing,
     pub metrics: Metrics,
 }
 
 impl Voter {
     /// Whether to cast the *notarize* vote. The engine drops this when the view ends.
     pub async fn verify(&self, proposal: Proposal) -> Result<(), Objection> {
-        let Self { host, spec, deriver, .. } = self;
+        let Self { host, spec, deriver, standing, .. } = self;
         if !self.chain.snapshot().is_current() {
             return Err(Doubt::Stale.into());
         }
         self.lanes.enter(proposal.view);
+        if proposal.block == proposal.parent {
+            return self.verify_repeat(proposal).await;
+        }
         let cut = host.timeout(limits::PROPOSAL_WAIT, deriver.fetch_cut(proposal.view));
         cut.await.ok_or(Doubt::Withheld)?;
         self.adopt(proposal.parent).await;
         let view_timeout = view_timeout(spec.rules());
         let vote = |ballot: &Ballot, chain: &Chain| {
-            ballot.vote(spec, chain, proposal, host.now(), view_timeout)
+            ballot.vote(spec, chain, proposal, standing.now(), view_timeout)
         };
         let ballot = deriver.ballot(proposal.view).await;
         let transfers_max = self.lanes.read(|lanes, now| lanes.largest_honest_block(now));
         deriver.decide(&mut Ballot { transfers_max, ..ballot }, vote).await.map(drop)
+    }
+
+    pub async fn verify_repeat(&self, proposal: Proposal) -> Result<(), Objection> {
+        self.adopt(proposal.parent).await;
+        let decide = |chain: &Chain| match judge_repeat(chain, proposal) {
+            Verdict::Valid(_) => Some(Ok(())),
+            Verdict::Invalid(fault) => Some(Err(fault.into())),
+            Verdict::Abstain(doubt) => Some(Err(doubt.into())),
+            Verdict::Wait(_) => None,
+        };
+        self.chain.find(decide).await
     }
 
     /// Returns a notarized block once this node may vote to *finalize* it: when it is on disk.

@@ -6,11 +6,11 @@ use commonware_macros::select;
 use tollway_core::{
     chain::Chain,
     lanes::{Event, Stance},
-    leaders::{Cause, Delay, Delays, Ending, Facts, Term, Watchdog},
+    leaders::{Cause, Delay, Delays, Ending, Facts, Patience, Term, Watchdog},
 };
 
 use super::Consensus;
-use crate::{Leaders, Watch};
+use crate::{Leaders, Watch, reclocked::Pace};
 
 /// What passes between the engine and the watchdog.
 #[derive(Clone, Default)]
@@ -18,6 +18,8 @@ pub struct Oversight {
     alarm: Watch<Alarm>,
     /// When the engine was last told that a block is saved, and how long its vote then takes to sync.
     syncing: Watch<(Option<SystemTime>, Delay)>,
+    /// Of the engine's timeouts.
+    pub pace: Watch<Pace>,
     pub report: Watch<Report>,
 }
 
@@ -77,10 +79,13 @@ impl Consensus {
         let (host, spec, lanes) = (&voter.host, &voter.spec, &voter.lanes);
         let validators = spec.validators().len();
         let mut watchdog = Watchdog::new(spec.rules(), validators, oversight.view(), host.clock());
+        let mut patience = Patience::new(spec.rules(), oversight.view(), host.clock());
         let (mut stance, stances) = (Stance::Absent, lanes.stance_changes());
         loop {
             let (chain, seen) = (voter.chain.snapshot(), stances.get());
             let (facts, now) = (self.facts(&leaders, &chain), host.clock());
+            let stretch = patience.review(facts.view, facts.committed_height, now);
+            oversight.pace.update(|pace| pace.stretch(stretch, now));
             let decision = watchdog.review(&facts, now);
             if std::mem::replace(&mut stance, decision.stance) != stance {
                 lanes.apply(Event::Stance(stance));
@@ -119,7 +124,7 @@ impl Consensus {
             committed_view,
             committed_height: ordered.map(|header| header.height).unwrap_or_default(),
             committed_age: ordered
-                .map(|header| voter.host.now().since(header.time))
+                .map(|header| voter.standing.now().since(header.time))
                 .unwrap_or_default(),
             owed: lanes.owed(),
             leader_heard_at: lanes.voter_heard_at(leaders.of(view), now),

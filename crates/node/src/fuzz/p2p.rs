@@ -88,7 +88,7 @@ fn responses() {
             evidence: vec![bytes.clone()],
             ..VoteReport::default()
         }),
-        Response::Progress(Progress { voted: Height(9), committed: Height(8) }),
+        Response::Progress(Progress { voted: Height(9), committed: Height(8), is_voting: true }),
         Response::Compared(Box::new(finality.clone())),
         Response::Kept(vec![(Height(3), Height(9))]),
         Response::Archive(Archive { floor: Height(2), runs: vec![(Height(3), Height(9))] }),

@@ -14,10 +14,24 @@ pub const NULLIFY_RETRY: Duration = Duration::from_secs(1);
 /// The filter of wrongly signed votes drops those for a view further than this from ours.
 pub const VOTE_VIEWS_AWAY_MAX: u64 = 4;
 
+/// A validator that no quorum answers, and that has voted for no block in this many of the longest views,
+/// says that it is not voting.
+pub const IDLE_VIEWS_MAX: u32 = 2;
+
 /// Views below the latest finalized one that the engine still tracks.
 pub const VIEWS_RETAINED: u64 = 8;
 
-pub const ENGINE_MAILBOX: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+/// Messages that a part of the engine takes in order, whatever comes after them. Of those that wait behind
+/// these, a finalization drops every earlier one. Each can cost a sync, so with a long mailbox a validator
+/// with a slow disk would work through views that ended minutes ago, and not be there when it is needed.
+pub const ENGINE_MAILBOX: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+
+/// Messages that the engine may take from one of its channels at a time.
+pub const ENGINE_INBOX: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+
+/// Files of the vote journal that stay open. A chain that commits needs a few more than [`VIEWS_RETAINED`].
+pub const JOURNAL_OPEN_FILES_MAX: usize = 64;
+
 pub const JOURNAL_BUFFER_BYTES: NonZeroUsize = NonZeroUsize::new(16 << 10).unwrap();
 
 /// How much is read of the copy of the last vote. Any vote is far shorter.

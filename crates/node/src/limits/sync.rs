@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::FETCH_BATCHES_MAX;
+use super::{FETCH_BATCHES_MAX, FETCH_TIMEOUT};
 
 // Catching up
 
@@ -35,6 +35,12 @@ pub const OFFERS_GRACE: Duration = Duration::from_millis(100);
 /// Offers of a snapshot, or of one gap's blocks, that are tried in one attempt, so that false offers
 /// cost a bounded time.
 pub const OFFERS_TRIED: usize = 3;
+
+/// How long catching up waits for a snapshot before it tries blocks meanwhile.
+pub const SNAPSHOT_WAIT: Duration = Duration::from_secs(2);
+
+/// How long one offer's holders are asked for chunks before all peers are asked for their offers again.
+pub const OFFER_TURN: Duration = FETCH_TIMEOUT.saturating_mul(2);
 
 /// Chunks of a snapshot being read or fetched at once, in all and from one peer.
 pub const CHUNKS_IN_FLIGHT: usize = 16;

@@ -50,12 +50,14 @@ impl Collector for NetworkMetrics {
         let silence_max = limits::PEER_SILENCE + 2 * node.spec.rules().block_interval();
         let heard = silences.filter(|&ms| Duration::from_millis(ms) < silence_max).count();
         let (spec, is_validator) = (&node.spec, node.validator.is_some().into());
+        let voting = node.validators_voting();
         let missing = node.retention.missing_blocks() as usize;
         let held = node.retention.held_blocks() as usize;
         let gauges = [
             ("tollway_is_validator", "1 unless this is a follower", is_validator),
             ("tollway_validators", "Validators in genesis", spec.validators().len()),
             ("tollway_validators_heard", "Validators heard from lately, this one included", heard),
+            ("tollway_validators_voting", "Validators that say that their votes count", voting),
             ("tollway_quorum", "Validators that it takes to commit", spec.quorum()),
             ("tollway_k", "How far execution may trail ordering", spec.rules().k as usize),
             ("tollway_history_missing_blocks", "Blocks that the node must keep and lacks", missing),

@@ -3,7 +3,7 @@
 //! One loop serves a healthy node, a restarted one, an empty one and a diverged one. They differ
 //! only in the state that they start from, and in how many blocks lie between it and the top.
 
-use std::sync::Arc;
+use std::{ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
 use commonware_consensus::Viewable;
@@ -19,8 +19,11 @@ use tollway_core::{
 use tollway_ledger::{GenesisKeys, LiveIds, State};
 use tollway_protocol::{Amount, EngineFinalization, Finality, Finalization, Header, Height};
 
-use super::{BlockSource, Finalizations, Snapshots, source::Missing};
-use crate::{Host, Priority, Watch, chain::ChainHandle, lanes::Urgency, limits, metrics::Metrics};
+use super::{BlockSource, Finalizations, Snapshots, snapshots::Fetch, source::Missing};
+use crate::{
+    Host, Priority, Watch, chain::ChainHandle, lanes::Urgency, limits, metrics::Metrics,
+    watch::or_never,
+};
 
 pub struct Syncer {
     pub source: BlockSource,
@@ -34,6 +37,8 @@ pub struct Syncer {
     pub is_behind: Watch<bool>,
     pub metrics: Metrics,
     pub position: Position,
+    /// It runs beside catching up by blocks, and whichever gets ahead is used.
+    pub fetch: Option<Fetch>,
 }
 
 #[derive(Default)]
@@ -83,15 +88,31 @@ impl Syncer {
             return Ok(());
         }
         if top.height > from || self.position.start.is_some() {
-            self.trace(&mut ancestry).await?;
+            let traced = select! {
+                traced = self.trace(&mut ancestry) => Some(traced),
+                () = or_never(self.fetch.as_ref().map(Fetch::until_fetched)) => None,
+            };
+            let Some(traced) = traced else {
+                self.take_snapshot(from).await;
+                return Ok(());
+            };
+            traced?;
             let unexecuted = ancestry.iter().filter(|(header, _)| header.height > from);
             let transfers = unexecuted.map(|(header, _)| u64::from(header.transfers)).sum();
             if self.skip_ahead(from, &top, transfers).await {
                 return Ok(());
             }
-            self.commit(ancestry).await?;
+            if self.commit(ancestry).await?.is_break() {
+                return Ok(());
+            }
+        }
+        if view > top.view {
+            self.source.chain.apply(Event::Repeated(top.height, view)).await;
         }
         self.position.view = view;
+        if self.source.chain.snapshot().is_current() {
+            self.fetch = None;
+        }
         if self.finalized.view() == view {
             self.catch_up.has_just_fetched = false;
             self.is_behind.set(false);
@@ -127,8 +148,8 @@ impl Syncer {
     }
 
     /// Commits a traced ancestry one height at a time, as fast as execution follows. Stops early
-    /// on a divergence.
-    async fn commit(&mut self, ancestry: Ancestry) -> Result<(), Missing> {
+    /// on a divergence, and breaks off if a snapshot arrives that is further on.
+    async fn commit(&mut self, ancestry: Ancestry) -> Result<ControlFlow<()>, Missing> {
         let source = self.source.clone();
         source.conflicts.fits_own_chain(&ancestry).await.then_some(()).ok_or(Missing)?;
         let top = ancestry[0].0.height;
@@ -153,8 +174,11 @@ impl Syncer {
             if chain.snapshot().divergence().is_some() {
                 break;
             }
+            if self.take_snapshot(self.height()).await {
+                return Ok(ControlFlow::Break(()));
+            }
         }
-        Ok(())
+        Ok(ControlFlow::Continue(()))
     }
 
     /// The store and the live ids come first, so that whoever hears of the commit finds it in both.
@@ -220,7 +244,7 @@ impl Syncer {
         }
     }
 
-    /// Whether the chain now starts from a peer's snapshot.
+    /// Whether the chain now starts from a peer's snapshot. If that takes long, it may do so later.
     async fn fetch_snapshot(&mut self, above: Height) -> bool {
         if let Err(untied) = self.source.conflicts.tie_own_blocks().await {
             self.note(untied.to_string());
@@ -228,9 +252,20 @@ impl Syncer {
         }
         // A snapshot from before a choice of one chain would be fetched only to be refused.
         let above = self.source.conflicts.choice.map_or(above, |choice| above.max(choice.height));
-        let (restorer, peers) = (&self.snapshots.restorer, &self.source.peers);
-        let fetched = restorer.fetch(peers, above, |progress| self.note(progress)).await;
-        let Some((state, carrier)) = fetched else { return false };
+        let BlockSource { host, peers, chain, .. } = self.source.clone();
+        let note = move |activity| drop(chain.apply(Event::Progress(activity)));
+        let start = || Fetch::start(&self.snapshots, peers, above, note);
+        host.timeout(limits::SNAPSHOT_WAIT, self.fetch.get_or_insert_with(start).until_over())
+            .await;
+        self.take_snapshot(above).await
+    }
+
+    /// Starts the chain from the snapshot that was being fetched, if it has come and is above `above`.
+    async fn take_snapshot(&mut self, above: Height) -> bool {
+        let fetched = self.fetch.take_if(|fetch| fetch.is_over()).and_then(Fetch::into_state);
+        let Some((state, carrier)) = fetched.filter(|(state, _)| state.height() > above) else {
+            return false;
+        };
         if !self.source.conflicts.may_skip_to(&carrier).await {
             return false;
         }

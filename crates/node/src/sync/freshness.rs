@@ -27,6 +27,8 @@ pub struct Freshness {
     committed: Arc<dyn Fn() -> Option<Height> + Send + Sync>,
     /// Changed in place, not by a message: it must be raised before a vote can leave.
     pub voted: Watch<VotedHeight>,
+    /// What this node's status lately said.
+    pub is_voting: Watch<bool>,
     lease: Watch<Lease>,
     /// How long a quorum takes to answer.
     round_trip: Watch<Delay>,
@@ -45,12 +47,14 @@ impl Freshness {
     ) -> Self {
         let lease = Watch::new(Lease::new(spec.rules(), spec.quorum(), spec.faults()));
         let (committed, voted, reads) = (Arc::new(committed), Watch::default(), Watch::default());
-        Self { host, peers, spec, committed, voted, lease, round_trip: Watch::default(), reads }
+        let (is_voting, round_trip) = Default::default();
+        Self { host, peers, spec, committed, voted, is_voting, lease, round_trip, reads }
     }
 
     /// This validator's own answer. It has none until it has joined.
     pub fn answer(&self) -> Option<Progress> {
-        Some(Progress { voted: self.voted.get().get()?, committed: (self.committed)()? })
+        let (voted, committed) = (self.voted.get().get()?, (self.committed)()?);
+        Some(Progress { voted, committed, is_voting: self.is_voting.get() })
     }
 
     /// A height whose state, or any later one, is fresh for a read that began before this call.
@@ -69,6 +73,17 @@ impl Freshness {
     pub fn quorum_height(&self) -> Option<Height> {
         let now = self.host.clock();
         self.lease.read(|lease| lease.quorum_height(now))
+    }
+
+    /// A height that some honest validator has committed.
+    pub fn proven_height(&self) -> Height {
+        let now = self.host.clock();
+        self.lease.read(|lease| lease.proven_height(now))
+    }
+
+    pub fn voters(&self) -> usize {
+        let now = self.host.clock();
+        self.lease.read(|lease| lease.voters(now))
     }
 
     /// How long a quorum has lately taken to answer.
@@ -161,7 +176,11 @@ mod tests {
                 let (voted, delay_ms) =
                     says.map(|(height, delay_ms)| (Height(height), delay_ms))?;
                 host.sleep(Duration::from_millis(delay_ms)).await;
-                Some(Response::Progress(Progress { voted, committed: voted.minus(1) }))
+                Some(Response::Progress(Progress {
+                    voted,
+                    committed: voted.minus(1),
+                    is_voting: true,
+                }))
             }
         });
         let own = says.get()[0].map(|(height, _)| Height(height));

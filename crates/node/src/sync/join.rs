@@ -120,7 +120,7 @@ impl Joiner {
             // It casts no first vote while its status would say that it is behind.
             let is_behind = self.is_behind.get();
             let current = seen.ordered().filter(|_| seen.keeps_up() && !is_behind);
-            stage = stage.next(view, current.map(|header| header.view));
+            stage = stage.next(view, current.and(seen.ordered_view()));
             if let (Join::Voting, Some(ordered)) = (stage, current) {
                 return ordered.height;
             }

@@ -24,7 +24,7 @@ pub struct Status {
     /// The blocks that it has to keep and is still fetching: the lowest 16 runs of them.
     #[serde(default)]
     pub gaps: Vec<Gap>,
-    /// Whether it vouches for new blocks.
+    /// Whether its votes count now. If not, `activity` says why.
     pub voting: bool,
     /// What it is doing, in a few words.
     pub activity: String,

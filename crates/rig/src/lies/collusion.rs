@@ -93,7 +93,9 @@ impl Tactic for Collusion {
             Channel::Votes => match Vote::decode(bytes.clone()) {
                 Ok(Vote::Notarize(vote)) => vote.view().get() == tactic.bought_view.load(Relaxed),
                 Ok(Vote::Nullify(vote)) => clings_to(liar, vote.view()),
-                Ok(Vote::Finalize(vote)) => is_postponed(liar, vote.view()),
+                Ok(Vote::Finalize(vote)) => {
+                    is_postponed(liar, vote.view()) || liar.tells(Lie::NoFinalize)
+                }
                 Err(_) => false,
             },
             Channel::Certificates => {
@@ -112,6 +114,13 @@ impl Tactic for Collusion {
     }
 
     fn hear(layer: &Arc<Layer<Self>>, _: PeerId, channel: Channel, bytes: &Bytes) -> bool {
+        // Otherwise its node would make a finalization of these votes and its own.
+        if channel == Channel::Votes
+            && layer.liar.lies.contains(&Lie::NoFinalize)
+            && matches!(Vote::decode(bytes.clone()), Ok(Vote::Finalize(_)))
+        {
+            return false;
+        }
         let Some(Ok(whisper)) = bytes.strip_prefix(PASSWORD).map(decode::<Whisper>) else {
             remember(&layer.liar, channel, bytes);
             return true;

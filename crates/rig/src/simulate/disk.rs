@@ -111,6 +111,11 @@ impl Disk {
         }
     }
 
+    #[cfg(test)]
+    pub fn open_files(&self) -> usize {
+        self.0.values().filter(|inode| inode.opener.strong_count() > 0).count()
+    }
+
     pub fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
         let inside = self.0.keys().filter(|path| path.0 == partition);
         let names: Vec<_> = inside.map(|path| path.1.clone()).collect();

@@ -3,6 +3,7 @@
 use std::{fmt, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
+use tollway_protocol::Rules;
 
 use super::{
     plan::{Plan, Span},
@@ -79,6 +80,18 @@ impl Overload {
         addresses.sort_unstable();
         addresses.dedup();
         1.0 / (addresses.len() * connections) as f64
+    }
+
+    /// For each client, whether a network without liars carries its rate, so that P6 is owed to it: all
+    /// the clients' transfers fit in the blocks, or its own fit in its share.
+    pub fn is_carried(&self, rules: &Rules) -> Vec<bool> {
+        let room = f64::from(rules.block_transfers_max) * FILL_MIN;
+        let all: u32 = self.clients.iter().map(|client| client.rate).sum();
+        let is_carried = |client: &Bulk| {
+            f64::from(all) <= room
+                || f64::from(client.rate) <= room * self.share_of(client) * SHARE_MIN
+        };
+        self.clients.iter().map(is_carried).collect()
     }
 
     /// Liars can delay anyone, so with them only the checker's verdict on starving applies. And
@@ -214,6 +227,19 @@ mod tests {
         let overload = Overload { during: Duration::ZERO..BLOCK * 10, clients: clients.collect() };
         let bulk = overload.bulk_service(payments, 0..10, BLOCK);
         Service { light_wait: Some(3.0), fill: Some(0.9), bulk }
+    }
+
+    #[test]
+    fn a_bulk_client_is_owed_a_place_if_its_rate_fits_beside_the_others_or_in_its_share() {
+        let rules = Rules { block_transfers_max: 1000, ..Rules::default() };
+        for (rates, expected) in
+            [([800, 100], [true, true]), ([5000, 300], [false, true]), ([750, 750], [false, false])]
+        {
+            let clients =
+                (0..).zip(rates).map(|(address, rate)| Bulk { address, senders: 1, rate });
+            let overload = Overload { during: Duration::ZERO..BLOCK, clients: clients.collect() };
+            assert_eq!(overload.is_carried(&rules), expected, "{rates:?}");
+        }
     }
 
     #[test]

@@ -116,6 +116,7 @@ impl World {
         let pause = self.interval() / BULK_HANDOVERS;
         let handovers =
             (overload.during.end - overload.during.start).div_duration_f64(pause) as u32;
+        let is_owed = overload.is_carried(&self.plan.rules);
         let offer = async |(number, &Bulk { senders, rate, .. }): (usize, &Bulk)| {
             let start = overload.during.start + self.roll(Duration::ZERO..pause);
             let due_by = |handover| rate * handover / BULK_HANDOVERS;
@@ -125,7 +126,9 @@ impl World {
                 let fare =
                     |nth| self.sign(self.new_transfer(from(nth), Payee::Account(PATRON), 1, 1));
                 let fares = (due_by(handover)..due_by(handover + 1)).map(fare).collect();
-                self.clients().bulk[number].deliver(self.note_sent(fares)).await
+                let rows =
+                    if is_owed[number] { self.note_pursued(fares) } else { self.note_sent(fares) };
+                self.clients().bulk[number].deliver(rows).await
             };
             join_all((0..handovers).map(hand_over)).await.into_iter().flatten().collect()
         };
@@ -233,13 +236,19 @@ impl World {
         AccountId(self.roll(FIRST_RIDER..self.plan.workload.accounts))
     }
 
-    fn new_transfer(&self, from: AccountId, to: Payee, amount: u64, fee_limit: u64) -> Transfer {
+    pub fn new_transfer(
+        &self,
+        from: AccountId,
+        to: Payee,
+        amount: u64,
+        fee_limit: u64,
+    ) -> Transfer {
         let id = TransferId(self.rng().random());
         let expires_at = self.now().plus(self.plan.rules.lifetime_max() * 9 / 10);
         Transfer { from, to, amount: Amount(amount), fee_limit: Amount(fee_limit), id, expires_at }
     }
 
-    fn sign(&self, unsigned: Transfer) -> SignedTransfer {
+    pub fn sign(&self, unsigned: Transfer) -> SignedTransfer {
         unsigned.sign(&self.spec, &self.seed.account_key(unsigned.from))
     }
 
@@ -249,16 +258,24 @@ impl World {
         self.diary(|diary| transfers.into_iter().map(|it| (diary.send(sent(it)), it)).collect())
     }
 
+    /// For transfers that are owed a place for as long as they live.
+    fn note_pursued(&self, transfers: Vec<SignedTransfer>) -> Vec<(Ticket, SignedTransfer)> {
+        let (at, now) = (self.moment(), self.now());
+        let sent = |signed: SignedTransfer| {
+            let life = signed.transfer.expires_at.since(now);
+            Sent { signed, at, pursued_until: Some(at + moment(life)) }
+        };
+        self.diary(|diary| transfers.into_iter().map(|it| (diary.send(sent(it)), it)).collect())
+    }
+
     async fn offer_once(self: &Arc<Self>, transfers: Vec<SignedTransfer>) {
         self.call(self.any_machine(), Kind::Submit, self.note_sent(transfers)).await;
     }
 
     /// Has a light client deliver it.
     async fn pursue(self: &Arc<Self>, signed: SignedTransfer) -> Payment {
-        let (at, life) = (self.moment(), signed.transfer.expires_at.since(self.now()));
-        let sent = Sent { signed, at, pursued_until: Some(at + moment(life)) };
-        let ticket = self.diary(|diary| diary.send(sent));
-        self.any_light_client().deliver(vec![(ticket, signed)]).await[0]
+        let rows = self.note_pursued(vec![signed]);
+        self.any_light_client().deliver(rows).await[0]
     }
 
     /// A till, or a client made for one payment. Under overload that may have a bulk client's

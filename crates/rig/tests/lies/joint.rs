@@ -43,7 +43,7 @@ const MEMORY_MAX: u64 = 500 * MB;
 /// The liars fill the blocks, and every validator on this one machine checks them.
 const SMALL_BLOCKS: &str = "--block-transfers-max=4000";
 
-fn setup(validators: usize, block_interval_ms: u64, init_arguments: &[&str]) -> Setup {
+pub fn setup(validators: usize, block_interval_ms: u64, init_arguments: &[&str]) -> Setup {
     let init_arguments = init_arguments.iter().map(ToString::to_string).collect();
     Setup { validators, block_interval_ms, threads: Some(1), init_arguments, ..Setup::default() }
 }

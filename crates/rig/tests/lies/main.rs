@@ -2,6 +2,7 @@
 
 mod attack;
 mod joint;
+mod slow_peers;
 mod trial;
 
 use anyhow::Result;
@@ -28,8 +29,8 @@ const SLOWNESS: [Lie; 5] = [SlowProposal, SlowQuorum, Postpone, SlowAnswers, Fal
 const FORKS: [Lie; 2] = [ForkLane, StaleRepairs];
 const CROWDING: [Lie; 2] = [CrumbFlood, DenyHoldings];
 
-/// These need exact timing, so `simulate/tests/leaders.rs` tells them.
-const SIMULATED: [Lie; 6] = [Backdate, Lapse, Bide, Pad, StaleFork, Blindside];
+/// These need exact timing, so `simulate/tests` tells them.
+const SIMULATED: [Lie; 7] = [Backdate, Lapse, Bide, Pad, StaleFork, Blindside, NoFinalize];
 
 #[test]
 fn every_lie_is_in_some_test() {
@@ -50,6 +51,7 @@ fn every_lie_is_in_some_test() {
         &[JustInTime],
         &FORKS,
         &joint::LIES,
+        &slow_peers::LIES,
         &SIMULATED,
     ];
     let mut tested = tested.concat();

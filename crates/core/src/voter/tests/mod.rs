@@ -113,6 +113,7 @@ fn cast(mut ballot: Ballot, node: &mut Node, offer: &Offer, mut now: Timestamp) 
                 let sealed = body.map(|body| body.seal(parent.compact(), &offer.cut));
                 ("derive", ballot.derived = Some(sealed))
             }
+            Need::Commit => return format!("{}: waits for a commit", steps.join(" ")),
             Need::Time(early_by) => ("sleep", now = now.plus(early_by)),
             Need::Insertion(valid) => ("insert", node.apply(Event::Insert(valid, None))),
         };

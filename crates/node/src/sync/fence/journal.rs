@@ -29,6 +29,7 @@ use crate::{
     disk::{Cache, DiskError, File, is_damage, names, partition, read_small, remove, stop},
     limits::{JOURNAL_BUFFER_BYTES, LAST_VOTE_BYTES_MAX},
     p2p::PeerId,
+    reclocked::Reclocked,
 };
 
 /// Holds a mark while the journal is being set aside. Half a journal could pass for a whole one.
@@ -208,7 +209,8 @@ impl Journal {
             page_cache: Self::page_cache(),
             write_buffer: JOURNAL_BUFFER_BYTES,
         };
-        let log = variable::Journal::<_, Artifact>::init(context.child("votes"), config).await?;
+        let storage = Reclocked::with_few_files(context.child("votes"));
+        let log = variable::Journal::<_, Artifact>::init(storage, config).await?;
         let mut replay = log.replay(0, 0, JOURNAL_BUFFER_BYTES, ReadOptions::default()).await?;
         let mut artifacts = Vec::new();
         while let Some(item) = replay.next().await {

@@ -3,6 +3,7 @@
 //! A snapshot comes with proof that a committed block carries its root, and each of its chunks can
 //! be checked alone against that root. So neither the disk nor a peer has to be trusted.
 
+mod fetch;
 mod file;
 #[cfg(test)]
 mod fuzz;
@@ -19,6 +20,7 @@ use parking_lot::Mutex;
 use tollway_ledger::{Damaged, GenesisKeys, State};
 use tollway_protocol::{ChainSpec, Finality, Height};
 
+pub use self::fetch::Fetch;
 use self::{
     file::{Snapshot, Writer},
     restorer::Restorer,

@@ -55,6 +55,9 @@ impl Restorer {
     }
 
     /// A state above `above`, which is not saved here. `None` if no peer hands one over for now.
+    ///
+    /// An offer's holders may be liars, or become only liars, who serve it as slowly as they can. So each
+    /// offer has a turn, and keeps its chunks for the next.
     pub async fn fetch(
         &self,
         peers: &Peers,
@@ -62,11 +65,13 @@ impl Restorer {
         report: impl Fn(String),
     ) -> Option<(State, Finality)> {
         let began = self.host.clock();
-        let mut unfinished: Option<Download> = None;
-        'survey: loop {
-            for Offer { finality, holders } in self.offers(peers, above).await {
+        // Those that have had a turn lately, the latest first.
+        let mut unfinished: Vec<Download> = Vec::new();
+        loop {
+            let mut has_gained = false;
+            for Offer { finality, holders } in self.offers(peers, above, &unfinished).await {
                 let height = finality.header.carried.height;
-                let resumed = unfinished.take_if(|download| download.height == height);
+                let resumed = unfinished.extract_if(.., |it| it.height == height).next();
                 let mut download = resumed.unwrap_or_else(|| Download {
                     height,
                     restore: self.begin(&finality),
@@ -74,26 +79,32 @@ impl Restorer {
                 });
                 tracing::info!(%height, peers = holders.len(), "fetching a snapshot");
                 let had = download.chunks.len();
-                self.download(peers, &holders, &mut download, &report).await;
+                let turn = self.download(peers, &holders, &mut download, &report);
+                self.host.timeout(limits::OFFER_TURN, turn).await;
                 if download.chunks.len() == download.restore.chunks() as usize {
                     let chunks = download.chunks.into_values().collect();
                     let state = self.assemble(download.restore, chunks).await?;
                     tracing::info!(%height, took = ?self.host.since(began), "fetched a snapshot");
                     return Some((state, finality));
                 }
-                // An offer that only liars hold must not be able to keep this loop going.
-                if download.chunks.len() > had && self.has_honest(peers, &holders) {
-                    unfinished = Some(download);
-                    continue 'survey;
+                let is_served = download.chunks.len() > had;
+                unfinished.insert(0, download);
+                unfinished.truncate(limits::OFFERS_TRIED);
+                has_gained |= is_served;
+                if is_served && self.has_honest(peers, &holders) {
+                    break;
                 }
             }
-            return None;
+            if !has_gained {
+                return None;
+            }
         }
     }
 
     /// Best first. Anyone can prove any committed state without having it, so the newest is best
-    /// only among those that an honest validator is sure to hold.
-    async fn offers(&self, peers: &Peers, above: Height) -> Vec<Offer> {
+    /// only among those that an honest validator is sure to hold. One of those that is begun is better
+    /// still, or a slow link would never finish any.
+    async fn offers(&self, peers: &Peers, above: Height, begun: &[Download]) -> Vec<Offer> {
         let mut offers: BTreeMap<Hash, Offer> = BTreeMap::new();
         for (peer, response) in self.survey(peers).await {
             let Some(Response::Offers(finalities)) = response else { continue };
@@ -110,8 +121,11 @@ impl Restorer {
         }
         let mut offers: Vec<_> = offers.into_values().collect();
         offers.sort_by_key(|Offer { finality, holders }| {
-            let support = if self.has_honest(peers, holders) { usize::MAX } else { holders.len() };
-            Reverse((support, finality.header.height))
+            let (height, has_honest) =
+                (finality.header.carried.height, self.has_honest(peers, holders));
+            let support = if has_honest { usize::MAX } else { holders.len() };
+            let is_begun = begun.iter().any(|it| it.height == height && !it.chunks.is_empty());
+            Reverse((support, has_honest && is_begun, height))
         });
         offers.truncate(limits::OFFERS_TRIED);
         offers

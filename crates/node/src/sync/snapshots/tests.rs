@@ -212,3 +212,31 @@ fn a_snapshot_that_could_not_be_read_stays_until_a_later_one_is_saved() {
         assert_eq!(bed.context().scan("snapshots").await.unwrap().len(), 1);
     });
 }
+
+/// The honest peers miss the first survey. The liar would need five of its slow answers.
+#[test]
+fn a_liar_that_was_alone_in_offering_a_snapshot_holds_a_fetch_for_one_turn_at_most() {
+    Testbed::run(4, 3, async |bed| {
+        let (snapshots, host, began) = (bed.save(&[20]).await, bed.host.clone(), bed.host.clock());
+        let chunks_asked = Arc::new(AtomicU32::new(0));
+        let peers = bed.peers(move |peer, request| {
+            let (snapshots, host) = (snapshots.clone(), host.clone());
+            let chunks_asked = chunks_asked.clone();
+            async move {
+                let Request::Snapshot(request) = request else { return None };
+                match (peer.0, &request) {
+                    (1, SnapshotRequest::Offers) => {}
+                    (1, _) if chunks_asked.fetch_add(1, Relaxed) < 2 => {
+                        return Some(Response::Nothing);
+                    }
+                    (1, _) => host.sleep(limits::FETCH_TIMEOUT * 7 / 8).await,
+                    _ if host.since(began) < limits::OFFERS_TIMEOUT => return None,
+                    _ => {}
+                }
+                Some(snapshots.serve(request).await)
+            }
+        });
+        let limit = limits::OFFER_TURN + 2 * limits::OFFERS_TIMEOUT;
+        assert_eq!(bed.host.timeout(limit, bed.fetch(&peers, 0)).await, Some(Some(20)));
+    });
+}

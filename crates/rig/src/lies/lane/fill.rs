@@ -4,9 +4,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tollway_core::lanes::{Lanes, Load};
-use tollway_node::{Node, Priority, p2p::PeerId};
-use tollway_protocol::{AccountId, Batch, SignedTransfer, Transfer};
+use tollway_core::lanes::{Lanes, Load, Repair};
+use tollway_node::{
+    Node, Priority,
+    p2p::{Channel, PeerId, To},
+};
+use tollway_protocol::{AccountId, Batch, SignedTransfer, Transfer, encode};
 
 use super::{Stage, last_chance, write};
 use crate::lies::{Liar, Lie, Part, frames, stock::Stock};
@@ -80,10 +83,28 @@ impl Filler {
                 // Under an honest leader it would only be a customer.
                 Lie::Overfill if !liar.has_term(liar.term()) => {}
                 lie @ (Lie::Decoy | Lie::Blindside) => self.decoy(lie).await,
+                Lie::Leech => self.leech().await,
                 lie => self.fill(lie).await,
             }
             pause.await;
         }
+    }
+
+    /// It does its harm only if the liar reads its socket slowly.
+    async fn leech(&mut self) {
+        let (liar, load) = (self.liar.clone(), self.node.lanes.read(Lanes::load));
+        let victims = liar.some_honest(0, liar.spec.faults());
+        if liar.lane.lock().batches.is_empty() {
+            let junk = self.openings.take(load.limits.answer_length() as usize).await;
+            let batches = self.batches(junk, load.limits.batch_length).await;
+            let time = liar.lane.lock().time();
+            write(&liar, &self.node, batches, time, &victims);
+        }
+        let request = Repair::Request { lane: liar.me.0, after: liar.lane.lock().committed };
+        liar.wire.send(To::Some(victims), Channel::Gaps, encode(&request).into());
+        liar.count(Lie::Leech);
+        let refill = load.limits.answer_length() as f64 / load.limits.rate();
+        liar.host.sleep(Duration::from_secs_f64(refill).saturating_sub(TICK)).await;
     }
 
     fn filling(&self, lie: Lie, load: &Load) -> Filling {

@@ -12,6 +12,7 @@ use crate::{
     lies::{Lie, Lie::*, first_term},
     simulate::{
         Outcome, Plan, Waits,
+        overload::{Bulk, Overload},
         plan::{Aim, Fault},
         run::run,
         start_time,
@@ -120,7 +121,11 @@ fn a_late_leaders_block_is_committed_and_it_is_evicted_all_the_same() {
 
 #[test]
 fn empty_blocks_that_are_committed_do_not_save_their_leader() {
-    let attacked = Attacked::by_evicted(SlowProposal);
+    // The longest wait is that of a payment made just after the last honest cut, so there has to be one.
+    let mut plan = plan(SlowProposal, 0);
+    plan.workload.rides = 60;
+    let attacked = Attacked::by(plan);
+    assert_eq!(attacked.count("lying_leader_replaced"), LIARS as u64);
     attacked.assert_each_left_an_empty_block();
     attacked.assert_held_up(attacked.waits().payment);
     assert!(attacked.waits().commit_gap < INTERVAL + 2 * BOUND_MAX, "they were not committed");
@@ -132,6 +137,22 @@ fn blocks_that_are_notarized_and_not_finalized_hold_the_chain_up_little_longer_t
         let attacked = Attacked::by_evicted(lie);
         attacked.assert_each_left_an_empty_block();
         attacked.assert_held_up(attacked.waits().commit_gap);
+    }
+}
+
+/// P6 is owed to the bulk client, so the checker fails the run if one of its fares expires. When leaders
+/// took turns block by block, these liars left the chain under half of its capacity.
+#[test]
+fn slow_leaders_starve_no_client_of_a_half_full_network() {
+    let (block_transfers_max, lifetime_max_ms) = (1024, 12_000);
+    let rules = Rules { block_transfers_max, lifetime_max_ms, ..Rules::default() };
+    let client = Bulk { address: 0, senders: 200, rate: block_transfers_max / 2 };
+    let overload = Overload { during: LIES_FROM..Duration::from_secs(65), clients: vec![client] };
+    assert_eq!(overload.is_carried(&rules), [true]);
+    for lies in [vec![SlowQuorum], vec![SlowProposal, FalseComplaints], vec![JustInTime]] {
+        let overload = Some(overload.clone());
+        let plan = Plan { rules, overload, wait_max: None, ..plan(lies[0], 0) };
+        Attacked::by(Plan { liars: plan.leaders().take(LIARS).collect(), lies, ..plan });
     }
 }
 

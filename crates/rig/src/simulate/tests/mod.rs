@@ -1,7 +1,12 @@
 //! Plans made by hand. They assert more than the verdicts do. Those in `tests/plans` need only pass.
 
+mod clocks;
 mod leaders;
 mod old_disk;
+mod scene;
+mod slow_validators;
+mod stale_nodes;
+mod uncommitted;
 
 use std::time::Duration;
 

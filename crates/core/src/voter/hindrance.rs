@@ -1,0 +1,38 @@
+//! Why a validator that is current may still cast no vote that counts.
+
+use std::time::Duration;
+
+use tollway_protocol::{Height, Timestamp};
+
+use crate::chain::Chain;
+
+/// A validator is left behind once others are both this many blocks ahead and this long.
+const BLOCKS_BEHIND_MAX: u64 = 4;
+const TIME_BEHIND_MAX: Duration = Duration::from_secs(2);
+
+/// How far beyond its tolerance a committed block may be ahead of the clock. Votes wait that long.
+const CLOCK_BEHIND_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hindrance {
+    /// Others have committed far beyond any block that it could vote for.
+    LeftBehind,
+    /// The last committed block is dated this far ahead of its clock.
+    ClockBehind(Duration),
+}
+
+impl Hindrance {
+    /// Some honest validator has committed up to `proven`.
+    pub fn find(chain: &Chain, proven: Height, now: Timestamp) -> Option<Self> {
+        let (rules, top) = (chain.rules(), chain.entries().next_back()?.header().height);
+        let (ahead, blocks) = (chain.ordered()?.time.since(now), proven.above(top));
+        let blocks_in_time = TIME_BEHIND_MAX.div_duration_f64(rules.block_interval()) as u64;
+        if ahead > rules.clock_tolerance() + CLOCK_BEHIND_MAX {
+            Some(Self::ClockBehind(ahead))
+        } else if blocks > BLOCKS_BEHIND_MAX.max(blocks_in_time) {
+            Some(Self::LeftBehind)
+        } else {
+            None
+        }
+    }
+}

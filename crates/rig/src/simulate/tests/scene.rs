@@ -1,0 +1,136 @@
+//! A network whose faults and clients the test itself plays, step by step. No checker judges it.
+
+use std::{sync::Arc, time::Duration};
+
+use commonware_runtime::{Runner, deterministic};
+use tollway_node::{
+    Leaders,
+    rpc::{Caller, Events, Gateway, Rejection, Source},
+};
+use tollway_protocol::{AccountId, Code, Payee, SignedTransfer, api, stream::Event};
+
+use crate::simulate::{
+    Plan,
+    disk::Image,
+    start_time,
+    wires::{Obstacle, Traffic},
+    world::World,
+};
+
+const CALLER: Caller = Caller { source: Source(0), port: 0 };
+const POLL: Duration = Duration::from_millis(10);
+
+pub struct Scene(pub Arc<World>);
+
+impl Scene {
+    /// Runs `script` once every node has committed a block. The plan's faults and workload are not used.
+    pub fn play(plan: Plan, script: impl AsyncFnOnce(&Self)) {
+        let config = deterministic::Config::new().with_seed(plan.seed);
+        let config = config.with_start_time(start_time()).with_cycle(Duration::from_micros(10));
+        deterministic::Runner::new(config).start(async |context| {
+            let scene = Self(World::new(context, plan));
+            let world = &scene.0;
+            world.spawn(world.wires.clone().deliver());
+            world.machines.iter().for_each(|machine| machine.start(world, Image::default()));
+            let has_begun = || {
+                let mut gateways = world.machines.iter().map(|machine| machine.gateway());
+                gateways.all(|it| it.is_some_and(|it| it.status().ordered_height.0 > 1))
+            };
+            assert!(scene.within(Duration::from_secs(20), has_begun).await);
+            script(&scene).await;
+            let running = world.machines.iter().filter(|machine| machine.process().is_some());
+            running.for_each(|machine| drop(machine.stop(world, false)));
+        });
+    }
+
+    pub async fn within(&self, limit: Duration, holds: impl Fn() -> bool) -> bool {
+        let deadline = self.0.elapsed() + limit;
+        while !holds() && self.0.elapsed() < deadline {
+            self.0.sleep(POLL).await;
+        }
+        holds()
+    }
+
+    pub fn gateway(&self, node: usize) -> Gateway {
+        self.0.machines[node].gateway().expect("it runs")
+    }
+
+    pub fn status(&self, node: usize) -> api::Status {
+        self.gateway(node).status()
+    }
+
+    pub fn height(&self, node: usize) -> u64 {
+        self.0.machines[node].gateway().map_or(0, |gateway| gateway.status().ordered_height.0)
+    }
+
+    /// Every validator, beginning with the one that leads.
+    pub fn by_turn(&self) -> [usize; 4] {
+        let leaders = Leaders::new(&self.0.spec);
+        let mut turns = leaders.from(self.0.record.lock().view);
+        std::array::from_fn(|_| turns.next().expect("terms never end").index())
+    }
+
+    /// From now on the node hears nobody.
+    pub fn deafen(&self, node: usize) {
+        let (from, to) = ((0..self.0.machines.len()).collect(), [node].into());
+        let delay = Duration::ZERO..=Duration::ZERO;
+        let obstacle =
+            Obstacle { from, to, traffic: Traffic::All, loss: 1.0, delay, keeps_order: false };
+        self.0.wires.obstruct(node, obstacle);
+    }
+
+    pub fn fare(&self) -> SignedTransfer {
+        self.0.sign(self.0.new_transfer(AccountId(3), Payee::Account(AccountId(4)), 1, 1))
+    }
+
+    /// The node's last word on a submission, within a few blocks.
+    pub async fn submit(&self, node: usize, signed: SignedTransfer) -> Said {
+        let events = self.gateway(node).submit(CALLER, vec![signed], self.0.wait()).await;
+        Said::last_of(events).await
+    }
+
+    pub async fn look_up(&self, node: usize, signed: SignedTransfer) -> Said {
+        Said::last_of(self.gateway(node).look_up(vec![signed], Duration::ZERO).await).await
+    }
+
+    /// Whether the node has a payment certified in time, if the client tries again.
+    pub async fn pays_within(&self, limit: Duration, node: usize) -> bool {
+        let deadline = self.0.elapsed() + limit;
+        while self.0.elapsed() < deadline {
+            let is_up = self.0.machines[node].gateway().is_some();
+            if is_up && self.submit(node, self.fare()).await == Said::Certified {
+                return true;
+            }
+            self.0.sleep(self.0.interval()).await;
+        }
+        false
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Said {
+    Pending,
+    Certified,
+    Expired,
+    Refused(Code),
+}
+
+impl Said {
+    async fn last_of(events: Result<Events, Rejection>) -> Self {
+        let mut events = match events {
+            Ok(events) => events,
+            Err(rejection) => return Self::Refused(rejection.code),
+        };
+        let mut said = Self::Pending;
+        while let Some(event) = events.next().await {
+            said = match event {
+                Event::Refused(refusals) => {
+                    refusals.first().map_or(said, |it| Self::Refused(it.code))
+                }
+                Event::Certified { .. } => Self::Certified,
+                Event::Expired { .. } => Self::Expired,
+            };
+        }
+        said
+    }
+}

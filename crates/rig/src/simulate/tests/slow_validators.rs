@@ -1,0 +1,89 @@
+//! One validator is slower than the rest. It says whether its votes count, and is there when it is needed.
+
+use std::time::Duration;
+
+use tollway_protocol::Rules;
+
+use super::{
+    calm_network,
+    scene::{Said, Scene},
+};
+
+fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+/// Each view takes four syncs, so this validator cannot go through them all.
+#[test]
+fn a_validator_with_a_slow_disk_skips_ahead_and_is_there_when_another_crashes() {
+    for seed in 0..3 {
+        Scene::play(calm_network(seed, Rules::default()), async |scene @ Scene(world)| {
+            let [leader, next, crashed, slow] = scene.by_turn();
+            world.machines[slow].ailments.lock().sync_delay = Duration::from_millis(250);
+            for _ in 0..60 {
+                world.sleep(seconds(1)).await;
+                let lag = scene.height(leader).saturating_sub(scene.height(slow));
+                assert!(lag <= 20, "seed {seed}: it is {lag} blocks behind");
+                assert!(lag <= 8 || !scene.status(slow).voting, "seed {seed}: {lag} behind");
+            }
+            world.machines[if seed == 0 { leader } else { crashed }].stop(world, true);
+            let stopped_at = scene.height(next);
+            let goes_on = scene.within(seconds(15), || scene.height(next) > stopped_at + 2);
+            assert!(goes_on.await, "seed {seed}");
+        });
+    }
+}
+
+/// A view then takes longer than the engine's usual timeout.
+#[test]
+fn payments_go_on_while_every_quorum_has_a_very_slow_disk() {
+    for is_every_disk_slow in [true, false] {
+        Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+            let [leader, _, crashed, slow] = scene.by_turn();
+            let slow = if is_every_disk_slow { 0..4 } else { slow..slow + 1 };
+            for machine in &world.machines[slow] {
+                machine.ailments.lock().sync_delay = Duration::from_millis(600);
+            }
+            if !is_every_disk_slow {
+                world.machines[crashed].stop(world, true);
+            }
+            for _ in 0..3 {
+                world.sleep(seconds(30)).await;
+                let (fare, deadline) = (scene.fare(), world.elapsed() + seconds(30));
+                while scene.submit(leader, fare).await != Said::Certified {
+                    assert!(world.elapsed() < deadline, "every disk is slow: {is_every_disk_slow}");
+                    world.sleep(world.interval()).await;
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn a_validator_whose_clock_is_slow_does_not_say_that_it_votes() {
+    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+        let [leader, .., slow] = scene.by_turn();
+        world.machines[slow].ailments.lock().clock_ahead_ms = -300_000;
+        world.sleep(seconds(5)).await;
+        let status = scene.status(slow);
+        assert!(!status.voting && status.activity.contains("clock"), "{status:?}");
+        assert_eq!(scene.gateway(leader).node.validators_voting(), 3);
+
+        world.machines[slow].ailments.lock().clock_ahead_ms = 0;
+        world.sleep(seconds(2)).await;
+        assert!(scene.status(slow).voting);
+        assert_eq!(scene.gateway(leader).node.validators_voting(), 4);
+    });
+}
+
+#[test]
+fn a_validator_that_is_cut_off_does_not_say_that_it_votes() {
+    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+        let [leader, .., deaf] = scene.by_turn();
+        scene.deafen(deaf);
+        assert!(scene.within(seconds(10), || !scene.status(deaf).voting).await);
+        assert_eq!(scene.gateway(leader).node.validators_voting(), 3);
+        world.wires.clear(deaf);
+        assert!(scene.within(seconds(2), || scene.status(deaf).voting).await);
+    });
+}

@@ -1,0 +1,71 @@
+//! What a node says in the moments after it has fallen behind, before it can know that it has.
+
+use std::time::Duration;
+
+use tollway_protocol::{AccountId, Code, Payee, Rules, SecretKey, SignedTransfer, Transfer};
+
+use super::{
+    calm_network,
+    scene::{Said, Scene},
+};
+
+const PATIENCE: Duration = Duration::from_secs(20);
+
+/// The client would conclude that its payment has expired, and pay again.
+#[test]
+fn a_node_that_is_behind_calls_no_miscopy_of_a_new_accounts_payment_expired() {
+    for has_follower in [false, true] {
+        let plan = super::Plan { has_follower, ..calm_network(0, Rules::default()) };
+        Scene::play(plan, async |scene @ Scene(world)| {
+            let [healthy, .., last] = scene.by_turn();
+            let stale = if has_follower { 4 } else { last };
+            scene.deafen(stale);
+            let (key, fee) = (SecretKey::from_seed([7; 32]), world.plan.rules.opening_fee.0);
+            let opening = world.new_transfer(AccountId(3), Payee::New(key.public()), 20, fee);
+            assert!(scene.pays_within(PATIENCE, healthy).await);
+            assert_eq!(scene.submit(healthy, world.sign(opening)).await, Said::Certified);
+            let opened_by = scene.height(healthy);
+            assert!(scene.within(PATIENCE, || scene.height(healthy) > opened_by + 4).await);
+            let opened = AccountId(world.plan.accounts());
+            let payment = world.new_transfer(opened, Payee::Account(AccountId(3)), 1, 1);
+            let paid = payment.sign(&world.spec, &key);
+            assert_eq!(scene.submit(healthy, paid).await, Said::Certified);
+
+            let expires_at = payment.expires_at.minus(Duration::from_secs(600));
+            let miscopy = SignedTransfer { transfer: Transfer { expires_at, ..payment }, ..paid };
+            assert_eq!(scene.look_up(healthy, miscopy).await, Said::Refused(Code::BadSignature));
+            assert_eq!(scene.look_up(stale, miscopy).await, Said::Refused(Code::NotReady));
+        });
+    }
+}
+
+#[test]
+fn only_a_validator_that_a_quorum_shows_to_be_fresh_signs_an_absence() {
+    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+        let [healthy, .., stale] = scene.by_turn();
+        let fare = scene.fare().transfer;
+        let expires_at = fare.expires_at.minus(Duration::from_secs(600));
+        let expired = world.sign(Transfer { expires_at, ..fare });
+        scene.deafen(stale);
+        assert_eq!(scene.look_up(healthy, expired).await, Said::Expired);
+        assert_eq!(scene.look_up(stale, expired).await, Said::Refused(Code::NotReady));
+    });
+}
+
+/// Blocks are so short that the node is k + 1 behind well within its lease.
+#[test]
+fn a_node_admits_nothing_once_a_certificate_is_more_than_k_blocks_ahead_of_it() {
+    for k in [1, 3] {
+        let rules = Rules { k, block_interval_ms: 100, ..Rules::default() };
+        Scene::play(calm_network(0, rules), async |scene| {
+            let [healthy, .., stale] = scene.by_turn();
+            assert!(scene.pays_within(PATIENCE, stale).await);
+            scene.deafen(stale);
+            let is_behind = || scene.height(healthy) > scene.height(stale) + k;
+            assert!(scene.within(PATIENCE, is_behind).await);
+            assert!(scene.gateway(stale).node.quorum_height().is_some(), "its lease is over");
+            let said = scene.submit(stale, scene.fare()).await;
+            assert_eq!(said, Said::Refused(Code::NotReady), "k = {k}");
+        });
+    }
+}

@@ -1,0 +1,16 @@
+# Slow leaders starved fares while blocks were half full
+
+Found by an outside reviewer. It broke P6.
+
+**How it showed.** With f `slow-quorum` liars and half the load that blocks hold, 6 to 43% of fares expired.
+
+**Cause.** Leaders took turns block by block. Each liar's turn took 1.45 s and ordered nothing, and came again in every round. Two tools hid it: `bench` signed expired transfers
+again and printed `never=0`, and the simulation owed P6 to no bulk client.
+
+**Fix.** [Long terms](leaders.md): a slow leader is evicted, and an honest one then stays for a thousand blocks. Reports end with `expired=`, the funded rows whose bytes expired. The simulation owes P6 to each
+bulk client if all the clients' transfers fit in the blocks, or its own fit in its share.
+
+**Cost.** That of long terms, which [their entry](leaders.md) records.
+
+**Tests.** `slow_leaders_starve_no_client_of_a_half_full_network`, in simulation, with `slow-quorum`, `slow-proposal` and `just-in-time`. It was written after the fix, and was not run without it.
+`a_row_that_was_signed_again_and_then_certified_still_counts_as_expired` covers the count.

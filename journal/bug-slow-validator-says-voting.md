@@ -1,0 +1,17 @@
+# A validator with a slow disk fell ever further behind, and said that it was voting
+
+Found by an outside tester. It broke R2, O5 and O9.
+
+**How it showed.** With syncs of 150 ms a validator was 62 blocks behind after 80 s, and when another was killed the chain stood still for 65 s. It said `voting` throughout.
+So did one whose clock was five minutes slow, and the check for a rolling restart passed.
+
+**Cause.** The engine's mailbox held 1,024 messages, which it took in order, with a sync for each. `voting` went only by what the node itself had seen, and the check counted any traffic.
+
+**Fix.** The mailbox holds 8. Behind those the engine lets a finalization replace all that came before it, so a slow validator skips ahead. `voting` is false, with the reason in `activity`, while
+f + 1 validators have left it behind, its clock is too slow for the last block, or it is cut off. Validators say whether they are voting when they answer for the lease, and the rolling restart and
+`QuorumAtRisk` go by the new `tollway_validators_voting`.
+
+**Cost.** That answer between peers has one more byte, so all nodes need the new program. A validator that is left behind, or whose clock is slow, gives up its term at once.
+
+**Tests.** In simulation: `a_validator_with_a_slow_disk_skips_ahead_and_is_there_when_another_crashes`, `a_validator_whose_clock_is_slow_does_not_say_that_it_votes` and
+`a_validator_that_is_cut_off_does_not_say_that_it_votes`.
