@@ -13,6 +13,8 @@ is opened for each use (`node/few_files.rs`).
 
 **Cost.** The rules of voting changed, so all validators need the new program. A finalization's view can be later than its block's. A chain whose commits trail by 32 blocks now waits for them.
 
-**What remains.** The engine forgets a view only at a finalization, and it would be unsafe to drop its votes sooner. Each such view is one small file, and a restart reads them all.
+**Open.** The engine forgets a view only at a finalization, and it would be unsafe to drop its votes sooner. So while terms end and nothing commits, it keeps one more small file and its memory about every 2 s
+(112 in 200 s, in simulation), and a restart reads them all. Resting between terms was considered. A short rest only divides that rate, and a long one delays recovery by as much.
+`known_bug_the_engine_keeps_every_view_for_as_long_as_nothing_commits` shows it.
 
 **Tests.** `a_long_failure_to_commit_piles_up_neither_blocks_nor_open_files` and `validators_that_restart_just_as_a_repeated_block_commits_go_on`, in simulation with the lie `no-finalize`.
