@@ -190,3 +190,4 @@ The same review planted bugs by hand, and the tests of `core` and `ledger` misse
 | `empty_blocks_that_are_committed_do_not_save_their_leader` | 6 rides a block | 60, with the same seed and bounds | Its lower bound shows that the lie does harm, and needs a ride within about 0.1 s of the last honest cut. With 6 that was chance, and the round of questions for submissions moved it: the longest wait was 684 ms. It is now 1,103 ms, and the upper bound is harder to keep | Not yet checked. |
 | The planted bug `lease-long` | The lease lasts three periods | And submissions skip their round of questions | With that round, a long lease admits nothing | Not yet checked. |
 | `QuorumAtRisk` in `alerts.test.yml` | By `tollway_validators_heard` | By `tollway_validators_voting` | The alert changed | Not yet checked. |
+| `a_validator_offers_forwarders_the_room_that_its_queue_leaves_or_else_their_next_turns` | With 2,000 queued by followers, the offer is 0 | It is 200 | That row pinned [a bug](bug-forwarder-ignores-offers.md) | Not yet checked. |

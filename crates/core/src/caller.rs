@@ -21,6 +21,13 @@ impl Source {
 
     /// The mempool gives those of them that are validators this one instead.
     pub(crate) const GUESTS: Self = Self(u64::MAX - 1);
+
+    /// Or this one, if blocks have lately refused much of what they forwarded.
+    pub(crate) const COPIERS: Self = Self(u64::MAX - 2);
+
+    pub(crate) fn is_guest(self) -> bool {
+        matches!(self, Self::GUESTS | Self::COPIERS)
+    }
 }
 
 impl Caller {

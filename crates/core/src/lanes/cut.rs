@@ -24,9 +24,9 @@ impl Lanes {
     /// full block, and whatever the others leave. The first is taken whatever its length, so that no
     /// small budget stops the chain.
     ///
-    /// A batch that is longer than an equal part, and than any that an honest gateway would write now,
-    /// counts in part before it is taken. That part goes round with the height, so such a batch gets
-    /// into only as many full blocks as is fair.
+    /// A batch that is longer than an equal part, which an honest gateway would not write now, counts in
+    /// part before it is taken. That part goes round with the height, so such a batch gets into only as
+    /// many full blocks as is fair. It is never 0, so every lane's first short batch goes before it.
     pub fn choose(
         &mut self,
         parent: &CompactBlock,
@@ -47,12 +47,11 @@ impl Lanes {
         }));
 
         let first_lane = parent.header.height.next().0 as usize % count;
-        let load = Load { budget, ..self.load(now) };
-        let length_max = load.equal_part().max(load.batch_length_max());
+        let equal_part = Load { budget, ..self.load(now) }.equal_part();
         let turn = |rank: usize, taken: u64, next: Option<&&Slot>| {
-            let too_long =
-                next.map(|slot| slot.batch.length()).filter(|&length| length > length_max);
-            Reverse((taken + too_long.unwrap_or(0) * rank as u64 / count as u64, rank, taken))
+            let too_long = next.map(|slot| slot.batch.length()).filter(|&it| it > equal_part);
+            let counted = too_long.map_or(0, |length| (length * rank as u64 / count as u64).max(1));
+            Reverse((taken + counted, rank, taken))
         };
         let first_turn = |rank| turn(rank, 0, waiting[(first_lane + rank) % count].peek());
         let mut turns: BinaryHeap<_> = (0..count).map(first_turn).collect();

@@ -65,8 +65,12 @@ impl Lanes {
             return None;
         }
         let high = f64::from(budgets[budgets.len() - 1 - self.spec.faults()]);
-        let floor = self.spec.rules().block_transfers_floor;
-        Some(u64::from(floor).max((OVERFULL_BUDGETS * high) as u64))
+        Some(self.never_overfull().max((OVERFULL_BUDGETS * high) as u64))
+    }
+
+    /// What any block may hold. An honest leader takes its first batch however small the budget.
+    fn never_overfull(&self) -> u64 {
+        self.limits.batch_length.max(self.spec.rules().block_transfers_floor.into())
     }
 
     /// Takes a block that has just been committed, while the logs still have its batches.
@@ -92,8 +96,8 @@ impl Lanes {
 
         let budget = self.budget(now);
         let most = OVERFULL_BUDGETS * budget.max(self.expectation.budget) as f64;
-        let transfers = block.header.transfers;
-        let overfilled_in = if transfers > floor && f64::from(transfers) > most {
+        let transfers = u64::from(block.header.transfers);
+        let overfilled_in = if transfers > self.never_overfull() && transfers as f64 > most {
             Term::of(block.header.view)
         } else {
             self.expectation.overfilled_in

@@ -114,7 +114,11 @@ impl Load {
         }
         let soon = self.equal_part() as f64 * FORWARDED_WAIT.div_duration_f64(self.limits.interval);
         let turns = (soon.ceil() as u64).div_ceil(queued.addresses.max(1));
-        Room::Turns(turns.saturating_sub(queued.forwarded).div_ceil(queued.forwarders.max(1)) as u32)
+        let left = turns.saturating_sub(queued.forwarded).div_ceil(queued.forwarders.max(1));
+        // Followers take turns, so one that ignores its offers must not use up the others'. This many
+        // have their turns in half of that wait, however long the others' queues are.
+        let least = turns.div_ceil(2 * (queued.forwarders + 1));
+        Room::Turns(left.max(least) as u32)
     }
 
     /// How long ago the last committed block's time was.
@@ -127,8 +131,11 @@ impl Load {
         self.budget.div_ceil(self.limits.lanes)
     }
 
+    /// A batch that is longer than an equal part could wait for many full blocks.
     pub fn batch_length_max(&self) -> u64 {
-        (self.budget / BATCHES_A_BUDGET_MIN).clamp(1, self.limits.batch_length)
+        (self.budget / BATCHES_A_BUDGET_MIN)
+            .min(self.equal_part())
+            .clamp(1, self.limits.batch_length)
     }
 }
 

@@ -32,7 +32,7 @@ pub(super) enum Class {
 
 impl Class {
     pub fn of(caller: Caller) -> Self {
-        if caller.source == Source::GUESTS { Self::Guest } else { Self::Client }
+        if caller.source.is_guest() { Self::Guest } else { Self::Client }
     }
 }
 
@@ -50,8 +50,8 @@ pub(super) struct Backlog<R> {
     pub waste: Waste,
     /// What was forwarded here so long ago has been taken back by its forwarder.
     pub overdue: Overdue,
-    /// By class, with the address of the flow that each is in.
-    queues: [FairQueue<(Key, Source)>; 2],
+    /// By class, with the caller whose flow each is in.
+    queues: [FairQueue<(Key, Caller)>; 2],
     /// A queue only so that room in it is shared fairly.
     repeats: FairQueue<Repeat>,
     /// Oldest first.
@@ -84,7 +84,7 @@ impl<R> Backlog<R> {
         }
     }
 
-    pub fn queue(&self, class: Class) -> &FairQueue<(Key, Source)> {
+    pub fn queue(&self, class: Class) -> &FairQueue<(Key, Caller)> {
         &self.queues[class as usize]
     }
 
@@ -135,6 +135,10 @@ impl<R> Backlog<R> {
         entry.handed_at = entry.handed_at.and(handed_at);
         if entry.caller != caller {
             if !self.repeats.has_room(flow, Timestamp(0), 0, REPEATS_MAX) {
+                // Many addresses can use up that room. They must not hold the transfer back by it.
+                if entry.stage == Stage::Queued {
+                    self.queue_repeat(caller, signed);
+                }
                 return Some(Err(Code::Overloaded));
             }
             self.repeats.push(flow, Timestamp(0), 1, Repeat { key, caller, queued_for: None });
@@ -155,14 +159,23 @@ impl<R> Backlog<R> {
             let Some(&Entry { signed, stage, retries, .. }) = self.pending.get(key) else {
                 continue;
             };
-            let (queue, flow) = (self.queue(Class::of(caller)), self.flow(caller, key.0));
             let is_due = stage == Stage::Queued && queued_for != Some(retries);
-            if is_due && queue.has_room(flow, signed.transfer.expires_at, 0, REPEATS_MAX) {
-                self.push(flow, caller, &signed);
+            if is_due && self.queue_repeat(caller, &signed) {
                 repeat.queued_for = Some(retries);
             }
             self.repeats.push(Flow::new(caller, None), Timestamp(0), 1, repeat);
         }
+    }
+
+    /// Returns whether the caller's flow had room for it.
+    fn queue_repeat(&mut self, caller: Caller, signed: &SignedTransfer) -> bool {
+        let (queue, flow) =
+            (self.queue(Class::of(caller)), self.flow(caller, signed.transfer.from));
+        let has_room = queue.has_room(flow, signed.transfer.expires_at, 0, REPEATS_MAX);
+        if has_room {
+            self.push(flow, caller, signed);
+        }
+        has_room
     }
 
     /// Call it once for each committed block that is followed.
@@ -176,9 +189,9 @@ impl<R> Backlog<R> {
 
     fn push(&mut self, flow: Flow, caller: Caller, signed: &SignedTransfer) {
         // A forwarder has shared its turns among its clients. By expiry, its backlog would pass them again.
-        let is_forwarded = matches!(caller.source, Source::FORWARDERS | Source::GUESTS);
+        let is_forwarded = caller.source == Source::FORWARDERS || caller.source.is_guest();
         let order = if is_forwarded { Timestamp(0) } else { signed.transfer.expires_at };
-        let item = (key_of(signed), caller.source);
+        let item = (key_of(signed), caller);
         self.queues[Class::of(caller) as usize].push(flow, order, 1, item);
     }
 }
@@ -196,7 +209,7 @@ impl<R> Backlog<R> {
     ) -> Option<(u64, Outgoing)> {
         loop {
             let quantum = |source| if may_go(source) { self.waste.quantum(source) } else { 0 };
-            let (key, source) = self.queues[class as usize].pop_from(flows, quantum)?;
+            let (key, caller) = self.queues[class as usize].pop_from(flows, quantum)?;
             let Some(&mut Entry { signed, debit, serial, handed_at, .. }) =
                 self.pending.advance(key, Stage::Queued, stage)
             else {
@@ -214,7 +227,7 @@ impl<R> Backlog<R> {
                 matches!(verdict, Err(Code::InsufficientReserve | Code::Duplicate))
             };
             if !is_unpayable && signed.transfer.expires_at >= times.spreading_min {
-                return Some((serial, Outgoing { signed, source }));
+                return Some((serial, Outgoing { signed, caller }));
             }
             self.park(key, stage);
         }

@@ -3,15 +3,16 @@
 //! A transfer can hold its place in the lane and then be refused, which pays no fee. So an address
 //! may hold only as many places as it leaves free, plus as many as the last block ordered for it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use tollway_protocol::{
     Batch, BatchHeader, Block, ChainSpec, LaneTip, SecretKey, SignedTransfer, Timestamp,
 };
 
+use super::copiers::Fates;
 use crate::{
-    Source,
+    Caller, Source,
     lanes::{LaneBatch, Load, Writer},
 };
 
@@ -25,14 +26,14 @@ pub struct Batching {
 pub struct OwnBatch {
     pub sent: LaneBatch,
     pub batch: Arc<Batch>,
-    sources: Vec<Source>,
+    callers: Vec<Caller>,
 }
 
-/// A transfer that has left the queue, and the address that brought it.
+/// A transfer that has left the queue, and who brought it.
 #[derive(Clone, Copy)]
 pub(super) struct Outgoing {
     pub signed: SignedTransfer,
-    pub source: Source,
+    pub caller: Caller,
 }
 
 /// What the chain has done with the lane's transfers, apart from those that it ordered from there.
@@ -42,12 +43,14 @@ pub(super) struct Returned {
     pub refused: Vec<Outgoing>,
     /// Nothing is known against them.
     pub dropped: Vec<Outgoing>,
+    /// By validator: what became of those of its forwarded transfers that a cut named.
+    pub guests: BTreeMap<u16, Fates>,
 }
 
 pub(super) struct Lane {
     /// A transfer holds its place even after another lane has had it ordered, and it is no longer
-    /// pending. So the addresses are kept with the batch.
-    writer: Writer<(Arc<Batch>, Vec<Source>)>,
+    /// pending. So the callers are kept with the batch.
+    writer: Writer<(Arc<Batch>, Vec<Caller>)>,
     /// The places that each address holds, and how many of its transfers the last block ordered.
     held: HashMap<Source, u64>,
     paid: HashMap<Source, u64>,
@@ -61,15 +64,15 @@ impl Batching {
         let Self { mut previous, birth, batches } = self;
         let gateway = key.public();
         let sign = |outgoing: Vec<Outgoing>| {
-            let (transfers, sources): (Vec<_>, _) =
-                outgoing.into_iter().map(|Outgoing { signed, source }| (signed, source)).unzip();
+            let (transfers, callers): (Vec<_>, _) =
+                outgoing.into_iter().map(|Outgoing { signed, caller }| (signed, caller)).unzip();
             let (batch, length) = (Batch::new(&transfers), transfers.len() as u16);
             let header = BatchHeader { gateway, previous, birth, length, root: batch.digest() };
             previous = header.tip();
             OwnBatch {
                 sent: LaneBatch::new(header.sign(spec, key), &batch),
                 batch: batch.into(),
-                sources,
+                callers,
             }
         };
         batches.into_iter().map(sign).collect()
@@ -77,7 +80,7 @@ impl Batching {
 }
 
 impl Lane {
-    pub fn new(writer: Writer<(Arc<Batch>, Vec<Source>)>) -> Self {
+    pub fn new(writer: Writer<(Arc<Batch>, Vec<Caller>)>) -> Self {
         let (held, paid) = Default::default();
         Self { writer, held, paid, write_at: None, is_batching: false }
     }
@@ -119,7 +122,13 @@ impl Lane {
 
     /// Whether the address may take one more place in a lane that has so many `free`.
     pub fn may_hold(&self, source: Source, free: u64) -> bool {
-        self.held_by(source) < free + self.paid.get(&source).copied().unwrap_or(0)
+        self.places_for(source, free) > 0
+    }
+
+    /// How many more it may take, if each that it takes leaves one fewer free.
+    pub fn places_for(&self, source: Source, free: u64) -> u64 {
+        let paid = self.paid.get(&source).copied().unwrap_or(0);
+        (free + paid).saturating_sub(self.held_by(source)).div_ceil(2)
     }
 
     pub fn held_by(&self, source: Source) -> u64 {
@@ -143,12 +152,12 @@ impl Lane {
     pub fn write(&mut self, batches: &mut Vec<OwnBatch>) -> Vec<Outgoing> {
         assert!(std::mem::take(&mut self.is_batching), "only what was batched is written");
         let mut dropped = Vec::new();
-        batches.retain_mut(|OwnBatch { sent, batch, sources }| {
-            let kept = (batch.clone(), std::mem::take(sources));
+        batches.retain_mut(|OwnBatch { sent, batch, callers }| {
+            let kept = (batch.clone(), std::mem::take(callers));
             let written = self.writer.write(sent.signed.header, kept);
             written.map_err(|kept| dropped.extend(transfers_of(&kept))).is_ok()
         });
-        dropped.iter().for_each(|outgoing| self.release(outgoing.source));
+        dropped.iter().for_each(|outgoing| self.release(outgoing.caller.source));
         dropped
     }
 
@@ -160,15 +169,20 @@ impl Lane {
         let mut admitted = own.flat_map(|(_, batch)| batch.transfers()).peekable();
         let (mut returned, mut paid) = (Returned::default(), HashMap::default());
         for outgoing in ended.cut.iter().flat_map(transfers_of) {
-            match admitted.next_if_eq(&&outgoing.signed) {
-                Some(_) => *paid.entry(outgoing.source).or_default() += 1,
+            let found = admitted.next_if_eq(&&outgoing.signed);
+            if outgoing.caller.source.is_guest() {
+                let fates = returned.guests.entry(outgoing.caller.port).or_default();
+                *found.map_or(&mut fates.refused, |_| &mut fates.ordered) += 1;
+            }
+            match found {
+                Some(_) => *paid.entry(outgoing.caller.source).or_default() += 1,
                 None => returned.refused.push(outgoing),
             }
         }
         drop(admitted);
         returned.dropped.extend(ended.dropped.iter().flat_map(transfers_of));
-        let sources = ended.cut.iter().chain(&ended.dropped).flat_map(|(_, sources)| sources);
-        sources.for_each(|&source| self.release(source));
+        let callers = ended.cut.iter().chain(&ended.dropped).flat_map(|(_, callers)| callers);
+        callers.for_each(|caller| self.release(caller.source));
         self.paid = paid;
         returned
     }
@@ -182,6 +196,6 @@ impl Lane {
     }
 }
 
-fn transfers_of((batch, sources): &(Arc<Batch>, Vec<Source>)) -> impl Iterator<Item = Outgoing> {
-    batch.transfers().iter().zip(sources).map(|(&signed, &source)| Outgoing { signed, source })
+fn transfers_of((batch, callers): &(Arc<Batch>, Vec<Caller>)) -> impl Iterator<Item = Outgoing> {
+    batch.transfers().iter().zip(callers).map(|(&signed, &caller)| Outgoing { signed, caller })
 }

@@ -19,6 +19,7 @@
 
 mod backlog;
 mod checks;
+mod copiers;
 mod forward;
 mod lag;
 mod lane;
@@ -117,7 +118,7 @@ impl<R: Clone> Mempool<R> {
         if caller.source == Source::FORWARDERS {
             *handed_at = Some(now);
             if u64::from(caller.port) < load.limits.lanes {
-                caller.source = Source::GUESTS;
+                caller.source = self.outlet.copiers.source_of(caller.port);
             }
         }
         let (tip, class) = (self.tip.clone(), Class::of(*caller));

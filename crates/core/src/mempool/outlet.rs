@@ -6,6 +6,7 @@ use tollway_protocol::{Batch, Block, SignedTransfer, Timestamp};
 
 use super::{
     backlog::{Backlog, Class},
+    copiers::Copiers,
     forward::{Forwarder, Role},
     lane::{Batching, Lane, Outgoing, OwnBatch, Returned},
     limits::FORWARD_TICK,
@@ -28,6 +29,7 @@ pub(super) struct Outlet {
     /// The same for followers. With only their turns among the clients, what they handed over as a flood
     /// began would take blocks to write, and their light clients would wait behind it.
     lent_to_followers: u64,
+    pub copiers: Copiers,
     forwarder: Forwarder,
     /// When to forward next, while there is more than the lane can take.
     forward_at: Option<Timestamp>,
@@ -42,6 +44,7 @@ impl Outlet {
             lane: None,
             lent: 0,
             lent_to_followers: 0,
+            copiers: Copiers::default(),
             forwarder: Forwarder::new(seed),
             forward_at: None,
             reviews: Reviews::default(),
@@ -58,11 +61,17 @@ impl Outlet {
         now: Timestamp,
     ) -> Option<Batching> {
         let lane = self.lane.as_mut()?;
+        self.copiers.note_load(load);
         let [clients, guests] =
             [Class::Client, Class::Guest].map(|class| backlog.queue(class).size());
+        let copied = backlog.queue(Class::Guest).address_size(Source::COPIERS);
+        let held_by_copiers = lane.held_by(Source::COPIERS);
+        let for_copiers =
+            lane.places_for(Source::COPIERS, load.spare()).max(load.guaranteed(held_by_copiers));
         self.lent = self.lent.max(load.to_lend(clients));
         self.lent_to_followers = self.lent_to_followers.max(load.to_lend(clients));
-        let may_go = guests.min(self.lent.max(load.guaranteed(lane.held_by(Source::GUESTS))));
+        let guaranteed = load.guaranteed(lane.held_by(Source::GUESTS) + held_by_copiers);
+        let may_go = (guests - copied + copied.min(for_copiers)).min(self.lent.max(guaranteed));
         let count = lane.due(clients + guests, clients + may_go, load, now);
         let for_guests = may_go.min(count.div_ceil(2).max(count.saturating_sub(clients)));
         let places = load.limits.transfers_written().saturating_sub(load.own);
@@ -77,13 +86,17 @@ impl Outlet {
         for (class, only, until) in rounds {
             for taken in outgoing.len() as u64..until {
                 let may_hold = |source| {
-                    only.is_none_or(|only| only == source) && lane.may_hold(source, places - taken)
+                    let has_place = match source {
+                        Source::COPIERS => lane.held_by(source) < held_by_copiers + for_copiers,
+                        _ => lane.may_hold(source, places - taken),
+                    };
+                    has_place && only.is_none_or(|only| only == source)
                 };
                 let next = backlog.dequeue((class, Flows::All), Stage::InLane, may_hold, tip, now);
                 let Some((serial, next)) = next else { break };
-                lane.hold(next.source);
-                match next.source {
-                    Source::GUESTS => self.lent = self.lent.saturating_sub(1),
+                lane.hold(next.caller.source);
+                match next.caller.source {
+                    Source::GUESTS | Source::COPIERS => self.lent = self.lent.saturating_sub(1),
                     Source::FORWARDERS => {
                         self.lent_to_followers = self.lent_to_followers.saturating_sub(1);
                     }
@@ -166,11 +179,12 @@ impl Outlet {
     /// ordered must have left the backlog.
     pub fn follow<R>(&mut self, backlog: &mut Backlog<R>, block: &Block) {
         let returned = self.lane.as_mut().map(|lane| lane.follow(block));
-        let Returned { refused, dropped } = returned.unwrap_or_default();
+        let Returned { refused, dropped, guests } = returned.unwrap_or_default();
+        self.copiers.follow(guests);
         // The others are copies. Anyone can get one ordered through another lane, so nobody is blamed.
-        for Outgoing { signed, source } in &refused {
+        for Outgoing { signed, caller } in &refused {
             if backlog.pending.holds(signed) {
-                backlog.waste.charge(*source, Some(signed.transfer.from));
+                backlog.waste.charge(caller.source, Some(signed.transfer.from));
             }
         }
         for Outgoing { signed, .. } in refused.iter().chain(&dropped) {
@@ -184,8 +198,10 @@ impl Outlet {
 
     pub fn queued_for_lane<R>(&self, backlog: &Backlog<R>, load: &Load) -> Option<Queued> {
         let clients = backlog.queue(Class::Client);
+        // Copiers cannot take all of the spare room, so what they have queued must not hide it.
+        let copied = backlog.queue(Class::Guest).address_size(Source::COPIERS);
         self.lane.as_ref().filter(|lane| lane.is_open(load)).map(|_| Queued {
-            transfers: backlog.queued(),
+            transfers: backlog.queued() - copied,
             forwarded: clients.address_size(Source::FORWARDERS),
             addresses: clients.addresses_with(Source::FORWARDERS),
             forwarders: clients.connections(Source::FORWARDERS),

@@ -48,8 +48,16 @@ pub fn setup(validators: usize, block_interval_ms: u64, init_arguments: &[&str])
     Setup { validators, block_interval_ms, threads: Some(1), init_arguments, ..Setup::default() }
 }
 
+/// A liar whose lane is closed does no more harm, and the test would show nothing.
+async fn ensure_lanes_stayed_open(attack: &Attack) -> Result<()> {
+    let closed = attack.network.probe(0).count("tollway_closed_lanes").await?;
+    ensure!(closed == 0, "{closed} lanes were closed");
+    Ok(())
+}
+
 fn ensure_served_within(report: &Report, ms: u64) -> Result<()> {
     let is_served = report.p99_ms <= Wait::Ms(ms) && report.longest_gap_ms <= ms;
+    ensure!(report.expired == 0, "payments expired: {}", report.last_line());
     ensure!(is_served, "payments waited over {ms} ms: {}", report.last_line());
     Ok(())
 }
@@ -59,6 +67,7 @@ async fn batches_scattered_over_different_quorums_do_not_stop_the_chain() -> Res
     let attack = Attack::start(Scatter, &setup(31, 500, &[SMALL_BLOCKS]), ACCOUNTS).await?;
     let report = attack.pay(50, 20).await?;
     ensure!(attack.told().await? >= 200, "the liars scattered few batches");
+    ensure_lanes_stayed_open(&attack).await?;
     ensure_served_within(&report, 5000)?;
     attack.end()
 }
@@ -92,6 +101,7 @@ async fn transfers_forwarded_to_liars_are_taken_back_and_ordered() -> Result<()>
     let report = attack.pay_at(times_us, vec![0]).await?;
     let taken_back = attack.network.probe(0).count("tollway_gateway_recalled_total").await?;
     ensure!(taken_back > 0, "nothing was forwarded to a liar");
+    ensure_lanes_stayed_open(&attack).await?;
     ensure_served_within(&report, 5000)?;
     attack.end()
 }

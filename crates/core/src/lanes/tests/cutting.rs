@@ -226,7 +226,7 @@ fn a_validator_offers_forwarders_the_room_that_its_queue_leaves_or_else_their_ne
         (queued(0, 0), Room::Spare(paced)),
         (queued(10, 0), Room::Spare(paced - 10)),
         (queued(9000, 0), Room::Turns(500)),
-        (queued(9000, 2000), Room::Turns(0)),
+        (queued(9000, 2000), Room::Turns(200)),
         (None, Room::Closed),
     ] {
         network.apply(1, Event::Queued(queued));
@@ -276,4 +276,39 @@ fn under_a_small_budget_a_lane_is_checked_and_made_ready_no_faster_than_an_hones
     let ready_max = 88 + network.limits.burst();
     assert!((88..=ready_max).contains(&(32 * network.ready(0, 3))), "{}", network.ready(0, 3));
     assert!(network.held(0, 3) <= network.ready(0, 3) + 2);
+}
+
+/// Among 100, the liars' lanes are numbered in a row and full of the longest batches. Each is a sixteenth
+/// of a block, or a whole one.
+#[test]
+fn a_short_batch_is_in_the_next_block_however_small_the_blocks_and_long_the_liars_batches() {
+    for budget in [16 * LONGEST as u64, LONGEST as u64] {
+        let mut network = Network::new(100, 1);
+        let junk = network.fares(LONGEST);
+        for block in 0..100 {
+            let top = network.top();
+            for lane in (67..100).chain([1]) {
+                if network.log(0, lane).end() == top.compact().lane(lane) {
+                    let fares = if lane == 1 { &junk[..1] } else { &junk };
+                    let batch = network.batch(lane, top.compact().lane(lane), fares);
+                    network.send(lane, 0, &[batch]);
+                }
+            }
+            network.run(20);
+            for from in 2..70 {
+                let mut frame = network.frame(from, None);
+                for (lane, claim) in frame.claims.iter_mut().enumerate() {
+                    let end = network.log(0, lane).end();
+                    claim.held = ShortNumber::of(end.number);
+                    claim.tag = frame.salt.tag(end.hash);
+                }
+                network.apply(0, Event::Frame(PeerId(from as u16), frame));
+            }
+            network.run(100);
+            let cut = network.choose(0, budget);
+            assert_eq!(cut.reaches[1].batches, 1, "in block {block} of {budget}");
+            network.commit(0, &cut);
+            network.show_all();
+        }
+    }
 }

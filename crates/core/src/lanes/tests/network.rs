@@ -64,12 +64,16 @@ impl Network {
         Self::seeded(validators, running, 0)
     }
 
-    /// It starts once the lanes have opened.
     pub fn seeded(validators: usize, running: usize, seed: u32) -> Self {
+        Self::with_floor(validators, running, seed, 100)
+    }
+
+    /// It starts once the lanes have opened.
+    pub fn with_floor(validators: usize, running: usize, seed: u32, floor: u32) -> Self {
         let rules = Rules {
             lanes_transfers_max: WINDOW as u32 * validators as u32,
             block_batches_max: BATCHES_KEPT as u32 * validators as u32,
-            block_transfers_floor: 100,
+            block_transfers_floor: floor,
             ..Rules::default()
         };
         let node = Node::among(validators, rules, &[Amount(1 << 40); 3]);

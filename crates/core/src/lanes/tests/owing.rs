@@ -156,3 +156,28 @@ fn a_stance_reaches_the_others_at_once_and_counts_only_for_its_term_and_while_it
     network.run(FRAME_MEMORY.as_millis() as u64 + DELAY_MS);
     assert_eq!(complaints(&network, 5), 0);
 }
+
+/// A cut takes its first batch whatever its length. If voters refused that block, nothing could
+/// commit, and so the batch could never expire.
+#[test]
+fn a_block_of_one_longest_batch_is_not_overfull_however_low_the_floor_and_the_budget() {
+    let mut network = Network::with_floor(4, 1, 0, 10);
+    network.apply(0, Event::Budget(10));
+    network.owe(3, 1, LONGEST);
+    network.run(2000);
+    for from in 1..4 {
+        let mut frame = network.frame(from, None);
+        frame.capacity.budget = 10;
+        network.apply(0, Event::Frame(PeerId(from as u16), frame));
+    }
+    let largest = network.peers[0].machine.largest_honest_block(network.now());
+    let cut = network.choose(0, 10);
+    network.commit(0, &cut);
+    network.show_all();
+    assert_eq!([Some(network.top().header().transfers.into()), largest], [Some(LONGEST as u64); 2]);
+
+    let (block, now) = (network.top(), network.now());
+    let machine = &mut network.peers[0].machine;
+    machine.settle(block.compact(), now);
+    assert_ne!(machine.owed().overfilled_in, Term::of(block.header().view));
+}

@@ -211,3 +211,27 @@ fn one_transfer_submitted_again_and_again_does_not_cost_work_after_every_block()
     let repeats = network.gateways[0].backlog.repeats();
     assert!(repeats <= 2 * limits::REPEATS_MAX, "{repeats}");
 }
+
+#[test]
+fn a_fare_that_an_attacker_brought_first_is_ordered_though_the_repeats_are_used_up() {
+    // What they repeat waits for its sender to be paid, and so stays pending.
+    let (mut network, parked) = Network::with_payment(90, 100);
+    network.run_elsewhere(&[network.payment(PAYER, 2, 90)]);
+    network.run();
+    for (source, port) in (100..120).flat_map(|source| (0..2000).map(move |port| (source, port))) {
+        let caller = Caller { source: Source(source), port };
+        while network.submit(caller, &[parked]).unwrap().verdict.refused.is_empty() {}
+    }
+    network.budget = 50;
+    let fare = network.payment(9000, 1, 2);
+    assert_eq!(network.offer(0, ATTACKER, &[fare]), []);
+    let is_ordered = (0..2).any(|block| {
+        let (first, expiry) = (10_000 + 100 * block, network.now.0 / BLOCK_MS - START.0 + 4);
+        let sooner = network.fares(first..first + 100).into_iter();
+        let sooner = Vec::from_iter(sooner.map(|signed| network.expiring(signed, expiry)));
+        network.offer(0, ATTACKER, &sooner);
+        network.offer(0, TILL, &[fare]);
+        network.run().transfers().any(|signed| *signed == fare)
+    });
+    assert!(is_ordered);
+}

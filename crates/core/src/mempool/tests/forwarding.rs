@@ -337,3 +337,70 @@ fn room_that_was_offered_to_a_follower_is_kept_though_a_flood_comes_before_its_t
     let is_followers = |from: AccountId| (1000..1400).contains(&from.0);
     assert_eq!(block.transfers().filter(|signed| is_followers(signed.transfer.from)).count(), 160);
 }
+
+impl Network {
+    /// The peer forwards the same new fares to each of these validators, whatever room they offer.
+    fn crowd(&mut self, peer: u16, validators: usize, riders: &mut impl Iterator<Item = u32>) {
+        let copies = Vec::from_iter(riders.take(100).map(|rider| self.payment(rider, 0, 2)));
+        for validator in 0..validators {
+            self.offer(validator, Caller::forwarder(PeerId(peer)), &copies);
+        }
+    }
+}
+
+#[test]
+fn a_forwarder_that_ignores_offers_does_not_use_up_a_followers() {
+    // A validator, and then another follower.
+    for (liar, honest) in [(3, 3), (5, 4)] {
+        let mut network = Network::new(4);
+        (network.budget, network.silent) = (400, vec![liar.into()]);
+        let mut riders = 1000..;
+        for block in 0..8 {
+            for step in 0..STEPS_A_BLOCK as u32 {
+                network.crowd(liar, honest, &mut riders);
+                let rider = 10 + 10 * block + step;
+                network.offer(network.follower(), TILL, &network.fares(rider..rider + 1));
+                network.step();
+            }
+            network.lead();
+            let ordered = network.ordered.len() as u32;
+            assert!(ordered + 10 >= 10 * block, "{ordered} by block {block} beside {liar}");
+        }
+    }
+}
+
+/// The gateway's clients need 1.6 equal parts, and so two fifths of each block.
+#[test]
+fn copies_that_a_validator_forwards_to_every_lane_leave_room_for_a_busy_gateway() {
+    let mut network = Network::new(4);
+    (network.budget, network.silent) = (400, vec![3]);
+    let (mut riders, mut ordered) = (10.., Vec::new());
+    for _ in 0..16 {
+        for _ in 0..STEPS_A_BLOCK {
+            network.crowd(3, 3, &mut riders);
+            let fares = riders.by_ref().take(16).map(|rider| network.payment(rider, 0, 2));
+            network.offer(0, TILL, &Vec::from_iter(fares));
+            network.step();
+        }
+        network.lead();
+        ordered.push(network.ordered.drain(..).count());
+    }
+    assert!(ordered[4..].iter().sum::<usize>() >= 12 * 160, "{ordered:?}");
+}
+
+/// An idle gateway takes two whole blocks' worth, as a burst needs. If the others fill up a moment later,
+/// as they do after an outage, it is served only its equal part.
+#[test]
+#[should_panic(expected = "older fares expired while newer ones were ordered")]
+fn known_bug_a_backlog_that_one_gateway_took_outlives_the_newer_fares_of_the_others() {
+    let mut network = Network::new(10);
+    network.budget = 400;
+    let old = network.fares(1000..1800).into_iter().map(|signed| network.expiring(signed, 10));
+    let old = Vec::from_iter(old);
+    assert_eq!(network.offer(0, TILL, &old), []);
+    for block in 0..12 {
+        (1..10).for_each(|gateway| network.flood(gateway, TILL, 10 * block + gateway as u32));
+        network.run();
+    }
+    assert!(network.released.is_empty(), "older fares expired while newer ones were ordered");
+}

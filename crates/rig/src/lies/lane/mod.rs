@@ -35,6 +35,8 @@ pub struct OwnLane {
     pub is_fork_passed_on: bool,
     /// Whether batches have expired that some honest validator may still hold.
     has_dropped: bool,
+    /// Whether nothing has been signed for the next batch's place. Something may have been before a start.
+    is_place_unused: bool,
     /// How much of this lane each honest validator last claimed, and when.
     pub claims: BTreeMap<PeerId, (ShortNumber, SystemTime)>,
 }
@@ -86,6 +88,7 @@ impl OwnLane {
         let births = self.batches.iter().map(|(sent, _)| sent.signed.header.birth);
         self.batches.truncate(births.take_while(|birth| time < birth.plus(lifetime)).count());
         self.has_dropped |= self.batches.len() < before;
+        self.is_place_unused &= self.batches.len() == before;
         self.is_secret &= !self.batches.is_empty();
         (self.block, self.committed) = (Some(block), tip);
     }
@@ -146,7 +149,14 @@ pub fn write(
     audience: &[PeerId],
 ) -> Vec<LaneBatch> {
     let mut lane = liar.lane.lock();
-    let signed = sign(liar, lane.end(), birth, &batches);
+    // Two births in one place, under a lifetime apart, would get the lane closed and end the lie. So a
+    // batch that replaces an expired one is born now, as an honest one is. Those behind it need not be.
+    let stays_open = [Lie::Bury, Lie::Scatter].iter().any(|lie| liar.lies.contains(lie));
+    let replacing = if stays_open && !lane.is_place_unused { batches.len().min(1) } else { 0 };
+    let mut signed = sign(liar, lane.end(), lane.time(), &batches[..replacing]);
+    let previous = signed.last().map_or(lane.end(), |sent| sent.signed.header.tip());
+    signed.extend(sign(liar, previous, birth, &batches[replacing..]));
+    lane.is_place_unused |= !signed.is_empty();
     lane.batches.extend(signed.iter().cloned().zip(batches.iter().cloned()));
     lane.is_secret |= audience.len() <= liar.spec.faults();
     drop(lane);
