@@ -56,7 +56,7 @@ pub const MEMORY_FOR_LEAST_BOUNDS: u64 = 1 << 30;
 /// A bound may be exceeded by one part in this many, while connections that gave way are closing.
 pub const OVERDRAFT_ONE_IN: usize = 4;
 
-/// How long a holder of a single unit is safe from a newcomer. Without it, a crowd of honest clients
+/// How long a holder of a single read or download is safe from a newcomer. Without it, a crowd of honest clients
 /// would close one another's connections before any had its answer.
 pub const HOLDING_GRACE: Duration = Duration::from_secs(1);
 

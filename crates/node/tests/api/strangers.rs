@@ -163,6 +163,19 @@ fn idle_connections_get_part_of_the_open_files_and_give_way_to_a_newcomer() {
     });
 }
 
+#[test]
+fn a_neighbour_whose_connections_are_all_new_keeps_nobody_out() {
+    serve(async |served| {
+        let address = listen(Server::new(served.gateway.clone(), SCARCE));
+        let mut sockets = Vec::new();
+        for _ in 0..SCARCE.connections() / 2 {
+            sockets.push(connect(stranger(1), address).await);
+        }
+        let status = http2_client(stranger(1)).get(format!("http://{address}/v1/status"));
+        assert!(status.send().await.unwrap().status().is_success());
+    });
+}
+
 /// Look-ups of so many rows that wait, until `client` is refused. `address` is its `X-Forwarded-For`.
 async fn take(served: &Served, client: &Client, address: &str, rows: usize) -> Vec<Response> {
     let (never_sent, mut waiting) = (vec![served.sign(unsigned(1, 2, 5)); rows], Vec::new());

@@ -1,6 +1,6 @@
 //! Limits on all that requests can make the node hold, from their connections to their unsent answers.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, time::Duration};
 
 use axum::{
     body::{Body, Bytes, HttpBody, to_bytes},
@@ -46,7 +46,12 @@ impl Quotas {
     pub fn new(resources: Resources) -> Self {
         let scaled = |limit, most| Quota::new(limit, resources.scale(most));
         Self {
-            connections: Quota::new(Limit::Connections, resources.connections()),
+            // With a grace, whoever renewed its connections within it could keep all others out.
+            connections: Quota::with_grace(
+                Limit::Connections,
+                resources.connections(),
+                Duration::ZERO,
+            ),
             open_requests: scaled(Limit::OpenRequests, OPEN_REQUESTS_BYTES_MAX),
             body_bytes: scaled(Limit::BodyBytes, BODIES_BYTES_MAX),
             waiting_requests: scaled(Limit::WaitingRequests, WAITING_REQUESTS_MAX),

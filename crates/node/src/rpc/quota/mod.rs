@@ -6,16 +6,22 @@
 
 mod ranking;
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
 };
 
 use parking_lot::Mutex;
 use tollway_core::{Caller, Limit};
 
 use self::ranking::Ranking;
-use crate::{Watch, limits::OVERDRAFT_ONE_IN};
+use crate::{
+    Watch,
+    limits::{HOLDING_GRACE, OVERDRAFT_ONE_IN},
+};
 
 #[derive(Clone)]
 pub struct Quota(Arc<Mutex<Usage>>);
@@ -23,6 +29,7 @@ pub struct Quota(Arc<Mutex<Usage>>);
 struct Usage {
     limit: Limit,
     size: usize,
+    grace: Duration,
     free: usize,
     /// What closed connections have yet to drop. It counts as free, or one need would close many.
     closing: usize,
@@ -87,7 +94,12 @@ impl Closer {
 
 impl Quota {
     pub fn new(limit: Limit, size: usize) -> Self {
-        let usage = Usage { limit, size, free: size, closing: 0, addresses: Ranking::default() };
+        Self::with_grace(limit, size, HOLDING_GRACE)
+    }
+
+    pub fn with_grace(limit: Limit, size: usize, grace: Duration) -> Self {
+        let usage =
+            Usage { limit, size, grace, free: size, closing: 0, addresses: Ranking::default() };
         Self(Arc::new(Mutex::new(usage)))
     }
 
@@ -114,7 +126,7 @@ impl Usage {
         if self.free >= self.addresses.size(source) + 2 * more {
             return true;
         }
-        while let Some(other) = self.addresses.giving_way_to(source, more)
+        while let Some(other) = self.addresses.giving_way_to(source, more, self.grace)
             && let Some(largest) = self.addresses.get(other).and_then(Ranking::largest)
             && let Some(closer) = self.closer(other, largest)
         {
@@ -126,7 +138,8 @@ impl Usage {
             }
         }
         let neighbours = self.addresses.get(source);
-        let neighbour = neighbours.and_then(|it| it.giving_way_to(holder.number(), more));
+        let neighbour =
+            neighbours.and_then(|it| it.giving_way_to(holder.number(), more, self.grace));
         let Some(closer) = neighbour.and_then(|it| self.closer(source, it)) else { return false };
         self.close(source, &closer);
         true

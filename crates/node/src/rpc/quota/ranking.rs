@@ -2,11 +2,13 @@
 
 #![allow(clippy::disallowed_methods, reason = "ages decide only among real connections")]
 
-use std::{cmp::Reverse, collections::BTreeSet, time::Instant};
+use std::{
+    cmp::Reverse,
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use foldhash::HashMap;
-
-use crate::limits::HOLDING_GRACE;
 
 #[derive(Default)]
 pub struct Ranking<V> {
@@ -48,11 +50,12 @@ impl<V: Default> Ranking<V> {
     }
 
     /// The largest, if it holds twice what `asker` would. With a smaller margin, two would take from
-    /// each other by turns. Where all hold a single unit, the oldest gives way to a newcomer.
-    pub fn giving_way_to(&self, asker: u64, more: usize) -> Option<u64> {
+    /// each other by turns. Where all hold a single unit, the oldest gives way to a newcomer
+    /// once it has had its `grace`.
+    pub fn giving_way_to(&self, asker: u64, more: usize, grace: Duration) -> Option<u64> {
         let &(size, Reverse(since), key) = self.order.last()?;
         let wanted = self.size(asker).saturating_add(more);
-        let gives_way = size / 2 >= wanted || (wanted == 1 && since.elapsed() >= HOLDING_GRACE);
+        let gives_way = size / 2 >= wanted || (wanted == 1 && since.elapsed() >= grace);
         gives_way.then_some(key)
     }
 }
