@@ -11,4 +11,4 @@ Behind many such keys only the probe moved the backlog, by 32 a second.
 
 **Cost.** A look-up in the backlog for each outcome, not measured.
 
-**Test.** `the_backlog_goes_on_at_once_behind_transfers_that_were_certified_while_they_waited_in_it`, in `crates/client/tests/scripted/hedged_backlog.rs`.
+**Test.** `the_backlog_goes_on_at_once_behind_transfers_that_were_certified_while_they_waited_in_it`, in `crates/client/tests/scripted/hedging.rs`.

@@ -5,6 +5,17 @@ use std::{ops::RangeInclusive, time::Duration};
 /// Transfers in one request. Larger loads are dealt over several nodes.
 pub const REQUEST_ROWS_MAX: usize = tollway_protocol::limits::BATCH_TRANSFERS_MAX;
 
+/// A request of this many rows is an upload, and waits its turn for the link. A smaller one never does.
+pub const UPLOAD_ROWS_MIN: usize = 256;
+
+/// So many uploads may be unanswered, or as many as were answered within [`UPLOAD_MEMORY`].
+pub const UPLOADS_MIN: usize = 4;
+pub const UPLOAD_MEMORY: Duration = Duration::from_millis(2500);
+
+/// After this long an upload no longer counts, in case all that are under way went to silent nodes.
+/// The least window of full requests takes as long at 0.75 Mbit/s.
+pub const UPLOAD_PATIENCE: Duration = Duration::from_secs(5);
+
 /// Submissions, and answers, that wait for the submitter's task.
 pub const CHANNEL_MESSAGES_MAX: usize = 4096;
 

@@ -66,6 +66,8 @@ pub(super) struct Turn {
     pub order: Vec<usize>,
     /// The same for a transfer that has lost time already, and should run no more risks.
     pub trusted_first: Vec<usize>,
+    /// Those that are worse than most, by number.
+    pub avoided: Vec<usize>,
     /// A gateway to try with one transfer.
     pub trial: Option<usize>,
 }
@@ -110,6 +112,9 @@ impl Gateways {
         let mut order = self.round.clone();
         order.sort_by_key(|&node| rank(&self.gateways[node]).max(usual));
 
+        let is_avoided = |&node: &usize| rank(&self.gateways[node]) > usual;
+        let avoided = (0..self.gateways.len()).filter(is_avoided).collect();
+
         let passed = self.round.iter().position(|&node| node == order[0]).expect("all are in it");
         let (mut trial, may_try) = (None, matches!(purpose, Purpose::First | Purpose::Backlog));
         for &node in &self.round[..=passed] {
@@ -130,7 +135,7 @@ impl Gateways {
             let gateway = &self.gateways[node];
             gateway.health != Health::Delivering || gateway.penalty > 0
         });
-        Turn { order, trusted_first, trial }
+        Turn { order, trusted_first, avoided, trial }
     }
 
     pub fn is_any_delivering_besides(&self, node: usize) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! A pending transfer is in one of four places:
 //!
-//! - **ready** to be sent. A new transfer leaves at once, however many others are waiting;
+//! - **ready** to be sent. A new transfer leaves at once, unless it is one of many and `uploads` finds the link busy;
 //! - in a **request**, until its node answers or it is late. It is then *hedged*: sent to another as well;
 //! - **paused**, with exponential backoff, after a refusal that is about this transfer or that node;
 //! - in the **backlog**, if the whole network is full or down. That is resent oldest first.
@@ -16,6 +16,7 @@ mod gateways;
 mod overtaking;
 mod pending;
 mod request;
+mod uploads;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -38,10 +39,11 @@ use self::{
     overtaking::Overtaking,
     pending::{Denial, Key, Pending},
     request::{Evidence, Purpose, Request},
+    uploads::{Uploads, Waiting},
 };
 use crate::{
     Answer, Outcome, Policy,
-    limits::{REQUEST_ROWS_MAX, SUBMISSION_WAIT, TICK},
+    limits::{REQUEST_ROWS_MAX, SUBMISSION_WAIT, TICK, UPLOAD_ROWS_MIN},
     timing::Timing,
 };
 
@@ -62,6 +64,7 @@ pub struct Submitter<T> {
     /// The end of each pause, and any deadline that may pass in the backlog.
     timers: BTreeSet<(Duration, Key)>,
     backlog: Backlog,
+    uploads: Uploads,
     send_at: Duration,
     tick_at: Duration,
     actions: Vec<Action<T>>,
@@ -75,6 +78,7 @@ impl<T: Ticket> Submitter<T> {
             gateways: Gateways::new(nodes, timing, &mut rng),
             overtaking: Overtaking::new(timing, spec.faults()),
             backlog: Backlog::default(),
+            uploads: Uploads::default(),
             policy: *policy,
             spec,
             timing,
@@ -128,6 +132,7 @@ impl<T: Ticket> Submitter<T> {
         let Some(request) = self.requests.get_mut(&id) else { return };
         let (kind, was_heard) = (request.kind, replace(&mut request.is_heard, true));
         self.gateways.on_answer(request.node);
+        self.uploads.on_arrived(id, now.elapsed);
         match answer {
             Answer::Refused(refusals) => {
                 if request.purpose == Purpose::Backlog && !was_heard {
@@ -138,7 +143,8 @@ impl<T: Ticket> Submitter<T> {
             }
             Answer::Certified { rows, positions, certificate } => {
                 self.backlog.on_certified(rows.len());
-                if !request.is_late {
+                // In a full network honest queues differ by seconds, and to avoid one loses a share.
+                if !request.is_late || self.gateways.is_network_full() {
                     self.gateways.on_certified_in_time(request.node);
                 }
                 for (row, position) in rows.into_iter().zip(positions) {
@@ -179,9 +185,15 @@ impl<T: Ticket> Submitter<T> {
             let refuse = |row| Refusal { row, code, retry_after_ms };
             self.on_refusals(now, id, &Vec::from_iter((0..request.size as Row).map(refuse)));
         }
+        match end {
+            End::Refused { code: Code::Overloaded, .. } => self.uploads.on_arrived(id, now.elapsed),
+            _ => self.uploads.on_ended(id),
+        }
         let Some(request) = self.requests.remove(&id) else { return };
         let is_submission = request.kind == Kind::Submit;
-        let owes_answers = is_submission || request.is_referred;
+        let is_still_queued =
+            self.gateways.is_network_full() && now.elapsed >= request.sent_at + SUBMISSION_WAIT;
+        let owes_answers = (is_submission && !is_still_queued) || request.is_referred;
         match end {
             End::Finished if owes_answers && request.keys().next().is_some() => {
                 self.gateways.on_late(request.node, id, now.elapsed);
@@ -229,6 +241,9 @@ impl<T: Ticket> Submitter<T> {
             self.tick_at = now.elapsed + TICK;
             self.tick(now);
         }
+        while let Some(Waiting { keys, purpose, .. }) = self.uploads.pop(now.elapsed) {
+            self.dispatch(now, &keys, purpose);
+        }
     }
 
     pub fn wake_at(&self) -> Option<Duration> {
@@ -274,6 +289,9 @@ impl<T: Ticket> Submitter<T> {
         let is_unsent = |&key: &Key| self.pending.get(key).is_some_and(|it| it.request.is_none());
         ready.extend(due.map(|(_, key)| key).filter(is_unsent).take(retries_max - oldest.len()));
         self.send(now, &ready, Purpose::Retry);
+        while let Some(Waiting { keys, purpose, .. }) = self.uploads.pop_overdue(now.elapsed) {
+            self.dispatch(now, &keys, purpose);
+        }
         self.send_scout(now);
     }
 
@@ -298,7 +316,7 @@ impl<T: Ticket> Submitter<T> {
                 request.keys().filter(is_own).partition(|&key| deadline(key) <= now.elapsed);
             request.deadline = rest.into_iter().map(deadline).min().unwrap_or(Duration::MAX);
             late.into_iter().for_each(|key| self.give_up(key));
-        } else if !request.is_late && request.is_overdue(evidence, now) {
+        } else if !request.is_late && request.is_overdue(evidence, now.elapsed) {
             request.is_late = true;
             self.gateways.on_late(request.node, id, now.elapsed);
             let leaves = |&key: &Key| self.pending.get_mut(key).is_some_and(|it| it.leave(id));
@@ -399,44 +417,55 @@ impl<T: Ticket> Submitter<T> {
         }
     }
 
-    /// Each request goes to the next node whole, since a node checks signatures in bulk.
     fn send(&mut self, now: Now, keys: &[Key], purpose: Purpose) {
         for keys in keys.chunks(REQUEST_ROWS_MAX) {
-            let Turn { order, trusted_first, mut trial } =
-                self.gateways.next_turn(purpose, now.elapsed);
-            let mut requests = BTreeMap::<_, Vec<_>>::new();
-            for &key in keys {
-                let Some(transfer) = self.pending.get(key) else { continue };
-                if now.elapsed >= transfer.order.deadline || transfer.ticket.is_cancelled() {
-                    self.give_up(key);
-                    continue;
-                }
-                // Those that it trusts may all be liars, so it does not keep to them for long.
-                let is_urgent = purpose == Purpose::Retry || transfer.copies > 0;
-                let order =
-                    if is_urgent && transfer.failures <= 1 { &trusted_first } else { &order };
-                let node = match trial.take_if(|_| !is_urgent) {
-                    Some(node) => transfer.next_node(&[node]),
-                    None => transfer.next_node(order),
-                };
-                let kind = transfer.next_kind(now.clock);
-                requests.entry((node, kind, purpose)).or_default().push(key);
-                if (kind, purpose) == (Kind::Submit, Purpose::Retry) {
-                    let count = self.overtaking.fan_out(transfer.copies) - 1;
-                    for &other in order.iter().filter(|&&other| other != node).take(count) {
-                        requests.entry((other, kind, Purpose::Extra)).or_default().push(key);
-                    }
+            if keys.len() < UPLOAD_ROWS_MIN {
+                self.dispatch(now, keys, purpose);
+                continue;
+            }
+            let deadlines =
+                keys.iter().filter_map(|&key| Some(self.pending.get(key)?.order.deadline));
+            let deadline = deadlines.min().unwrap_or(Duration::MAX);
+            self.uploads.push(Waiting { keys: keys.to_vec(), purpose, deadline });
+        }
+    }
+
+    /// Each request goes to the next node whole, since a node checks signatures in bulk.
+    fn dispatch(&mut self, now: Now, keys: &[Key], purpose: Purpose) {
+        let Turn { order, trusted_first, avoided, mut trial } =
+            self.gateways.next_turn(purpose, now.elapsed);
+        let mut requests = BTreeMap::<_, Vec<_>>::new();
+        for &key in keys {
+            let Some(transfer) = self.pending.get_mut(key) else { continue };
+            if now.elapsed >= transfer.order.deadline || transfer.ticket.is_cancelled() {
+                self.give_up(key);
+                continue;
+            }
+            // Those that it trusts may all be liars, so it does not keep to them for long.
+            let is_urgent = purpose == Purpose::Retry || transfer.copies > 0;
+            let order = if is_urgent && transfer.failures <= 1 { &trusted_first } else { &order };
+            let kind = transfer.next_kind(now.clock);
+            let node = match trial.take_if(|_| !is_urgent) {
+                Some(node) => transfer.next_node(&[node]),
+                None => transfer.detour(kind, &avoided).unwrap_or(transfer.next_node(order)),
+            };
+            requests.entry((node, kind, purpose)).or_default().push(key);
+            if (kind, purpose) == (Kind::Submit, Purpose::Retry) {
+                let count = self.overtaking.fan_out(transfer.copies) - 1;
+                for &other in order.iter().filter(|&&other| other != node).take(count) {
+                    requests.entry((other, kind, Purpose::Extra)).or_default().push(key);
                 }
             }
-            requests.into_iter().for_each(|(errand, keys)| self.open(now, errand, &keys));
         }
+        requests.into_iter().for_each(|(errand, keys)| self.open(now, errand, &keys));
     }
 
     fn open(&mut self, now: Now, (node, kind, purpose): (usize, Kind, Purpose), keys: &[Key]) {
         self.last_request.0 += 1;
         let (id, pending) = (self.last_request, keys.iter().map(|&key| &self.pending[key]));
         let transfers = pending.clone().map(|pending| pending.signed).collect();
-        self.requests.insert(id, Request::new((node, kind, purpose), keys, pending, now));
+        self.requests
+            .insert(id, Request::new((node, kind, purpose), keys, pending, now, self.timing));
         for &key in keys {
             if purpose != Purpose::Extra {
                 self.pending[key].enter(id, node);
@@ -448,6 +477,9 @@ impl<T: Ticket> Submitter<T> {
         if kind == Kind::Submit {
             self.overtaking.on_submitted(keys[0], now.elapsed);
         }
+        if keys.len() >= UPLOAD_ROWS_MIN {
+            self.uploads.on_sent(id, keys.len(), now.elapsed);
+        }
         let wait = if kind == Kind::Submit { SUBMISSION_WAIT } else { self.timing.hedge_delay };
         self.actions.push(Action::Send { id, node, kind, transfers, wait });
     }
@@ -458,6 +490,7 @@ impl<T: Ticket> Submitter<T> {
             return;
         };
         let scout = &mut self.pending[key];
+        scout.has_scouted = true;
         scout.suspect = scout.request.map(|id| (self.requests[&id].node, id));
         for _ in 0..self.overtaking.fan_out(scout.submissions) {
             let Turn { order, .. } = self.gateways.next_turn(Purpose::Extra, now.elapsed);

@@ -91,7 +91,11 @@ impl Overtaking {
             let is_waiting =
                 |it: &&Request| it.kind == Kind::Submit && it.sent_at >= self.overtaken_before;
             let candidates = requests.clone().filter(is_waiting).filter_map(|request| {
-                request.keys().rev().find_map(|key| Some((request, key, submissions(key)?)))
+                let mut rows =
+                    request.keys().rev().filter_map(|key| Some((request, key, submissions(key)?)));
+                let last = rows.next()?;
+                let is_untried = |&(_, key, _): &(_, Key, _)| !pending[key].has_scouted;
+                Some([last].into_iter().chain(rows).find(is_untried).unwrap_or(last))
             });
             let (oldest, ..) = candidates.clone().next()?;
             let (newest, key, _) = candidates.max_by_key(|&(.., asked)| Reverse(asked))?;

@@ -27,6 +27,10 @@ pub(super) struct Pending<T> {
     /// if the transfer is then certified, unless the whole network was full or down.
     pub suspect: Option<(usize, RequestId)>,
     pub submissions: u32,
+    /// Whether it has been sent to more gateways to find out if its request is late.
+    pub has_scouted: bool,
+    /// The look-ups that have followed a failure.
+    look_ups: u32,
     last_node: Option<usize>,
     /// Submissions that may have reached a node which has not refused them.
     pub copies: u32,
@@ -59,6 +63,8 @@ impl<T> Pending<T> {
             failures: 0,
             suspect: None,
             submissions: 0,
+            has_scouted: false,
+            look_ups: 0,
             last_node: None,
             copies: 0,
             last_refusal: None,
@@ -80,6 +86,21 @@ impl<T> Pending<T> {
             || unheard().find(|&node| Some(node) != self.last_node.or(self.order.avoided));
         let referrer = self.last_node.filter(|_| self.is_referred);
         referrer.or_else(another).or_else(|| unheard().next()).unwrap_or(nodes[0])
+    }
+
+    /// Once look-ups have failed, every second one goes to the next of the `avoided` nodes. One of
+    /// those may be the only one that keeps the block, and no other request may come to try it again.
+    pub fn detour(&mut self, kind: Kind, avoided: &[usize]) -> Option<usize> {
+        if kind != Kind::LookUp || self.failures == 0 || self.is_referred {
+            return None;
+        }
+        self.look_ups += 1;
+        if !self.look_ups.is_multiple_of(2) {
+            return None;
+        }
+        let unheard = avoided.iter().copied().filter(|&node| !self.is_denied_by(node));
+        let turn = (self.look_ups as usize / 2).checked_rem(unheard.clone().count())?;
+        unheard.clone().nth(turn)
     }
 
     pub fn next_kind(&self, clock: Timestamp) -> Kind {

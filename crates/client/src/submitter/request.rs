@@ -8,7 +8,10 @@ use super::{
     Kind, Now,
     pending::{Key, Pending},
 };
-use crate::limits::TICK;
+use crate::{
+    limits::{BACKLOG_LIFE_MIN_INTERVALS, TICK},
+    timing::Timing,
+};
 
 pub(super) struct Request {
     pub node: usize,
@@ -27,9 +30,9 @@ pub(super) struct Request {
     pub deadline: Duration,
     /// The latest of its transfers' expiries.
     expires_at: Timestamp,
-    /// When its shortest-lived transfer has used half of the life that it had left. No queue excuses
-    /// it after that, so that there is still time to try elsewhere.
-    half_life_at: Duration,
+    /// When its shortest-lived transfer has used half of the life that it had left, or has little more
+    /// than a gateway demands. It is then late whatever the evidence, while there is time to try elsewhere.
+    patient_until: Duration,
     /// For how long it has been overtaken, with no older transfer in the backlog. It is counted in
     /// ticks, so a client that is itself held up does not blame the gateways.
     overtaken_for: Duration,
@@ -66,10 +69,12 @@ impl Request {
         keys: &[Key],
         transfers: impl Iterator<Item = &'a Pending<T>> + Clone,
         now: Now,
+        timing: Timing,
     ) -> Self {
         let expiries = transfers.clone().map(|pending| pending.signed.transfer.expires_at);
         let deadlines = transfers.clone().map(|pending| pending.order.deadline);
         let life = expiries.clone().min().expect("it has a transfer").since(now.clock);
+        let spare_life = life.saturating_sub(timing.interval * BACKLOG_LIFE_MIN_INTERVALS);
         Self {
             node,
             kind,
@@ -82,7 +87,7 @@ impl Request {
             sent_at: now.elapsed,
             deadline: deadlines.min().expect("it has a transfer"),
             expires_at: expiries.max().expect("it has a transfer"),
-            half_life_at: now.elapsed + life / 2,
+            patient_until: now.elapsed + (life / 2).min(spare_life),
             overtaken_for: Duration::ZERO,
             queue_patience: Duration::ZERO,
         }
@@ -108,20 +113,17 @@ impl Request {
     }
 
     /// Whether it is late by now. Call it at every tick.
-    pub fn is_overdue(&mut self, evidence: Evidence, Now { elapsed: now, clock }: Now) -> bool {
+    pub fn is_overdue(&mut self, evidence: Evidence, now: Duration) -> bool {
         if self.kind == Kind::LookUp {
             // A node is asked to hold a look-up for one hedge delay, unless it has the answer.
             let delays = if self.is_heard && !self.is_referred { 2 } else { 1 };
             return now >= self.sent_at + evidence.hedge_delay * delays;
         }
-        // An honest node would have said so after the next block, and now only look-ups can help.
-        if clock > self.expires_at.plus(evidence.hedge_delay / 2)
-            && now >= self.sent_at + evidence.hedge_delay
-        {
+        if now >= self.patient_until.max(self.sent_at + evidence.hedge_delay) {
             return true;
         }
         self.queue_patience = self.queue_patience.max(evidence.queue_patience);
-        let may_be_queued = now < self.half_life_at;
+        let may_be_queued = now < self.patient_until;
         // A gateway serves the earliest expiry first, so it rightly lets the backlog go ahead.
         let waits_its_turn = evidence.oldest_in_backlog.is_some_and(|it| it < self.expires_at);
         if self.sent_at >= evidence.overtaken_before

@@ -1,0 +1,95 @@
+//! One submitter among four nodes whose every answer a test gives, with blocks of 500 ms.
+
+use std::{sync::Arc, time::Duration};
+
+use tollway_client::{Answer, Policy, submitter::*};
+use tollway_protocol::{
+    AccountId, Certificate, ChainSpec, Code, Position, SignedTransfer, Timestamp,
+    stream::{Refusal, Row},
+};
+
+use crate::chain::Chain;
+
+const FIRST_RIDER: u32 = 1000;
+
+pub struct ByHand {
+    pub submitter: Submitter<u64>,
+    pub ms: u64,
+    /// The submitter checks no proof, so one serves for all.
+    proof: (Position, Arc<Certificate>),
+}
+
+/// A request, with the numbers of its fares.
+pub struct Sent {
+    pub id: RequestId,
+    pub node: usize,
+    pub fares: Vec<u32>,
+}
+
+impl ByHand {
+    pub fn new(seed: u64) -> Self {
+        let mut chain = Chain::new(4);
+        let signed = chain.payment(AccountId(1), Timestamp(0));
+        chain.commit(Timestamp(0), vec![(vec![signed], vec![])]);
+        let (position, mut genesis) =
+            (chain.position(&signed).unwrap(), chain.spec.genesis().clone());
+        genesis.rules.block_interval_ms = 500;
+        let spec = Arc::new(ChainSpec::new(genesis).unwrap());
+        let submitter = Submitter::new(spec, 4, &Policy::default(), seed);
+        Self { submitter, ms: 0, proof: (position, chain.certificate(position).into()) }
+    }
+
+    /// Each fare has its own rider, and expires its number of milliseconds after `expiry_ms`.
+    pub fn hand_over(&mut self, kind: Kind, fares: impl IntoIterator<Item = u32>, expiry_ms: u64) {
+        let model = self.proof.1.transfers[0];
+        let fare = |number: u32| {
+            let mut signed = model;
+            signed.transfer.from = AccountId(FIRST_RIDER + number);
+            signed.transfer.expires_at = Timestamp(expiry_ms + u64::from(number));
+            (u64::from(number), signed)
+        };
+        let order = Order { kind, deadline: Duration::MAX, avoided: None };
+        self.submitter.submit(order, fares.into_iter().map(fare));
+    }
+
+    /// Lets 20 ms pass, and returns the requests that leave.
+    pub fn step(&mut self) -> Vec<Sent> {
+        self.ms += 20;
+        self.submitter.poll(self.now());
+        let number = |signed: &SignedTransfer| signed.transfer.from.0 - FIRST_RIDER;
+        let sent = |action| match action {
+            Action::Send { id, node, transfers, .. } => {
+                Some(Sent { id, node, fares: transfers.iter().map(number).collect() })
+            }
+            _ => None,
+        };
+        self.submitter.actions().filter_map(sent).collect()
+    }
+
+    pub fn accept(&mut self, id: RequestId) {
+        self.submitter.on_answer(self.now(), id, Answer::Refused(Vec::new()));
+    }
+
+    pub fn refuse(&mut self, id: RequestId, row: Row, code: Code) {
+        let refusal = Refusal { row, code, retry_after_ms: 500 };
+        self.submitter.on_answer(self.now(), id, Answer::Refused(vec![refusal]));
+    }
+
+    pub fn certify(&mut self, id: RequestId, row: Row) {
+        let (positions, certificate) = (vec![self.proof.0], self.proof.1.clone());
+        let answer = Answer::Certified { rows: vec![row], positions, certificate };
+        self.submitter.on_answer(self.now(), id, answer);
+    }
+
+    pub fn overload(&mut self, id: RequestId) {
+        self.end(id, End::Refused { code: Code::Overloaded, retry_after_ms: 500 });
+    }
+
+    pub fn end(&mut self, id: RequestId, end: End) {
+        self.submitter.on_end(self.now(), id, end);
+    }
+
+    fn now(&self) -> Now {
+        Now { elapsed: Duration::from_millis(self.ms), clock: Timestamp(self.ms) }
+    }
+}

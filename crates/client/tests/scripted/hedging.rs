@@ -1,0 +1,135 @@
+//! What becomes of a request that is late, of its transfers, and of its node.
+
+use std::ops::Range;
+
+use tollway_client::submitter::{End, Kind};
+use tollway_protocol::Code;
+
+use crate::by_hand::{ByHand, Sent};
+
+const MINUTE_MS: u64 = 60_000;
+
+/// All four nodes are honest. The first request is overtaken and hedged, but the nodes have no room
+/// for a while. After a stall, each block certifies 100 from that request all the same.
+#[test]
+fn the_backlog_goes_on_at_once_behind_transfers_that_were_certified_while_they_waited_in_it() {
+    const OLDEST: Range<u32> = 0..16;
+    const HEDGED: Range<u32> = 16..1016;
+    const NEWEST: Range<u32> = 1016..1116;
+    const OVERTAKER: u32 = 1116;
+    const STALL_MS: u64 = 4000;
+    const ROOM_MS: u64 = 14_000;
+
+    let (mut client, mut queued) = (ByHand::new(0), Vec::new());
+    client.hand_over(Kind::Submit, HEDGED, MINUTE_MS);
+    while !client.submitter.is_idle() {
+        assert!(client.ms <= ROOM_MS + 3000, "some still wait, 3 s after there was room");
+        match client.ms {
+            200 => client.hand_over(Kind::Submit, [OVERTAKER], MINUTE_MS),
+            3000 => client.hand_over(Kind::Submit, OLDEST.chain(NEWEST), MINUTE_MS),
+            _ => {}
+        }
+        if client.ms >= STALL_MS && client.ms.is_multiple_of(500) {
+            queued.drain(..queued.len().min(100)).for_each(|(id, row)| client.certify(id, row));
+        }
+        for Sent { id, fares, .. } in client.step() {
+            if fares == [OVERTAKER] {
+                client.certify(id, 0);
+            } else if client.ms == 20 || client.ms >= ROOM_MS {
+                client.accept(id);
+                queued.extend((0..).zip(fares).map(|(row, _)| (id, row)));
+            } else {
+                client.overload(id);
+            }
+        }
+    }
+}
+
+/// The first node queues a request, and then every node is full.
+#[test]
+fn in_a_full_network_a_node_with_a_long_queue_keeps_its_share_of_the_requests() {
+    for is_overtaken in [false, true] {
+        let (mut client, mut requests) = (ByHand::new(0), [0; 4]);
+        client.hand_over(Kind::Submit, 0..1000, 2 * MINUTE_MS);
+        let first = client.step().remove(0);
+        client.accept(first.id);
+        while client.ms < 30_000 {
+            match client.ms {
+                200 if is_overtaken => client.hand_over(Kind::Submit, [1000], 2 * MINUTE_MS),
+                1000 => client.hand_over(Kind::Submit, 1001..6000, 2 * MINUTE_MS),
+                20_000 if is_overtaken => client.certify(first.id, 0),
+                // The wait that the node was given is over.
+                20_020 => client.end(first.id, End::Finished),
+                _ => {}
+            }
+            for Sent { id, node, fares } in client.step() {
+                requests[node] += if client.ms > 20_020 { fares.len() } else { 0 };
+                if fares == [1000] { client.certify(id, 0) } else { client.overload(id) }
+            }
+        }
+        let all: usize = requests.iter().sum();
+        assert!(requests[first.node] * 6 >= all, "node {} of {requests:?}", first.node);
+    }
+}
+
+/// When the funded fares of a batch of 20 have all reached a second node, if the first drops them.
+fn passed_on_at_ms(life_ms: u64, is_funded: fn(u32) -> bool) -> u64 {
+    let mut client = ByHand::new(0);
+    client.hand_over(Kind::Submit, 0..20, life_ms);
+    let first = client.step().remove(0);
+    client.accept(first.id);
+    let (mut waiting, mut next_block) =
+        (Vec::from_iter((0..20).filter(|&it| is_funded(it))), vec![]);
+    while !waiting.is_empty() {
+        assert!(client.ms < life_ms, "they expired at the first node");
+        if client.ms.is_multiple_of(500) {
+            next_block.drain(..).for_each(|(id, row)| client.certify(id, row));
+        }
+        for Sent { id, fares, .. } in client.step().into_iter().filter(|it| it.node != first.node) {
+            waiting.retain(|fare| !fares.contains(fare));
+            for (row, fare) in (0..).zip(fares) {
+                if is_funded(fare) {
+                    next_block.push((id, row));
+                } else {
+                    client.refuse(id, row, Code::InsufficientReserve);
+                }
+            }
+        }
+    }
+    client.ms
+}
+
+#[test]
+fn riders_without_funds_do_not_keep_the_rest_of_their_batch_at_a_node_that_drops_it() {
+    let ms = passed_on_at_ms(30_000, |fare| (1..19).contains(&fare));
+    assert!(ms <= 5000, "with two unfunded, after {ms} ms");
+    let ms = passed_on_at_ms(10_000, |fare| fare == 1);
+    assert!(ms <= 5100, "with one funded, after {ms} ms");
+}
+
+#[test]
+fn a_batch_that_lives_three_seconds_reaches_a_second_node_while_that_will_take_it() {
+    let ms = passed_on_at_ms(3000, |_| true);
+    assert!(ms <= 1400, "after {ms} ms");
+}
+
+#[test]
+fn a_look_up_comes_back_to_a_node_that_failed_if_no_other_keeps_the_block() {
+    for (seed, is_paused) in (0..8).zip([false, true].into_iter().cycle()) {
+        let mut client = ByHand::new(seed);
+        client.hand_over(Kind::LookUp, [0], 0);
+        let mut has_failed = false;
+        while !client.submitter.is_idle() {
+            assert!(client.ms < 20_000, "node 3 is never asked again, with seed {seed}");
+            for Sent { id, node, .. } in client.step() {
+                if node != 3 {
+                    client.refuse(id, 0, Code::Pruned);
+                } else if std::mem::replace(&mut has_failed, true) {
+                    client.certify(id, 0);
+                } else if !is_paused {
+                    client.end(id, End::Unreachable);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,18 @@
+# Under overload the Rust client avoided an honest gateway, and lost part of its share
+
+Found by following up the project's own documents. It broke P6, and now and then `a_backlog_from_bulk_clients_does_not_crowd_out_single_fares`.
+
+**How it showed.** On a crowded machine one of four bulk clients got under 80% of an equal share. In a traced run one got nothing for 8 s.
+
+**Cause.** Honest queues differ by seconds in a full network. A request that was overtaken made its gateway late, and so did one that was still queued when its 20 s ended. Only a trial
+brought the gateway back, and no trial left while the backlog began with hedged transfers. [A silent backlog](bug-silent-backlog.md) added to it.
+
+The test had a fault too. It began to count before the first block, which holds what the first client wrote to empty lanes before the others had offered anything. On a slow machine that
+was a fifth of all that it counted.
+
+**Fix.** In a full network any certificate from a gateway brings it back, and a wait that ends with transfers queued is not held against it. The test keeps its bound, and counts from when every client has been served twice.
+Sending trials with hedged transfers was tried, and dropped: it gave a censor the oldest ones again.
+
+**Cost.** In a full network a liar that certifies late is used again sooner.
+
+**Test.** `in_a_full_network_a_node_with_a_long_queue_keeps_its_share_of_the_requests`, in `crates/client/tests/scripted/hedging.rs`.
