@@ -8,7 +8,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
     time::{MissedTickBehavior, interval},
 };
-use tollway_node::process::Config;
+use tollway_node::{limits::FETCH_TIMEOUT, process::Config};
 use tollway_rig::{
     lies::Lie::{self, *},
     tap::Disturbance,
@@ -24,16 +24,39 @@ const MB: u64 = 1_000_000;
 /// so no block commits without the victim.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_validator_lured_into_a_slow_snapshot_catches_up_by_blocks_once_it_can() -> Result<()> {
-    let setup = setup(4, 100, &["--snapshot-interval=100ms"]);
-    let attack = Attack::start(Lure, &setup, 2_000_000).await?;
-    let network = &attack.network;
+    let setup = setup(4, 100, &["--snapshot-interval=1h"]);
+    let mut attack = Attack::start(Lure, &setup, 2_000_000).await?;
+    // Only the liar has snapshots.
+    let liar = attack.liars.start;
+    let path = Config::path(&attack.network.folder().node_path(liar));
+    let often = fs::read_to_string(&path)?.replace(r#"interval = "1h""#, r#"interval = "100ms""#);
+    fs::write(path, often)?;
+    attack.network.kill(liar);
+    attack.network.start(liar)?;
+    attack.network.wait_until_committing().await?;
     attack.pay(50, 1).await?;
+
+    let network = &attack.network;
     let leader = network.probe(0).full_status().await?.leaders[0];
     let victim = attack.honest.clone().find(|&node| node != usize::from(leader)).unwrap();
     let others = attack.honest.clone().filter(|&node| node != victim).map(|node| node as u16);
-    attack.disturb(victim, Disturbance { deaf_to: others.collect(), ..Disturbance::default() })?;
-    attack.until_told(1).await?;
-    attack.disturb(victim, Disturbance::default())?;
+    let deafness = Disturbance { deaf_to: others.collect(), ..Disturbance::default() };
+    // It asks for snapshots only if it hears a quorum. So it has to heal while a request for a block is
+    // timing out, which is most of the time.
+    for attempt in 1.. {
+        ensure!(attempt <= 10, "the victim was never lured");
+        let failures = || network.log(victim).matches("no peer supplied").count();
+        let before = failures();
+        attack.disturb(victim, deafness.clone())?;
+        network.until("it is denied a block", async || failures() > before).await?;
+        tokio::time::sleep(FETCH_TIMEOUT * 3 / 4).await;
+        attack.disturb(victim, Disturbance::default())?;
+        let healed_at = network.probe(leader.into()).status().await?.ordered_height;
+        network.wait_for(victim, |status| status.ordered_height >= healed_at).await?;
+        if attack.told().await? > 0 {
+            break;
+        }
+    }
 
     let stuck_at = network.probe(leader.into()).status().await?.ordered_height;
     network.wait_for(victim, |status| status.ordered_height > stuck_at.plus(5)).await?;
