@@ -8,15 +8,20 @@ with one fault and no disk lost. Being a second late was enough, so tests that l
 **Cause.** An empty vote journal was always taken for a lost one. Shown any certificate, its owner waited for a finalization two views
 later, which needed its own vote. The simulation hid this: its faults waited for every validator's first vote.
 
-**Fix.** `init`, and a key's first `join` of a network, leave a mark in `data/not-voted`, synced with its folders. It names the key, and stands
-for a whole journal until the first vote is sent. `keygen` starts a list of the networks that the key has joined, so a `join` after a lost
-disk leaves no mark, and one of a new genesis does. The fence's rule is unchanged.
+**Fix.** `init`, and a new key's first `join`, leave a mark in `data/not-voted`, synced with its folders. It names the key and the network, and stands
+for a whole journal until the first vote is sent. The fence's rule is unchanged. `keygen` leaves a note that the key is new, which `join` uses up. For
+any other key `join` leaves no mark and says so, unless the operator gives `--first-time`.
+
+The first form of the fix kept a list of the networks joined. An independent tester got a double vote out of it in three ways: a restored key beside a new
+list, a mark left by another network's `join`, and a backup of the folder as `keygen` left it. So the note now names the key and its own inode and birth
+time, and the mark names the network. The same tester found that a key without the list had no way to get a mark.
 
 **Cost.** A copy of `data` from before the first start used to be an empty disk, and is now an old one: any later signature that a peer
-shows exposes it. A key that was made by an older program, or restored without its list, gets no mark. Speed was not measured.
+shows exposes it. So is a snapshot of the volume from between `keygen` and `join`. A key that is copied before it joins, or kept for a new genesis, needs
+`--first-time`, and a false `--first-time` makes an old disk too. Speed was not measured.
 
 **Tests.** `a_validator_that_first_starts_late_votes_though_the_quorum_needs_it` and `a_copy_of_the_disk_from_before_the_first_start_is_exposed_as_old`
-run real processes. The fence's model has latecomers, and finds an intact validator fenced without the mark. The simulation draws late starts,
+run real processes, as does `join_notes_that_a_key_has_not_voted_only_if_it_is_new_or_the_operator_says_so`. The fence's model has latecomers, and finds an intact validator fenced without the mark. The simulation draws late starts,
 has the plans `late-start.ron` and `early-loss.ron`, and no longer spares validators before their first vote.
 
 Without that rule, `power-cut-1426.ron` showed one more fault: a validator started its engine, and voted, while its status still said that it

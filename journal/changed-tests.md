@@ -192,3 +192,5 @@ The same review planted bugs by hand, and the tests of `core` and `ledger` misse
 | `QuorumAtRisk` in `alerts.test.yml` | By `tollway_validators_heard` | By `tollway_validators_voting` | The alert changed | Not yet checked. |
 | `a_validator_offers_forwarders_the_room_that_its_queue_leaves_or_else_their_next_turns` | With 2,000 queued by followers, the offer is 0 | It is 200 | That row pinned [a bug](bug-forwarder-ignores-offers.md) | Not yet checked. |
 | `a_backlog_from_bulk_clients_does_not_crowd_out_single_fares` | Began to count shares as soon as the clients had backlogs | First waits until each has been served twice more. The bound, the load and the spans are the same | It counted what the first client had put in empty lanes [before the others offered anything](bug-client-avoids-an-honest-gateway.md) | Not yet checked. |
+| `a_validator_given_headers_without_finalizations_fetches_them` | Wiped the validator without end, until it asked the liar | Fails after 40 wipes | It could hang | Not yet checked. |
+| `only_a_keys_first_join_of_a_network_says_that_it_has_not_voted` | A kept key was marked on a new genesis | Replaced by `join_notes_that_a_key_has_not_voted_only_if_it_is_new_or_the_operator_says_so`: that takes `--first-time`, and three ways to a false mark are refused | The list of networks could be fooled | Not yet checked. |

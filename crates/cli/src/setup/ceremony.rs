@@ -9,9 +9,12 @@ use std::{fmt, fs, net::SocketAddr, path::PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::{Deserialize, Serialize};
-use tollway_node::process::{
-    Address, BeginOutcome, Config, Folder, Peer, consent_to_begin, data_folder, read_json,
-    secret_file,
+use tollway_node::{
+    UnusedKey,
+    process::{
+        Address, BeginOutcome, Config, Folder, Peer, consent_to_begin, data_folder, read_json,
+        secret_file,
+    },
 };
 use tollway_protocol::{Amount, ChainSpec, Genesis, Hash, Height, Validator, ValidatorSecret};
 
@@ -74,6 +77,13 @@ pub struct JoinOptions {
     /// Join although the old network's blocks above this one are left out of those accounts.
     #[arg(long, value_name = "HEIGHT")]
     leave_out_above: Option<Height>,
+    /// Say that this key has never run on this network, so that it may start late and still count. A
+    /// key that `keygen` has just made in this folder needs no saying.
+    //
+    // It is off because a validator that has voted, and is then joined with it, can sign twice. Give it
+    // once, for a kept key on a new genesis. See `journal/bug-late-starter-stops-the-chain.md`.
+    #[arg(long)]
+    first_time: bool,
     /// Where the other nodes reach this one [default: as on its card, or in the network's folder]
     #[arg(long, value_name = "HOST:PORT")]
     address: Option<Address>,
@@ -107,8 +117,8 @@ pub struct Agreement {
 pub fn keygen(options: KeygenOptions) -> Result<Card> {
     let seed = rand::random();
     node_folder::create(&options.dir, &seed)?;
-    node_folder::start_list_of_networks(&options.dir)?;
     let card = Card { address: options.address, keys: ValidatorSecret::from_seed(seed).public() };
+    node_folder::note_new_key(&options.dir, card.keys.identity)?;
     write_json(&options.dir.join(CARD_FILE), &card)?;
     Ok(card)
 }
@@ -159,8 +169,18 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
     }
     config.check(&spec, keys.identity)?;
     ensure!(!Config::path(&options.dir).exists(), "this node has a configuration already");
-    if node_folder::is_first_join(&options.dir, spec.id())? && listed.is_some() {
-        data_folder::mark_key_as_unused(&options.dir, keys.identity)?;
+    let is_unused =
+        node_folder::take_new_key_note(&options.dir, keys.identity)? || options.first_time;
+    match listed {
+        Some(number) if is_unused => {
+            data_folder::mark_key_as_unused(&options.dir, UnusedKey::new(&spec, number))?;
+        }
+        Some(_) => eprintln!(
+            "This key may have voted on this network. If the chain has begun when the validator starts, \
+             it counts among the f until the others have made a few blocks. If the key has never run \
+             on this network, remove node.toml and join again with --first-time."
+        ),
+        None => {}
     }
     config.write(&options.dir)?;
     Ok(Agreement::of(&spec))

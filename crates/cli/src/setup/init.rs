@@ -13,6 +13,7 @@ use clap::{Args, value_parser};
 use rayon::prelude::*;
 use serde::Serialize;
 use tollway_node::{
+    UnusedKey,
     limits::FOLLOWERS_MAX,
     process::{
         Address, Cluster, ClusterNode, Config, Folder, Follower, History, Peer, Retention,
@@ -128,8 +129,8 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
             ..node_folder::config("..".into(), listen, api, validators.clone())
         };
         node_folder::create(&dir.join(&name), &seed.node_seed(node))?;
-        if let Some(validator) = validators.get(usize::from(node)) {
-            data_folder::mark_key_as_unused(&dir.join(&name), validator.identity)?;
+        if usize::from(node) < validators.len() {
+            data_folder::mark_key_as_unused(&dir.join(&name), UnusedKey::new(&spec, node.into()))?;
         }
         config.write(&dir.join(&name))?;
         let api = format!("http://{}", Address::new(&address.host(), api.port())?);

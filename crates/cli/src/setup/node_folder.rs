@@ -1,20 +1,22 @@
 //! One node's own folder: its key and its configuration.
 
 use std::{
-    fs::File,
-    io::{ErrorKind, Read, Write},
+    fs::{self, File},
+    io::{self, ErrorKind, Write},
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, Result};
 use tollway_node::process::{Address, Api, Config, History, Peer, durable, secret_file};
-use tollway_protocol::Hash;
+use tollway_protocol::PublicKey;
 
 pub const KEY_FILE: &str = "node.key";
 
-/// The ids of the networks that the key has joined, one a line.
-const NETWORKS_FILE: &str = "networks-joined";
+/// Is there from when a key is made until it first joins a network.
+const NEW_KEY_FILE: &str = "key-is-new";
 
 pub fn create(folder: &Path, seed: &[u8; 32]) -> Result<()> {
     super::create_folder(folder)?;
@@ -22,30 +24,41 @@ pub fn create(folder: &Path, seed: &[u8; 32]) -> Result<()> {
 }
 
 /// Call it only for a key that has just been made.
-pub fn start_list_of_networks(folder: &Path) -> Result<()> {
-    let path = folder.join(NETWORKS_FILE);
-    let create = || File::create(&path)?.sync_all().and_then(|()| durable::sync_name(&path));
-    create().with_context(|| format!("cannot create {}", path.display()))
+pub fn note_new_key(folder: &Path, identity: PublicKey) -> Result<()> {
+    let path = folder.join(NEW_KEY_FILE);
+    let write = || {
+        let mut file = File::create(&path)?;
+        file.write_all(new_key_note(folder, identity)?.as_bytes())?;
+        file.sync_all()?;
+        durable::sync_name(&path)
+    };
+    write().with_context(|| format!("cannot create {}", path.display()))
 }
 
-/// Whether the key has surely never joined `network`. It is noted, so this is true at most once.
-/// A key that was restored without its list may have joined any.
-pub fn is_first_join(folder: &Path, network: Hash) -> Result<bool> {
-    let path = folder.join(NETWORKS_FILE);
-    let note = || {
-        let mut file = match File::options().read(true).append(true).open(&path) {
+/// Whether the key has surely never joined a network. This is true at most once.
+pub fn take_new_key_note(folder: &Path, identity: PublicKey) -> Result<bool> {
+    let path = folder.join(NEW_KEY_FILE);
+    let take = || {
+        let found = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
-            opened => opened?,
+            read => read?,
         };
-        let mut joined = String::new();
-        file.read_to_string(&mut joined)?;
-        if joined.contains(&network.to_string()) {
-            return Ok(false);
-        }
-        writeln!(file, "{network}")?;
-        file.sync_all().map(|()| true)
+        let is_new = found == new_key_note(folder, identity)?.as_bytes();
+        fs::remove_file(&path)?;
+        durable::sync_name(&path).map(|()| is_new)
     };
-    note().with_context(|| format!("cannot write {}", path.display()))
+    take().with_context(|| format!("cannot remove {}", path.display()))
+}
+
+/// The note names its own inode and birth, which no copy has. A copy may be restored after the key has voted.
+fn new_key_note(folder: &Path, identity: PublicKey) -> io::Result<String> {
+    let (note, key) = (folder.join(NEW_KEY_FILE).metadata()?, folder.join(KEY_FILE).metadata()?);
+    let birth = match note.created() {
+        Ok(time) => format!("{:?}", time.duration_since(UNIX_EPOCH).unwrap_or_default()),
+        // Where no birth is kept, the key's last change is the time that a copy cannot have.
+        Err(_) => format!("{}.{}", key.ctime(), key.ctime_nsec()),
+    };
+    Ok(format!("{identity} {} {birth}\n", note.ino()))
 }
 
 /// A configuration with everything else at its default.

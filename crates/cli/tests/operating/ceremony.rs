@@ -129,21 +129,33 @@ async fn operators_who_share_no_secret_run_a_network_that_certifies_a_payment() 
 
 /// A validator that joins again may have lost its votes with its configuration.
 #[test]
-fn only_a_keys_first_join_of_a_network_says_that_it_has_not_voted() {
-    let operators = Operators::join();
-    let root = operators.root.path();
-    succeed(root, &GENESIS.replace("public --name trial", "next --name next"));
-    let is_marked = || root.join("0/data").join(UnusedKey::PARTITION).exists();
-    assert!(is_marked());
-    for (loss, network, expected) in [
-        ("rm -rf data node.toml", "public", false),
-        ("rm -f node.toml", "next", true),
-        ("rm -rf data node.toml networks-joined", "next", false),
+fn join_notes_that_a_key_has_not_voted_only_if_it_is_new_or_the_operator_says_so() {
+    let root = tempdir().unwrap();
+    let root = root.path();
+    prepare(root, 9000, &SecretKey::generate());
+    succeed(root, GENESIS);
+    succeed(root, "keygen --dir new-machine --address 127.0.0.1:9000");
+    let join = |setup: &str, options: &str| {
+        assert!(
+            Command::new("sh").current_dir(root).args(["-ec", setup]).status().unwrap().success()
+        );
+        let joined = tollway(root, &format!("join --dir 0 --network public{options}")).output();
+        let joined = joined.unwrap();
+        assert!(joined.status.success(), "{joined:?}");
+        let is_marked = root.join("0/data").join(UnusedKey::PARTITION).exists();
+        let is_warned = String::from_utf8_lossy(&joined.stderr).contains("--first-time");
+        assert_ne!(is_marked, is_warned, "{setup}");
+        is_marked
+    };
+    assert!(join("cp -a 0 backup", ""));
+    for loss in [
+        "rm -r 0/data 0/node.toml",
+        "rm -r 0; cp -a backup 0",
+        "rm -r 0; mv new-machine 0; cp backup/node.key backup/card.json 0",
     ] {
-        operators.each_data_folder(loss);
-        succeed(root, &format!("join --dir 0 --network {network} --api 127.0.0.1:1"));
-        assert_eq!(is_marked(), expected, "{loss}");
+        assert!(!join(loss, ""), "{loss}");
     }
+    assert!(join("rm 0/node.toml", " --first-time"));
 }
 
 #[tokio::test]

@@ -74,7 +74,8 @@ async fn stray_names_do_not_cost_a_validator_its_vote_journal() {
     let mut network = running_network(root.path(), "").await;
     network.wait_until_committing().await.unwrap();
     (0..4).for_each(|node| network.kill(node));
-    fs::create_dir(network.data_path(0).join("votes/lost+found")).unwrap();
+    fs::create_dir_all(network.data_path(0).join("votes/lost+found")).unwrap();
+    fs::create_dir_all(network.data_path(1).join("last-vote")).unwrap();
     fs::write(network.data_path(0).join("votes/cafe"), "a note").unwrap();
     fs::write(network.data_path(1).join("last-vote/notes.txt"), "a note").unwrap();
     network.start_all().unwrap();

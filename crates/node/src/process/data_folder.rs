@@ -17,15 +17,15 @@ use crate::UnusedKey;
 const OWNER: &str = "owner";
 
 /// Notes in the folder of the validator in `dir` that it has never voted on its network.
-pub fn mark_key_as_unused(dir: &Path, identity: PublicKey) -> Result<()> {
+pub fn mark_key_as_unused(dir: &Path, mark: UnusedKey) -> Result<()> {
     let data = dir.join("data");
     let marks = data.join(UnusedKey::PARTITION);
     // The runtime names files in hexadecimal.
-    let mark = marks.join(hex::encode(UnusedKey::new(identity).name()));
+    let path = marks.join(hex::encode(mark.name()));
     durable::create_folder(&data).with_context(|| format!("cannot create {}", data.display()))?;
-    claim(&data, identity)?;
-    let write = || durable::create_folder(&marks).and_then(|()| replace(&mark, ""));
-    write().with_context(|| format!("cannot create {}", mark.display()))
+    claim(&data, mark.identity())?;
+    let write = || durable::create_folder(&marks).and_then(|()| replace(&path, ""));
+    write().with_context(|| format!("cannot create {}", path.display()))
 }
 
 /// Refuses another node's folder, and changes nothing in it. One that names no owner becomes this node's.

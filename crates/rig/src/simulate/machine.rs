@@ -14,7 +14,7 @@ use tollway_node::{
     p2p::{Channel, Link, Outbox, PeerId, To},
     rpc::Gateway,
 };
-use tollway_protocol::{Timestamp, Validator, ValidatorSecret};
+use tollway_protocol::{Timestamp, ValidatorSecret};
 
 use super::{
     disk::Image,
@@ -94,12 +94,11 @@ impl Machine {
 
     /// Starts it for the first time, on the disk that `tollway init` leaves.
     pub fn launch(&self, world: &Arc<World>) {
-        let mark = |keys: &Validator| {
-            let name = UnusedKey::new(keys.identity).name();
-            Image::with_empty_file((UnusedKey::PARTITION.into(), name))
-        };
-        let keys = world.spec.validators().get(self.peer.index());
-        self.start(world, keys.map(mark).unwrap_or_default());
+        if self.peer.index() >= world.plan.validators {
+            return self.start(world, Image::default());
+        }
+        let mark = UnusedKey::new(&world.spec, self.peer.index());
+        self.start(world, Image::with_empty_file((UnusedKey::PARTITION.into(), mark.name())));
     }
 
     pub fn start(&self, world: &Arc<World>, image: Image) {

@@ -5,7 +5,7 @@ mod joint;
 mod slow_peers;
 mod trial;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tollway_node::limits::PROOF_DESCENDANTS_TOLERATED;
 use tollway_rig::lies::{Lie, Lie::*};
 
@@ -164,11 +164,15 @@ async fn a_validator_given_headers_without_finalizations_fetches_them() -> Resul
     let mut trial = Trial::start(4, 1, &[BareHeaders]).await?;
     trial.until_counted("tollway_settled_height", 3 * PROOF_DESCENDANTS_TOLERATED).await?;
     let told_before = trial.told(BareHeaders).await;
-    while trial.told(BareHeaders).await == told_before {
+    // One peer in three is the liar, so it is missed this often less than once in ten million runs.
+    for _ in 0..40 {
         trial.wipe(0).await?;
         trial.until_proofs_are_short(0).await?;
+        if trial.told(BareHeaders).await > told_before {
+            return trial.judge().await;
+        }
     }
-    trial.judge().await
+    bail!("the wiped validator never asked the liar for headers")
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -178,8 +178,9 @@ async fn a_validator_that_finds_another_chains_snapshot_in_its_folder_halts() ->
     let mut nodes = Nodes::begin("--snapshot-interval 100ms").await?;
     let (snapshots, foreign) =
         (nodes.network.data_path(3).join("snapshots"), nodes.root.path().join("foreign"));
-    // A quiet chain saves one at least every 32 intervals.
-    nodes.grow(3, 50).await?;
+    // One is begun only when the one before is whole.
+    let has_two = async || files_under(&snapshots).is_ok_and(|files| files.len() >= 2);
+    nodes.network.until("a snapshot is saved", has_two).await?;
     let top = nodes.height(3).await?;
     nodes.network.kill(3);
     fs::rename(&snapshots, &foreign)?;
@@ -187,7 +188,7 @@ async fn a_validator_that_finds_another_chains_snapshot_in_its_folder_halts() ->
     nodes.start_and_reach(VALIDATORS, top.plus(10)).await?;
     let own = nodes.set_aside(3).await?;
     VALIDATORS.for_each(|node| nodes.network.kill(node));
-    fs::remove_dir_all(&snapshots)?;
+    fs::create_dir_all(&snapshots).and_then(|()| fs::remove_dir_all(&snapshots))?;
     fs::rename(&foreign, &snapshots)?;
     let folder = nodes.network.folder().node_path(3);
     let exported = tokio::task::spawn_blocking(move || last_state::read(&folder, None)).await?;

@@ -224,8 +224,7 @@ impl Journal {
         replay.finish()?.sync_all().await?;
         let evidence: Vec<_> = artifacts.iter().cloned().filter_map(Evidence::new).collect();
         let mut votes = VoteLog(evidence.iter().map(|evidence| evidence.signed).collect());
-        let identity = spec.validators().get(me.index()).map(|keys| keys.identity);
-        let mark = UnusedKey::read(context, identity).await?;
+        let mark = UnusedKey::read(context, spec, me).await?;
         if mark.is_some_and(|mark| mark.above_view == 0) {
             votes.0.insert(Signed::GENESIS);
         }

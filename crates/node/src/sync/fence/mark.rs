@@ -7,14 +7,18 @@
 //! of a chain. The vote that it lacked may be another chain's, and no vote below a choice counts as lost.
 
 use commonware_runtime::Storage;
-use tollway_protocol::{PublicKey, decode, encode};
+use tollway_protocol::{ChainSpec, Hash, PublicKey, decode, encode};
 
-use crate::disk::{DiskError, names, remove};
+use crate::{
+    disk::{DiskError, names, remove},
+    p2p::PeerId,
+};
 
-/// Says that a validator has signed nothing above a view. It is an empty file, and this is its name.
+/// Says that a validator has signed nothing on a network above a view. It is an empty file, and this is its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct UnusedKey {
-    pub(super) identity: PublicKey,
+    network: Hash,
+    identity: PublicKey,
     pub(super) above_view: u64,
 }
 
@@ -22,22 +26,37 @@ impl UnusedKey {
     pub const PARTITION: &str = "not-voted";
 
     /// Only whoever knows that the key has never run on this network may write it.
-    pub fn new(identity: PublicKey) -> Self {
-        Self { identity, above_view: 0 }
+    pub fn new(spec: &ChainSpec, validator: usize) -> Self {
+        Self::above(0, spec, validator)
+    }
+
+    pub(super) fn above(view: u64, spec: &ChainSpec, validator: usize) -> Self {
+        Self {
+            network: spec.id(),
+            identity: spec.validators()[validator].identity,
+            above_view: view,
+        }
+    }
+
+    pub(crate) fn identity(&self) -> PublicKey {
+        self.identity
     }
 
     pub fn name(&self) -> Vec<u8> {
         encode(self)
     }
 
-    /// Another validator's mark says nothing.
+    /// Another validator's or network's mark says nothing.
     pub(super) async fn read(
         storage: &impl Storage,
-        identity: Option<PublicKey>,
+        spec: &ChainSpec,
+        me: PeerId,
     ) -> Result<Option<Self>, DiskError> {
         let names = names(storage, Self::PARTITION).await?;
         let marks = names.iter().filter_map(|name| decode::<Self>(name).ok());
-        Ok(marks.filter(|mark| Some(mark.identity) == identity).max_by_key(|mark| mark.above_view))
+        let identity = spec.validators().get(me.index()).map(|keys| keys.identity);
+        let ours = marks.filter(|it| it.network == spec.id() && Some(it.identity) == identity);
+        Ok(ours.max_by_key(|mark| mark.above_view))
     }
 
     /// Replaces any other mark.

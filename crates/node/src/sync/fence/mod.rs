@@ -53,8 +53,8 @@ pub async fn clear(
             if is_journal_old {
                 tracing::warn!("the vote journal is old: a peer showed a vote that it lacks");
                 let shown_view = floor.lowest_view.max(driver.fence.earlier_view());
-                let identity = spec.validators()[peers.me().index()].identity;
-                let mark = UnusedKey { identity, above_view: Choice::next_view_after(shown_view) };
+                let next_choice = Choice::next_view_after(shown_view);
+                let mark = UnusedKey::above(next_choice, spec, peers.me().index());
                 Journal::set_aside(&context, host, Some(mark)).await;
             }
             if floor != Floor::GENESIS {

@@ -216,13 +216,19 @@ fn a_validator_that_waits_to_begin_hears_of_a_block_from_a_follower_that_starts_
 fn an_unused_key_is_not_fenced_unless_the_mark_is_anothers_or_a_vote_is_shown() {
     Testbed::run(4, 3, async |bed| {
         let certificate = |by| shows(&[Artifact::Notarization(bed.notarization(by, 5011))]);
-        for (case, marked, signers, floor, floor_after_restart) in [
-            ("its own mark", 0, OTHERS, 0, 0),
-            ("another's mark", 1, OTHERS, 5013, 5013),
-            ("a copy from before its first vote", 0, WITH_ME, 5013, 5013),
+        for (case, mark, signers, floor, floor_after_restart) in [
+            ("its own mark", UnusedKey::new(&bed.spec, 0), OTHERS, 0, 0),
+            ("another's mark", UnusedKey::new(&bed.spec, 1), OTHERS, 5013, 5013),
+            ("another network's", UnusedKey::new(&bed.other_spec().spec, 0), OTHERS, 5013, 5013),
+            (
+                "a copy from before its first vote",
+                UnusedKey::new(&bed.spec, 0),
+                WITH_ME,
+                5013,
+                5013,
+            ),
         ] {
             Journal::set_aside(&bed.context(), &bed.host, None).await;
-            let mark = UnusedKey::new(bed.spec.validators()[marked].identity);
             bed.context().open(UnusedKey::PARTITION, &mark.name()).await.unwrap();
             for (by, floor) in [(signers, floor), (OTHERS, floor_after_restart)] {
                 let said = [certificate(by), certificate(by), None, None];
@@ -235,7 +241,7 @@ fn an_unused_key_is_not_fenced_unless_the_mark_is_anothers_or_a_vote_is_shown() 
 #[test]
 fn the_first_vote_ends_the_mark_of_an_unused_key() {
     Testbed::run(4, 3, async |bed| {
-        let mark = UnusedKey::new(bed.spec.validators()[0].identity);
+        let mark = UnusedKey::new(&bed.spec, 0);
         bed.context().open(UnusedKey::PARTITION, &mark.name()).await.unwrap();
         assert!(!bed.journal().await.votes.0.is_empty());
         let sent = Watch::new(Some(Vote::<_, sha256::Digest>::Nullify(bed.nullify(0, 1)).encode()));
