@@ -14,7 +14,7 @@ fetches what f + 1 others keep for that reason, so wiping them in turn while the
 **Cost.**
 
 - Disk: at 113 bytes a transfer, 30,000 a second are 293 GB a day on every node, where they were 2.4 GB in all. That is computed from the recorded size of a transfer.
-- Memory: the index of blocks grows by about 46 MB a day, now on validators too.
+- A start reads the catalogue of every file of blocks, and so takes longer as the history grows. Not measured. Memory would have grown too: see [the index](bug-index-grows.md).
 - Speed: a node that never prunes writes no batch ahead of its block. [The block log](block-log.md) has 18 ms against 4.4 ms to store a block of 45,500 transfers. The effect on a
   payment's wait was not measured.
 - Two new requests between nodes, `Archive` and `HeldFrom`. A `node.toml` that says `12m` keeps that setting.

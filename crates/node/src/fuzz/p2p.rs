@@ -55,8 +55,8 @@ fn compact_blocks() {
 #[test]
 fn requests() {
     let valid = [
-        Request::CompactBlock(Hash::ZERO),
-        Request::Batches { block: Hash::ZERO, wanted: vec![0, 1] },
+        Request::CompactBlock(Hash::ZERO, Some(Height(3))),
+        Request::Batches { block: Hash::ZERO, height: Height(3), wanted: vec![0, 1] },
         Request::Cut(3),
         Request::Headers { top: Height(9), count: 3 },
         Request::VoteReport,

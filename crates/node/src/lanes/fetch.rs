@@ -6,7 +6,7 @@ use commonware_macros::select;
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tollway_protocol::{Batch, Block, CompactBlock, Hash, limits::TRANSFER_BYTES_MAX};
+use tollway_protocol::{Batch, Block, CompactBlock, Hash, Height, limits::TRANSFER_BYTES_MAX};
 
 use super::{Lanes, Shared};
 use crate::{
@@ -56,6 +56,15 @@ impl Fetcher {
 
     /// `None` if no peer has it just now.
     pub async fn compact(&self, hash: Hash, urgency: Urgency) -> Option<CompactBlock> {
+        self.compact_at(hash, None, urgency).await
+    }
+
+    async fn compact_at(
+        &self,
+        hash: Hash,
+        height: Option<Height>,
+        urgency: Urgency,
+    ) -> Option<CompactBlock> {
         let Shared { host, peers, executor, .. } = &*self.0.0;
         if let Some(compact) = self.own_compact(hash).await {
             return Some(compact);
@@ -72,7 +81,7 @@ impl Fetcher {
             if executor.chain.snapshot().is_current() {
                 host.sleep(urgency.grace()).await;
             }
-            let request = || Request::CompactBlock(hash);
+            let request = || Request::CompactBlock(hash, height);
             peers.fetch(peers.shuffled(), request, urgency.hedge_delay(), accept).await
         };
         select! {
@@ -93,7 +102,7 @@ impl Fetcher {
 
     /// `None` if some batch cannot be had just now, or is not what the compact block says.
     pub async fn assemble(&self, compact: CompactBlock, urgency: Urgency) -> Option<Arc<Block>> {
-        let hash = compact.header.hash();
+        let (hash, height) = (compact.header.hash(), compact.header.height);
         let fetch = async {
             if let Some(block) = self.0.0.store.block(hash).await {
                 return Some(block);
@@ -106,7 +115,9 @@ impl Fetcher {
             let mut batches: Vec<_> = held.collect();
             let missing = (0..batches.len()).filter(|&number| batches[number].is_none());
             let fetches = stream::iter(requests(&compact, missing))
-                .map(async |wanted| self.fetch_batches(hash, wanted, urgency).await.ok_or(()))
+                .map(async |wanted| {
+                    self.fetch_batches(hash, height, wanted, urgency).await.ok_or(())
+                })
                 .buffer_unordered(urgency.requests_at_once());
             for (number, batch) in fetches.try_concat().await.ok()? {
                 batches[number as usize] = Some(batch);
@@ -116,8 +127,9 @@ impl Fetcher {
         select! { block = self.derived(hash) => Some(block), block = fetch => block }
     }
 
-    pub async fn block(&self, hash: Hash, urgency: Urgency) -> Option<Arc<Block>> {
-        self.assemble(self.compact(hash, urgency).await?, urgency).await
+    pub async fn block(&self, hash: Hash, height: Height, urgency: Urgency) -> Option<Arc<Block>> {
+        let _hold = self.0.0.store.hold(height).await;
+        self.assemble(self.compact_at(hash, Some(height), urgency).await?, urgency).await
     }
 
     /// The block, once it is in the tree.
@@ -129,6 +141,7 @@ impl Fetcher {
     async fn fetch_batches(
         &self,
         block: Hash,
+        height: Height,
         wanted: Vec<(u32, Hash)>,
         urgency: Urgency,
     ) -> Option<Vec<(u32, Arc<Batch>)>> {
@@ -141,7 +154,7 @@ impl Fetcher {
         let request = || {
             let got = got.lock();
             let missing = wanted.iter().filter(|(_, digest)| got[digest].is_none());
-            Request::Batches { block, wanted: missing.map(|&(number, _)| number).collect() }
+            Request::Batches { block, height, wanted: missing.map(|&(number, _)| number).collect() }
         };
         let accept = async |response| {
             let Response::Batches(offered) = response else { return None };

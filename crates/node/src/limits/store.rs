@@ -35,6 +35,16 @@ pub const STORE_WASTE_ONE_IN: usize = 16;
 /// How many of the batches written last a block can refer to, rather than write again.
 pub const STORE_REMEMBERED_BATCHES_MAX: usize = 32_768;
 
+/// The heights in a page of the index. Open, each takes about 270 bytes of memory.
+pub const STORE_PAGE_HEIGHTS: u64 = 1024;
+
+/// The pages with so many of the newest blocks stay open, and so do so many that were read last.
+pub const STORE_NEWEST_HEIGHTS: u64 = 4096;
+pub const STORE_RECENT_PAGES: usize = 16;
+
+/// What a peer is charged for having a page opened: more than the catalogues that it takes to read.
+pub const STORE_PAGE_COST_BYTES: usize = 2 << 20;
+
 /// Blocks kept decoded in memory.
 pub const STORE_RECENT_BLOCKS_MAX: usize = 64;
 

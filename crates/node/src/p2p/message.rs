@@ -23,10 +23,12 @@ pub struct Numbered<T> {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
-    CompactBlock(Hash),
+    /// An old block is found only if its height is given.
+    CompactBlock(Hash, Option<Height>),
     /// Batches of a block, by the numbers of their entries, in ascending order.
     Batches {
         block: Hash,
+        height: Height,
         wanted: Vec<u32>,
     },
     /// Committed headers, from `top` downwards.
@@ -57,11 +59,21 @@ pub enum Request {
 }
 
 impl Request {
+    /// The height at which the answer is read from the block log, if the request names one.
+    pub fn height(&self) -> Option<Height> {
+        match self {
+            Self::CompactBlock(_, height) => *height,
+            Self::Batches { height, .. } | Self::Headers { top: height, .. } => Some(*height),
+            Self::Compare(theirs) => Some(theirs.header.height),
+            _ => None,
+        }
+    }
+
     /// No honest answer is longer. Routine questions go to every peer again and again, so a liar
     /// must not be free to answer each with megabytes.
     pub(super) fn answer_bytes_max(&self) -> usize {
         match self {
-            Self::CompactBlock(_)
+            Self::CompactBlock(..)
             | Self::Batches { .. }
             | Self::Headers { .. }
             | Self::Snapshot(SnapshotRequest::Chunk { .. }) => limits::MESSAGE_BYTES_MAX,

@@ -247,7 +247,7 @@ mod tests {
     use std::future::ready;
 
     use futures::{FutureExt, future::join_all};
-    use tollway_protocol::Hash;
+    use tollway_protocol::{Hash, Height};
 
     use super::*;
     use crate::testbed::Testbed;
@@ -279,7 +279,8 @@ mod tests {
                 let (pause, batches) = (host.sleep(limits::FETCH_TIMEOUT), batches.clone());
                 pause.map(|()| Some(batches))
             });
-            let request = Request::Batches { block: Hash::ZERO, wanted: Vec::new() };
+            let request =
+                Request::Batches { block: Hash::ZERO, height: Height(1), wanted: Vec::new() };
             let ask = |wait| peers.ask(PeerId(1), request.clone(), wait);
             for _ in 0..2 * limits::UNASKED_BURST_BYTES / limits::FETCH_BYTES {
                 assert!(ask(limits::FETCH_TIMEOUT).now_or_never().is_none(), "it is dropped");

@@ -178,6 +178,7 @@ impl History {
 }
 
 async fn read_excerpts(node: &Node, height: Height, indexes: &[u32]) -> Option<Vec<Excerpt>> {
+    let _hold = node.store.hold(height).await;
     let finality = node.store.finality(height).await?;
     let hash = finality.header.hash();
     let entries = node.store.compact(hash).await?.entries;

@@ -173,6 +173,8 @@ impl Store {
             *a.start().min(b.start())..=*a.end().max(b.end())
         };
         let Some(times) = times.reduce(span) else { return Vec::new() };
+        let heights = self.log.state.lock().index.around(&times);
+        let _hold = self.log.hold(heights).await;
         let Window { blocks, mut holes } = self.log.state.lock().index.window(times);
 
         // In this order, the transfers that a block could hold are one slice.

@@ -1,15 +1,18 @@
-//! Rebuilds the index from the segments, and tries again whatever could not be read.
+//! Rebuilds the index from the segments, opens its pages, and tries again whatever could not be read.
 //!
 //! A file that cannot be read may be the only copy of its blocks, and may be readable later. So it is
 //! never changed or removed.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
-use futures::{StreamExt, stream};
+use futures::future::join_all;
+use rangemap::RangeInclusiveSet;
+use tollway_protocol::Height;
 use tracing::{info, warn};
 
 use super::{
     Log,
+    index::{Hold, Seam},
     open::OpenError,
     record::{self, Edit},
     segment::{self, Segment, SegmentName},
@@ -32,46 +35,101 @@ enum Loaded {
     Foreign,
 }
 
-/// What is left to write after loading.
+/// What is left to do after loading.
 #[derive(Default)]
 pub struct Leftovers {
     empty: Vec<SegmentName>,
     unsealed: Vec<Segment>,
+    seams: Vec<Seam>,
 }
 
 impl Log {
     /// Indexes the segments, and changes none.
     pub(super) async fn load(&self, names: Vec<SegmentName>) -> Result<Leftovers, DiskError> {
-        let load = |name| async move { (name, self.load_segment(name).await) };
-        let mut loaded = stream::iter(names).map(load).buffered(STORE_READS_MAX);
         let mut leftovers = Leftovers::default();
-        while let Some((name, outcome)) = loaded.next().await {
-            let mut state = self.state.lock();
-            match outcome {
-                Ok(Loaded::Empty) => leftovers.empty.push(name),
-                Ok(Loaded::Sealed { length, edits }) => state.index.load(name, length, &edits),
-                Ok(Loaded::Salvaged(segment)) => {
-                    state.index.load(name, segment.length, &segment.edits);
-                    leftovers.unsealed.push(segment);
-                }
-                Ok(Loaded::Foreign) => {
-                    let file = self.files.path(name);
-                    warn!(file, "a file holds no record of this network: leaving it alone");
-                }
-                Err(error) if disk::is_bad_header(&error) => {
-                    let file = self.files.path(name);
-                    warn!(file, %error, "a file of the block log is unreadable: leaving it alone");
-                    // Pruning removes only what is sealed.
-                    state.index.set_segment(name, 0, false);
-                    if matches!(error, DiskError::ReadFailed) {
-                        state.unread.push(name);
-                        self.found_unreadable.notify_one();
+        for names in names.chunks(STORE_READS_MAX) {
+            let outcomes = join_all(names.iter().map(|&name| self.load_segment(name))).await;
+            for (&name, outcome) in names.iter().zip(outcomes) {
+                match outcome {
+                    Ok(Loaded::Empty) => leftovers.empty.push(name),
+                    Ok(Loaded::Sealed { length, edits }) => {
+                        leftovers.seams.extend(self.index_segment(name, length, &edits).await);
                     }
+                    Ok(Loaded::Salvaged(segment)) => {
+                        let seams = self.index_segment(name, segment.length, &segment.edits).await;
+                        leftovers.seams.extend(seams);
+                        leftovers.unsealed.push(segment);
+                    }
+                    Ok(Loaded::Foreign) => {
+                        let file = self.files.path(name);
+                        warn!(file, "a file holds no record of this network: leaving it alone");
+                    }
+                    Err(error) if disk::is_bad_header(&error) => {
+                        // Pruning removes only what is sealed.
+                        self.state.lock().index.set_segment(name, 0, false);
+                        self.note_unreadable(name, &error);
+                    }
+                    Err(error) => return Err(error),
                 }
-                Err(error) => return Err(error),
             }
         }
         Ok(leftovers)
+    }
+
+    /// A later segment may repair any earlier block, so the pages that it touches are opened first.
+    async fn index_segment(&self, name: SegmentName, length: u32, edits: &[Edit]) -> Vec<Seam> {
+        let near = |edit: &Edit| edit.height.minus(1).0..=edit.height.next().0;
+        let mut holds = Vec::new();
+        for run in edits.iter().map(near).collect::<RangeInclusiveSet<u64>>() {
+            holds.push(self.hold(Height(*run.start())..=Height(*run.end())).await);
+        }
+        let index = &mut self.state.lock().index;
+        index.load(name, length, edits);
+        let seams = index.seams(edits);
+        drop(holds);
+        index.close_pages(self.sizes.paging);
+        seams
+    }
+
+    fn note_unreadable(&self, name: SegmentName, error: &DiskError) {
+        let file = self.files.path(name);
+        warn!(file, %error, "a file of the block log is unreadable: leaving it alone");
+        let unread = &mut self.state.lock().unread;
+        if matches!(error, DiskError::ReadFailed) && !unread.contains(&name) {
+            unread.push(name);
+            self.found_unreadable.notify_one();
+        }
+    }
+
+    /// Opens any closed pages at these heights, and keeps them open.
+    pub(super) async fn hold(&self, heights: RangeInclusive<Height>) -> Hold {
+        let (hold, closed) = self.state.lock().index.hold(heights, self.sizes.paging);
+        for first in closed {
+            let _turn = self.opening.lock().await;
+            let page = self.state.lock().index.closed_page(first);
+            let Some((heights, segments)) = page else { continue };
+            let mut found = Vec::new();
+            for (name, length) in segments {
+                let Some(mut edits) = self.edits_in(name, length).await else {
+                    self.note_unreadable(name, &DiskError::ReadFailed);
+                    continue;
+                };
+                edits.retain(|edit| heights.contains(&edit.height));
+                found.push((name, edits));
+            }
+            let index = &mut self.state.lock().index;
+            index.open_page(first, &found);
+            index.close_pages(self.sizes.paging);
+        }
+        hold
+    }
+
+    async fn edits_in(&self, name: SegmentName, length: u32) -> Option<Vec<Edit>> {
+        let segment = Segment { name, file: self.file(name).await?, length, edits: Vec::new() };
+        match self.read_edits(segment).await.ok()? {
+            Loaded::Sealed { edits, .. } | Loaded::Salvaged(Segment { edits, .. }) => Some(edits),
+            Loaded::Empty | Loaded::Foreign => None,
+        }
     }
 
     /// Seals the torn segments, so that the next start need not scan them.
@@ -97,7 +155,11 @@ impl Log {
         let Ok(length) = i32::try_from(length).map(i32::cast_unsigned) else {
             return Ok(Loaded::Foreign);
         };
-        let segment = Segment { name, file, length, edits: Vec::new() };
+        self.read_edits(Segment { name, file, length, edits: Vec::new() }).await
+    }
+
+    async fn read_edits(&self, segment: Segment) -> Result<Loaded, DiskError> {
+        let Segment { name, length, .. } = segment;
         if let Some(edits) = segment.catalogue().await {
             return Ok(Loaded::Sealed { length, edits });
         }
@@ -115,10 +177,9 @@ impl Log {
 
     /// Fails if files of two chains of this network were mixed, since nothing here says which is right.
     /// A node never changes chains, so they can differ only where one file's blocks meet another's.
-    pub(super) async fn check_one_chain(&self) -> Result<(), OpenError> {
-        let seams = self.state.lock().index.seams();
-        for seam in seams {
-            let child = self.commit(seam.height.next()).await;
+    pub(super) async fn check_one_chain(&self, leftovers: &Leftovers) -> Result<(), OpenError> {
+        for seam in &leftovers.seams {
+            let child = self.read_commit(seam.child).await;
             if child.is_some_and(|child| child.header.parent != seam.block) {
                 let [lower, upper] = seam.segments.map(|name| self.files.path(name));
                 return Err(OpenError::TwoChains { lower, upper, height: seam.height });
@@ -146,6 +207,10 @@ impl Log {
         let (commits, blocks) = self.state.lock().index.lost();
         let is_idle = unread.is_empty() && commits.is_empty() && blocks.is_empty();
         for name in unread {
+            // Opening a file that was pruned meanwhile would create it again.
+            if !self.state.lock().index.has_segment(name) {
+                continue;
+            }
             match self.load_segment(name).await {
                 Ok(Loaded::Sealed { length, edits })
                 | Ok(Loaded::Salvaged(Segment { length, edits, .. })) => {

@@ -8,6 +8,8 @@
 //! - **A read returns what was written, or nothing.** What fails a check leaves the index, and
 //!   [`Store::history`] with it. Storing it again repairs it, and so does a later read that succeeds.
 //! - **Only pruning removes a record.** A file that cannot be read is left as it is.
+//! - **An old block is found by its hash only under a [`Store::hold`]** on its height. Reads by height
+//!   take their own.
 //! - **A failed write, sync or removal stops the node** through [`Host::fail`], and whoever waits
 //!   for it waits for good.
 //!
@@ -38,10 +40,10 @@ use tollway_protocol::{
     Batch, Block, ChainSpec, CompactBlock, Finality, Finalization, Hash, Header, Height, Timestamp,
 };
 
-pub use self::find::Search;
 use self::{
     files::Files,
     find::Queries,
+    index::Paging,
     load::Leftovers,
     open::OpenError,
     record::Commit,
@@ -49,12 +51,14 @@ use self::{
     state::State,
     writer::{Job, Writer},
 };
+pub use self::{find::Search, index::Hold};
 use crate::{
     Host, Runtime,
     disk::{self, Disk},
     limits::{
-        STORE_DESCENDANTS_MAX, STORE_JOBS_MAX, STORE_READS_MAX, STORE_SEGMENT_BYTES,
-        STORE_STAGED_WRITE_BYTES, STORE_STAGING_CREDIT_BYTES, STORE_UNFINGERPRINTED_MAX,
+        STORE_DESCENDANTS_MAX, STORE_JOBS_MAX, STORE_NEWEST_HEIGHTS, STORE_PAGE_HEIGHTS,
+        STORE_READS_MAX, STORE_RECENT_PAGES, STORE_SEGMENT_BYTES, STORE_STAGED_WRITE_BYTES,
+        STORE_STAGING_CREDIT_BYTES, STORE_UNFINGERPRINTED_MAX,
     },
 };
 
@@ -80,6 +84,8 @@ struct Log {
     /// Limits concurrent reads of batches, and so the memory that they take.
     reads: Semaphore,
     found_unreadable: Notify,
+    /// Held while a page of the index is opened, so that readers of old blocks open one at a time.
+    opening: tokio::sync::Mutex<()>,
 }
 
 /// The limits that tests shrink, to reach every path with few bytes.
@@ -89,6 +95,7 @@ struct Sizes {
     staged_write_bytes: usize,
     /// For all lanes together.
     staging_credit_bytes: usize,
+    paging: Paging,
 }
 
 impl Sizes {
@@ -96,6 +103,11 @@ impl Sizes {
         segment_bytes: STORE_SEGMENT_BYTES,
         staged_write_bytes: STORE_STAGED_WRITE_BYTES,
         staging_credit_bytes: STORE_STAGING_CREDIT_BYTES,
+        paging: Paging {
+            page_heights: STORE_PAGE_HEIGHTS,
+            newest_heights: STORE_NEWEST_HEIGHTS,
+            recent_pages: STORE_RECENT_PAGES,
+        },
     };
 }
 
@@ -157,7 +169,7 @@ impl Store {
         let load = async {
             let disk = disk::partition(context, PARTITION);
             let loaded = Self::try_load(disk, sizes, host.clone(), spec).await?;
-            loaded.store.log.check_one_chain().await?;
+            loaded.store.log.check_one_chain(&loaded.leftovers).await?;
             Ok(loaded)
         };
         or_stop(&host, load).await
@@ -167,8 +179,9 @@ impl Store {
     pub async fn open_read_only(context: impl Runtime, host: Host, spec: Arc<ChainSpec>) -> Self {
         let load = async {
             let disk = disk::read_only(disk::partition(context, PARTITION)).await?;
-            let store = Self::try_load(disk, Sizes::REAL, host.clone(), spec).await?.store;
-            store.log.check_one_chain().await?;
+            let Unstarted { store, leftovers, .. } =
+                Self::try_load(disk, Sizes::REAL, host.clone(), spec).await?;
+            store.log.check_one_chain(&leftovers).await?;
             let unread = store.log.state.lock().unread.first().copied();
             match unread {
                 Some(name) => Err(OpenError::Unreadable(store.log.files.path(name))),
@@ -205,6 +218,7 @@ impl Store {
             ))),
             reads: Semaphore::new(STORE_READS_MAX),
             found_unreadable: Notify::new(),
+            opening: tokio::sync::Mutex::default(),
         });
         let leftovers = log.load(names).await?;
         host.spawn("store_reread", log.clone().reread());
@@ -228,8 +242,19 @@ impl Store {
         }
     }
 
+    /// Lets the block at this height be found by its hash, however old it is.
+    pub async fn hold(&self, height: Height) -> Hold {
+        self.log.hold(height..=height).await
+    }
+
+    /// Whether a [`Self::hold`] on the height has to read catalogues from the disk.
+    pub fn is_closed(&self, height: Height) -> bool {
+        self.log.state.lock().index.is_closed(height)
+    }
+
     /// Makes the block durable, whether or not it is committed. Repeating it is harmless.
     pub async fn put(&self, block: Arc<Block>) {
+        let _hold = self.hold(block.height()).await;
         if self.has_intact(block.hash()).await {
             return;
         }
@@ -263,6 +288,7 @@ impl Store {
     ///
     /// Reads see it on return. It is durable once a later `put` returns, or within a second or so.
     pub async fn commit(&self, header: &Header, finalization: Option<Finalization>) {
+        let _hold = self.hold(header.height).await;
         if let Some(known) = self.log.commit(header.height).await
             && known.header == *header
             && (known.finalization.is_some() || finalization.is_none())
@@ -323,11 +349,10 @@ impl Store {
 
     /// The time of the last block of [`Self::history`].
     pub fn history_reach(&self) -> Option<Timestamp> {
-        let index = &self.log.state.lock().index;
-        Some(index.committed(*index.history()?.end())?.time)
+        self.log.state.lock().index.history_reach()
     }
 
-    /// The first kept height whose block's time is `time` or later.
+    /// The first kept height whose block's time is `time` or later, or for an old one, a little before.
     pub fn height_at(&self, time: Timestamp) -> Option<Height> {
         self.log.state.lock().index.height_at(time)
     }
@@ -386,6 +411,7 @@ impl Store {
 
     /// The committed block at this height.
     pub async fn block_at(&self, height: Height) -> Option<Arc<Block>> {
+        let _hold = self.hold(height).await;
         let hash = self.log.state.lock().index.committed(height)?.block;
         self.block(hash).await
     }
@@ -421,6 +447,7 @@ impl Store {
     ///
     /// Blocks that share a segment with a kept one may be back after a restart.
     pub async fn prune(&self, below: Height) {
+        let _hold = self.hold(below).await;
         let spent = self.log.state.lock().index.prune(below);
         for name in spent {
             if let Err(error) = self.log.files.remove(name).await {

@@ -47,8 +47,8 @@ impl Log {
     }
 
     /// Running out of descriptors for a moment is no reason to give blocks up as damaged.
-    async fn file(&self, name: SegmentName) -> Option<Arc<dyn File>> {
-        let is_kept = || self.state.lock().index.segment(name.number).is_some();
+    pub(super) async fn file(&self, name: SegmentName) -> Option<Arc<dyn File>> {
+        let is_kept = || self.state.lock().index.has_segment(name);
         for _ in 0..STORE_OPEN_ATTEMPTS {
             match self.files.get(name, is_kept).await {
                 Ok(file) => return file,
@@ -61,6 +61,7 @@ impl Log {
     }
 
     pub(super) async fn commit(&self, height: Height) -> Option<Commit> {
+        let _hold = self.hold(height..=height).await;
         let committed = {
             let state = self.state.lock();
             let committed = state.index.committed(height)?;

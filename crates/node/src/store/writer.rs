@@ -254,7 +254,9 @@ async fn rotate(
         let _ = fresh.send(create(&log, number).await?).await;
         let Some(mut segment) = full.recv().await else { return Ok(()) };
         segment.seal().await?;
-        log.state.lock().index.set_segment(segment.name, segment.length, true);
+        let index = &mut log.state.lock().index;
+        index.set_segment(segment.name, segment.length, true);
+        index.close_pages(log.sizes.paging);
     }
 }
 

@@ -156,7 +156,7 @@ impl Syncer {
         let below = source.urgency_below(top);
         let save = |index: usize| {
             let urgency = if index == 0 { Urgency::Recent } else { below };
-            source.save(ancestry[index].0.hash(), urgency).map(move |valid| (index, valid))
+            source.save(&ancestry[index].0, urgency).map(move |valid| (index, valid))
         };
         let mut blocks = stream::iter((0..ancestry.len()).rev())
             .map(save)

@@ -4,7 +4,7 @@
 use std::{ops::RangeInclusive, time::SystemTime};
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{StreamExt, future::OptionFuture};
 use tokio::sync::mpsc;
 use tollway_core::lanes::Cut;
 use tollway_protocol::{Hash, Height, Timestamp, decode};
@@ -76,7 +76,11 @@ impl Server {
         let (total, burst) = (limits::SERVED_BYTES_A_SECOND, limits::MESSAGE_BYTES_MAX);
         let rate = RateLimit::new(host.clone(), total, peers.validators().count(), burst);
         while let Some(Numbered { number, body }) = next_awaited(host, &mut requests).await {
-            let work = self.work_for(&body);
+            let (store, height) = (&self.source.store, body.height());
+            let is_closed = height.is_some_and(|height| store.is_closed(height));
+            let _hold = OptionFuture::from(height.map(|height| store.hold(height))).await;
+            let work =
+                self.work_for(&body) + if is_closed { limits::STORE_PAGE_COST_BYTES } else { 0 };
             let response = self.answer(peer, body).await.unwrap_or(Response::Nothing);
             let bytes = peers.respond(peer, number, response).max(work);
             while let Err(wait) = rate.take(bytes) {
@@ -100,10 +104,10 @@ impl Server {
     async fn answer(&self, peer: PeerId, request: Request) -> Option<Response> {
         let BlockSource { fetcher, conflicts, .. } = &self.source;
         match request {
-            Request::CompactBlock(hash) => {
+            Request::CompactBlock(hash, _) => {
                 fetcher.own_compact(hash).await.map(Response::CompactBlock)
             }
-            Request::Batches { block, wanted } => {
+            Request::Batches { block, wanted, .. } => {
                 self.batches(peer, block, wanted).await.map(Response::Batches)
             }
             Request::Headers { top, count } => Some(self.headers(top, count).await),

@@ -8,7 +8,7 @@ use tollway_core::chain::{
     ValidBlock,
     ancestry::{Ancestry, Anchor, proven},
 };
-use tollway_protocol::{ChainSpec, EngineFinalization, Hash, Header, Height};
+use tollway_protocol::{ChainSpec, EngineFinalization, Header, Height};
 
 use super::Conflicts;
 use crate::{
@@ -46,10 +46,10 @@ impl BlockSource {
     /// Gets a committed block and saves it. It starts at once, so that several can be on their way.
     pub fn save(
         &self,
-        hash: Hash,
+        header: &Header,
         urgency: Urgency,
     ) -> impl Future<Output = Option<ValidBlock>> + use<> {
-        let store = self.store.clone();
+        let (store, hash, height) = (self.store.clone(), header.hash(), header.height);
         let save = async move |valid: ValidBlock| {
             store.put(valid.block.clone()).await;
             Some(valid)
@@ -61,7 +61,7 @@ impl BlockSource {
         let (host, fetcher, (done, saved)) =
             (self.host.clone(), self.fetcher.clone(), oneshot::channel());
         self.host.spawn("save_block", async move {
-            let Some(block) = fetcher.block(hash, urgency).await else { return };
+            let Some(block) = fetcher.block(hash, height, urgency).await else { return };
             let valid = host.compute(Priority::Vote, || ValidBlock::notarized(block)).await;
             let _ = done.send(save(valid).await);
         });

@@ -81,8 +81,12 @@ impl Flood {
         let block = liar.lane.lock().block.clone()?;
         let (hash, top) = (block.hash(), block.height());
         let body = match liar.roll(9) {
-            0 => Request::CompactBlock(hash),
-            1 => Request::Batches { block: hash, wanted: (0..1 << liar.roll(9)).collect() },
+            0 => Request::CompactBlock(hash, None),
+            1 => Request::Batches {
+                block: hash,
+                height: Height(1),
+                wanted: (0..1 << liar.roll(9)).collect(),
+            },
             2 => Request::Headers { top, count: FETCH_HEADERS_MAX },
             3 => Request::Snapshot(SnapshotRequest::Offers),
             4 => {

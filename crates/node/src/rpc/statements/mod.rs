@@ -46,11 +46,17 @@ pub struct Statements {
     index: Watch<Option<Arc<Index>>>,
     /// The node's height when it last came to be current, or `None` while it is not.
     caught_up_at: Watch<Option<Height>>,
+    /// No block below this is entered again, since a sweep may be deleting its lines.
+    forgotten: Watch<Height>,
 }
 
 impl Statements {
     pub fn start(gateway: Gateway, folder: PathBuf) -> Self {
-        let statements = Self { index: Watch::default(), caught_up_at: Watch::default() };
+        let statements = Self {
+            index: Watch::default(),
+            caught_up_at: Watch::default(),
+            forgotten: Watch::default(),
+        };
         let (host, keeper) = (gateway.node.host.clone(), statements.clone());
         let help = "The highest block in the account statements";
         let height = host.metric("statements_height", help, Gauge::default());
@@ -95,7 +101,8 @@ impl Statements {
         let index = self.index.get().ok_or_else(not_ready)?;
         let interval = gateway.node.spec.rules().block_interval();
         let reach = reach(self.caught_up_at.get(), current_height(gateway), interval);
-        let extent = Extent { floor: gateway.node.retention.floor(), reach };
+        let extent =
+            Extent { floor: gateway.node.retention.floor().max(self.forgotten.get()), reach };
         let turn = gateway.history.reads.take().await;
         let read = move || {
             let _held_until_the_end = turn;
@@ -131,15 +138,15 @@ impl Statements {
         // A block that cannot be read is tried again only when no other is left. That happens to the
         // last k below a gap, since their receipts depend on headers in the gap.
         let mut tried = covered.clone();
-        // No block below `forgotten` is entered again, since the sweep may delete its lines.
-        let (mut forgotten, mut sweep) = (Height(1), None);
+        let mut sweep = None;
         while self.index.read(Option::is_some) {
             let unexpired = node.retention.first_unexpired().unwrap_or_default();
-            if sweep.is_none() && covered.is_sweep_due(unexpired) {
-                forgotten = forgotten.max(unexpired);
-                covered.remove_below(forgotten);
+            let lowest = unexpired.max(self.forgotten.get());
+            if sweep.is_none() && covered.is_sweep_due(lowest) {
+                self.forgotten.set(lowest);
+                covered.remove_below(lowest);
                 let index = index.clone();
-                sweep = Some(spawn_blocking(move || index.forget(forgotten)).await??);
+                sweep = Some(spawn_blocking(move || index.forget(lowest)).await??);
             }
             if let Some(rest) = sweep.take() {
                 let index = index.clone();
@@ -149,7 +156,6 @@ impl Statements {
             let executed = node.tip.get().map(|tip| tip.executed.height());
             let current = current_height(gateway);
             self.caught_up_at.update(|height| *height = current.and(height.or(current)));
-            let lowest = forgotten.max(unexpired);
             let kept = node.store.runs(lowest).into_iter();
             let kept: Vec<_> = kept.map(|run| lowest.max(*run.start())..=*run.end()).collect();
             let Some(height) = executed.and_then(|top| tried.next(&kept, top)) else {

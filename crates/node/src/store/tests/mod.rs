@@ -3,6 +3,7 @@ mod chain;
 mod crashes;
 mod damage;
 mod loading;
+mod pages;
 mod records;
 mod searches;
 

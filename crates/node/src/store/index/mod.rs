@@ -1,4 +1,8 @@
 //! Where everything is, in memory. Nothing here touches the disk.
+//!
+//! It knows which heights it has, always. It knows more of an old block only while its page is open.
+
+mod pages;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,6 +12,8 @@ use std::{
 use rangemap::RangeSet;
 use tollway_protocol::{Hash, Height, Timestamp};
 
+use self::pages::Pages;
+pub use self::pages::{Hold, Paging};
 use super::{
     fingerprints::Table,
     record::{Address, Change, Edit},
@@ -34,6 +40,7 @@ pub struct Index {
     /// What could not be read, and has not been stored again since.
     lost_blocks: BTreeMap<Hash, Stored>,
     lost_commits: BTreeMap<Height, Committed>,
+    pages: Pages,
     /// The highest height ever committed. Neither damage nor pruning lowers it.
     top: Height,
 }
@@ -67,6 +74,7 @@ pub struct Committed {
 pub struct Seam {
     pub height: Height,
     pub block: Hash,
+    pub child: Committed,
     /// Its own, and its child's.
     pub segments: [SegmentName; 2],
 }
@@ -122,7 +130,11 @@ impl Index {
     /// Adds a segment that an earlier run wrote.
     pub fn load(&mut self, name: SegmentName, length: u32, edits: &[Edit]) {
         self.set_segment(name, length, true);
-        let number = self.number_of(name).expect("it was just added");
+        self.apply_from(name, edits);
+    }
+
+    fn apply_from(&mut self, name: SegmentName, edits: &[Edit]) {
+        let Some(number) = self.number_of(name) else { return };
         for mut edit in edits.iter().cloned() {
             let announced = match &mut edit.change {
                 Change::Stored { contents, .. } => contents,
@@ -137,21 +149,28 @@ impl Index {
     /// The same after the node has started, when it may have newer copies of some of the records.
     pub fn load_late(&mut self, name: SegmentName, length: u32, mut edits: Vec<Edit>) {
         edits.retain(|edit| match edit.change {
+            _ if self.pages.is_closed(edit.height) => false,
             Change::Committed { .. } => self.committed(edit.height).is_none(),
             Change::Stored { .. } | Change::Fingerprinted(_) => self.block(edit.block).is_none(),
         });
         self.load(name, length, &edits);
     }
 
-    pub fn seams(&self) -> Vec<Seam> {
-        let seam =
-            |((&height, lower), (&next, upper)): ((&Height, &Committed), (_, &Committed))| {
-                let segments =
-                    [self.segment(lower.record?.segment)?, self.segment(upper.record?.segment)?];
-                let is_seam = height.next() == next && segments[0] != segments[1];
-                is_seam.then_some(Seam { height, block: lower.block, segments })
-            };
-        self.commits.iter().zip(self.commits.iter().skip(1)).filter_map(seam).collect()
+    /// Those on either side of the commits that `edits` announce.
+    pub fn seams(&self, edits: &[Edit]) -> Vec<Seam> {
+        let seam = |height: Height| {
+            let (lower, child) = (self.committed(height)?, self.committed(height.next())?);
+            let segments =
+                [self.segment(lower.record?.segment)?, self.segment(child.record?.segment)?];
+            (segments[0] != segments[1]).then_some(Seam {
+                height,
+                block: lower.block,
+                child,
+                segments,
+            })
+        };
+        let commits = edits.iter().filter(|edit| matches!(edit.change, Change::Committed { .. }));
+        commits.flat_map(|edit| [edit.height.minus(1), edit.height]).filter_map(seam).collect()
     }
 
     /// Keeps the segment, unless it is gone already, until `height` is pruned.
@@ -242,7 +261,7 @@ impl Index {
     /// The lowest committed block of which the disk has anything, readable or not.
     pub fn lowest(&self) -> Option<Height> {
         let firsts = [&self.commits, &self.lost_commits].map(|commits| commits.keys().next());
-        firsts.into_iter().flatten().min().copied()
+        firsts.into_iter().flatten().copied().chain(self.pages.lowest()).min()
     }
 
     /// Brings `whole`, `bare` and `uncommitted` in line after a change to this height or block.
@@ -254,7 +273,7 @@ impl Index {
             self.uncommitted.remove(&(height, block));
         }
         let only = height.0..height.next().0;
-        if only.is_empty() {
+        if only.is_empty() || self.pages.is_closed(height) {
             return;
         }
         match self.committed(height) {
@@ -267,13 +286,14 @@ impl Index {
         }
     }
 
-    /// Forgets all below `height`, and returns the segments that nothing needs any more.
+    /// Forgets all below `below`, whose page must be open. Returns the segments that nothing needs any more.
     pub fn prune(&mut self, below: Height) -> Vec<SegmentName> {
         let commits = self.commits.extract_if(..below, |_, _| true).map(|(_, old)| old.block);
         let abandoned = self.uncommitted.extract_if(..(below, Hash::ZERO), |_| true);
         for block in commits.chain(abandoned.map(|(_, block)| block)) {
             self.blocks.remove(&block);
         }
+        self.pages.prune(below);
         self.lost_commits.retain(|&height, _| height >= below);
         self.lost_blocks.retain(|_, stored| stored.height >= below);
         if below > Height::GENESIS {
@@ -300,6 +320,16 @@ impl Index {
 
     pub fn history(&self) -> Option<RangeInclusive<Height>> {
         self.whole.last().map(heights)
+    }
+
+    /// The time of the last block of [`Self::history`].
+    pub fn history_reach(&self) -> Option<Timestamp> {
+        let last = *self.history()?.end();
+        self.committed(last).map(|committed| committed.time).or(self.pages.time_of_last(last))
+    }
+
+    pub fn is_closed(&self, height: Height) -> bool {
+        self.pages.is_closed(height)
     }
 
     pub fn runs(&self, from: Height) -> Vec<RangeInclusive<Height>> {
@@ -335,10 +365,12 @@ impl Index {
     /// nothing of how many of its blocks are that recent.
     pub fn lowest_since(&self, time: Timestamp) -> Height {
         let Some(kept) = self.height_at(time) else { return self.top.next() };
-        self.commits.range(..kept).next_back().map_or(Height::GENESIS, |(&older, _)| older).next()
+        let older = self.commits.range(..kept).next_back().map(|(&older, _)| older);
+        older.max(self.pages.last_below(kept)).unwrap_or_default().next()
     }
 
     /// The first kept commit whose time is `time` or later. Time never falls as height rises.
+    /// If that is in a closed page, it gives the start of the page.
     pub fn height_at(&self, time: Timestamp) -> Option<Height> {
         let (mut low, mut high) = (Height::GENESIS, self.top.next());
         while low < high {
@@ -348,7 +380,14 @@ impl Index {
                 _ => high = middle,
             }
         }
-        self.commits.range(low..).next().map(|(&height, _)| height)
+        let open = self.commits.range(low..).next().map(|(&height, _)| height);
+        open.into_iter().chain(self.pages.first_reaching(time)).min()
+    }
+
+    /// The heights that must be held for [`Self::window`]: those of its blocks, and one on each side.
+    pub fn around(&self, times: &RangeInclusive<Timestamp>) -> RangeInclusive<Height> {
+        let at = |time| self.height_at(time).unwrap_or(self.top.next());
+        at(*times.start()).minus(1)..=at(Timestamp(times.end().0.saturating_add(1)))
     }
 
     pub fn window(&self, times: RangeInclusive<Timestamp>) -> Window {
