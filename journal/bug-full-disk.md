@@ -11,4 +11,5 @@ unlinked was taken for gone.
 
 **Cost.** A validator that is short of room waits up to 9 s at its start for a follower to say what it holds. With none running it frees nothing, since it may have the only copy.
 
-**Tests.** `a_log_can_be_pruned_on_a_disk_that_takes_no_write`, `stray_names_and_a_damaged_header_cost_a_node_no_block` and `a_file_that_is_still_there_was_not_removed`.
+**Tests.** `a_log_can_be_pruned_on_a_disk_that_takes_no_write`, `a_file_that_a_full_disk_left_without_its_header_does_not_stop_the_loading`,
+`stray_names_and_a_damaged_header_cost_a_node_no_block` and `a_file_that_is_still_there_was_not_removed`.

@@ -147,7 +147,11 @@ impl Log {
     }
 
     async fn load_segment(&self, name: SegmentName) -> Result<Loaded, DiskError> {
-        let (file, length) = self.files.open(name).await?;
+        let (file, length) = match self.files.open(name).await {
+            // Opening writes only to a file that never got its header, as on a disk that is full.
+            Err(DiskError::WriteFailed) => return Ok(Loaded::Empty),
+            opened => opened?,
+        };
         if length == 0 {
             return Ok(Loaded::Empty);
         }

@@ -39,17 +39,18 @@ async fn segments(context: &Context) -> Image {
     image
 }
 
-/// A disk on which one file cannot be read, for as long as `fails` says so.
+/// A disk on which one file cannot be opened, for as long as `fails` says so.
 struct Failing {
     disk: Box<dyn Disk>,
     name: Vec<u8>,
+    error: DiskError,
     fails: crate::Watch<bool>,
 }
 
 impl Disk for Failing {
     fn open<'a>(&'a self, name: &'a [u8]) -> Io<'a, (Arc<dyn File>, u64)> {
         match name == self.name && self.fails.get() {
-            true => Box::pin(async { Err(DiskError::ReadFailed) }),
+            true => Box::pin(async { Err(self.error.clone()) }),
             false => self.disk.open(name),
         }
     }
@@ -71,7 +72,8 @@ fn a_file_that_cannot_be_read_at_the_start_is_not_pruned_and_is_used_once_it_can
         restore(&context, &image).await;
         let (name, fails) = (image[0].0.clone(), crate::Watch::new(true));
         let disk = disk::partition(context.child("store"), PARTITION);
-        let disk = Box::new(Failing { disk, name, fails: fails.clone() });
+        let disk =
+            Box::new(Failing { disk, name, error: DiskError::ReadFailed, fails: fails.clone() });
         let store = Store::on(disk, TINY, host(&context), spec()).await;
         assert!(!holds_all(&store, &blocks).await);
         store.prune(Height(1)).await;
@@ -167,5 +169,20 @@ fn a_log_can_be_pruned_on_a_disk_that_takes_no_write() {
 
         *context.storage_fault_config().write() = FaultConfig::default();
         assert!(holds_all(&log.start().await, &blocks[9..]).await);
+    });
+}
+
+#[test]
+fn a_file_that_a_full_disk_left_without_its_header_does_not_stop_the_loading() {
+    let blocks = chain(4, 3, 3);
+    let image = image(&blocks, 0);
+    Machine::new().boot(async |context| {
+        restore(&context, &image).await;
+        let (name, _) = image.iter().find(|(_, bytes)| bytes.is_empty()).unwrap().clone();
+        let disk = disk::partition(context.child("store"), PARTITION);
+        let (error, fails) = (DiskError::WriteFailed, crate::Watch::new(true));
+        let disk = Box::new(Failing { disk, name, error, fails });
+        let log = Store::try_load(disk, TINY, host(&context), spec()).await.unwrap();
+        assert!(holds_all(&log.store, &blocks).await);
     });
 }
