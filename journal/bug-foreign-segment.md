@@ -7,9 +7,13 @@ Found by an outside reviewer. It broke A7.
 **Cause.** Only the label named the network. A record's check depended on its file's name alone.
 
 **Fix.** The network's id is mixed into the salt that every record is checked with. A file with no record that passes is left alone, and its blocks are a gap. Files of another
-*chain* of the same network pass that check, so a start also compares the hashes wherever two files' blocks meet, and refuses a mixture by name. A run of blocks with a gap on
-both sides cannot be compared until a peer fills one.
+*chain* of the same network pass that check, so a start also compares the hashes wherever two files' blocks meet, and refuses a mixture by name.
 
-**Cost.** The data format is now 4, and a folder of format 3 is refused. A start reads one more record for each file. Not measured.
+An independent tester then copied an earlier chain's backup in below a gap, where no hashes meet, and it was served. So each run of blocks below a gap is now compared with
+the nearest proof that validators keep, of block 1 or a landmark, and the node stops if f + 1 of them contradict it. A follower that reaches no quorum within 3 s of its start serves
+its blocks meanwhile, as one that runs alone has to.
 
-**Tests.** `another_networks_file_is_neither_believed_nor_changed` and `files_of_two_chains_are_refused_and_left_alone`.
+**Cost.** The data format is now 4, and a folder of format 3 is refused. A start reads one more record for each file. Nodes have a new request, `Proof`. A follower with a gap serves up to 3 s later. Not measured.
+
+**Tests.** `another_networks_file_is_neither_believed_nor_changed`, `files_of_two_chains_are_refused_and_left_alone` and
+`a_follower_refuses_an_earlier_chains_backup_below_a_gap`, with its twin for a fork.

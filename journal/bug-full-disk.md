@@ -7,9 +7,13 @@ unlinked was taken for gone.
 
 **Cause.** Opening the log wrote to it, and pruning waited for new blocks. The runtime refuses a folder with any name that is not its own, and reports every failed unlink as a missing file.
 
-**Fix.** The log is loaded without a write, and a node with under 1 GiB free prunes before it starts writing. Stray names are passed over. A removal has failed if the file is still listed.
+**Fix.** The log is loaded without a write, and a node with under 256 MiB free prunes before it starts writing. Stray names are passed over. A removal has failed if the file is still listed.
 
-**Cost.** A validator that is short of room waits up to 9 s at its start for a follower to say what it holds. With none running it frees nothing, since it may have the only copy.
+**Cost.** A validator that starts short of room, with blocks that no follower holds, does not vote or answer clients until a follower has fetched them. It may have the only copy.
 
-**Tests.** `a_log_can_be_pruned_on_a_disk_that_takes_no_write`, `a_file_that_a_full_disk_left_without_its_header_does_not_stop_the_loading`,
+An independent tester broke the first version, which only asked the followers and gave up. If a follower's outage had filled every validator's disk, none could serve it
+without writing, and none could prune without it. Now such a validator announces its last finalization and serves its blocks to followers until it has room.
+
+**Tests.** `validators_with_full_disks_hand_their_blocks_to_the_follower_and_then_go_on`,
+`a_log_can_be_pruned_on_a_disk_that_takes_no_write`, `a_file_that_a_full_disk_left_without_its_header_does_not_stop_the_loading`,
 `stray_names_and_a_damaged_header_cost_a_node_no_block` and `a_file_that_is_still_there_was_not_removed`.

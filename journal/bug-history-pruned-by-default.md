@@ -11,6 +11,9 @@ missed in a longer outage was pruned by every validator, and so was on no node.
 none of them holds. A follower's own `retention` or `first_height` releases what is below it, or one that joined late would hold validators back for good. A validator also
 fetches what f + 1 others keep for that reason, so wiping them in turn while the follower is down loses nothing. `tollway_history_held_blocks` and `PruningHeldBack` show it.
 
+An independent tester broke the first version: a second follower with a `retention` released blocks that the absent one lacked, and then pruned them too. Now only a follower that
+keeps everything releases a block for the others.
+
 **Cost.**
 
 - Disk: at 113 bytes a transfer, 30,000 a second are 293 GB a day on every node, where they were 2.4 GB in all. That is computed from the recorded size of a transfer.

@@ -28,8 +28,8 @@ use crate::{
     p2p::{Link, Peers},
     store::Store,
     sync::{
-        BlockSource, Conflicts, Finalizations, Freshness, Joiner, Journal, Position, Proofs,
-        Resumer, Retention, Server, Snapshots, Syncer, Upkeep, Witness, stop_if_abandoned,
+        BlockSource, Conflicts, Finalizations, Freshness, FullDisk, Joiner, Journal, Position,
+        Proofs, Resumer, Retention, Server, Snapshots, Syncer, Upkeep, Witness, stop_if_abandoned,
     },
 };
 
@@ -44,8 +44,8 @@ pub struct Setup {
     pub retention: Option<Duration>,
     /// Missing blocks below this height are not fetched, whatever the retention.
     pub first_height: Height,
-    /// Whether to prune before anything is written.
-    pub is_short_of_disk: bool,
+    /// How many bytes to try to free before anything is written, if the disk is nearly full.
+    pub room_wanted_bytes: u64,
     /// The fewest blocks between two snapshots. Nodes that agree on it can share a download.
     pub snapshot_interval: u64,
     /// Whether a validator may begin from genesis without [`Node::consent_to_begin`].
@@ -102,8 +102,11 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     let snapshots =
         Snapshots::open(context.child("snapshots"), host.clone(), spec.clone(), keys).await;
     let retention = Retention::new(log.store.clone(), &setup);
-    if setup.is_short_of_disk {
-        retention.make_room(&host, &peers, &spec, &snapshots).await;
+    if setup.room_wanted_bytes > 0 {
+        let (store, snapshots, retention) = (&log.store, &snapshots, &retention);
+        let disk =
+            FullDisk { host: &host, spec: &spec, peers: &peers, store, snapshots, retention };
+        disk.make_room(setup.room_wanted_bytes).await;
     }
     let store = log.start().await;
     if let Some(choice) = setup.choice {
@@ -228,6 +231,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     host.spawn("sync", syncer.run(node.join.clone()));
     host.spawn("upkeep", upkeep.clone().snapshot_and_prune(interval));
     host.spawn("backfill", upkeep.clone().backfill());
+    let is_one_chain = source.conflicts.refuse_mixture();
     let BlockSource { spec, peers, store, chain, .. } = source.clone();
     host.spawn("proofs", Proofs { host: host.clone(), spec, peers, store }.run(chain));
 
@@ -261,6 +265,10 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     };
     host.spawn("join", joiner.run(context, start_engine));
     host.spawn("show_voting", node.clone().show_voting(metrics));
+    if node.validator.is_none() {
+        // A follower is where backups are restored, and it would serve them as soon as this returns.
+        host.timeout(limits::INFORMED_WAIT, is_one_chain.until(|&known| known)).await;
+    }
     node
 }
 

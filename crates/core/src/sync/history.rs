@@ -16,25 +16,39 @@ pub struct Archive {
     pub floor: Height,
     /// The first and last height of each unbroken run that it holds, ascending.
     pub runs: Vec<(Height, Height)>,
+    /// Whether it has a retention, and so will drop them.
+    pub prunes: bool,
 }
 
-/// The lowest of `blocks` that no follower holds and some follower may want. `followers` has an entry
-/// for each listed follower, which is `None` if it did not answer.
+impl Archive {
+    /// The lowest block from `height` up that it does not hold.
+    fn first_lacking(&self, height: Height) -> Height {
+        let run = self.runs.iter().find(|(first, last)| (*first..=*last).contains(&height));
+        run.map_or(height, |(_, last)| last.next())
+    }
+}
+
+/// The lowest of `blocks` that some follower may still want, and that none holds for good. `followers`
+/// has an entry for each listed follower, which is `None` if it did not answer.
 pub fn first_unarchived(
     blocks: RangeInclusive<Height>,
     followers: &[Option<Archive>],
 ) -> Option<Height> {
-    let floor = |follower: &Option<Archive>| follower.as_ref().map_or(Height(1), |it| it.floor);
-    let wanted_from = followers.iter().map(floor).min()?;
-    let mut held: Vec<_> = followers.iter().flatten().flat_map(|it| &it.runs).collect();
-    held.sort_unstable();
-    let mut height = wanted_from.max(*blocks.start());
-    for &(first, last) in held {
-        if (first..=last).contains(&height) {
-            height = last.next();
+    let mut height = *blocks.start();
+    while blocks.contains(&height) {
+        let first_wanted = |follower: &Option<Archive>| match follower {
+            Some(archive) => archive.first_lacking(height.max(archive.floor)),
+            None => height,
+        };
+        let keepers = followers.iter().flatten().filter(|archive| !archive.prunes);
+        let past_kept = keepers.map(|archive| archive.first_lacking(height));
+        let next = past_kept.fold(followers.iter().map(first_wanted).min()?, Height::max);
+        if next == height {
+            return Some(height);
         }
+        height = next;
     }
-    blocks.contains(&height).then_some(height)
+    None
 }
 
 /// The lowest block that an honest validator keeps for the followers, from what each claims to. Liars
@@ -83,7 +97,11 @@ mod tests {
 
     fn follower(floor: u64, runs: &[(u64, u64)]) -> Option<Archive> {
         let runs = runs.iter().map(|&(first, last)| (Height(first), Height(last))).collect();
-        Some(Archive { floor: Height(floor), runs })
+        Some(Archive { floor: Height(floor), runs, prunes: false })
+    }
+
+    fn pruning(floor: u64, runs: &[(u64, u64)]) -> Option<Archive> {
+        follower(floor, runs).map(|archive| Archive { prunes: true, ..archive })
     }
 
     #[test]
@@ -92,6 +110,11 @@ mod tests {
         for (followers, expected) in [
             (vec![], None),
             (vec![None], Some(10)),
+            (vec![pruning(5, &[(5, 99)])], None),
+            (vec![pruning(5, &[(5, 99)]), None], Some(10)),
+            (vec![pruning(5, &[(5, 99)]), follower(1, &[(1, 20), (30, 99)])], Some(21)),
+            (vec![pruning(5, &[(5, 99)]), pruning(15, &[(15, 99)])], None),
+            (vec![pruning(5, &[(5, 12)]), follower(1, &[(1, 99)])], None),
             (vec![follower(1, &[(1, 40)]), None], None),
             (vec![follower(1, &[(1, 14), (16, 99)])], Some(15)),
             (vec![follower(1, &[(10, 20), (21, 35)])], Some(36)),

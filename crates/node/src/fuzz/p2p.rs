@@ -67,6 +67,7 @@ fn requests() {
         Request::Kept { from: Height(3) },
         Request::Archive,
         Request::HeldFrom,
+        Request::Proof(Height(3)),
         Request::Snapshot(SnapshotRequest::Offers),
         Request::Snapshot(SnapshotRequest::Chunk { height: Height(9), number: 1 }),
     ];
@@ -91,7 +92,11 @@ fn responses() {
         Response::Progress(Progress { voted: Height(9), committed: Height(8), is_voting: true }),
         Response::Compared(Box::new(finality.clone())),
         Response::Kept(vec![(Height(3), Height(9))]),
-        Response::Archive(Archive { floor: Height(2), runs: vec![(Height(3), Height(9))] }),
+        Response::Archive(Archive {
+            floor: Height(2),
+            runs: vec![(Height(3), Height(9))],
+            prunes: true,
+        }),
         Response::HeldFrom(Some(Height(3))),
         Response::Offers(vec![finality]),
         Response::Chunk(bytes),

@@ -75,8 +75,9 @@ pub const DISK_THREADS_MAX: usize = 64;
 /// A node with no more cores than this is taken to be short of memory too.
 pub const SMALL_NODE_THREADS: usize = 2;
 
-/// With less room than this on its disk, a starting node prunes before it writes.
-pub const DISK_FREE_BYTES_MIN: u64 = 1 << 30;
+/// A starting node prunes before it writes, until it has this much room or this part of a small disk.
+pub const DISK_ROOM_ONE_IN: u64 = 8;
+pub const DISK_ROOM_BYTES: u64 = 256 << 20;
 
 /// One statement writes a line of the log at most this often, after a burst. That is about 20 MB a day.
 pub const LOG_LINE_GAP: Duration = Duration::from_secs(1);

@@ -63,9 +63,6 @@ pub const KEPT_RUNS_MAX: usize = 16;
 /// The runs of blocks that a follower names to a validator. Blocks in further runs are not pruned.
 pub const ARCHIVE_RUNS_MAX: usize = 512;
 
-/// How often a validator that starts on a full disk asks its followers before it gives up pruning.
-pub const MAKE_ROOM_ATTEMPTS: usize = 4;
-
 /// A validator that is fetching its history votes all the same once the chain has stood still for this
 /// long, and for so many block intervals more. Both are longer than replacing a leader takes.
 pub const REFILL_STALL: Duration = Duration::from_secs(2);

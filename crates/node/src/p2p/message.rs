@@ -56,6 +56,8 @@ pub enum Request {
     Archive,
     /// The lowest block that a validator keeps only because no follower holds it.
     HeldFrom,
+    /// The highest block that the peer can prove, at or below this height.
+    Proof(Height),
 }
 
 impl Request {
@@ -64,6 +66,7 @@ impl Request {
         match self {
             Self::CompactBlock(_, height) => *height,
             Self::Batches { height, .. } | Self::Headers { top: height, .. } => Some(*height),
+            Self::Proof(height) => Some(*height),
             Self::Compare(theirs) => Some(theirs.header.height),
             _ => None,
         }
@@ -79,7 +82,7 @@ impl Request {
             | Self::Snapshot(SnapshotRequest::Chunk { .. }) => limits::MESSAGE_BYTES_MAX,
             // Any proof that a node gives fits in a client's frame.
             Self::Snapshot(SnapshotRequest::Offers) => limits::SNAPSHOTS_KEPT * FRAME_BYTES_MAX,
-            Self::Compare(_) => FRAME_BYTES_MAX,
+            Self::Compare(_) | Self::Proof(_) => FRAME_BYTES_MAX,
             Self::VoteReport
             | Self::Progress
             | Self::FirstBlock

@@ -178,8 +178,7 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
             Retention::Forever => None,
         },
         first_height,
-        is_short_of_disk: os::free_bytes(&dir.join("data"))
-            .is_some_and(|free| free < limits::DISK_FREE_BYTES_MIN),
+        room_wanted_bytes: os::room_wanted_bytes(&dir.join("data")),
         snapshot_interval: (snapshot_interval.as_millis() as u64)
             .div_ceil(spec.rules().block_interval_ms),
         may_begin: config.test_network,

@@ -35,6 +35,14 @@ pub fn free_bytes(folder: &Path) -> Option<u64> {
     rustix::fs::statvfs(folder).ok().map(|disk| disk.f_bavail * disk.f_frsize)
 }
 
+/// How much less room the folder's disk has than a node should start with.
+pub fn room_wanted_bytes(folder: &Path) -> u64 {
+    let Ok(disk) = rustix::fs::statvfs(folder) else { return 0 };
+    let room =
+        limits::DISK_ROOM_BYTES.min(disk.f_blocks * disk.f_frsize / limits::DISK_ROOM_ONE_IN);
+    room.saturating_sub(disk.f_bavail * disk.f_frsize)
+}
+
 pub fn bind(address: SocketAddr, setting: &str) -> Result<TcpListener> {
     retry_while_busy(|| TcpListener::bind(address), |error| error.kind() == ErrorKind::AddrInUse)
         .with_context(|| format!("cannot listen on {address}, which is `{setting}` in node.toml"))

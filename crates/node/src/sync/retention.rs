@@ -11,7 +11,7 @@ use tollway_protocol::{ChainSpec, Height, Timestamp};
 
 use super::Snapshots;
 use crate::{
-    Host, Setup, Watch, limits,
+    Setup, Watch, limits,
     p2p::{PeerId, Peers, Request, Response},
     store::Store,
 };
@@ -89,7 +89,11 @@ impl Retention {
 
     pub fn archive(&self) -> Archive {
         let runs = self.store.runs(Height(1)).into_iter().take(limits::ARCHIVE_RUNS_MAX);
-        Archive { floor: self.floor(), runs: runs.map(RangeInclusive::into_inner).collect() }
+        Archive {
+            floor: self.floor(),
+            runs: runs.map(RangeInclusive::into_inner).collect(),
+            prunes: self.period.is_some(),
+        }
     }
 
     /// Keeps what has not expired, what the followers lack, and whatever a start from any kept snapshot
@@ -100,24 +104,6 @@ impl Retention {
         let oldest_snapshot = snapshots.heights().first().copied().unwrap_or_default();
         let held = [self.held_here.get(), self.held_elsewhere.get()].into_iter().flatten();
         self.store.prune(held.fold(unexpired.min(oldest_snapshot), Height::min).minus(1)).await;
-    }
-
-    /// Prunes as the node starts, when its followers need a moment to connect.
-    pub async fn make_room(
-        &self,
-        host: &Host,
-        peers: &Peers,
-        spec: &ChainSpec,
-        snapshots: &Snapshots,
-    ) {
-        for _ in 0..limits::MAKE_ROOM_ATTEMPTS {
-            self.prune(peers, spec, snapshots).await;
-            if self.held_here.get().is_none() {
-                return;
-            }
-            host.sleep(limits::CATCH_UP_RETRY).await;
-        }
-        tracing::warn!("the disk is nearly full of expired blocks that no follower holds");
     }
 
     /// Finds out which expired blocks the followers lack. False if other validators may keep some for

@@ -15,6 +15,7 @@ use crate::{
     consensus::Deriver,
     limits,
     p2p::{Channel, Numbered, PeerId, RateLimit, Request, Response, VoteReport},
+    store::Store,
 };
 
 /// One peer's requests, each with the time at which it arrived.
@@ -102,7 +103,7 @@ impl Server {
     }
 
     async fn answer(&self, peer: PeerId, request: Request) -> Option<Response> {
-        let BlockSource { fetcher, conflicts, .. } = &self.source;
+        let BlockSource { store, fetcher, conflicts, .. } = &self.source;
         match request {
             Request::CompactBlock(hash, _) => {
                 fetcher.own_compact(hash).await.map(Response::CompactBlock)
@@ -110,16 +111,19 @@ impl Server {
             Request::Batches { block, wanted, .. } => {
                 self.batches(peer, block, wanted).await.map(Response::Batches)
             }
-            Request::Headers { top, count } => Some(self.headers(top, count).await),
+            Request::Headers { top, count } => Some(headers(store, top, count).await),
             Request::Snapshot(request) => Some(self.snapshots.serve(request).await),
             Request::Compare(theirs) => {
                 let ours = conflicts.answer_comparison(peer, *theirs).await?;
                 Some(Response::Compared(Box::new(ours)))
             }
+            Request::Proof(height) => {
+                conflicts.own_finality(height).await.map(Box::new).map(Response::Compared)
+            }
             Request::FirstBlock => {
                 conflicts.first_block.get().map(Box::new).map(Response::Compared)
             }
-            Request::Kept { from } => Some(self.kept(from)),
+            Request::Kept { from } => Some(kept(store, from)),
             // Its blocks may be of another chain than the asker's.
             Request::Archive if conflicts.is_halted() => None,
             Request::Archive => Some(Response::Archive(self.retention.archive())),
@@ -151,21 +155,21 @@ impl Server {
         }
         Some(batches)
     }
+}
 
-    /// The asker moves `from` up as it fills its gaps, and so learns of the runs left out here.
-    fn kept(&self, from: Height) -> Response {
-        let runs = self.source.store.runs(from).into_iter().take(limits::KEPT_RUNS_MAX);
-        Response::Kept(runs.map(RangeInclusive::into_inner).collect())
-    }
+/// The asker moves `from` up as it fills its gaps, and so learns of the runs left out here.
+pub(super) fn kept(store: &Store, from: Height) -> Response {
+    let runs = store.runs(from).into_iter().take(limits::KEPT_RUNS_MAX);
+    Response::Kept(runs.map(RangeInclusive::into_inner).collect())
+}
 
-    async fn headers(&self, top: Height, count: u16) -> Response {
-        let mut headers = Vec::new();
-        for height in (1..=top.0).rev().take(count.min(limits::FETCH_HEADERS_MAX).into()) {
-            let Some(header) = self.source.store.header(Height(height)).await else { break };
-            headers.push(header);
-        }
-        Response::Headers(headers)
+pub(super) async fn headers(store: &Store, top: Height, count: u16) -> Response {
+    let mut headers = Vec::new();
+    for height in (1..=top.0).rev().take(count.min(limits::FETCH_HEADERS_MAX).into()) {
+        let Some(header) = store.header(Height(height)).await else { break };
+        headers.push(header);
     }
+    Response::Headers(headers)
 }
 
 /// Skips the requests whose askers must have given up. Answers to those would keep newer requests

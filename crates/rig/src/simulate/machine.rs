@@ -36,6 +36,8 @@ pub struct Machine {
     pub ailments: Arc<Mutex<Ailments>>,
     /// While a liar runs on it.
     pub liar: Mutex<Weak<Liar>>,
+    /// What a node that starts on it is told that its disk lacks.
+    pub room_wanted_bytes: Mutex<u64>,
     running: Mutex<Option<Running>>,
 }
 
@@ -63,6 +65,7 @@ impl Machine {
             peer,
             ailments: Arc::default(),
             liar: Mutex::default(),
+            room_wanted_bytes: Mutex::default(),
             running: Mutex::default(),
         }
     }
@@ -157,7 +160,7 @@ async fn run_node(
         genesis_keys: world.genesis_keys.clone().into(),
         genesis_balances: world.genesis_balances.clone(),
         retention: world.plan.retention,
-        is_short_of_disk: false,
+        room_wanted_bytes: *world.machines[context.process.machine].room_wanted_bytes.lock(),
         first_height: tollway_protocol::Height(1),
         snapshot_interval: world.plan.snapshot_interval,
         may_begin: true,

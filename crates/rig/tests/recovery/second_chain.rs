@@ -124,6 +124,56 @@ async fn a_follower_knows_a_longer_chain_that_has_pruned_every_height_they_share
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_follower_refuses_an_earlier_chains_backup_below_a_gap() -> Result<()> {
+    refuses_a_backup_from_before(Restart::FromGenesis).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_refuses_a_forks_backup_below_a_gap() -> Result<()> {
+    refuses_a_backup_from_before(Restart::FromOldDisks).await
+}
+
+enum Restart {
+    FromGenesis,
+    FromOldDisks,
+}
+
+async fn refuses_a_backup_from_before(restart: Restart) -> Result<()> {
+    let brief = "--followers 1 --snapshot-interval 100ms --retention 1s --lifetime-ms 3000";
+    let mut nodes = Nodes::begin(brief).await?;
+    let copies = nodes.back_up_validators()?;
+    nodes.grow(FOLLOWER, 30).await?;
+    nodes.network.kill(FOLLOWER);
+    let (data, old_top) = (nodes.network.data_path(FOLLOWER), nodes.height(0).await?);
+    let backup = data.with_file_name("backup");
+    fs::rename(&data, &backup)?;
+    match restart {
+        Restart::FromGenesis => nodes.wipe(VALIDATORS)?,
+        Restart::FromOldDisks => nodes.restore_validators(copies)?,
+    }
+    nodes.start_and_reach(0..FOLLOWER + 1, Height(1)).await?;
+    for node in VALIDATORS {
+        let earliest = async || nodes.status(node).await["earliest_height"].as_u64();
+        let has_pruned = async || earliest().await > Some(old_top.0 + 20);
+        nodes.network.until("the validator prunes", has_pruned).await?;
+    }
+    let top = nodes.height(0).await?;
+    nodes.wipe(FOLLOWER..FOLLOWER + 1)?;
+    nodes.start_and_reach(FOLLOWER..FOLLOWER + 1, top.plus(20)).await?;
+    nodes.network.kill(FOLLOWER);
+
+    ensure!(Command::new("cp").arg("-a").arg(backup.join("blocks")).arg(&data).status()?.success());
+    nodes.network.start(FOLLOWER)?;
+    let goes_on = nodes.network.wait_for(FOLLOWER, |status| status.executed_height > top.plus(200));
+    ensure!(goes_on.await.is_err(), "it serves both chains as one");
+    let log = nodes.network.log(FOLLOWER);
+    ensure!(log.contains("of another chain than its newest blocks"), "{log}");
+    nodes.network.kill(FOLLOWER);
+    nodes.grow(0, 5).await?;
+    nodes.end()
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_follower_keeps_its_chain_when_validators_on_old_disks_went_another_way() -> Result<()> {
     let mut nodes = Nodes::begin("--followers 1 --snapshot-interval 1h").await?;
     let copies = nodes.back_up_validators()?;

@@ -4,6 +4,7 @@
 //! commits and accepts nothing more, and gives no balances, until its operator removes the evidence.
 //! Once the operators have made a [`Choice`], proofs of the other chain are only reported.
 
+mod mixture;
 mod snapshots;
 #[cfg(test)]
 mod tests;
