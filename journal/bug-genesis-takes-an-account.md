@@ -10,6 +10,9 @@ Found by an outside reviewer. It broke O7, and the first ceremony had the same g
 **Fix.** `join` reads the operator's own list, `--accounts`, and refuses a genesis whose keys or balances differ. There is no way to join without one.
 `verify` also checks an export's keys against the old chain: see [payments in doubt](bug-payment-in-doubt-after-a-new-genesis.md).
 
+An independent tester then took the money another way, with a fee of 999,000, and added nine validators. So `join` also compares the fees, and the validators with the operator's cards, and prints every rule.
+The cards are in the guide's command. Without them `join` only warns.
+
 **Cost.** `join` needs the list, `accounts.csv` in the working folder by default, so the backup includes it. It takes as long as `genesis` does to read and hash it.
 
-**Test.** `a_genesis_with_other_accounts_than_the_operator_agreed_to_is_not_joined`, in `crates/cli/tests/operating/ceremony.rs`.
+**Tests.** `a_genesis_with_other_accounts_than_the_operator_agreed_to_is_not_joined` and `a_genesis_with_other_fees_or_validators…`, in `crates/cli/tests/operating/ceremony.rs`.

@@ -163,6 +163,7 @@ The same review planted bugs by hand, and the tests of `core` and `ledger` misse
 | `a_seed_and_the_burn_rounds_decide_every_byte` | 13 files | 21 files | `init` leaves a mark and a label for each validator | Not yet checked. |
 | `a_node_that_cannot_write_exits_with_a_failure_and_says_why` | Made `data` | Uses the one that `init` made | The same | Not yet checked. |
 | The simulation's seeds, and `early-loss.ron` | Machines began on empty disks. Faults waited for first votes, and the plan had to reach `loss_refused_before_a_first_vote` | They begin with the mark, some late. No fault waits, the loss is carried out, and the plan has to reach `loss_before_a_first_vote` | The rule hid a bug | Not yet checked. |
+
 ## When the known bugs were fixed
 
 | Test | Old | New | Reason | Verdict and state |
@@ -194,3 +195,5 @@ The same review planted bugs by hand, and the tests of `core` and `ledger` misse
 | `a_backlog_from_bulk_clients_does_not_crowd_out_single_fares` | Began to count shares as soon as the clients had backlogs | First waits until each has been served twice more. The bound, the load and the spans are the same | It counted what the first client had put in empty lanes [before the others offered anything](bug-client-avoids-an-honest-gateway.md) | Not yet checked. |
 | `a_validator_given_headers_without_finalizations_fetches_them` | Wiped the validator without end, until it asked the liar | Fails after 40 wipes | It could hang | Not yet checked. |
 | `only_a_keys_first_join_of_a_network_says_that_it_has_not_voted` | A kept key was marked on a new genesis | Replaced by `join_notes_that_a_key_has_not_voted_only_if_it_is_new_or_the_operator_says_so`: that takes `--first-time`, and three ways to a false mark are refused | The list of networks could be fooled | Not yet checked. |
+| `blackbox/check.py`, R4 | Votes conflict only within a view | Also, no *finalize* after a *nullify* in the same term | Leaders have terms | **Accepted:** it is stricter, and was written by an independent tester. |
+| `blackbox/suite.py`, `late` and `late-betrayed` | The liar also stalled | It tells `false-testimony`, or `false-balances` | With terms, a stalling leader and a validator yet to start are two faults of four, so the chain never began and `late` tested nothing | **Accepted:** an independent tester chose the lies, and saw `late-betrayed` fail with them before the fix for late starters. |

@@ -12,7 +12,7 @@ use crate::{
     export::Table,
     output::progress,
     setup::{create_folder, is_vacant, write_json},
-    state_proof::{ACCOUNTS_FILE, PROOF_FILE, Proof},
+    state_proof::{ACCOUNTS_FILE, EXPORT_HEADER, PROOF_FILE, Proof},
 };
 
 #[derive(Args)]
@@ -53,7 +53,7 @@ pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
         last_state::read(&dir, through.map(Height))?;
 
     create_folder(&out)?;
-    let mut accounts = Table::create(&out, ACCOUNTS_FILE, "key,balance")?;
+    let mut accounts = Table::create(&out, ACCOUNTS_FILE, EXPORT_HEADER)?;
     let bar = progress("writing accounts", state.accounts().into());
     for account in bar.wrap_iter(0..state.accounts()).map(AccountId) {
         let row = state.key(account)?.zip(state.balance(account));

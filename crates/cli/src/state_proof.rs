@@ -1,16 +1,24 @@
 //! `proof.json`, which ties exported accounts to the chain that they came from.
 
-use std::{fmt, path::Path};
+use std::{
+    fmt,
+    fs::File,
+    io::{BufRead, BufReader},
+    path::Path,
+};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tollway_node::process::{durable, read_json};
 use tollway_protocol::{ChainSpec, Finality, Hash, Height, StateSummary, api::Hex};
 
-use crate::{exit::Exit, setup::accounts::Accounts};
+use crate::{exit::Exit, payments::ended::Included, setup::accounts::Accounts};
 
 pub const PROOF_FILE: &str = "proof.json";
 pub const ACCOUNTS_FILE: &str = "accounts.csv";
+
+/// Tells an export from any other list, even when it is parted from its proof.
+pub const EXPORT_HEADER: &str = "key,exported_balance";
 
 /// What `join` needs of the file, whichever version of the protocol wrote it.
 #[derive(Deserialize)]
@@ -44,13 +52,21 @@ pub struct Proved {
     accounts: u32,
     height: Height,
     state_root: Hash,
+    leaves_out_transfers: bool,
 }
 
 impl Coverage {
     /// `None` unless the accounts were exported from an earlier network.
     pub fn of(accounts: &Path) -> Result<Option<Self>> {
         let path = accounts.with_file_name(PROOF_FILE);
-        path.try_exists()?.then(|| read_json(&path)).transpose()
+        if path.try_exists()? {
+            return read_json(&path).map(Some);
+        }
+        let mut header = String::new();
+        BufReader::new(File::open(accounts)?).read_line(&mut header)?;
+        let is_export = header.trim() == EXPORT_HEADER;
+        ensure!(!is_export, "{} is an export: keep its {PROOF_FILE} beside it", accounts.display());
+        Ok(None)
     }
 
     pub fn ensure_whole(&self, leave_out_above: Option<Height>) -> Result<()> {
@@ -88,23 +104,31 @@ impl Proof {
             );
             return Err(advice.context(Exit::Unknown));
         }
-        Ok(Proved { accounts: state.accounts, height: state.height, state_root })
+        Ok(Proved {
+            accounts: state.accounts,
+            height: state.height,
+            state_root,
+            leaves_out_transfers: self.leaves_out_transfers,
+        })
+    }
+
+    /// Which blocks of which chain the export takes in.
+    pub fn included(&self, spec: &ChainSpec) -> Result<Included> {
+        ensure!(self.network == spec.id(), "it is of another network");
+        let mut anchor = Some(spec.genesis_header()).filter(|_| self.state == spec.genesis().state);
+        if let Some(Hex(carrier)) = &self.carrier {
+            ensure!(carrier.verify(spec)?.carried == self.state, "its carrier has another state");
+            anchor = Some(carrier.header.clone());
+        }
+        if let Some(Hex(block)) = &self.block {
+            ensure!(block.verify(spec)?.height == self.state.height, "it proves another block");
+            anchor = Some(block.header.clone());
+        }
+        Ok(Included { anchor: anchor.context("it proves no block")?, last: self.state.height })
     }
 
     fn check(&self, accounts: &Accounts, spec: &ChainSpec) -> Result<()> {
-        ensure!(self.network == spec.id(), "it is of another network");
-        if let Some(Hex(carrier)) = &self.carrier {
-            ensure!(carrier.verify(spec)?.carried == self.state, "its carrier has another state");
-        }
-        match &self.block {
-            Some(Hex(block)) => {
-                ensure!(block.verify(spec)?.height == self.state.height, "it proves another block");
-            }
-            None => ensure!(
-                self.carrier.is_some() || self.state == spec.genesis().state,
-                "it proves no block"
-            ),
-        }
+        self.included(spec)?;
         let are_same = accounts.are_those_of(&self.state, spec.genesis());
         ensure!(are_same, "{ACCOUNTS_FILE} has other keys or balances");
         Ok(())
@@ -113,11 +137,15 @@ impl Proof {
 
 impl fmt::Display for Proved {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { accounts, height, state_root } = self;
+        let Self { accounts, height, state_root, leaves_out_transfers } = self;
         write!(
             formatter,
             "{ACCOUNTS_FILE} has the {accounts} keys and balances after block {height} (verified \
              against genesis).\n  state root  {state_root}"
-        )
+        )?;
+        if *leaves_out_transfers {
+            write!(formatter, "\nIts node held later transfers, which it leaves out.")?;
+        }
+        Ok(())
     }
 }

@@ -1,44 +1,67 @@
 //! Whether a transfer is in a chain that has ended, where no validator is left to sign its absence.
 //!
-//! Every block that could hold it is read, and each of its positions is proved by a certificate.
+//! The chain is named by a block's hash, since it may have ended in a fork. Every block of it that
+//! could hold the transfer is read, and each of its positions is proved by a certificate.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tollway_client::{Client, Node, Outcome};
-use tollway_protocol::{Certificate, Height, Position, SignedTransfer, Timestamp, api::Block};
+use tollway_protocol::{
+    Certificate, Hash, Header, Height, Position, SignedTransfer, Timestamp, api::Block,
+};
 
-/// Its certificate, or `None` if it is in no block up to `last`. Each node and block has `timeout`.
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+/// The blocks up to `last`, on the chain of `anchor`, which is that block or a later one.
+pub struct Included {
+    pub anchor: Header,
+    pub last: Height,
+}
+
+/// Its certificate, or `None` if it is in no included block. No new search begins after `timeout`.
 pub async fn find(
     client: &Client,
     signed: SignedTransfer,
-    last: Height,
+    included: &Included,
     timeout: Duration,
 ) -> Result<Option<Certificate>> {
-    let mut failure = anyhow!("no node is listed");
-    for node in client.nodes() {
-        match search(client, node, signed, last, timeout).await {
-            Ok(found) => return Ok(found),
-            Err(error) => failure = error.context(format!("{} cannot tell", node.url())),
+    let (began, mut failure) = (Instant::now(), anyhow!("no node is listed"));
+    loop {
+        for node in client.nodes() {
+            match search(client, node, signed, included, timeout).await {
+                Ok(found) => return Ok(found),
+                Err(error) => failure = error.context(format!("{} cannot tell", node.url())),
+            }
         }
+        if began.elapsed() > timeout {
+            return Err(failure);
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
     }
-    Err(failure)
 }
 
 async fn search(
     client: &Client,
     node: &Node,
     signed: SignedTransfer,
-    last: Height,
+    Included { anchor, last }: &Included,
     timeout: Duration,
 ) -> Result<Option<Certificate>> {
     let expires_at = signed.transfer.expires_at;
     let earliest = Timestamp(expires_at.0.saturating_sub(client.spec().rules().lifetime_max_ms));
-    let top = skip_blocks_after(node, expires_at, last).await;
-    for height in (1..=top.0).rev().map(Height) {
-        let block = node.block(height).await?;
+    let mut expected = anchor.hash();
+    for height in (1..=anchor.height.0).rev().map(Height) {
+        let block = node.block(height).await;
+        let block =
+            block.with_context(|| format!("it lacks block {height}: ask one that has it"))?;
+        ensure!(block.hash == expected, "its block {height} is of another chain");
+        expected = block.parent;
         if block.time_ms < earliest {
             break;
+        }
+        if height > *last || block.time_ms > expires_at {
+            continue;
         }
         let (transfers, outcomes) = proved_transfers(client, node, &block, timeout).await?;
         let index = transfers.iter().position(|ordered| ordered.transfer == signed.transfer);
@@ -47,21 +70,6 @@ async fn search(
         }
     }
     Ok(None)
-}
-
-/// A height up to `last`, above which every block is later than `time`.
-async fn skip_blocks_after(node: &Node, time: Timestamp, last: Height) -> Height {
-    let (mut top, mut step) = (last, 1);
-    while step > 0 {
-        // A block that the node lacks only shortens the step.
-        let is_later = |block: Block| block.time_ms > time;
-        if top.0 > step && node.block(top.minus(step)).await.is_ok_and(is_later) {
-            (top, step) = (top.minus(step), 2 * step);
-        } else {
-            step /= 2;
-        }
-    }
-    top
 }
 
 async fn proved_transfers(
@@ -73,9 +81,15 @@ async fn proved_transfers(
     let height = block.height;
     let transfers = node.block_transfers(height).await;
     let transfers = transfers.with_context(|| format!("it does not give block {height}"))?;
-    let outcomes = client.resolve(&transfers, timeout).await;
-    let expected = (0..block.transfers).map(|index| Some(Position { height, index }));
-    let is_proved = outcomes.iter().map(Outcome::position).eq(expected);
-    ensure!(is_proved, "it does not prove the transfers of block {height}");
+    // Another of the listed nodes might answer for another chain.
+    let alone = Client::new(client.spec().clone(), [node.url()])?;
+    let outcomes = alone.resolve(&transfers, timeout).await;
+    let expected = (0..block.transfers).map(|index| Some((block.hash, Position { height, index })));
+    ensure!(outcomes.iter().map(place).eq(expected), "it does not prove all of block {height}");
     Ok((transfers, outcomes))
+}
+
+fn place(outcome: &Outcome) -> Option<(Hash, Position)> {
+    let Outcome::Certified { position, certificate } = outcome else { return None };
+    Some((certificate.inclusion.finality.header.hash(), *position))
 }

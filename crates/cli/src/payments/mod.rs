@@ -1,6 +1,6 @@
 //! The commands of someone who has an account.
 
-mod ended;
+pub mod ended;
 mod look;
 mod pay;
 mod record;

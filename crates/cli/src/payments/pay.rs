@@ -11,15 +11,15 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use serde::Serialize;
 use tollway_client::{Client, Node, Outcome};
-use tollway_node::process::secret_file;
+use tollway_node::process::{read_json, secret_file};
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Code, Height, Payee, Position, SecretKey, SignedTransfer,
-    Timestamp, Transfer,
+    AccountId, Amount, ChainSpec, Code, Payee, Position, SecretKey, SignedTransfer, Timestamp,
+    Transfer,
     api::{self, Hex},
 };
 
 use super::{Connection, ended, record::Record};
-use crate::{exit::Exit, output::note};
+use crate::{exit::Exit, output::note, state_proof::Proof};
 
 pub const HELP: &str = "\
 The signed transfer is saved before it is sent. If the command is interrupted, or ends with
@@ -58,10 +58,10 @@ pub struct Options {
 pub struct ResolveOptions {
     /// A file that `pay` or `open` saved.
     file: PathBuf,
-    /// For a network that has ended: ask whether it is in the blocks up to this one, with which the
-    /// new genesis was made. One of the old network's nodes is enough.
-    #[arg(long, value_name = "HEIGHT")]
-    through: Option<Height>,
+    /// For a network that has ended: ask whether it is in the export from which the new genesis was
+    /// made, given that export's proof.json. One of the old network's nodes is enough.
+    #[arg(long, value_name = "PROOF")]
+    in_export: Option<PathBuf>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -98,20 +98,21 @@ pub async fn pay(to: Payee, amount: Amount, options: Options) -> Result<Paid> {
     finish(&client, file, record, timeout, client.deliver(&signed, timeout)).await
 }
 
-pub async fn resolve(ResolveOptions { file, through, connection }: ResolveOptions) -> Result<Paid> {
+pub async fn resolve(options: ResolveOptions) -> Result<Paid> {
+    let ResolveOptions { file, in_export, connection } = options;
     let (client, timeout) = (connection.client()?, *connection.timeout);
     let mut record = Record::read(&file, client.spec())?;
     let signed = [record.signed()];
-    let Some(last) = through else {
+    let Some(proof) = in_export else {
         return finish(&client, file, record, timeout, client.resolve(&signed, timeout)).await;
     };
-    if record.certificate.is_none() {
-        let found = ended::find(&client, signed[0], last, timeout).await.context(Exit::Unknown)?;
-        record.certificate = found.map(Hex);
-    }
-    let position = record.position(client.spec())?.filter(|position| position.height <= last);
-    let absent = || format!("it is not in blocks 1 to {last} (verified against genesis)");
-    let position = position.with_context(absent).context(Exit::Refused)?;
+    // A saved certificate settles nothing: it may be of a later block, or of another chain.
+    let included = read_json::<Proof>(&proof)?.included(client.spec()).context(Exit::Unproven)?;
+    let found = ended::find(&client, signed[0], &included, timeout).await.context(Exit::Unknown)?;
+    record.certificate = found.map(Hex);
+    let absent =
+        || format!("it is not in blocks 1 to {} (verified against genesis)", included.last);
+    let position = record.position(client.spec())?.with_context(absent).context(Exit::Refused)?;
     let file = record.update(&file).context(Exit::Unknown)?;
     Ok(Paid { transfer: signed[0].into(), position, opened: record.opened, file })
 }

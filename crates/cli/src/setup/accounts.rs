@@ -23,6 +23,7 @@ impl Accounts {
         #[derive(Deserialize)]
         struct Row {
             key: PublicKey,
+            #[serde(alias = "exported_balance")]
             balance: u64,
         }
         let read = || {

@@ -16,10 +16,12 @@ use tollway_node::{
         secret_file,
     },
 };
-use tollway_protocol::{Amount, ChainSpec, Genesis, Hash, Height, Validator, ValidatorSecret};
+use tollway_protocol::{
+    Amount, ChainSpec, Genesis, Hash, Height, Rules, Validator, ValidatorSecret,
+};
 
 use super::{Accounts, found, is_vacant, node_folder, rules::RuleOptions, write_json};
-use crate::state_proof::Coverage;
+use crate::{output::note, state_proof::Coverage};
 
 const CARD_FILE: &str = "card.json";
 
@@ -84,6 +86,15 @@ pub struct JoinOptions {
     // once, for a kept key on a new genesis. See `journal/bug-late-starter-stops-the-chain.md`.
     #[arg(long)]
     first_time: bool,
+    /// What you agreed that a transfer costs.
+    #[arg(long, default_value_t = Rules::default().fee)]
+    fee: Amount,
+    /// What you agreed that opening an account costs.
+    #[arg(long, default_value_t = Rules::default().opening_fee)]
+    opening_fee: Amount,
+    /// The card of every validator, each from its own operator.
+    #[arg(value_name = "CARD")]
+    cards: Vec<PathBuf>,
     /// Where the other nodes reach this one [default: as on its card, or in the network's folder]
     #[arg(long, value_name = "HOST:PORT")]
     address: Option<Address>,
@@ -112,6 +123,7 @@ pub struct Agreement {
     validators: usize,
     accounts: u32,
     supply: Amount,
+    rules: Rules,
 }
 
 pub fn keygen(options: KeygenOptions) -> Result<Card> {
@@ -144,6 +156,7 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
     folder.account_keys(spec.genesis())?;
     folder.account_balances(spec.genesis())?;
     check_accounts(options, spec.genesis())?;
+    check_terms(options, &spec)?;
     let addresses: Vec<Address> = read_json(&folder.path().join(ADDRESSES_FILE))?;
     let seed = secret_file::read(&options.dir.join(node_folder::KEY_FILE))?;
     let keys = ValidatorSecret::from_seed(seed).public();
@@ -205,6 +218,27 @@ fn check_accounts(options: &JoinOptions, genesis: &Genesis) -> Result<()> {
     }
 }
 
+/// A fee could empty any account into account 0, and a quorum of the assembler's could certify anything.
+fn check_terms(options: &JoinOptions, spec: &ChainSpec) -> Result<()> {
+    let Rules { fee, opening_fee, .. } = *spec.rules();
+    ensure!(
+        (fee, opening_fee) == (options.fee, options.opening_fee),
+        "genesis has other fees. If you agreed to them, add --fee {fee} --opening-fee {opening_fee}"
+    );
+    if options.cards.is_empty() {
+        note("warning: no cards were given, so the validators of genesis were not checked");
+        return Ok(());
+    }
+    let cards = options.cards.iter().map(|path| Ok(read_json::<Card>(path)?.keys));
+    let (agreed, listed) = (cards.collect::<Result<Vec<_>>>()?, spec.validators());
+    ensure!(
+        listed.iter().all(|keys| agreed.contains(keys))
+            && agreed.iter().all(|keys| listed.contains(keys)),
+        "genesis has other validators than these cards"
+    );
+    Ok(())
+}
+
 /// Where the others reach this node. A backup need not have the card.
 fn own_address(options: &JoinOptions, listed: Option<&Address>) -> Result<Address> {
     let card = options.dir.join(CARD_FILE);
@@ -224,6 +258,7 @@ impl Agreement {
             validators: spec.validators().len(),
             accounts: spec.genesis().state.accounts,
             supply: spec.genesis().supply,
+            rules: *spec.rules(),
         }
     }
 }
@@ -258,11 +293,13 @@ impl fmt::Display for Consent {
 
 impl fmt::Display for Agreement {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { network, validators, accounts, supply } = self;
+        let Self { network, validators, accounts, supply, rules } = self;
+        let rules = serde_json::to_string(rules).map_err(|_| fmt::Error)?;
         write!(
             formatter,
             "Network {network}: {validators} validators, and {accounts} accounts holding {supply}.\n\
-             Check that every other operator has the same id."
+             Its rules are {rules}\n\
+             Check those, and that every other operator has the same id."
         )
     }
 }

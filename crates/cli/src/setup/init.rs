@@ -36,12 +36,12 @@ const VALIDATORS: u16 = 4;
 
 #[derive(Args)]
 pub struct Options {
-    /// How many validators. Four tolerate one that fails.
-    #[arg(long, default_value_t = VALIDATORS, value_parser = value_parser!(u16).range(1..=VALIDATORS_MAX as i64))]
-    validators: u16,
-    /// How many followers, which are numbered after the validators and keep every block.
-    #[arg(long, default_value_t = 0, value_parser = value_parser!(u16).range(..=FOLLOWERS_MAX as i64))]
-    followers: u16,
+    /// How many validators. Four tolerate one that fails [default: 4]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=VALIDATORS_MAX as i64))]
+    validators: Option<u16>,
+    /// How many followers, which are numbered after the validators and keep every block [default: 0]
+    #[arg(long, value_parser = value_parser!(u16).range(..=FOLLOWERS_MAX as i64))]
+    followers: Option<u16>,
     /// A CSV file of `first_account,count,balance`. Its first row covers all accounts, and later
     /// rows override it.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["accounts", "balance"])]
@@ -98,7 +98,7 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
         .into_par_iter()
         .map(|node| ValidatorSecret::from_seed(seed.node_seed(node)).public())
         .collect();
-    let followers = publics.split_off(options.validators.into());
+    let followers = publics.split_off(options.validators().into());
 
     let folder = Folder::new(dir);
     let accounts = Accounts { keys: account_keys(&seed, balances.len()), balances };
@@ -144,13 +144,13 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
 }
 
 impl Options {
-    /// Fails if other nodes are asked for than the network in `folder` has. A default asks for nothing.
+    /// Fails if other nodes are asked for than the network in `folder` has.
     pub fn ensure_same_nodes(&self, folder: &Folder) -> Result<()> {
         let validators = folder.spec()?.validators().len();
         let followers = folder.cluster()?.nodes.len().saturating_sub(validators);
         ensure!(
-            (self.validators == VALIDATORS || usize::from(self.validators) == validators)
-                && (self.followers == 0 || usize::from(self.followers) == followers),
+            self.validators.is_none_or(|asked| usize::from(asked) == validators)
+                && self.followers.is_none_or(|asked| usize::from(asked) == followers),
             "{} holds a network of {validators} validators and {followers} followers, which \
              cannot be changed: give another --dir",
             folder.path().display()
@@ -158,9 +158,13 @@ impl Options {
         Ok(())
     }
 
+    fn validators(&self) -> u16 {
+        self.validators.unwrap_or(VALIDATORS)
+    }
+
     /// Where each node listens for peers.
     fn addresses(&self) -> Result<Vec<Address>> {
-        let nodes = self.validators + self.followers;
+        let nodes = self.validators() + self.followers.unwrap_or(0);
         let last_port = self.base_port.checked_add(2 * nodes - 1);
         ensure!(last_port.is_some(), "--base-port leaves no room for {} ports", 2 * nodes);
         let address = |(node, host): (u16, &String)| Address::new(host, self.base_port + 2 * node);
@@ -182,7 +186,7 @@ impl Options {
     fn history(&self, node: u16) -> History {
         let Self { retention, snapshot_interval, .. } = *self;
         let history = History { retention, snapshot_interval, ..History::default() };
-        if node < self.validators { history } else { history.for_follower() }
+        if node < self.validators() { history } else { history.for_follower() }
     }
 }
 

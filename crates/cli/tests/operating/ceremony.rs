@@ -284,3 +284,25 @@ fn a_node_joins_again_with_only_its_key() {
     succeed(root, "join --dir new-follower --network public --address [2001:db8::1]:9000");
     assert_eq!(listen("new-follower").to_string(), "[::]:9000");
 }
+
+#[test]
+fn a_genesis_with_other_fees_or_validators_than_the_operator_agreed_to_is_not_joined() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    prepare(root, 7000, &SecretKey::generate());
+    succeed(root, "keygen --dir 4 --address example.org:9000");
+    let join = "join --dir 0 --network public 3/card.json 2/card.json 1/card.json 0/card.json";
+    let cases = [
+        (format!("{GENESIS} --fee 499"), "other fees"),
+        (format!("{GENESIS} --opening-fee 499"), "other fees"),
+        (format!("{GENESIS} 4/card.json"), "other validators"),
+        (GENESIS.replace("0/card.json", "4/card.json"), "other validators"),
+    ];
+    for (theirs, expected) in cases {
+        succeed(root, &theirs);
+        fail(root, join, expected);
+        fs::remove_dir_all(root.join("public")).unwrap();
+    }
+    succeed(root, &format!("{GENESIS} --fee 2"));
+    succeed(root, &format!("{join} --fee 2"));
+}

@@ -58,7 +58,7 @@ async fn every_command_syncs_what_it_wrote_and_the_folders_that_list_it() {
     assert!(Command::new("cc").current_dir(root).args(compile).status().unwrap().success());
     fs::create_dir(root.join("out")).unwrap();
 
-    let mut network = running_network(root, "").await;
+    let mut network = running_network(root, "--snapshot-interval 1h").await;
     let mut missed = Vec::new();
     let export = format!("export --node {} --out out/2027/archive", network.folder().api(0));
     missed.extend(unsynced(root, &export));

@@ -193,7 +193,8 @@ fn stop(network: &mut LocalNetwork, node: usize, root: &Path) -> u64 {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_genesis_that_leaves_out_a_certified_transfer_is_joined_only_if_that_is_asked_for() {
     let folder = tempdir().unwrap();
-    let (root, mut network) = (folder.path(), running_network(folder.path(), "").await);
+    let (root, mut network) =
+        (folder.path(), running_network(folder.path(), "--snapshot-interval 1h").await);
     network.wait_for(3, |status| status.executed_height > Height(5)).await.unwrap();
     let early = stop(&mut network, 3, root);
     let paid = succeed(root, "pay --dir network --from 1 --to 2 --amount 5")["position"].take();
@@ -213,6 +214,8 @@ async fn a_genesis_that_leaves_out_a_certified_transfer_is_joined_only_if_that_i
     let join = "join --dir new --network short --accounts";
     fail(root, &format!("{join} all/accounts.csv"), "other balances");
     fail(root, &format!("{join} same/accounts.csv"), "holds later blocks as committed");
+    fs::copy(root.join("same/accounts.csv"), root.join("accounts.csv")).unwrap();
+    fail(root, &format!("{join} accounts.csv"), "keep its proof.json beside it");
     fail(root, &format!("{join} same/accounts.csv --leave-out-above {top}"), "those after block");
     succeed(root, &format!("{join} same/accounts.csv --leave-out-above {early}"));
 }
@@ -246,7 +249,7 @@ async fn exported_accounts_verify_against_genesis_and_changed_ones_do_not() {
 async fn a_lone_follower_proves_whether_a_payment_is_in_the_blocks_that_were_included() {
     let folder = tempdir().unwrap();
     let root = folder.path();
-    let mut network = running_network(root, "--followers 1").await;
+    let mut network = running_network(root, "--followers 1 --snapshot-interval 1h").await;
     let pay = "pay --dir network --from 1 --to 2 --amount 5 --save";
     let unsent = format!("{pay} unpaid.json --node http://127.0.0.1:1 --timeout 100ms");
     exit_with(root, &unsent, UNKNOWN, "resolve");
@@ -258,15 +261,34 @@ async fn a_lone_follower_proves_whether_a_payment_is_in_the_blocks_that_were_inc
     let top = paid_at.plus(5);
     network.wait_for(FOLLOWER, |status| status.executed_height >= top).await.unwrap();
     (0..=FOLLOWER).for_each(|node| network.kill(node));
+    export(&network, FOLLOWER, &root.join("all"), &format!("--through {top}"));
+    export(&network, FOLLOWER, &root.join("short"), &format!("--through {}", paid_at.minus(1)));
+    let resolve = |file: &str, export: &str| {
+        format!("resolve --dir network {file} --in-export {export}/proof.json")
+    };
+    network.start(FOLLOWER).unwrap();
+    exit_with(root, &resolve("unpaid.json", "all"), REFUSED, "not in blocks");
+    for file in ["paid.json", "doubt.json"] {
+        exit_with(root, &resolve(file, "short"), REFUSED, "not in blocks");
+        assert_eq!(succeed(root, &resolve(file, "all"))["position"], paid);
+    }
+
+    // The validators lose everything, and make a second chain without that payment.
+    network.kill(FOLLOWER);
+    (0..4).for_each(|node| fs::remove_dir_all(network.data_path(node)).unwrap());
+    (0..4).for_each(|node| network.start(node).unwrap());
+    network.wait_for(0, |status| status.executed_height >= top).await.unwrap();
+    (0..4).for_each(|node| network.kill(node));
+    export(&network, 0, &root.join("second"), &format!("--through {top}"));
     network.start(FOLLOWER).unwrap();
     let has_blocks = async || network.probe(FOLLOWER).block(top).await.ok();
     eventually("the follower serves its blocks", has_blocks).await;
-
-    let resolve = |file: &str, through| format!("resolve --dir network {file} --through {through}");
-    exit_with(root, &resolve("unpaid.json", top), REFUSED, "not in blocks");
-    exit_with(root, &resolve("unpaid.json", top.plus(100_000)), UNKNOWN, "cannot tell");
-    for file in ["paid.json", "doubt.json"] {
-        exit_with(root, &resolve(file, paid_at.minus(1)), REFUSED, "not in blocks");
-        assert_eq!(succeed(root, &resolve(file, top))["position"], paid);
+    for file in ["paid.json", "unpaid.json"] {
+        let node = network.folder().api(FOLLOWER);
+        let asked = format!("{} --node {node} --timeout 1ms", resolve(file, "second"));
+        exit_with(root, &asked, UNKNOWN, "of another chain");
     }
+    network.kill(FOLLOWER);
+    network.start(0).unwrap();
+    exit_with(root, &resolve("paid.json", "second"), REFUSED, "not in blocks");
 }

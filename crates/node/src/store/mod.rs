@@ -286,7 +286,7 @@ impl Store {
 
     /// Records that a block is committed, before or after its [`put`](Self::put), in any order of heights.
     ///
-    /// Reads see it on return. It is durable once a later `put` returns, or within a second or so.
+    /// Reads see it on return. It is durable once a later `put` or `sync` returns, or within a second or so.
     pub async fn commit(&self, header: &Header, finalization: Option<Finalization>) {
         let _hold = self.hold(header.height).await;
         if let Some(known) = self.log.commit(header.height).await
@@ -300,6 +300,15 @@ impl Store {
         let (hash, mut state) = (header.hash(), self.log.state.lock());
         state.commit(hash, commit.clone());
         room.send(Job::Commit(commit));
+    }
+
+    /// Makes every commit so far durable.
+    pub async fn sync(&self) {
+        let (done, durable) = oneshot::channel();
+        let _ = self.jobs.send(Job::Sync(done)).await;
+        if durable.await.is_err() {
+            pending().await
+        }
     }
 
     /// The highest unbroken run of heights whose block and commit are both kept.

@@ -25,6 +25,8 @@ const PAGE_CACHE_PAGE_BYTES: u32 = 4096;
 pub enum Job {
     Put(Arc<Block>, oneshot::Sender<()>),
     Commit(Arc<Commit>),
+    /// Makes every earlier job durable.
+    Sync(oneshot::Sender<()>),
     Fingerprints {
         height: Height,
         block: Hash,
@@ -140,6 +142,7 @@ impl Writer {
                 self.add_block(&block, group);
                 group.waiting.push(done);
             }
+            Job::Sync(done) => group.waiting.push(done),
             Job::Commit(commit) => {
                 let header = &commit.header;
                 let (time, transfers) = (header.time, header.transfers);

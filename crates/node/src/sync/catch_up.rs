@@ -200,6 +200,10 @@ impl Syncer {
             self.position.ids_height = height;
         }
         store.commit(valid.block.header(), own).await;
+        // Clients get certificates next. A node that is catching up copies what others have synced.
+        if chain.snapshot().is_current() {
+            store.sync().await;
+        }
         if self.position.start.is_some() || height > self.height() {
             chain.apply(Event::Finalized(valid.clone(), finality.clone())).await;
         }

@@ -45,6 +45,12 @@ impl Image {
         Self([(path, Vec::new())].into())
     }
 
+    #[cfg(test)]
+    pub fn only(mut self, partition: &str) -> Self {
+        self.0.retain(|path, _| path.0 == partition);
+        self
+    }
+
     /// Flips a bit in a few files, or cuts them short.
     pub fn corrupt(&mut self, rng: &mut ChaCha8Rng) {
         let mut files: Vec<_> = self.0.values_mut().filter(|file| !file.is_empty()).collect();

@@ -4,6 +4,7 @@ mod clocks;
 mod full_disks;
 mod leaders;
 mod old_disk;
+mod power_cut;
 mod scene;
 mod slow_validators;
 mod stale_nodes;

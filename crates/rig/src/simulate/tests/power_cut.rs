@@ -1,0 +1,38 @@
+//! What a node's block log alone says after a power cut, which is all that `export-state` reads.
+
+use std::time::Duration;
+
+use commonware_runtime::{Runner, deterministic};
+use tollway_protocol::{Height, Rules};
+
+use super::calm_network;
+use crate::simulate::{Plan, start_time, world::World};
+
+const FOLLOWER: usize = 4;
+
+#[test]
+fn a_commit_that_clients_may_have_heard_of_outlives_a_power_cut() {
+    for seed in 0..8 {
+        let config = deterministic::Config::new().with_start_time(start_time());
+        let runner = deterministic::Runner::new(config.with_cycle(Duration::from_micros(10)));
+        runner.start(async |context| {
+            let plan = Plan { has_follower: true, ..calm_network(seed, Rules::default()) };
+            let world = World::new(context, plan);
+            world.spawn(world.wires.clone().deliver());
+            world.machines.iter().for_each(|machine| machine.launch(&world));
+            let (follower, certified) = (&world.machines[FOLLOWER], Height(6));
+            let published = || Some(world.machines[0].gateway()?.node.tip.get()?.block.height());
+            while published() < Some(certified) {
+                world.sleep(Duration::from_micros(200)).await;
+            }
+
+            let mut disks = Vec::from_iter(world.machines.iter().map(|it| it.stop(&world, true)));
+            // A follower reads it, since a validator would also learn from its journal of votes.
+            follower.start(&world, disks.remove(0).only("blocks"));
+            world.sleep(Duration::from_secs(2)).await;
+            let kept = follower.gateway().expect("it runs").node.store.history();
+            assert_eq!(kept.map(|heights| *heights.end()), Some(certified), "seed {seed}");
+            follower.stop(&world, false);
+        });
+    }
+}
