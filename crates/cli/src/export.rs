@@ -73,14 +73,17 @@ pub async fn run(options: Options) -> Result<Exported> {
     ensure!(
         code != Some(Code::Pruned),
         "the node has pruned the blocks below {}: give a later --from, or ask a follower. To \
-         export blocks that it keeps below a gap, give --through",
+         export blocks that it keeps below a gap, end below the gap with --through",
         node.status().await?.earliest_height.unwrap_or_default()
     );
     if code == Some(Code::NotReady)
         && let Some(gap) =
             node.status().await?.gaps.iter().find(|gap| gap.last_height.0 >= options.from)
     {
-        bail!("the node lacks {gap}, and is fetching them: try later, or ask another follower");
+        bail!(
+            "the node lacks {gap}, and is fetching them: try later, or ask another follower. To end just \
+             below a gap that nobody can fill, set `history.first_height` first"
+        );
     }
     result
 }
