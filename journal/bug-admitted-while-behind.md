@@ -7,8 +7,8 @@ Found by an outside reviewer. It broke P4.
 **Cause.** Submissions went by the lease, whose answers are up to a period old. Nothing keeps the chain from making more than k blocks in that time.
 
 **Fix.** A submission shares the reads' round of questions (`check_freshness` in `node/rpc/intake.rs`), and is admitted only within k blocks of that round's bound.
-The lease stays, to refuse at once. A lease that is safe by itself was considered, and left: validators would have to promise a pace for their votes, which a new leader's
-first block breaks, and safety would rest on the clocks' rates.
+The lease stays, to refuse at once. A lease that is safe by itself was considered, and left: validators would have to promise a pace for their votes, which a chain that is
+making up for lost time breaks, and safety would rest on the clocks' rates.
 
 **Cost.** Each submission waits for a round trip to a quorum, and for up to n ms before that round begins. A gateway under load sends up to 1,000 short questions a
 second. The bound counts votes, so submissions are refused while over k blocks have votes to finalize and none commits. The effect on the p99 was not measured here.

@@ -11,6 +11,8 @@ So did one whose clock was five minutes slow, and the check for a rolling restar
 f + 1 validators have left it behind, its clock is too slow for the last block, or it is cut off. Validators say whether they are voting when they answer for the lease, and the rolling restart and
 `QuorumAtRisk` go by the new `tollway_validators_voting`.
 
+A status could also say `voting` with execution k + 1 blocks behind `ordered_height`, which counts a commit that is stored and not yet published. Both now come from the same figures. That race was seen once in 5,623 statuses, and has no test of its own.
+
 **Cost.** That answer between peers has one more byte, so all nodes need the new program. A validator that is left behind, or whose clock is slow, gives up its term at once.
 
 **Tests.** In simulation: `a_validator_with_a_slow_disk_skips_ahead_and_is_there_when_another_crashes`, `a_validator_whose_clock_is_slow_does_not_say_that_it_votes` and

@@ -197,3 +197,5 @@ The same review planted bugs by hand, and the tests of `core` and `ledger` misse
 | `only_a_keys_first_join_of_a_network_says_that_it_has_not_voted` | A kept key was marked on a new genesis | Replaced by `join_notes_that_a_key_has_not_voted_only_if_it_is_new_or_the_operator_says_so`: that takes `--first-time`, and three ways to a false mark are refused | The list of networks could be fooled | Not yet checked. |
 | `blackbox/check.py`, R4 | Votes conflict only within a view | Also, no *finalize* after a *nullify* in the same term | Leaders have terms | **Accepted:** it is stricter, and was written by an independent tester. |
 | `blackbox/suite.py`, `late` and `late-betrayed` | The liar also stalled | It tells `false-testimony`, or `false-balances` | With terms, a stalling leader and a validator yet to start are two faults of four, so the chain never began and `late` tested nothing | **Accepted:** an independent tester chose the lies, and saw `late-betrayed` fail with them before the fix for late starters. |
+| `assert_held_up` in `simulate/tests/leaders.rs`, for `slow-proposal`, `postpone` and `slow-quorum` | Two liars hold the chain up for under 1.82 s | Under 2.42 s. They take about 2.0 s. For `stall` it falls to 1.42 s | Blocks are an interval apart again (A1), so each liar that leaves a block costs that interval | Not yet checked. |
+| `a_block_is_an_interval_after_its_parent_unless_its_leader_is_new` | A term's first block may be 1 ms after its parent | `a_terms_first_block_is_an_interval_after_its_parent_like_any_other` | It pinned the bug | Not yet checked. |

@@ -41,7 +41,7 @@ On 16 real processes, terms took it from 4,671 to 759.
 | A wait for execution counts if one of the leader's last k blocks was overfull | It counts for the rest of the term | One number less to keep. An honest leader that loses the excuse loses at most its term |
 | A cut goes on with any lane whose next batch fits | It stops a lane at one batch beyond any that did not fit | Otherwise an honest cut could be two batches unfair. Allowing for that in the judge would let a liar hold an honest lane below its load at rush hour |
 
-**Blocks that are less than an interval apart.** Two places leaned on the interval. The store guessed from it how many blocks in a gap were recent enough to keep. It now supposes that all are, until it
+**Blocks that are less than an interval apart** were [later forbidden again](bug-blocks-under-an-interval-apart.md). Two places leaned on the interval. The store guessed from it how many blocks in a gap were recent enough to keep. It now supposes that all are, until it
 has an older header. The gateway's `next_min` turned out to decide only when to try a transfer again: "expired" is said only by a committed block's time, and "absent" only where no hole in
 the history overlaps the transfer's life.
 

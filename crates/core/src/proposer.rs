@@ -8,7 +8,7 @@ use crate::{
     chain::Chain,
     lanes::{Cut, Reach, Salt},
     leaders::Term,
-    voter::earliest_time,
+    voter::{earliest_time, wait_for_child},
 };
 
 /// A block that is late by less than the block interval over this counts as on time.
@@ -36,16 +36,15 @@ impl Turn {
     }
 
     fn due(&self) -> Timestamp {
-        earliest_time(&self.rules, &self.parent, self.view)
+        earliest_time(&self.rules, &self.parent)
     }
 
     /// How long to wait for the block's time. A slow clock here must not use up the view.
     ///
-    /// A new leader does not wait. Its parent may be dated as far ahead as voters allow, and waiting for
-    /// that date would use up the one bound that it has.
+    /// A new leader waits only until its block can get a vote, since its one bound runs from then.
     pub fn delay(&self, now: Timestamp) -> Duration {
         if Term::of(self.view) > Term::of(self.parent.view) {
-            return Duration::ZERO;
+            return wait_for_child(&self.rules, &self.parent, now);
         }
         self.due().since(now).min(self.rules.block_interval())
     }

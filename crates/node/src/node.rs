@@ -362,13 +362,19 @@ impl Node {
         self.oversight.report.get().beat_at.map_or(since, |beat_at| beat_at.min(since))
     }
 
+    /// From when the leader's first block could get a vote, by the same clock.
+    pub fn leads_from(&self) -> Option<SystemTime> {
+        self.oversight.report.read(|report| report.leads_from)
+    }
+
     /// `pending` is left at 0: only the gateway knows it.
     pub fn status(&self) -> api::Status {
         let Self { chain, peers, lanes, .. } = self;
         let chain = chain.snapshot();
         let (executed, settled) = (chain.executed().map(State::height), chain.settled_height());
-        let (history, load, voting) =
-            (self.store.history(), lanes.read(|machine, now| machine.load(now)), self.is_voting());
+        let (history, load) = (self.store.history(), lanes.read(|machine, now| machine.load(now)));
+        let ordered = ordered_height(&chain, &self.store);
+        let voting = self.is_voting(&chain, ordered);
         let activity = match chain.status().clone() {
             _ if self.is_halted() => "halted".into(),
             _ if self.waits_for_choice() => "waiting for a quorum to sign the same `choice`".into(),
@@ -410,7 +416,7 @@ impl Node {
         api::Status {
             network: self.spec.id(),
             validator: self.validator,
-            ordered_height: ordered_height(&chain, &self.store),
+            ordered_height: ordered,
             executed_height: executed.unwrap_or_default(),
             settled_height: settled.unwrap_or_default(),
             earliest_height: history.map(|kept| *kept.start()),
@@ -449,19 +455,24 @@ impl Node {
         }
     }
 
-    /// Whether it could vote for a block proposed now, give or take one still executing.
-    fn is_voting(&self) -> bool {
+    /// Whether it could vote for a block proposed now, give or take one still executing. `ordered` counts
+    /// a commit that is in the store and not yet in `chain`.
+    fn is_voting(&self, chain: &Chain, ordered: Height) -> bool {
+        let executed = chain.executed().map(State::height).unwrap_or_default();
         self.join.get() == Join::Voting
             && !self.is_halted()
             && !self.is_behind.get()
-            && self.chain.snapshot().keeps_up()
+            && chain.is_current()
+            && ordered.above(executed) <= self.spec.rules().k.max(1)
             && self.standing.hindrance().is_none()
             && !self.standing.is_cut_off()
     }
 
     async fn show_voting(self, metrics: Metrics) {
         loop {
-            let is_voting = self.is_voting();
+            let chain = self.chain.snapshot();
+            let is_voting = self.is_voting(&chain, ordered_height(&chain, &self.store));
+            drop(chain);
             self.freshness.is_voting.set(is_voting);
             metrics.voting.set(is_voting.into());
             let clock_behind = self.standing.clock_behind().unwrap_or_default();

@@ -9,7 +9,7 @@
 //! | Owe | A batch's clock starts when a quorum calls it ready, and again after a full, fair block | `lanes/owed` |
 //! | Beat | Lateness adds up from block to block, and so does dating blocks in the past | [`Watchdog::keep_beat`] |
 //! | Bound | An allowance, three round trips and seven syncs. Evictions raise it | `bound` |
-//! | Excuse | A new leader has one bound, and this node's own waits for execution do not count | [`Watchdog::deadline`] |
+//! | Excuse | A new leader has one bound once its block is due, and this node's own waits for execution do not count | [`Watchdog::deadline`] |
 //! | Complain | Past the deadline, or if the leader is silent, say so in every frame | [`Watchdog::review`] |
 //! | Evict | When a majority complains, vote to end the term, after any block that is under way | the same |
 //!
@@ -56,6 +56,8 @@ pub struct Facts {
     /// That block's height, and how long ago it is dated.
     pub committed_height: Height,
     pub committed_age: Duration,
+    /// How long it is until a child of the last block of an earlier term can get a vote.
+    pub first_block_wait: Duration,
     pub owed: Owed,
     /// When the leader last sent a frame as a voter.
     pub leader_heard_at: Option<SystemTime>,
@@ -129,6 +131,8 @@ struct Beat {
 struct Tenure {
     term: Term,
     entered_at: SystemTime,
+    /// From when its first block could get a vote.
+    leads_from: SystemTime,
     /// The latest view of it that was seen.
     view: u64,
     /// Why this node is complaining, and until when if the cause has gone.
@@ -145,6 +149,7 @@ impl Tenure {
         Self {
             term: Term::of(view),
             entered_at: now,
+            leads_from: now,
             view,
             complaint: None,
             majority_since: None,
@@ -215,7 +220,7 @@ impl Watchdog {
     /// When work that is owed `since` has to be committed.
     fn deadline(&self, since: SystemTime, bound: Duration, now: SystemTime) -> SystemTime {
         let after = |start, allowed| start + allowed + self.waited(start, now);
-        after(since, self.interval + bound).max(after(self.tenure.entered_at, bound))
+        after(since, self.interval + bound).max(after(self.tenure.leads_from, bound))
     }
 
     /// How much of the time from `start` this node has waited for its own execution.
@@ -250,6 +255,10 @@ impl Watchdog {
             self.note_end(old, facts.committed_view, now);
         }
         self.tenure.view = facts.view;
+        if !facts.first_block_wait.is_zero() {
+            let latest = self.tenure.entered_at + self.interval;
+            self.tenure.leads_from = latest.min(now + facts.first_block_wait);
+        }
 
         // Otherwise a leader could slow the chain with huge valid blocks, and keep its term.
         let is_excused = facts.awaits_execution && facts.owed.overfilled_in != self.tenure.term;
@@ -284,6 +293,11 @@ impl Watchdog {
     /// When the last commit counts as having been made.
     pub fn beat_at(&self) -> SystemTime {
         self.beat.at
+    }
+
+    /// From when the present leader's first block could get a vote.
+    pub fn leads_from(&self) -> SystemTime {
+        self.tenure.leads_from
     }
 
     /// How late a leader may be now.

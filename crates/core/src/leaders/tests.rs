@@ -34,6 +34,7 @@ impl Validator {
             committed_view: view - 1,
             committed_height: Height(10),
             committed_age: Duration::ZERO,
+            first_block_wait: Duration::ZERO,
             owed: Owed { since: at(0), lane: None, overfilled_in: Term(0) },
             leader_heard_at: Some(at(0)),
             complaints: 0,
@@ -147,6 +148,16 @@ fn a_new_leader_has_one_bound_however_old_the_work() {
     validator.wait(3000);
     validator.skip_term();
     assert_eq!(validator.complains_at(), Some((3000 + BOUND_MS, NoCommit)));
+}
+
+#[test]
+fn a_new_leaders_bound_runs_from_when_its_block_can_get_a_vote() {
+    let mut validator = Validator::new(3);
+    validator.wait(3000);
+    validator.facts.first_block_wait = Duration::from_millis(400);
+    validator.skip_term();
+    validator.facts.first_block_wait = Duration::ZERO;
+    assert_eq!(validator.complains_at(), Some((3400 + BOUND_MS, NoCommit)));
 }
 
 #[test]

@@ -16,8 +16,7 @@ pub struct BlockTimes {
     committed: Timestamp,
     /// The next block's, by this node's clock, which may be wrong.
     next: Timestamp,
-    /// When the next block is due, whatever any clock says. A new leader's can come sooner, so nothing
-    /// may be called expired by this.
+    /// The earliest that the next block's can be, whatever any clock says.
     pub next_min: Timestamp,
     /// The earliest expiry that is accepted.
     expiry_min: Timestamp,

@@ -26,7 +26,6 @@ pub use self::{
 use crate::{
     chain::{Chain, ValidBlock},
     lanes::{Cut, Forgery, Named},
-    leaders::Term,
 };
 
 /// A cut, and how far this node has got with it.
@@ -194,10 +193,10 @@ impl Ballot {
 
     /// All that can be said of a cut without its batches.
     fn wrong_field(&self, spec: &ChainSpec, parent: &Header) -> Option<&'static str> {
-        let (rules, Cut { view, time, carried, reaches, .. }) = (spec.rules(), &*self.cut);
+        let (rules, Cut { time, carried, reaches, .. }) = (spec.rules(), &*self.cut);
         let batches: u32 = reaches.iter().map(|reach| u32::from(reach.batches)).sum();
         let checks = [
-            ("time", *time >= earliest_time(rules, parent, *view)),
+            ("time", *time >= earliest_time(rules, parent)),
             ("carried height", carried.height == rules.carried_height(parent.height.next())),
             ("number of lanes", reaches.len() == spec.validators().len()),
             ("number of batches", batches <= rules.block_batches_max),
@@ -206,14 +205,13 @@ impl Ballot {
     }
 }
 
-/// The earliest time of a child of `parent` in `view`: an interval later, unless its leader is new.
-///
-/// A new leader proposes at once. Otherwise each liar in a row could leave a block that is dated ahead
-/// and not committed, and hold the chain up for another interval.
-pub fn earliest_time(rules: &Rules, parent: &Header, view: u64) -> Timestamp {
-    if view == Term::of(view).first_view() {
-        parent.time.plus(Duration::from_millis(1))
-    } else {
-        parent.time.plus(rules.block_interval())
-    }
+/// The earliest time of a child of `parent`.
+pub fn earliest_time(rules: &Rules, parent: &Header) -> Timestamp {
+    parent.time.plus(rules.block_interval())
+}
+
+/// How long it is until a child of `parent` can get a vote. A slow clock makes it no more than an interval.
+pub fn wait_for_child(rules: &Rules, parent: &Header, now: Timestamp) -> Duration {
+    let wait = earliest_time(rules, parent).since(now.plus(rules.clock_tolerance()));
+    wait.min(rules.block_interval())
 }

@@ -4,9 +4,10 @@ use std::time::{Duration, SystemTime};
 
 use commonware_macros::select;
 use tollway_core::{
-    chain::Chain,
+    chain::{Chain, Entry},
     lanes::{Event, Stance},
     leaders::{Cause, Delay, Delays, Ending, Facts, Patience, Term, Watchdog},
+    voter::wait_for_child,
 };
 
 use super::Consensus;
@@ -39,6 +40,7 @@ pub struct Report {
     /// `None` until the engine runs.
     pub bound: Option<Duration>,
     pub beat_at: Option<SystemTime>,
+    pub leads_from: Option<SystemTime>,
     pub endings: Vec<Ending>,
 }
 
@@ -117,15 +119,20 @@ impl Consensus {
         });
         let mut open_views = term.first_view().max(committed_view + 1)..=view;
         let is_block_under_way = open_views.any(|view| voter.deriver.cut(view).is_some());
+        let now = voter.standing.now();
+        let is_inherited =
+            |entry: &&Entry| entry.is_notarized && Term::of(entry.header().view) < term;
+        let inherited = chain.entries().filter(is_inherited).max_by_key(|it| it.header().view);
+        let first_block_wait = inherited.map(|it| wait_for_child(chain.rules(), it.header(), now));
+        let committed_age = ordered.map(|header| now.since(header.time)).unwrap_or_default();
         let sync = oversight.syncing.read(|(_, delay)| delay.median());
         let delays = Delays { round_trip: freshness.round_trip(), sync };
         voter.lanes.read(|lanes, now| Facts {
             view,
             committed_view,
             committed_height: ordered.map(|header| header.height).unwrap_or_default(),
-            committed_age: ordered
-                .map(|header| voter.standing.now().since(header.time))
-                .unwrap_or_default(),
+            committed_age,
+            first_block_wait: first_block_wait.unwrap_or_default(),
             owed: lanes.owed(),
             leader_heard_at: lanes.voter_heard_at(leaders.of(view), now),
             complaints: lanes.complaints(term, now),
@@ -142,6 +149,7 @@ impl Consensus {
         let report = Report {
             bound: Some(bound),
             beat_at: Some(watchdog.beat_at()),
+            leads_from: Some(watchdog.leads_from()),
             endings: watchdog.endings().copied().collect(),
         };
         let before = self.oversight.report.replace(report);

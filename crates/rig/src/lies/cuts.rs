@@ -103,7 +103,7 @@ impl Draft {
                 if lie == Lie::Lapse && now >= parent.time.plus(rules.batch_lifetime()) {
                     self.empty(now);
                 } else {
-                    self.cut.time = earliest_time(rules, parent, self.cut.view);
+                    self.cut.time = earliest_time(rules, parent);
                     self.fill(rules.block_transfers_floor.min(rules.block_transfers_max));
                 }
             }
@@ -140,7 +140,7 @@ impl Draft {
             Lie::PastTime => self.cut.time = time.minus(HOUR),
             Lie::FutureTime => self.cut.time = time.plus(HOUR),
             Lie::HastyTime => {
-                let earliest = earliest_time(rules, self.parent.header(), self.cut.view);
+                let earliest = earliest_time(rules, self.parent.header());
                 self.cut.time = earliest.minus(MILLISECOND);
             }
             _ => unreachable!("{lie} is not a leader's lie"),

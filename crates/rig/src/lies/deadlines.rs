@@ -53,7 +53,7 @@ impl Deadlines {
         let owed = self.node.lanes.read(|lanes, _| lanes.owed());
         let due = self.node.owed_since() + self.liar.spec.rules().block_interval();
         let entered_at = *self.liar.term_entered_at.lock();
-        let deadline = due.max(entered_at) + bound;
+        let deadline = due.max(self.leads_from()) + bound;
         let grace = if owed.since >= entered_at { bound } else { Duration::ZERO };
         // Strikes can raise the bound past the engine's own timeout.
         let backstop = now + VIEW_GRACE;
@@ -71,6 +71,11 @@ impl Deadlines {
         self.node.status().leader_bound_ms.map_or(ALLOWANCE, Duration::from_millis)
     }
 
+    fn leads_from(&self) -> SystemTime {
+        let entered_at = *self.liar.term_entered_at.lock();
+        self.node.leads_from().map_or(entered_at, |from| from.max(entered_at))
+    }
+
     fn commit_takes(&self) -> Duration {
         self.commits.iter().max().copied().unwrap_or(self.bound() * 2 / VOTING_DIVISOR)
     }
@@ -79,7 +84,7 @@ impl Deadlines {
     /// chain's time is behind, the node makes its cut before the parent has settled what is owed.
     pub async fn wait_for_last_cut(&self, parent_view: u64) {
         let (host, interval) = (&self.liar.host, self.liar.spec.rules().block_interval());
-        let (entered_at, backstop) = (*self.liar.term_entered_at.lock(), host.clock() + VIEW_GRACE);
+        let (leads_from, backstop) = (self.leads_from(), host.clock() + VIEW_GRACE);
         let is_committed = self
             .node
             .tip
@@ -88,7 +93,7 @@ impl Deadlines {
         host.sleep(MARGIN).await;
         let owed = self.node.owed_since();
         let since = self.liar.leader.finalized.get().map_or(owed, |(_, at)| at.min(owed));
-        let deadline = (since + interval).max(entered_at) + self.bound();
+        let deadline = (since + interval).max(leads_from) + self.bound();
         host.sleep(self.time_until(deadline.min(backstop) - self.commit_takes() - MARGIN)).await;
     }
 

@@ -149,14 +149,16 @@ fn a_wrong_cut_is_invalid_before_any_batch_is_fetched() {
 }
 
 #[test]
-fn a_block_is_an_interval_after_its_parent_unless_its_leader_is_new() {
+fn a_terms_first_block_is_an_interval_after_its_parent_like_any_other() {
     let node = Node::new(3);
-    let genesis = node.spec.genesis_header();
-    for (parent_view, view, gap_ms) in
-        [(5, 6, 500), (1001, 1002, 500), (1000, 1001, 1), (5, 3001, 1)]
-    {
-        let parent = Header { view: parent_view, time: Timestamp(7000), ..genesis.clone() };
-        assert_eq!(earliest_time(node.spec.rules(), &parent, view), Timestamp(7000 + gap_ms));
+    let parent = Header { view: 5, time: Timestamp(7000), ..node.spec.genesis_header() };
+    let mut cut = node.cut(node.top(), VIEW, &[LaneTip::default()], &[]);
+    for view in [6, 1001, 3001] {
+        for (time, expected) in [(7001, Some("time")), (7499, Some("time")), (7500, None)] {
+            (cut.view, cut.time) = (view, Timestamp(time));
+            let ballot = Ballot::new(cut.clone().into());
+            assert_eq!(ballot.wrong_field(&node.spec, &parent), expected, "{time} in view {view}");
+        }
     }
 }
 

@@ -361,8 +361,7 @@ impl Index {
 
     /// The lowest height whose block, kept or not, may have the time `time` or a later one.
     ///
-    /// A new leader's block can follow its parent at once, so the times on either side of a gap say
-    /// nothing of how many of its blocks are that recent.
+    /// Every block of a gap counts as that recent, until an older header is known.
     pub fn lowest_since(&self, time: Timestamp) -> Height {
         let Some(kept) = self.height_at(time) else { return self.top.next() };
         let older = self.commits.range(..kept).next_back().map(|(&older, _)| older);

@@ -82,12 +82,11 @@ impl Attacked {
     }
 
     /// Each liar has a bound before the complaints, and the first has one more for its block under way.
-    fn assert_held_up(&self, held_up: Duration) {
+    /// Its successor then waits for its own block's time, for up to `wait`.
+    fn assert_held_up(&self, held_up: Duration, wait: Duration) {
         let bounds = LIARS as u32 + 1;
         let most = BOUND_MAX * bounds + HANDOVER_MAX * LIARS as u32;
-        // The last block's date can be ahead, and its successor has to wait for that.
-        let ahead = Rules::default().clock_tolerance();
-        let range = INTERVAL + ALLOWANCE * bounds..INTERVAL + most + ahead * LIARS as u32;
+        let range = INTERVAL + ALLOWANCE * bounds..INTERVAL + most + wait * LIARS as u32;
         assert!(range.contains(&held_up), "{held_up:?} is not in {range:?}");
     }
 
@@ -105,7 +104,7 @@ impl Attacked {
 fn a_leader_that_stalls_holds_the_chain_up_for_a_bound_or_two_and_is_evicted() {
     let attacked = Attacked::by_evicted(Stall);
     let gap = attacked.waits().commit_gap;
-    attacked.assert_held_up(gap);
+    attacked.assert_held_up(gap, Duration::ZERO);
     assert!(gap < Duration::from_millis(1350), "{gap:?}");
     assert_eq!(attacked.last_blocks().len(), 1, "only the first led before the lies began");
 }
@@ -127,16 +126,16 @@ fn empty_blocks_that_are_committed_do_not_save_their_leader() {
     let attacked = Attacked::by(plan);
     assert_eq!(attacked.count("lying_leader_replaced"), LIARS as u64);
     attacked.assert_each_left_an_empty_block();
-    attacked.assert_held_up(attacked.waits().payment);
+    attacked.assert_held_up(attacked.waits().payment, INTERVAL);
     assert!(attacked.waits().commit_gap < INTERVAL + 2 * BOUND_MAX, "they were not committed");
 }
 
 #[test]
-fn blocks_that_are_notarized_and_not_finalized_hold_the_chain_up_little_longer_than_none() {
+fn blocks_that_are_notarized_and_not_finalized_hold_the_chain_up_an_interval_longer_than_none() {
     for lie in [Postpone, SlowQuorum] {
         let attacked = Attacked::by_evicted(lie);
         attacked.assert_each_left_an_empty_block();
-        attacked.assert_held_up(attacked.waits().commit_gap);
+        attacked.assert_held_up(attacked.waits().commit_gap, INTERVAL);
     }
 }
 
