@@ -7,8 +7,8 @@ use tollway_protocol::{Hash, Header, Rules, StateSummary, Timestamp};
 use crate::{
     chain::Chain,
     lanes::{Cut, Reach, Salt},
-    leaders::Term,
-    voter::{earliest_time, wait_for_child},
+    leaders::{Term, limits::HEAD_START},
+    voter::earliest_time,
 };
 
 /// A block that is late by less than the block interval over this counts as on time.
@@ -40,11 +40,9 @@ impl Turn {
     }
 
     /// How long to wait for the block's time. A slow clock here must not use up the view.
-    ///
-    /// A new leader waits only until its block can get a vote, since its one bound runs from then.
     pub fn delay(&self, now: Timestamp) -> Duration {
         if Term::of(self.view) > Term::of(self.parent.view) {
-            return wait_for_child(&self.rules, &self.parent, now);
+            return first_block_wait(&self.rules, &self.parent, now);
         }
         self.due().since(now).min(self.rules.block_interval())
     }
@@ -71,4 +69,12 @@ impl Turn {
         assert!(time >= self.due());
         Cut { view: self.view, parent: self.parent.hash(), time, carried, salt, reaches }
     }
+}
+
+/// How long until a new leader has to send its cut, from when its one bound runs. That is a little before
+/// its block can get a vote, so that voters derive the block meanwhile. A slow clock makes it no more than
+/// an interval.
+pub fn first_block_wait(rules: &Rules, parent: &Header, now: Timestamp) -> Duration {
+    let wait = earliest_time(rules, parent).since(now.plus(rules.clock_tolerance() + HEAD_START));
+    wait.min(rules.block_interval())
 }

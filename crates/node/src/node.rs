@@ -362,7 +362,7 @@ impl Node {
         self.oversight.report.get().beat_at.map_or(since, |beat_at| beat_at.min(since))
     }
 
-    /// From when the leader's first block could get a vote, by the same clock.
+    /// When the leader's first cut was due, by the same clock.
     pub fn leads_from(&self) -> Option<SystemTime> {
         self.oversight.report.read(|report| report.leads_from)
     }

@@ -56,7 +56,7 @@ pub struct Facts {
     /// That block's height, and how long ago it is dated.
     pub committed_height: Height,
     pub committed_age: Duration,
-    /// How long it is until a child of the last block of an earlier term can get a vote.
+    /// See [`crate::proposer::first_block_wait`].
     pub first_block_wait: Duration,
     pub owed: Owed,
     /// When the leader last sent a frame as a voter.
@@ -131,7 +131,7 @@ struct Beat {
 struct Tenure {
     term: Term,
     entered_at: SystemTime,
-    /// From when its first block could get a vote.
+    /// When its first cut was due.
     leads_from: SystemTime,
     /// The latest view of it that was seen.
     view: u64,
@@ -295,7 +295,7 @@ impl Watchdog {
         self.beat.at
     }
 
-    /// From when the present leader's first block could get a vote.
+    /// When the present leader's first cut was due.
     pub fn leads_from(&self) -> SystemTime {
         self.tenure.leads_from
     }

@@ -151,7 +151,7 @@ fn a_new_leader_has_one_bound_however_old_the_work() {
 }
 
 #[test]
-fn a_new_leaders_bound_runs_from_when_its_block_can_get_a_vote() {
+fn a_new_leaders_bound_runs_from_when_its_first_cut_is_due() {
     let mut validator = Validator::new(3);
     validator.wait(3000);
     validator.facts.first_block_wait = Duration::from_millis(400);

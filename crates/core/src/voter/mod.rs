@@ -209,9 +209,3 @@ impl Ballot {
 pub fn earliest_time(rules: &Rules, parent: &Header) -> Timestamp {
     parent.time.plus(rules.block_interval())
 }
-
-/// How long it is until a child of `parent` can get a vote. A slow clock makes it no more than an interval.
-pub fn wait_for_child(rules: &Rules, parent: &Header, now: Timestamp) -> Duration {
-    let wait = earliest_time(rules, parent).since(now.plus(rules.clock_tolerance()));
-    wait.min(rules.block_interval())
-}

@@ -7,7 +7,7 @@ use tollway_core::{
     chain::{Chain, Entry},
     lanes::{Event, Stance},
     leaders::{Cause, Delay, Delays, Ending, Facts, Patience, Term, Watchdog},
-    voter::wait_for_child,
+    proposer::first_block_wait,
 };
 
 use super::Consensus;
@@ -123,7 +123,7 @@ impl Consensus {
         let is_inherited =
             |entry: &&Entry| entry.is_notarized && Term::of(entry.header().view) < term;
         let inherited = chain.entries().filter(is_inherited).max_by_key(|it| it.header().view);
-        let first_block_wait = inherited.map(|it| wait_for_child(chain.rules(), it.header(), now));
+        let wait = inherited.map(|it| first_block_wait(chain.rules(), it.header(), now));
         let committed_age = ordered.map(|header| now.since(header.time)).unwrap_or_default();
         let sync = oversight.syncing.read(|(_, delay)| delay.median());
         let delays = Delays { round_trip: freshness.round_trip(), sync };
@@ -132,7 +132,7 @@ impl Consensus {
             committed_view,
             committed_height: ordered.map(|header| header.height).unwrap_or_default(),
             committed_age,
-            first_block_wait: first_block_wait.unwrap_or_default(),
+            first_block_wait: wait.unwrap_or_default(),
             owed: lanes.owed(),
             leader_heard_at: lanes.voter_heard_at(leaders.of(view), now),
             complaints: lanes.complaints(term, now),
