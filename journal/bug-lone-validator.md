@@ -7,7 +7,7 @@ Found by an outside tester. It broke O6 and O7.
 **Cause.** Every read waited for the node to catch up, which takes a quorum. `export-state` opened the log for writing, which creates files.
 
 **Fix.** A node that has not caught up serves the committed blocks on its disk, with their feed and certificates. It still rules nothing out, and gives no balance. `export-state`
-reads through a view of the disk that drops every change.
+reads through a view of the disk that drops every change. It does still mend a file's damaged header, in place, which changes no owner.
 
 **Cost.** None known.
 

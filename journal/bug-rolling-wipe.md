@@ -10,8 +10,9 @@ Found by an outside tester. It broke P1, D1 and O4.
 for blocks that nobody supplies, nor while the chain stands still without it. [Recovery](../docs/recovery.md#gaps-in-history) has both rules. In those two cases it votes with `gaps` in its
 status, the guide says to wipe no other, and `HistoryMissing` fires.
 
-**Cost.** A wiped validator counts among the f for longer: a second for each 40 MB of history, or two hours for a day at 30,000 transfers a second. If one fault too many
-happens meanwhile, the chain stands still for 2 s and four block intervals before it joins. Both are computed, not measured.
+**Cost.** A wiped validator counts among the f for longer: a second for each 40 MB of history, or two hours for a day at 30,000 transfers a second. Small blocks are
+bound by their number instead: an independent tester measured about 160 a second on one busy machine, which is 18 minutes for a day of them and over four days for a year. If one fault too many
+happens meanwhile, the chain stands still for 2 s and four block intervals before it joins. The rest is computed.
 
 **Tests.** `a_wiped_validator_says_that_it_votes_only_once_its_history_is_back`. The two exceptions are in `a_wiped_validator_votes_before_its_history_is_back_if_the_chain_needs_it`
 and `a_gap_that_nobody_can_fill_keeps_no_validator_from_voting`.

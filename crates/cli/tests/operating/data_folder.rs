@@ -13,7 +13,7 @@ use tollway_client::{Answer, Node};
 use tollway_rig::local::LocalNetwork;
 
 use crate::{
-    program::{running_network, succeed},
+    program::{fail, running_network, succeed},
     traffic::{self, Ledger},
 };
 
@@ -77,6 +77,24 @@ async fn stray_names_and_a_damaged_header_cost_a_node_no_block() {
         fs::write(folder.join("notes.txt"), "mine").unwrap();
     }
     serves_alone(&mut network, &ledger).await;
+}
+
+#[tokio::test]
+async fn no_older_state_is_exported_in_silence_for_a_block_that_cannot_be_read() {
+    let root = tempdir().unwrap();
+    let (mut network, ledger) = stopped_network(root.path()).await;
+    // A start writes the catalogue, after which damage is found only by reading the block.
+    serves_alone(&mut network, &ledger).await;
+    network.kill(0);
+    let (data, signature) = (network.data_path(0), ledger.values().next().unwrap().signature.0);
+    let _ = fs::remove_dir_all(data.join("snapshots"));
+    for (path, mut bytes) in files(&data.join("blocks")) {
+        while let Some(at) = bytes.windows(64).position(|window| window == signature) {
+            bytes[at] ^= 1;
+        }
+        fs::write(path, bytes).unwrap();
+    }
+    fail(root.path(), "export-state --dir network/node-0 --out last", "cannot be read");
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! The last state in a stopped node's data folder, for a chain that cannot go on.
 //!
-//! It needs no quorum and no secret key, and it creates and removes no file there.
+//! It needs no quorum and no secret key, and it changes nothing there but a file's damaged header.
 //!
 //! The disk is not believed: the snapshot is checked against its root, each block against a finalization,
 //! and each state against any root that is committed for it.
@@ -136,6 +136,12 @@ async fn replay(
         }
     }
     let (settled_height, last_height) = (settled.0.height(), state.height());
+    ensure!(
+        through.is_some() || !store.has_lost(last_height.next()),
+        "block {} is damaged or cannot be read. Try again, or another node. To do without it and all \
+         later ones, add --through {last_height}",
+        last_height.next()
+    );
     let stored = store.history().map(|kept| *kept.end());
     let committed_height = stored.max(settled.1.as_ref().map(|carrier| carrier.header.height));
     let (state, carrier) = match through {

@@ -44,6 +44,10 @@ impl Files {
         Self { disk, network, open: Mutex::new(open), changing: tokio::sync::Mutex::default() }
     }
 
+    pub fn disk(&self) -> &dyn Disk {
+        &*self.disk
+    }
+
     /// The file's path in the data folder, for messages.
     pub fn path(&self, name: SegmentName) -> String {
         let digits = name.to_bytes(self.network).into_iter().map(|byte| format!("{byte:02x}"));

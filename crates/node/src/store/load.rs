@@ -41,6 +41,8 @@ pub struct Leftovers {
     empty: Vec<SegmentName>,
     unsealed: Vec<Segment>,
     seams: Vec<Seam>,
+    /// Whether some file holds no record of this network.
+    pub has_foreign: bool,
 }
 
 impl Log {
@@ -61,6 +63,7 @@ impl Log {
                         leftovers.unsealed.push(segment);
                     }
                     Ok(Loaded::Foreign) => {
+                        leftovers.has_foreign = true;
                         let file = self.files.path(name);
                         warn!(file, "a file holds no record of this network: leaving it alone");
                     }

@@ -202,6 +202,7 @@ impl Store {
         host: Host,
         spec: Arc<ChainSpec>,
     ) -> Result<Unstarted, OpenError> {
+        let has_label = open::check_label(&*disk, spec.id()).await?;
         let names = open::list(&*disk, spec.id()).await?;
         let next_number = names.last().map_or(0, |last| last.number.saturating_add(1));
         let lane_credit_bytes = sizes.staging_credit_bytes / spec.validators().len();
@@ -221,6 +222,13 @@ impl Store {
             opening: tokio::sync::Mutex::default(),
         });
         let leftovers = log.load(names).await?;
+        if !has_label {
+            // Only the records can still say whose log it is.
+            if leftovers.has_foreign && log.state.lock().index.bytes() == 0 {
+                return Err(OpenError::Unlabelled);
+            }
+            open::write_label(log.files.disk(), log.spec.id()).await?;
+        }
         host.spawn("store_reread", log.clone().reread());
         let (jobs, queue) = mpsc::channel(STORE_JOBS_MAX);
         let (unfingerprinted, blocks) = mpsc::channel(STORE_UNFINGERPRINTED_MAX);
@@ -319,6 +327,12 @@ impl Store {
     /// The lowest committed block of which the disk has anything, readable or not.
     pub fn lowest(&self) -> Option<Height> {
         self.log.state.lock().index.lowest()
+    }
+
+    /// Whether a read has found the commit or a block at this height damaged or unreadable.
+    pub fn has_lost(&self, height: Height) -> bool {
+        let (commits, blocks) = self.log.state.lock().index.lost();
+        commits.contains_key(&height) || blocks.values().any(|stored| stored.height == height)
     }
 
     /// Every such run that reaches `from`, ascending.

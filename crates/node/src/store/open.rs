@@ -19,6 +19,8 @@ pub enum OpenError {
     TwoChains { lower: String, upper: String, height: Height },
     #[error("{0} cannot be read. Try again, or move it aside to do without its blocks")]
     Unreadable(String),
+    #[error("its label is missing or damaged, and its files are of another network or data format")]
+    Unlabelled,
     #[error(transparent)]
     Disk(#[from] DiskError),
 }
@@ -50,30 +52,34 @@ impl Label {
     }
 }
 
-/// Refuses a log of another version or network. A missing or damaged label is written anew.
-async fn check_label(disk: &dyn Disk, network: Hash) -> Result<(), OpenError> {
-    let ours = Label { version: FORMAT_VERSION, network }.to_bytes();
-    let found = match disk.open(LABEL_NAME).await {
-        Ok((file, _)) => file.read(0, ours.len(), Cache::Keep).await.ok(),
-        Err(error) if disk::is_bad_header(&error) => None,
+/// Refuses a log of another version or network. False if the label is missing or damaged.
+pub async fn check_label(disk: &dyn Disk, network: Hash) -> Result<bool, OpenError> {
+    if !disk.names().await?.iter().any(|name| name == LABEL_NAME) {
+        return Ok(false);
+    }
+    let wanted = Label { version: FORMAT_VERSION, network }.to_bytes().len();
+    let bytes = match disk.open(LABEL_NAME).await {
+        Ok((file, length)) => file.read(0, wanted.min(length as usize), Cache::Keep).await?,
+        Err(error) if disk::is_damage(&error) => return Ok(false),
         Err(error) => return Err(error.into()),
     };
-    match found.and_then(|bytes| Label::from_bytes(&bytes)) {
+    match Label::from_bytes(&bytes) {
         Some(label) if label.version != FORMAT_VERSION => Err(OpenError::Version(label.version)),
         Some(label) if label.network != network => Err(OpenError::Network(label.network)),
-        Some(_) => Ok(()),
-        None => {
-            disk.remove(LABEL_NAME).await?;
-            let (file, _) = disk.open(LABEL_NAME).await?;
-            file.write(0, vec![ours.into()], Cache::Keep).await?;
-            Ok(file.sync().await?)
-        }
+        label => Ok(label.is_some()),
     }
 }
 
-/// The segments on a disk that is fit for this program and network, oldest first.
+pub async fn write_label(disk: &dyn Disk, network: Hash) -> Result<(), DiskError> {
+    disk.remove(LABEL_NAME).await?;
+    let (file, _) = disk.open(LABEL_NAME).await?;
+    let label = Label { version: FORMAT_VERSION, network }.to_bytes();
+    file.write(0, vec![label.into()], Cache::Keep).await?;
+    file.sync().await
+}
+
+/// The segments on the disk, oldest first.
 pub async fn list(disk: &dyn Disk, network: Hash) -> Result<Vec<SegmentName>, OpenError> {
-    check_label(disk, network).await?;
     let names = disk.names().await?;
     let mut names: Vec<_> =
         names.iter().filter_map(|name| SegmentName::from_bytes(name, network)).collect();

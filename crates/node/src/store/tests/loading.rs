@@ -110,7 +110,16 @@ fn another_networks_file_is_neither_believed_nor_changed() {
         store.keep(&chain(3, 2, 3)).await;
     });
     let foreign = machine.boot(async |context| segments(&context).await);
+    Machine::new().boot(async |context| {
+        restore(&context, &foreign).await;
+        let (host, before) = (host(&context), context.storage_audit());
+        let opening = Store::open(context.child("store"), host.clone(), spec(), None);
+        assert!(host.timeout(Duration::from_secs(60), opening).await.is_none(), "it is relabelled");
+        assert!(host.failure().await.contains("label is missing"));
+        assert_eq!(context.storage_audit(), before);
+    });
     let mut machine = Machine::new();
+    machine.run(async |store| store.settle().await);
     machine.boot(async |context| restore(&context, &foreign).await);
     machine.run(async |store| {
         assert_eq!(store.heights(), None);
@@ -184,5 +193,18 @@ fn a_file_that_a_full_disk_left_without_its_header_does_not_stop_the_loading() {
         let disk = Box::new(Failing { disk, name, error, fails });
         let log = Store::try_load(disk, TINY, host(&context), spec()).await.unwrap();
         assert!(holds_all(&log.store, &blocks).await);
+    });
+}
+
+#[test]
+fn a_label_that_cannot_be_read_is_not_replaced() {
+    Machine::new().boot(async |context| {
+        restore(&context, &image(&chain(1, 3, 3), 0)).await;
+        let (disk, before) =
+            (disk::partition(context.child("store"), PARTITION), context.storage_audit());
+        let (name, fails) = (LABEL_NAME.to_vec(), crate::Watch::new(true));
+        let disk = Box::new(Failing { disk, name, error: DiskError::ReadFailed, fails });
+        assert!(Store::try_load(disk, TINY, host(&context), spec()).await.is_err());
+        assert_eq!(context.storage_audit(), before);
     });
 }

@@ -84,8 +84,9 @@ impl Snapshots {
                 Ok(Some(snapshot)) if snapshot.finality().verify(&spec).is_ok() => {
                     kept.lock().insert(height, Arc::new(snapshot));
                 }
-                Ok(_) => snapshots.discard(height).await,
-                Err(_) => snapshots.pass_over(height),
+                // It looks unfinished, and if it is damaged instead, an older one makes up for it.
+                Ok(None) if !snapshots.heights().is_empty() => snapshots.discard(height).await,
+                Ok(_) | Err(_) => snapshots.pass_over(height),
             }
         }
         snapshots

@@ -240,3 +240,15 @@ fn a_liar_that_was_alone_in_offering_a_snapshot_holds_a_fetch_for_one_turn_at_mo
         assert_eq!(bed.host.timeout(limit, bed.fetch(&peers, 0)).await, Some(Some(20)));
     });
 }
+
+#[test]
+fn the_only_snapshot_is_not_removed_for_a_damaged_manifest() {
+    Testbed::run(4, 3, async |bed| {
+        bed.save(&[10]).await;
+        let (file, length) = bed.context().open("snapshots", &10_u64.to_be_bytes()).await.unwrap();
+        file.write_at(length - 45, vec![0xA5, 0x5A], WriteOptions::SYNC).await.unwrap();
+        drop(file);
+        assert_eq!(bed.snapshots().await.highest_passed_over(), Some(Height(10)));
+        assert_eq!(bed.context().scan("snapshots").await.unwrap().len(), 1);
+    });
+}
