@@ -143,6 +143,7 @@ impl<T: Ticket> Submitter<T> {
             }
             Answer::Certified { rows, positions, certificate } => {
                 self.backlog.on_certified(rows.len());
+                request.served_at = Some(now.elapsed);
                 // In a full network honest queues differ by seconds, and to avoid one loses a share.
                 if !request.is_late || self.gateways.is_network_full() {
                     self.gateways.on_certified_in_time(request.node);
@@ -191,9 +192,12 @@ impl<T: Ticket> Submitter<T> {
         }
         let Some(request) = self.requests.remove(&id) else { return };
         let is_submission = request.kind == Kind::Submit;
-        let is_still_queued =
-            self.gateways.is_network_full() && now.elapsed >= request.sent_at + SUBMISSION_WAIT;
-        let owes_answers = (is_submission && !is_still_queued) || request.is_referred;
+        let has_outwaited =
+            end == End::Finished && now.elapsed >= request.sent_at + SUBMISSION_WAIT;
+        if is_submission && has_outwaited && self.gateways.is_network_full() {
+            return self.listen_again(now, id, &request);
+        }
+        let owes_answers = is_submission || request.is_referred;
         match end {
             End::Finished if owes_answers && request.keys().next().is_some() => {
                 self.gateways.on_late(request.node, id, now.elapsed);
@@ -217,6 +221,18 @@ impl<T: Ticket> Submitter<T> {
                 true => self.retry_later(now, key, Duration::ZERO, is_network_full),
                 false => {}
             }
+        }
+    }
+
+    /// A node's wait has ended with transfers still in its queue. They keep their places there, since a
+    /// copy at another node would use up the client's share twice.
+    fn listen_again(&mut self, now: Now, id: RequestId, request: &Request) {
+        let leaves = |&key: &Key| self.pending.get_mut(key).is_some_and(|it| it.leave(id));
+        let keys = Vec::from_iter(request.keys().filter(leaves));
+        if !keys.is_empty() {
+            keys.iter().for_each(|&key| self.pending[key].forget_copy());
+            self.open(now, (request.node, Kind::Submit, Purpose::Retry), &keys);
+            self.requests.get_mut(&self.last_request).expect("it was just opened").follow(request);
         }
     }
 
@@ -271,9 +287,20 @@ impl<T: Ticket> Submitter<T> {
             queue_patience: self.gateways.queue_patience(),
             oldest_in_backlog: self.backlog.oldest(),
             hedge_delay: self.timing.hedge_delay,
+            is_draining: false,
         };
+        let (is_network_full, mut draining) = (self.gateways.is_network_full(), BTreeSet::new());
         for id in Vec::from_iter(self.requests.keys().copied()) {
-            self.check(now, id, evidence);
+            // They come oldest first.
+            let request = &self.requests[&id];
+            if is_network_full && request.is_being_served(now.elapsed, self.timing) {
+                draining.insert(request.node);
+            }
+            self.check(
+                now,
+                id,
+                Evidence { is_draining: draining.contains(&request.node), ..evidence },
+            );
         }
 
         let retries_max =

@@ -26,6 +26,8 @@ pub(super) struct Request {
     /// Once it is late, it is kept only for any proof that it may yet bring.
     pub is_late: bool,
     pub sent_at: Duration,
+    /// When it last brought a certificate.
+    pub served_at: Option<Duration>,
     /// The earliest of its transfers' deadlines.
     pub deadline: Duration,
     /// The latest of its transfers' expiries.
@@ -61,6 +63,8 @@ pub(super) struct Evidence {
     pub slack: Duration,
     pub queue_patience: Duration,
     pub oldest_in_backlog: Option<Timestamp>,
+    /// The network is full, and the request's node is serving it or an older one.
+    pub is_draining: bool,
 }
 
 impl Request {
@@ -85,12 +89,22 @@ impl Request {
             is_heard: false,
             is_late: false,
             sent_at: now.elapsed,
+            served_at: None,
             deadline: deadlines.min().expect("it has a transfer"),
             expires_at: expiries.max().expect("it has a transfer"),
             patient_until: now.elapsed + (life / 2).min(spare_life),
             overtaken_for: Duration::ZERO,
             queue_patience: Duration::ZERO,
         }
+    }
+
+    /// For one that takes over from `earlier` at the same node, which gains no time by that.
+    pub fn follow(&mut self, earlier: &Self) {
+        (self.patient_until, self.served_at) = (earlier.patient_until, earlier.served_at);
+    }
+
+    pub fn is_being_served(&self, now: Duration, timing: Timing) -> bool {
+        self.served_at.is_some_and(|at| now < at + timing.hedge_delay)
     }
 
     /// Marks a row answered.
@@ -125,7 +139,8 @@ impl Request {
         self.queue_patience = self.queue_patience.max(evidence.queue_patience);
         let may_be_queued = now < self.patient_until;
         // A gateway serves the earliest expiry first, so it rightly lets the backlog go ahead.
-        let waits_its_turn = evidence.oldest_in_backlog.is_some_and(|it| it < self.expires_at);
+        let waits_its_turn = evidence.is_draining
+            || evidence.oldest_in_backlog.is_some_and(|it| it < self.expires_at);
         if self.sent_at >= evidence.overtaken_before
             || (may_be_queued && self.is_heard && waits_its_turn)
         {

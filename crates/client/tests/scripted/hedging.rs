@@ -72,6 +72,43 @@ fn in_a_full_network_a_node_with_a_long_queue_keeps_its_share_of_the_requests() 
     }
 }
 
+/// The first node has queued a request that takes it 25 s, and certifies a part of it in each block.
+#[test]
+fn in_a_full_network_a_queue_that_is_draining_is_not_copied_to_other_nodes() {
+    let mut client = ByHand::new(0);
+    client.hand_over(Kind::Submit, 0..1000, 2 * MINUTE_MS);
+    let mut queued = client.step().remove(0);
+    client.accept(queued.id);
+    let (mut next_row, mut copies) = (0, 0);
+    while client.ms < 25_000 {
+        match client.ms {
+            100 => client.hand_over(Kind::Submit, 1001..6000, 2 * MINUTE_MS),
+            2000 => client.hand_over(Kind::Submit, [1000], 2 * MINUTE_MS),
+            // The wait that the node was given is over.
+            20_020 => client.end(queued.id, End::Finished),
+            _ => {}
+        }
+        if client.ms.is_multiple_of(500) {
+            (next_row..next_row + 20).for_each(|row| client.certify(queued.id, row));
+            next_row += 20;
+        }
+        for sent in client.step() {
+            if sent.fares == [1000] {
+                client.certify(sent.id, 0);
+            } else if sent.node == queued.node && sent.fares.len() == 200 {
+                client.accept(sent.id);
+                (queued, next_row) = (sent, 0);
+            } else {
+                copies += sent.fares.iter().filter(|&&fare| fare < 1000).count();
+                client.overload(sent.id);
+            }
+        }
+    }
+    // One scout may leave in each 2.5 intervals.
+    assert!(copies <= 20, "{copies} copies");
+    assert_eq!(queued.fares.len(), 200, "nobody listened for the rest");
+}
+
 /// When the funded fares of a batch of 20 have all reached a second node, if the first drops them.
 fn passed_on_at_ms(life_ms: u64, is_funded: fn(u32) -> bool) -> u64 {
     let mut client = ByHand::new(0);
