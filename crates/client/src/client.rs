@@ -8,7 +8,7 @@ use std::{
 use tokio::sync::Mutex;
 use tollway_protocol::{
     AccountId, Amount, ChainSpec, Code, Height, Payee, Position, Receipt, SignedTransfer,
-    Timestamp, Transfer, TransferId,
+    StateSummary, Timestamp, Transfer, TransferId,
     api::{self, Stage},
 };
 
@@ -28,10 +28,10 @@ pub struct Client {
     last_survey: Arc<PerRuntime<Arc<Mutex<Option<Survey>>>>>,
 }
 
-/// A settled height that was fresh for any read which began before `began_at`.
+/// A settled state that was fresh for any read which began before `began_at`.
 struct Survey {
     began_at: Instant,
-    height: Height,
+    state: StateSummary,
 }
 
 impl Client {
@@ -100,6 +100,7 @@ impl Client {
     ///
     /// It is at most k blocks behind any certificate that was held when the call began. Give a
     /// certificate's height as `min_height` to wait for a balance that takes that transfer in.
+    /// It fails with [`Code::UnknownAccount`] only if such a state is proved to lack the account.
     pub async fn balance(
         &self,
         account: AccountId,
@@ -107,11 +108,24 @@ impl Client {
         timeout: Duration,
     ) -> Result<api::Account, Error> {
         let began_at = Instant::now();
-        let min_height = min_height.max(Some(self.fresh_height(timeout).await?));
-        let query = api::AccountQuery { min_height, proof: true };
+        let left = || timeout.saturating_sub(began_at.elapsed());
+        // One node's denial must not pass for the answer, even when no other node gives one.
+        let unproved = |error: Error| match error.code() {
+            Some(Code::UnknownAccount) => Error::TimedOut,
+            _ => error,
+        };
+        let mut state = self.fresh_state(left()).await.map_err(unproved)?;
+        while account.0 >= state.accounts {
+            if Some(state.height) >= min_height {
+                return Err(Error::Refused(api::Problem::new(Code::UnknownAccount, 0).into()));
+            }
+            tokio::time::sleep(self.spec.rules().block_interval().min(left())).await;
+            state = self.fresh_state(left()).await.map_err(unproved)?;
+        }
+        let query =
+            api::AccountQuery { min_height: min_height.max(Some(state.height)), proof: true };
         let read = |node: Node| async move { node.account(account, query).await };
-        let left = timeout.saturating_sub(began_at.elapsed());
-        self.reader.any(left, Some(Code::UnknownAccount), read).await
+        self.reader.any(left(), None, read).await.map_err(unproved)
     }
 
     /// How far a transfer has come, verified as [`Node::transfer`] says. It has a receipt only once
@@ -188,20 +202,23 @@ impl Client {
         results
     }
 
-    /// A settled height no lower than an honest node would answer from. Concurrent calls share a survey.
-    async fn fresh_height(&self, timeout: Duration) -> Result<Height, Error> {
+    /// A settled state no older than an honest node would answer from. Concurrent calls share a survey.
+    async fn fresh_state(&self, timeout: Duration) -> Result<StateSummary, Error> {
         let (asked_at, last) = (Instant::now(), self.last_survey.get_or_make(Arc::default));
         let last = tokio::time::timeout(timeout, last.lock()).await;
         let mut last = last.map_err(|_| Error::TimedOut)?;
         if let Some(survey) = last.as_ref().filter(|survey| survey.began_at > asked_at) {
-            return Ok(survey.height);
+            return Ok(survey.state);
         }
         // Account 0 is in every state.
         let query = api::AccountQuery { min_height: None, proof: true };
-        let read = |node: Node| async move { Ok(node.account(AccountId(0), query).await?.height) };
+        let read = |node: Node| async move {
+            let proof = node.account(AccountId(0), query).await?.proof;
+            Ok(proof.expect("it was asked for, and has been checked").0.finality.header.carried)
+        };
         let (began_at, left) = (Instant::now(), timeout.saturating_sub(asked_at.elapsed()));
-        let height = self.reader.highest(left, |&height| height, read).await?;
-        *last = Some(Survey { began_at, height });
-        Ok(height)
+        let state = self.reader.highest(left, |state: &StateSummary| state.height, read).await?;
+        *last = Some(Survey { began_at, state });
+        Ok(state)
     }
 }

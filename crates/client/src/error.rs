@@ -16,7 +16,7 @@ pub enum Error {
     Interrupted(#[source] reqwest::Error),
     #[error("no node answered in time")]
     TimedOut,
-    /// The node's word, which may be false.
+    /// The node's word, which may be false, unless the call says otherwise.
     #[error("{}", .0.detail.as_ref().unwrap_or(&.0.title))]
     Refused(Box<Problem>),
     #[error("the node answered with HTTP status {0}")]

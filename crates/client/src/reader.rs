@@ -22,7 +22,7 @@ use crate::{
 pub(crate) struct Reader {
     /// Shuffled, since the nodes that fail may be neighbours in the caller's list.
     nodes: Vec<Node>,
-    /// The one that last answered.
+    /// The one to ask first: the last to answer, unless it was slow.
     first: AtomicUsize,
     faults: usize,
     timing: Timing,
@@ -37,7 +37,7 @@ impl Reader {
 
     /// Asks one node, then the next whenever one fails or is slow, in rounds until time runs out.
     ///
-    /// `denial` ends the read early once enough nodes give it that one must be honest.
+    /// `denial` ends the read early once every node gives it. Any may be the only one to keep a block.
     pub async fn any<T, Reading>(
         &self,
         timeout: Duration,
@@ -49,8 +49,6 @@ impl Reader {
         Reading: Future<Output = Result<T, Error>> + Send + 'static,
     {
         let count = self.nodes.len();
-        // Any node may be the only one to keep an old block.
-        let witnesses = if denial == Some(Code::Pruned) { count } else { self.enough() };
         let mut deniers = vec![false; count];
         let mut failure = Error::TimedOut;
         let search = async {
@@ -60,7 +58,8 @@ impl Reader {
                 if let Some(number) = line.by_ref().take(count).find(|it| !asked.contains_key(it)) {
                     let is_answering = Arc::new(AtomicBool::new(false));
                     let reading = read(self.nodes[number].watched(is_answering.clone()));
-                    readings.spawn(async move { (number, reading.await) });
+                    let sent_at = Instant::now();
+                    readings.spawn(async move { (number, reading.await, sent_at.elapsed()) });
                     asked.insert(number, is_answering);
                 }
                 let (asked_at, mut ended) = (Instant::now(), None);
@@ -70,14 +69,16 @@ impl Reader {
                 {
                     ended = tokio::time::timeout(left, readings.join_next()).await.ok();
                 }
-                let Some(Some(Ok((number, result)))) = ended else { continue };
+                let Some(Some(Ok((number, result, took)))) = ended else { continue };
                 asked.remove(&number);
                 let error = match result {
+                    // Otherwise a liar could keep every read, and answer each as late as it dares.
+                    Ok(answer) if took > self.timing.interval => return Some((number + 1, answer)),
                     Ok(answer) => return Some((number, answer)),
                     Err(error) => error,
                 };
                 deniers[number] = denial.is_some() && error.code() == denial;
-                if deniers.iter().filter(|&&denies| denies).count() >= witnesses {
+                if deniers.iter().all(|&denies| denies) {
                     failure = error;
                     break;
                 }
@@ -86,7 +87,7 @@ impl Reader {
                     failure = error;
                 }
                 // Once there have been more failures than liars, it is likely just too early.
-                if turn >= if deniers[number] { witnesses } else { self.enough() } {
+                if turn >= if deniers[number] { count } else { self.enough() } {
                     let pause = self.timing.backoff(0, &mut rand::rng());
                     sleep(pause.saturating_sub(asked_at.elapsed())).await;
                 }
@@ -94,8 +95,8 @@ impl Reader {
             None
         };
         let found = tokio::time::timeout(timeout, search).await;
-        let (number, answer) = found.ok().flatten().ok_or(failure)?;
-        self.first.store(number, Relaxed);
+        let (next, answer) = found.ok().flatten().ok_or(failure)?;
+        self.first.store(next % count, Relaxed);
         Ok(answer)
     }
 

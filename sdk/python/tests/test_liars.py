@@ -14,6 +14,8 @@ import pytest
 from test_vectors import SPEC, VECTORS, signed
 
 from tollway import Certificate, Certified, Client, Code, Expired, SecretKey, Unknown
+from tollway.errors import RefusedError
+from tollway.node import Node
 from tollway.transfer import SignedTransfer
 from tollway.wire import sha256, sized, u16, u32, vector
 
@@ -156,3 +158,19 @@ async def test_a_balance_is_what_is_proved_and_no_older_than_asked() -> None:
             assert (await client.balance(3)).balance == int(true["result"]["balance"])
         with pytest.raises(TimeoutError):
             await client.balance(3, min_height=2, timeout=1)
+
+
+async def test_an_account_is_unknown_by_a_proved_state_and_not_on_the_word_of_nodes(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def deny(_node: Node, path: str, *_: object, **__: object) -> Any:
+        if path != "accounts/0":
+            raise RefusedError(Code.UNKNOWN_ACCOUNT)
+        return {"proof": VECTORS["balances"][0]["encoding"]}
+
+    monkeypatch.setattr(Node, "get", deny)
+    async with Client(SPEC, [f"http://127.0.0.1:1/{name}" for name in range(5)]) as client:
+        with pytest.raises(TimeoutError):
+            await client.balance(3, timeout=2)
+        with pytest.raises(RefusedError, match="unknown_account"):
+            await client.balance(1_000_000)

@@ -50,7 +50,14 @@ pub async fn balance(options: BalanceOptions) -> Result<Balance> {
         Some(height) => height,
         None => client.latest_block(timeout).await.map_err(explain)?.height,
     };
-    Ok(Balance(client.balance(options.account, Some(min_height), timeout).await.map_err(explain)?))
+    match client.balance(options.account, Some(min_height), timeout).await {
+        Ok(account) => Ok(Balance(account)),
+        // From this call alone it is proved, and not just the last thing that some node said.
+        Err(error) if error.code() == Some(Code::UnknownAccount) => {
+            Err(anyhow::Error::new(error).context(Exit::Refused))
+        }
+        Err(error) => Err(explain(error)),
+    }
 }
 
 pub async fn transfer(options: TransferOptions) -> Result<Report> {
@@ -60,12 +67,11 @@ pub async fn transfer(options: TransferOptions) -> Result<Report> {
 }
 
 fn explain(error: Error) -> anyhow::Error {
-    let exit = match error.code() {
-        Some(Code::UnknownAccount) => Exit::Refused,
-        _ if error.is_lie() => Exit::Unproven,
-        _ => return error.into(),
-    };
-    anyhow::Error::new(error).context(exit)
+    match error.code() {
+        Some(_) => anyhow::Error::new(error).context("no node proved an answer, and the last said"),
+        None if error.is_lie() => anyhow::Error::new(error).context(Exit::Unproven),
+        None => error.into(),
+    }
 }
 
 impl fmt::Display for Balance {

@@ -79,12 +79,47 @@ async fn a_read_over_a_slow_link_is_not_copied_in_every_block() {
     let stage = Stage::new(&[Trickle; 7]).await;
     let client = stage.client();
     let free_the_link = async {
-        stage.until(|world| world.reads.contains(&AccountId(1))).await;
+        stage.until(|world| world.reads.iter().any(|it| it.1 == AccountId(1))).await;
         tokio::time::sleep(Duration::from_secs(2)).await;
-        stage.world().is_link_free = true;
+        stage.world().free_links.extend(0..7);
     };
     tokio::join!(client.balance(AccountId(1), None, PLENTY), free_the_link).0.unwrap();
     // It is 2, unless a crowded machine delays the first answers or the end of the wait.
-    let copies = stage.world().reads.iter().filter(|&&read| read == AccountId(1)).count();
+    let copies = stage.world().reads.iter().filter(|it| it.1 == AccountId(1)).count();
     assert!(copies <= 5, "{copies} copies");
+}
+
+#[tokio::test]
+async fn an_account_that_exists_is_not_unknown_on_a_liars_word() {
+    let stage = Stage::new(&[Refuse(Code::UnknownAccount, 0), Honest, Honest, Paused]).await;
+    let (alone, brief) = (stage.client_of([0, 3]), Duration::from_secs(1));
+    assert_eq!(alone.balance(AccountId(1), None, brief).await.unwrap_err().code(), None);
+    let ask = async |_| {
+        stage
+            .client_with_aliases(&[0, 0, 0, 0, 1, 2])
+            .balance(AccountId(1), None, PLENTY)
+            .await
+            .unwrap()
+    };
+    futures::future::join_all((0..8).map(ask)).await;
+}
+
+#[tokio::test]
+async fn a_node_that_answers_slowly_is_not_asked_first_again() {
+    let stage = Stage::new(&[Trickle, Trickle]).await;
+    let (client, mut first_asked) = (stage.client(), Vec::new());
+    for _ in 0..2 {
+        let asked = || stage.world().reads.iter().find(|it| it.1 == AccountId(1)).map(|it| it.0);
+        stage.world().reads.clear();
+        stage.world().free_links.clear();
+        let dawdle = async {
+            stage.until(|world| world.reads.iter().any(|it| it.1 == AccountId(1))).await;
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            let node = asked().unwrap();
+            stage.world().free_links = vec![node];
+            node
+        };
+        first_asked.push(tokio::join!(client.balance(AccountId(1), None, PLENTY), dawdle).1);
+    }
+    assert_ne!(first_asked[0], first_asked[1]);
 }

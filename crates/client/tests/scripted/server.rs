@@ -54,7 +54,7 @@ pub enum Script {
     Stale,
     /// Gives a false receipt, as of a transfer that is executed and so needs no proof.
     Unproved,
-    /// Begins to answer a read of a balance at once, and ends when [`World::is_link_free`].
+    /// Begins to answer a read of a balance at once, and ends once it is in [`World::free_links`].
     Trickle,
 }
 
@@ -65,9 +65,9 @@ pub struct World {
     pub unfunded: HashSet<AccountId>,
     /// Every row submitted: through which node.
     pub submitted: Vec<(usize, SignedTransfer)>,
-    /// Every read of a balance.
-    pub reads: Vec<AccountId>,
-    pub is_link_free: bool,
+    /// Every read of a balance, with its node.
+    pub reads: Vec<(usize, AccountId)>,
+    pub free_links: Vec<usize>,
     accepted: Vec<SignedTransfer>,
 }
 
@@ -88,7 +88,7 @@ impl Stage {
             unfunded: HashSet::new(),
             submitted: vec![],
             reads: vec![],
-            is_link_free: false,
+            free_links: vec![],
             accepted: vec![],
         };
         let mut stage = Self { world: Arc::new(world.into()), urls: vec![] };
@@ -267,14 +267,14 @@ async fn account(
     Path(account): Path<AccountId>,
 ) -> Response {
     let script = stage.world().scripts[node];
-    stage.world().reads.push(account);
+    stage.world().reads.push((node, account));
     match script {
         Script::Paused => std::future::pending().await,
         Script::Refuse(code, _) => problem(code),
         // Account 0 is only asked for its height.
         Script::Trickle if account != AccountId(0) => {
             let body = async move {
-                stage.until(|world| world.is_link_free).await;
+                stage.until(|world| world.free_links.contains(&node)).await;
                 let response = proved_account(&stage.world().chain, account, script);
                 axum::body::to_bytes(response.into_body(), usize::MAX).await
             };

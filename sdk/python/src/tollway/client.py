@@ -90,8 +90,8 @@ class Client:
         """A settled balance, at most k blocks behind any certificate held when the call began.
 
         Give a certificate's height as `min_height` to wait for a balance that takes that transfer
-        in. Raises `RefusedError` if there is no such account, and `TimeoutError` if no fresh
-        answer is proved in time.
+        in. Raises `RefusedError` if such a state is proved to lack the account, and `TimeoutError`
+        if no fresh answer is proved in time.
         """
 
         def check(answer: Any) -> Account:
@@ -102,9 +102,13 @@ class Client:
             return Account(balance, height, int(answer["spendable"]))
 
         async with asyncio.timeout(timeout):
-            min_height = max(min_height, await self._freshness.height(timeout))
+            while not 0 <= account < (state := await self._freshness.state(timeout)).accounts:
+                if state.height >= min_height:
+                    raise RefusedError(Code.UNKNOWN_ACCOUNT)
+                await asyncio.sleep(self._endpoints.interval)
+            min_height = max(min_height, state.height)
             path, query = f"accounts/{account}", {"proof": True, "min_height": min_height}
-            return await self._read(path, query, check, timeout, Code.UNKNOWN_ACCOUNT)
+            return await self._read(path, query, check, timeout)
 
     async def receipt(self, signed: SignedTransfer, timeout: float = 30) -> Receipt:
         """Waits until an ordered transfer is settled, and returns its verified receipt."""

@@ -9,6 +9,7 @@ from . import limits
 from .chain_spec import ChainSpec
 from .endpoints import Endpoints
 from .errors import TollwayError
+from .header import StateSummary
 from .node import SHAPE_ERRORS, Node
 from .state import BalanceProof
 
@@ -19,30 +20,30 @@ class Freshness:
         self._endpoints = endpoints
         self._surveying = asyncio.Lock()
         #: The last survey's result, which is fresh for any read that began before the survey did.
-        self._height = 0
+        self._state: StateSummary | None = None
         self._surveyed_at = -math.inf
         #: Requests outlive their survey, so that their connections are kept. One for each node.
-        self._requests: dict[Node, asyncio.Task[int | None]] = {}
+        self._requests: dict[Node, asyncio.Task[StateSummary | None]] = {}
 
-    async def height(self, timeout: float) -> int:
-        """A settled height no lower than an honest node would answer from.
+    async def state(self, timeout: float) -> StateSummary:
+        """A settled state no older than an honest node would answer from.
 
         Concurrent calls share a survey. The caller enforces `timeout`.
         """
         asked_at = time.monotonic()
         async with self._surveying:
-            if self._surveyed_at <= asked_at:
+            if self._state is None or self._surveyed_at <= asked_at:
                 began_at = time.monotonic()
                 wait = min(self._endpoints.interval * limits.SURVEY_WAIT_INTERVALS, timeout / 2)
-                self._height, self._surveyed_at = await self._survey(wait), began_at
-            return self._height
+                self._state, self._surveyed_at = await self._survey(wait), began_at
+            return self._state
 
     async def close(self) -> None:
         for request in self._requests.values():
             request.cancel()
         await asyncio.gather(*self._requests.values(), return_exceptions=True)
 
-    async def _survey(self, wait: float) -> int:
+    async def _survey(self, wait: float) -> StateSummary:
         """The highest answer, once one of them must be an honest node's.
 
         More than f would do if each came from another node. But a liar may be listed under
@@ -50,41 +51,42 @@ class Freshness:
         """
         nodes, faults = self._endpoints.nodes, self._spec.faults
         enough = min(len(nodes), faults + 1)
-        heights: list[int] = []
+        states: list[StateSummary] = []
         askers = {asyncio.create_task(self._keep_asking(node)) for node in nodes}
 
         async def collect(count: int) -> None:
-            while len(heights) < count:
+            while len(states) < count:
                 done, _ = await asyncio.wait(askers, return_when=asyncio.FIRST_COMPLETED)
                 askers.difference_update(done)
-                heights.extend(asker.result() for asker in done)
+                states.extend(asker.result() for asker in done)
 
         try:
             with suppress(TimeoutError):
                 async with asyncio.timeout(wait):
                     await collect(len(nodes) - faults)
             await collect(enough)
-            return max(heights)
+            return max(states, key=lambda state: state.height)
         finally:
             for asker in askers:
                 asker.cancel()
 
-    async def _keep_asking(self, node: Node) -> int:
+    async def _keep_asking(self, node: Node) -> StateSummary:
         # What an earlier survey asked may be answered with an earlier height.
         if node in self._requests:
             await asyncio.wait([self._requests[node]])
         failures = 0
         while True:
             request = self._requests[node] = asyncio.create_task(self._ask(node))
-            if (height := await asyncio.shield(request)) is not None:
-                return height
+            if (state := await asyncio.shield(request)) is not None:
+                return state
             await asyncio.sleep(self._endpoints.pause(failures))
             failures += 1
 
-    async def _ask(self, node: Node) -> int | None:
+    async def _ask(self, node: Node) -> StateSummary | None:
         """Account 0 is in every state."""
         try:
             answer = await node.get("accounts/0", {"proof": True})
-            return BalanceProof.decode(bytes.fromhex(answer["proof"])).verify(self._spec, 0)[1]
+            proof = BalanceProof.decode(bytes.fromhex(answer["proof"]))
+            return proof.finality.verify(self._spec).carried
         except (TollwayError, *SHAPE_ERRORS):
             return None

@@ -35,10 +35,8 @@ class Reader:
         `denial` ends the read early once enough nodes give it.
         """
         endpoints = self._endpoints
-        # Any honest node knows every account, but one alone may keep a block or statements.
+        # One node alone may keep a block or statements.
         witnesses = len(endpoints.nodes)
-        if denial == Code.UNKNOWN_ACCOUNT:
-            witnesses = min(witnesses, endpoints.nodes[0].spec.faults + 1)
         deniers: set[Node] = set()
         readings: dict[asyncio.Task[T], Node] = {}
         #: The nodes whose answers are arriving.
