@@ -6,7 +6,7 @@ Found by an outside reviewer. It broke P6. An independent tester then found that
 
 **Cause.** The list was walked in order, and the wait grew with each silent node. Each read began one node on, and waited an interval at every silent one.
 
-**Fix.** Each client shuffles its list, and the wait grows only once more than f nodes were slow. A read begins at the node that last answered. Seven in a row now cost 10 s.
+**Fix.** Each client shuffles its list, and the wait grows only once more than f nodes were slow. A read begins at the node whose last read was quickest. (Keeping to the last that answered was tried first, and an independent tester held a reader at a slow node with it.) Seven in a row now cost 10 s.
 With 33 of 100 silent, meeting the 22 in a row that would use up a default lifetime has a chance under 1 in 10¹³.
 
 **Cost.** While the chain stands still, f + 1 nodes are tried at the first pace.

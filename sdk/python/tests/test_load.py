@@ -10,6 +10,7 @@ from contextlib import asynccontextmanager, suppress
 from dataclasses import replace
 from typing import Any
 
+import httpx
 import pytest
 from test_liars import CERTIFICATE, CERTIFIED, TRANSFERS, nodes_that_say
 from test_vectors import SPEC
@@ -246,23 +247,63 @@ async def test_a_backlog_does_not_all_go_on_a_link_that_has_yet_to_carry_anythin
     assert on_the_link == list(range(1, limits.REQUEST_ROWS_MAX + 1))
 
 
-def test_the_rows_sent_at_once_follow_how_fast_they_arrive(monkeypatch: pytest.MonkeyPatch) -> None:
-    uplink, now = Uplink(), 0.0
+@pytest.mark.parametrize("round_trip", [0.01, 0.6, 1.1])
+def test_the_rows_sent_at_once_follow_how_fast_they_arrive(
+    monkeypatch: pytest.MonkeyPatch, round_trip: float
+) -> None:
+    uplink, node, now = Uplink(), Node(SPEC, httpx.AsyncBaseTransport(), URLS[0]), 0.0
     monkeypatch.setattr(time, "monotonic", lambda: now)
 
-    def send(rows_a_second: int) -> int:
+    def send(rows_a_second: int) -> float:
+        """Returns for how long the link was busy."""
         nonlocal now
         requests, left_at = [], now
         while rows := uplink.room(now):
             requests.append(rows)
             uplink.begin(len(requests), rows)
-        now += sum(requests) / rows_a_second + 0.01
+        now += sum(requests) / rows_a_second + round_trip
         for number, rows in enumerate(requests, start=1):
-            uplink.arrived(number, left_at, rows)
-        return sum(requests)
+            uplink.arrived(number, node, left_at, rows)
+        return sum(requests) / rows_a_second
 
-    for rate in (300, 20_000, 300):
-        assert rate / 3 < [send(rate) for _ in range(12)][-1] <= rate
+    for rate in (20_000, 300, 20_000):
+        assert 1 / 3 < [send(rate) for _ in range(12)][-1] <= 1 + 3 * round_trip
+
+
+async def test_what_has_expired_waits_for_what_can_still_be_paid(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    sent: list[int] = []
+
+    async def answer(_node: Node, rows: list[int], hear: Hear) -> None:
+        sent.extend(rows)
+        for row in range(len(rows)):
+            hear(row, PAID)
+
+    script(monkeypatch, answer)
+    live = int(time.time() + 3600) * 1000
+    async with Client(SPEC, URLS[:1]) as client:
+        await client.deliver([fare(2), fare(live + 1), fare(1), fare(live)])
+    assert sent == [live, live + 1, 1, 2]
+
+
+async def test_a_node_that_answers_just_in_time_does_not_keep_every_read() -> None:
+    asked = 0
+
+    async def dawdle(writer: asyncio.StreamWriter) -> None:
+        nonlocal asked
+        asked += 1
+        writer.write(b"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 2\r\n\r\n")
+        await asyncio.sleep(1)
+        writer.write(b"{}")
+
+    async with server(dawdle) as slow, nodes_that_say(b"{}") as quick:
+        for _ in range(4):
+            asked = 0
+            async with Client(SPEC, [slow, *quick]) as client:
+                for _ in range(12):
+                    await client._read("status", {}, dict, 30)
+            assert asked < 6
 
 
 async def test_a_series_of_reads_waits_at_a_silent_node_only_once() -> None:

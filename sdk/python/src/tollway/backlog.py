@@ -3,6 +3,7 @@
 import asyncio
 import heapq
 import itertools
+import time
 from dataclasses import dataclass, field
 
 from .node import Node
@@ -35,12 +36,15 @@ class Errand:
 
 
 class Backlog:
-    """Those whose pause is over leave in order of expiry."""
+    """Those whose pause is over leave in order of expiry, but the expired go last.
+
+    An expired one takes several requests to rule out, during which live ones would expire too.
+    """
 
     def __init__(self) -> None:
         self._numbers = itertools.count()
         self._paused: list[tuple[float, int, Errand]] = []
-        self._due: list[tuple[int, int, Errand]] = []
+        self._due: list[tuple[bool, int, int, Errand]] = []
 
     def add(self, errand: Errand, not_before: float) -> None:
         heapq.heappush(self._paused, (not_before, next(self._numbers), errand))
@@ -48,15 +52,22 @@ class Backlog:
     def oldest(self, now: float) -> Errand | None:
         while self._paused and self._paused[0][0] <= now:
             _, number, errand = heapq.heappop(self._paused)
-            heapq.heappush(self._due, (errand.pending.signed.transfer.expires_at, number, errand))
-        while self._due and not self._due[0][2].is_open:
-            heapq.heappop(self._due)
-        return self._due[0][2] if self._due else None
+            expires_at = errand.pending.signed.transfer.expires_at
+            heapq.heappush(self._due, (False, expires_at, number, errand))
+        while self._due:
+            is_expired, expires_at, number, errand = self._due[0]
+            if not errand.is_open:
+                heapq.heappop(self._due)
+            elif not is_expired and expires_at < time.time() * 1000:
+                heapq.heapreplace(self._due, (True, expires_at, number, errand))
+            else:
+                return errand
+        return None
 
     def take(self, now: float, count: int) -> list[Errand]:
         taken: list[Errand] = []
         while len(taken) < count and self.oldest(now):
-            taken.append(heapq.heappop(self._due)[2])
+            taken.append(heapq.heappop(self._due)[-1])
         return taken
 
     def next_due_at(self) -> float | None:

@@ -133,6 +133,8 @@ class _Visit:
         try:
             if self._delivery.submits:
                 errands = await self._ask("transfers", errands, limits.SUBMISSION_WAIT)
+                if errands:
+                    self._delivery.uplink.begin(self, len(errands))
             if errands:
                 await self._ask("certificates", errands, self._look_up_wait())
         except TollwayError:
@@ -208,9 +210,10 @@ class _Visit:
             self._delivery.queue(errand, not_before)
 
     def _arrived(self) -> None:
+        self._delivery.uplink.forget(self)
         if not self._has_arrived:
             self._has_arrived = True
-            self._delivery.uplink.arrived(self, self._left_at, len(self.errands))
+            self._delivery.uplink.arrived(self, self._node, self._left_at, len(self.errands))
             self._answered()
 
     def _answered(self) -> None:

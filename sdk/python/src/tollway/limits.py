@@ -19,6 +19,10 @@ REQUESTS_UNDER_WAY_MAX = 64
 UPLOAD_TIME = 1.0
 UPLOAD_ROWS_MIN = 64
 
+#: That time grows by so many round trips, since a new connection with TLS takes three.
+UPLOAD_ROUND_TRIPS = 3
+ROUND_TRIP_MAX = 1.5
+
 #: Reads whose latest request is under a block interval old.
 READS_STARTING_MAX = 32
 

@@ -19,8 +19,13 @@ class Reader:
     def __init__(self, endpoints: Endpoints) -> None:
         self._endpoints = endpoints
         self._room = asyncio.Semaphore(limits.READS_STARTING_MAX)
-        #: It is asked first, so that a series of reads does not wait at each silent node.
-        self._last_to_answer: list[Node] = []
+        #: How long each node's last read took, at the least, and when that was.
+        self._took: dict[Node, tuple[float, float]] = {}
+
+    def _rank(self, node: Node) -> float:
+        """The quickest is asked first. A slow read is forgiven in time."""
+        took, at = self._took.get(node, (0, 0))
+        return took / (1 + (time.monotonic() - at) / limits.AVOIDED_FOR)
 
     async def read(
         self,
@@ -43,12 +48,16 @@ class Reader:
         sending: set[Node] = set()
 
         async def read(node: Node) -> T:
+            began_at, least = time.monotonic(), endpoints.interval
             try:
-                return check(await node.get(path, query, lambda: sending.add(node)))
+                answer = check(await node.get(path, query, lambda: sending.add(node)))
+                least = 0
+                return answer
             except SHAPE_ERRORS as error:
                 raise MalformedError("the answer is not what was asked for") from error
             finally:
                 sending.discard(node)
+                self._took[node] = max(time.monotonic() - began_at, least), time.monotonic()
 
         async def wait(seconds: float) -> set[asyncio.Task[T]]:
             done, _ = await asyncio.wait(
@@ -56,7 +65,7 @@ class Reader:
             )
             return done
 
-        nodes = itertools.chain(self._last_to_answer, endpoints.rounds())
+        nodes = itertools.chain(sorted(endpoints.nodes, key=self._rank), endpoints.rounds())
         try:
             async with asyncio.timeout(timeout):
                 while True:
@@ -76,8 +85,7 @@ class Reader:
                     for reading in done:
                         node = readings.pop(reading)
                         try:
-                            answer, self._last_to_answer = reading.result(), [node]
-                            return answer
+                            return reading.result()
                         except RefusedError as refusal:
                             if denial and refusal.code in (denial, Code.PRUNED):
                                 deniers.add(node)

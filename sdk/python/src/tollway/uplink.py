@@ -4,9 +4,11 @@ Requests that share a slow link all arrive late, and nodes give up on a body tha
 """
 
 import math
+import statistics
 import time
 
 from . import limits
+from .node import Node
 
 
 class Uplink:
@@ -15,6 +17,9 @@ class Uplink:
         self._narrowed_at = -math.inf
         #: When each request left that has had no verdict, and its rows.
         self._uploads: dict[object, tuple[float, int]] = {}
+        #: Each node's quickest verdict, and their median. That time is distance, and not a queue.
+        self._quickest: dict[Node, float] = {}
+        self._round_trip = 0.0
 
     def room(self, now: float) -> int:
         """The rows that the next request may have."""
@@ -22,7 +27,7 @@ class Uplink:
         self._uploads = {
             request: upload
             for request, upload in self._uploads.items()
-            if now - upload[0] < limits.UPLOAD_TIME
+            if now - upload[0] < self._allowance()
         }
         room = self._window - sum(rows for _, rows in self._uploads.values())
         # Waiting for more room keeps requests from growing ever shorter.
@@ -32,16 +37,23 @@ class Uplink:
     def begin(self, request: object, rows: int) -> float:
         """Returns how long it may take to arrive."""
         self._uploads[request] = time.monotonic(), rows
-        return limits.UPLOAD_TIME * sum(rows for _, rows in self._uploads.values()) / self._window
+        share = sum(rows for _, rows in self._uploads.values()) / self._window
+        return self._round_trip + self._allowance() * min(share, 1)
 
-    def arrived(self, request: object, left_at: float, rows: int) -> None:
+    def arrived(self, request: object, node: Node, left_at: float, rows: int) -> None:
         now = time.monotonic()
         self.forget(request)
-        if now - left_at < limits.UPLOAD_TIME / 2:
+        took = now - left_at
+        self._quickest[node] = min(took, self._quickest.get(node, limits.ROUND_TRIP_MAX))
+        self._round_trip = statistics.median(self._quickest.values())
+        if took < self._allowance() / 2:
             most = limits.REQUEST_ROWS_MAX * limits.REQUESTS_UNDER_WAY_MAX
             self._window = min(self._window + rows, most)
-        elif now - left_at > limits.UPLOAD_TIME and left_at > self._narrowed_at:
+        elif took > self._allowance() and left_at > self._narrowed_at:
             self._window, self._narrowed_at = max(self._window // 2, limits.UPLOAD_ROWS_MIN), now
 
     def forget(self, request: object) -> None:
         self._uploads.pop(request, None)
+
+    def _allowance(self) -> float:
+        return limits.UPLOAD_TIME + limits.UPLOAD_ROUND_TRIPS * self._round_trip
