@@ -9,7 +9,7 @@ and the chain never went on. A validator that was started on a follower's folder
 **Cause.** A folder named only its network. The fence recognized another validator's journal, and deleted it as damaged.
 
 **Fix.** `data/owner` names the node's key, and is checked before anything is written. In a folder from before that label, another validator's
-journal stops the node. A journal that is damaged or old is copied to `data/votes-set-aside-N` before it is removed, all but files whose
+journal stops the node, and the label is written only after that check (`a_validator_does_not_label_a_folder_that_has_anothers_journal`). A journal that is damaged or old is copied to `data/votes-set-aside-N` before it is removed, all but files whose
 header is unreadable. Stray names are passed over.
 
 **Cost.** To restore one follower's backup as another follower, the operator removes `data/owner`. A folder without a label becomes the first

@@ -10,7 +10,8 @@ compared only the later ones with committed roots.
 
 **Fix.** The chain compares its first state with the block that carries its root, before it gives a tip. At each start and each repair, a snapshot
 whose proof conflicts with the node's blocks is neither loaded nor offered, and its file is left alone. It proves that two chains exist, so the node
-halts, unless the operators have already given that chain up. `export-state` refuses such a snapshot by name.
+halts, unless the operators have already given that chain up. `export-state` refuses such a snapshot by name. An independent tester got one exported that was a few blocks ahead
+of the node, so it also refuses any that the blocks do not reach (`a_snapshot_that_is_ahead_of_a_nodes_blocks_is_not_exported`).
 
 **Cost.** One comparison of roots for each event of the chain. Not measured.
 

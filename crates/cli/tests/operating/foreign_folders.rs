@@ -67,6 +67,22 @@ async fn a_follower_takes_over_a_copy_of_anothers_folder_once_its_label_is_remov
     network.wait_for(further, |status| status.ordered_height >= Height(3)).await.unwrap();
 }
 
+#[tokio::test]
+async fn a_validator_does_not_label_a_folder_that_has_anothers_journal() {
+    let root = tempdir().unwrap();
+    let mut network = network(root.path(), "");
+    // The chain needs the votes of all three.
+    (0..3).for_each(|node| network.start(node).unwrap());
+    network.wait_until_committing().await.unwrap();
+    (0..3).for_each(|node| network.kill(node));
+    fs::remove_file(network.data_path(1).join("owner")).unwrap();
+    swap(&network, 0, 1);
+    network.start(0).unwrap();
+    assert_eq!(exit_of(network.process(0).unwrap()).await.code(), Some(1));
+    assert!(network.log_tail(0).contains("another validator's journal"));
+    assert!(!network.data_path(0).join("owner").exists());
+}
+
 /// Two of four are restarted so, and the chain could not go on if both lost their journals.
 #[tokio::test]
 async fn stray_names_do_not_cost_a_validator_its_vote_journal() {

@@ -76,8 +76,8 @@ pub const REQUEST_BYTES_MAX: usize = 64 + FETCH_BATCHES_MAX * 36;
 /// The longest proof that is kept after its block is pruned, which has to fit in a request.
 pub const KEPT_PROOF_BYTES_MAX: usize = REQUEST_BYTES_MAX / 2;
 
-/// A validator keeps the proof of one block for each of this many latest starts.
-pub const LANDMARKS_MAX: usize = 1024;
+/// A validator keeps two proofs for each of its latest 1,024 starts.
+pub const LANDMARKS_MAX: usize = 2 * 1024;
 
 /// The least time between two vote reports to one peer, each a hundred times its request's length.
 pub const VOTE_REPORT_GAP: Duration = Duration::from_millis(50);

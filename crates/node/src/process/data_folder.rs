@@ -28,23 +28,36 @@ pub fn mark_key_as_unused(dir: &Path, mark: UnusedKey) -> Result<()> {
     write().with_context(|| format!("cannot create {}", path.display()))
 }
 
-/// Refuses another node's folder, and changes nothing in it. One that names no owner becomes this node's.
+/// Makes a folder that names no owner this node's.
 pub(super) fn claim(data: &Path, identity: PublicKey) -> Result<()> {
+    if is_labelled(data, identity)? {
+        return Ok(());
+    }
+    let path = data.join(OWNER);
+    replace(&path, &label(identity)).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Refuses another node's folder, and changes nothing.
+pub(super) fn ensure_not_anothers(data: &Path, identity: PublicKey) -> Result<()> {
+    is_labelled(data, identity).map(drop)
+}
+
+/// Fails if the label is another node's.
+fn is_labelled(data: &Path, identity: PublicKey) -> Result<bool> {
     let path = data.join(OWNER);
     let found = match fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         read => read.with_context(|| format!("cannot read {}", path.display()))?,
     };
     match owner_in(&String::from_utf8_lossy(&found)) {
-        Some(owner) if owner == identity => Ok(()),
+        Some(owner) if owner == identity => Ok(true),
         Some(owner) => bail!(
             "{} belongs to node {owner}, and this is node {identity}: give each its own folder. If \
              it is a copy of a follower's that this node is meant to take over, remove {}",
             data.display(),
             path.display()
         ),
-        None => replace(&path, &label(identity))
-            .with_context(|| format!("cannot write {}", path.display())),
+        None => Ok(false),
     }
 }
 

@@ -85,10 +85,15 @@ async fn ensure_own_chain(store: &Store, carrier: &Finality) -> Result<()> {
     for height in Conflict::heights_to_compare(height, height, stored) {
         ours.extend(store.header(height).await.map(|(header, _)| header));
     }
+    let file = format!("data/snapshots/{:016x}", carrier.header.carried.height.0);
     ensure!(
         Conflict::find(ours, &[(carrier.header.clone(), None)]).is_none(),
-        "data/snapshots/{:016x} is of another chain than this node's blocks: move it aside",
-        carrier.header.carried.height.0
+        "{file} is of another chain than this node's blocks: move it aside"
+    );
+    ensure!(
+        stored == Height::GENESIS || stored.next() >= height,
+        "{file} is ahead of this node's blocks, so nothing shows that they are of one chain. Use another \
+         node, or move aside the one that you do not want: that file, or data/blocks"
     );
     Ok(())
 }

@@ -77,7 +77,7 @@ pub fn run(
     let data = dir.join("data");
     let _lock = os::lock_folder(&data)?;
     let identity = setup.secret.identity.public();
-    data_folder::claim(&data, identity)?;
+    data_folder::ensure_not_anothers(&data, identity)?;
     begin::forget(&data)?;
     // The transport binds its own port, and tries only once. So wait here until the port is free.
     drop(os::bind(config.listen, "listen")?);
@@ -110,6 +110,8 @@ pub fn run(
             let link = wrap_link(link, &host, &setup);
             let network = setup.spec.id();
             let node = crate::start(context.child("node"), host.clone(), link, setup).await;
+            // Only now have the block log and the vote journal been found to be this node's.
+            data_folder::claim(&data, identity)?;
             if node.validator.is_some() && !config.test_network {
                 host.spawn("begin", begin::ask(node.clone(), data.clone()));
             }

@@ -46,6 +46,7 @@ impl Joiner {
             self.journal.close_views_up_to(choice.view());
         }
         let mut certificates = peers.take_inbox(Channel::Certificates);
+        let last_block = conflicts.highest_finality().await;
         let ready = async {
             if let Some(choice) = conflicts.choice {
                 self.resumer.pass(choice).await;
@@ -69,7 +70,10 @@ impl Joiner {
             tracing::info!(after_view = self.finalized.view(), "voting");
             let earlier_view = self.earlier_view.get().unwrap_or_default();
             let landmarks = conflicts.landmarks.clone();
-            host.spawn("landmark", landmarks.keep_first_after(earlier_view, chain.clone()));
+            host.spawn(
+                "landmark",
+                landmarks.keep_around_start(last_block, earlier_view, chain.clone()),
+            );
             let mut engine = start_engine(floor, certificates);
             self.stage.set(Join::Voting);
             select! {

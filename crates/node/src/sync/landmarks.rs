@@ -1,13 +1,13 @@
 //! Proofs of the blocks at which a second chain could have begun, kept after those blocks are pruned.
 //!
 //! A chain forks only where more than f validators start again without their latest votes. So each
-//! validator keeps the proof of the first new block after each of its starts. A node that has the other
-//! branch finds the conflict there, however far the chain has gone since.
+//! validator keeps the proofs of its last block before each start and of the first new one after it. A node
+//! that has the other branch finds the conflict there, however far the chain has gone since.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tollway_core::chain::Chain;
-use tollway_protocol::{Finality, Hash, Height, decode, encode};
+use tollway_core::{chain::Chain, sync::are_in_conflict};
+use tollway_protocol::{Finality, Hash, Header, Height, decode, encode};
 
 use crate::{
     Host, Watch,
@@ -51,8 +51,26 @@ impl Landmarks {
         self.kept.read(|kept| Some(kept.range(..=height).next_back()?.1.clone()))
     }
 
+    /// A landmark that cannot be on one chain with `header`. The nearest on each side say most.
+    pub fn against(&self, header: &Header) -> Option<Finality> {
+        self.kept.read(|kept| {
+            let (mut below, mut above) = (kept.range(..header.height), kept.range(header.height..));
+            let mut nearest = [below.next_back(), above.next()].into_iter().flatten();
+            let (_, proof) = nearest.find(|(_, proof)| are_in_conflict(&proof.header, header))?;
+            Some(proof.clone())
+        })
+    }
+
+    /// Keeps `last`, the node's highest block as it started, and then the first one above `view`.
+    pub async fn keep_around_start(self, last: Option<Finality>, view: u64, chain: ChainHandle) {
+        if let Some(last) = last.filter(|it| encode(it).len() <= limits::KEPT_PROOF_BYTES_MAX) {
+            self.keep(last).await;
+        }
+        self.keep_first_after(view, chain).await;
+    }
+
     /// Waits for the first committed block above `view` whose proof fits in a request, and keeps that.
-    pub async fn keep_first_after(self, mut view: u64, chain: ChainHandle) {
+    async fn keep_first_after(self, mut view: u64, chain: ChainHandle) {
         loop {
             let first = |chain: &Chain| {
                 let mut headers = chain.entries().map(|entry| entry.valid.block.header());

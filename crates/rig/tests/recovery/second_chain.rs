@@ -189,6 +189,28 @@ async fn a_follower_keeps_its_chain_when_validators_on_old_disks_went_another_wa
 #[tokio::test(flavor = "multi_thread")]
 async fn a_validator_knows_a_fork_whose_other_branch_has_pruned_every_height_they_share()
 -> Result<()> {
+    let (mut nodes, top) = fork_and_prune().await?;
+    nodes.halts_on_its_return(3, top.plus(10)).await?;
+    nodes.end()
+}
+
+/// Validators that are wiped one at a time forget where a fork began, and then nothing shows it.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "has joined the other chain")]
+async fn known_bug_a_validator_knows_a_pruned_fork_though_no_peer_remembers_its_beginning() {
+    let (mut nodes, top) = fork_and_prune().await.unwrap();
+    (0..3).for_each(|node| nodes.network.kill(node));
+    for node in 0..3 {
+        fs::remove_dir_all(nodes.network.data_path(node).join("landmarks")).unwrap();
+    }
+    nodes.start_and_reach(0..3, top).await.unwrap();
+    let outcome = nodes.halts_on_its_return(3, top.plus(10)).await;
+    nodes.end().unwrap();
+    outcome.unwrap();
+}
+
+/// Validator 3 is stopped at about the height returned. The others go on from old disks, and prune it.
+async fn fork_and_prune() -> Result<(Nodes, Height)> {
     let mut nodes = Nodes::begin(BRIEF).await?;
     let copies = nodes.back_up_validators()?;
     nodes.grow(3, 15).await?;
@@ -200,8 +222,7 @@ async fn a_validator_knows_a_fork_whose_other_branch_has_pruned_every_height_the
     }
     nodes.start_and_reach(0..3, Height(1)).await?;
     nodes.prune_beyond(0..3, top.plus(20)).await?;
-    nodes.halts_on_its_return(3, top.plus(10)).await?;
-    nodes.end()
+    Ok((nodes, top))
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -250,6 +271,27 @@ async fn a_validator_that_finds_another_chains_snapshot_in_its_folder_halts() ->
     ensure!(nodes.status(3).await["conflicting_chain"] == true, "it took the snapshot: {status}");
     nodes.keeps(3, &own).await?;
     ensure!(nodes.network.probe(3).count(r#"tollway_events_total{kind="divergence"}"#).await? == 0);
+    nodes.end()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_that_is_ahead_of_a_nodes_blocks_is_not_exported() -> Result<()> {
+    let mut nodes = Nodes::begin("--snapshot-interval 100ms").await?;
+    nodes.network.kill(3);
+    let goal = nodes.height(0).await?.plus(10);
+    let [own, others] = [3, 0].map(|node| nodes.network.data_path(node).join("snapshots"));
+    // One is begun only when the one before is whole, and files are named by height.
+    let is_ahead = |file: &&PathBuf| **file > others.join(format!("{:016x}", goal.0));
+    let has_two =
+        async || files_under(&others).is_ok_and(|it| it.iter().filter(is_ahead).count() > 1);
+    nodes.network.until("a later snapshot is saved", has_two).await?;
+    VALIDATORS.for_each(|node| nodes.network.kill(node));
+    fs::create_dir_all(&own).and_then(|()| fs::remove_dir_all(&own))?;
+    fs::rename(&others, &own)?;
+    let folder = nodes.network.folder().node_path(3);
+    let exported = tokio::task::spawn_blocking(move || last_state::read(&folder, None)).await?;
+    let refusal = exported.err().map(|error| error.to_string()).unwrap_or_default();
+    ensure!(refusal.contains("ahead of this node's blocks"), "the export says {refusal:?}");
     nodes.end()
 }
 

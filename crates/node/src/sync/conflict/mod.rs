@@ -133,12 +133,16 @@ impl Conflicts {
         self.find(ancestry).await.map(|conflict| self.report(conflict)).is_none()
     }
 
-    /// Checks a peer's block, and returns this node's at or below that height, or else its highest.
+    /// Checks a peer's block, and returns a landmark that conflicts with it. Failing that, it returns this
+    /// node's block at or below that height, or else its highest.
     pub async fn answer_comparison(&self, peer: PeerId, theirs: Finality) -> Option<Finality> {
-        let height = theirs.header.height;
+        let (height, landmark) = (theirs.header.height, self.landmarks.against(&theirs.header));
         if !self.check_shown(peer, theirs).await {
             self.peers.block(peer, "a false proof of a conflicting block");
             return None;
+        }
+        if landmark.is_some() {
+            return landmark;
         }
         match self.own_finality(height).await {
             Some(ours) => Some(ours),
@@ -150,6 +154,11 @@ impl Conflicts {
     pub async fn own_finality(&self, height: Height) -> Option<Finality> {
         let stored = self.stored_finality(height).await;
         stored.or_else(|| self.landmarks.at_or_below(height)).or_else(|| self.first_block.get())
+    }
+
+    /// Proof of the highest block in this node's own log.
+    pub async fn highest_finality(&self) -> Option<Finality> {
+        self.stored_finality(Height(u64::MAX)).await
     }
 
     async fn stored_finality(&self, height: Height) -> Option<Finality> {
@@ -233,6 +242,7 @@ impl Conflicts {
             }
         }
         ours.extend(self.first_block.read(|first| Some(first.as_ref()?.header.clone())));
+        ours.extend(self.landmarks.against(&theirs[0].0).map(|landmark| landmark.header));
         Conflict::find(ours, theirs)
     }
 

@@ -26,7 +26,8 @@ pub enum Untied {
 impl Conflicts {
     /// Compares this node's highest block with the validators' chains, before it takes a snapshot.
     ///
-    /// A quorum has to answer, so that one which saw any fork begin is among them. Silence proves nothing.
+    /// A quorum has to answer, since silence proves nothing. Unless more than f show that very block, all
+    /// get their time to answer: the last may be the only one that saw a fork begin.
     pub async fn tie_own_blocks(&self) -> Result<(), Untied> {
         if self.is_halted() {
             return Err(Untied::Halted);
@@ -34,12 +35,15 @@ impl Conflicts {
         let Some(ours) = self.own_finality(Height(u64::MAX)).await else { return Ok(()) };
         let Self { peers, spec, .. } = self;
         let needed = spec.quorum() - usize::from(peers.is_validator(peers.me()));
-        // Under a choice, no one proof of so early a block is believed, so every answer may matter.
+        // Under a choice, no one proof of so early a block is believed.
         let is_before_choice = !self.trusts_proof(&ours);
         let compare = async |peer| (peer, self.compare_with(peer, &ours).await);
         let mut unheard: FuturesUnordered<_> = peers.others().map(compare).collect();
         let mut shown = Vec::new();
-        while (shown.len() < needed || is_before_choice)
+        let is_confirmed = |shown: &[Finality]| {
+            shown.iter().filter(|theirs| theirs.header == ours.header).count() > spec.faults()
+        };
+        while (shown.len() < needed || !is_confirmed(&shown))
             && let Some((peer, theirs)) = unheard.next().await
         {
             shown.extend(theirs.filter(|_| peers.is_validator(peer)));
@@ -47,12 +51,11 @@ impl Conflicts {
         if is_before_choice {
             self.halt_if_abandoned(&shown).await;
         }
-        let agreeing = shown.iter().filter(|theirs| theirs.header == ours.header).count();
         if self.is_halted() {
             Err(Untied::Halted)
         } else if shown.len() < needed {
             Err(Untied::TooFewAnswers)
-        } else if is_before_choice && agreeing <= spec.faults() {
+        } else if is_before_choice && !is_confirmed(&shown) {
             Err(Untied::BeforeTheChoice)
         } else {
             Ok(())

@@ -1,4 +1,4 @@
-use std::{future::ready, num::NonZeroU8};
+use std::{future::ready, num::NonZeroU8, time::Duration};
 
 use futures::FutureExt;
 use tollway_core::chain::ValidBlock;
@@ -92,10 +92,12 @@ async fn node_with(
     let store = Store::open(bed.context(), bed.host.clone(), bed.spec.clone(), None).await;
     store.put(ValidBlock::empty(ours.header.clone()).block).await;
     store.commit(&ours.header, Some(ours.finalization.clone())).await;
+    let host = bed.host.clone();
     let peers = bed.peers(move |peer, request| {
         let shown =
             shown[peer.index() - 1].clone().filter(|_| matches!(request, Request::Compare(_)));
-        ready(shown.map(|it| Response::Compared(it.into())))
+        let turn = host.sleep(Duration::from_millis(100) * u32::from(peer.0));
+        turn.map(|()| shown.map(|it| Response::Compared(it.into())))
     });
     let folder = |name| partition(bed.context(), name);
     Conflicts::start(folder, &bed.host, &bed.spec, &peers, &store, &bed.chain(), choice).await
@@ -109,6 +111,12 @@ fn a_node_leaves_its_blocks_for_a_snapshot_only_once_a_quorum_has_compared_chain
         ("all are silent", None, [None, None, None], Err(Untied::TooFewAnswers)),
         ("one answers", None, [same, None, None], Err(Untied::TooFewAnswers)),
         ("a quorum has pruned its height", None, [earlier, earlier, None], Ok(())),
+        (
+            "only the last to answer saw the fork",
+            None,
+            [earlier, earlier, rival],
+            Err(Untied::Halted),
+        ),
         ("a liar shows the abandoned chain", choice, [rival, same, same], Ok(())),
         ("its own chain was abandoned", choice, [same, rival, rival], Err(Untied::Halted)),
         ("it may have been", choice, [same, earlier, earlier], Err(Untied::BeforeTheChoice)),
@@ -134,5 +142,19 @@ fn a_peer_whose_height_is_pruned_here_is_shown_the_last_landmark_below_it() {
             let shown = node.answer_comparison(PeerId(1), block(&bed, 0, asked)).await;
             assert_eq!(shown.unwrap().header.height, Height(expected), "{asked}");
         }
+    });
+}
+
+/// The validators ran on old disks for a while, and then got the right ones back.
+#[test]
+fn a_block_that_is_later_than_a_higher_landmark_is_answered_with_it_and_halts_the_node() {
+    Testbed::run(4, 3, async |bed| {
+        let node = node_with(&bed, &block(&bed, 5000, 900), None, [None, None, None]).await;
+        for landmark in [block(&bed, 0, 1), block(&bed, 0, 122), block(&bed, 5000, 123)] {
+            node.landmarks.keep(landmark).await;
+        }
+        let shown = node.answer_comparison(PeerId(1), block(&bed, 1000, 40)).await;
+        assert_eq!(shown.unwrap().header.height, Height(122));
+        assert!(node.is_halted());
     });
 }
