@@ -199,3 +199,4 @@ The same review planted bugs by hand, and the tests of `core` and `ledger` misse
 | `blackbox/suite.py`, `late` and `late-betrayed` | The liar also stalled | It tells `false-testimony`, or `false-balances` | With terms, a stalling leader and a validator yet to start are two faults of four, so the chain never began and `late` tested nothing | **Accepted:** an independent tester chose the lies, and saw `late-betrayed` fail with them before the fix for late starters. |
 | `assert_held_up` in `simulate/tests/leaders.rs`, for `slow-proposal`, `postpone` and `slow-quorum` | Two liars hold the chain up for under 1.82 s | Under 2.42 s. They take about 2.0 s. For `stall` it falls to 1.42 s | Blocks are an interval apart again (A1), so each liar that leaves a block costs that interval | Not yet checked. |
 | `a_block_is_an_interval_after_its_parent_unless_its_leader_is_new` | A term's first block may be 1 ms after its parent | `a_terms_first_block_is_an_interval_after_its_parent_like_any_other` | It pinned the bug | Not yet checked. |
+| `a_peer_whose_height_is_pruned_here_is_shown_the_last_landmark_below_it` | Asked about heights 9, 49 and 899 | 8, 48 and 898 | Its made-up blocks do not name their parents, and a neighbouring landmark now rightly conflicts with such a block | Not yet checked. |

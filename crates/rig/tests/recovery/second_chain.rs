@@ -216,12 +216,23 @@ async fn fork_and_prune() -> Result<(Nodes, Height)> {
     nodes.grow(3, 15).await?;
     nodes.network.kill(3);
     let top = nodes.height(0).await?;
+    let old_term = nodes.network.probe(0).full_status().await?.term;
     nodes.wipe(0..3)?;
     for (node, copy) in (0..3).zip(copies) {
         fs::rename(copy, nodes.network.data_path(node))?;
     }
     nodes.start_and_reach(0..3, Height(1)).await?;
-    nodes.prune_beyond(0..3, top.plus(20)).await?;
+    // A branch that is behind in views gives itself away. A stall ends a term.
+    let mut stall = Duration::from_secs(1);
+    while nodes.network.probe(0).full_status().await?.term <= old_term + 1 {
+        ensure!(stall < TIMEOUT, "no stall ends a term");
+        nodes.network.pause(1)?;
+        tokio::time::sleep(stall).await;
+        nodes.network.resume(1)?;
+        nodes.grow(0, 3).await?;
+        stall += Duration::from_millis(500);
+    }
+    nodes.prune_beyond(0..3, nodes.height(0).await?.max(top.plus(20))).await?;
     Ok((nodes, top))
 }
 

@@ -138,7 +138,7 @@ fn a_peer_whose_height_is_pruned_here_is_shown_the_last_landmark_below_it() {
             landmarks.keep(block(&bed, 0, height)).await;
         }
         let node = node_with(&bed, &block(&bed, 0, 900), None, [None, None, None]).await;
-        for (asked, expected) in [(30, 30), (49, 30), (899, 50), (900, 900), (9, 900)] {
+        for (asked, expected) in [(30, 30), (48, 30), (898, 50), (900, 900), (8, 900)] {
             let shown = node.answer_comparison(PeerId(1), block(&bed, 0, asked)).await;
             assert_eq!(shown.unwrap().header.height, Height(expected), "{asked}");
         }
