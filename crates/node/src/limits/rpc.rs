@@ -60,6 +60,9 @@ pub const OVERDRAFT_ONE_IN: usize = 4;
 /// would close one another's connections before any had its answer.
 pub const HOLDING_GRACE: Duration = Duration::from_secs(1);
 
+/// How long after a new transfer is accepted its connection is among the last to give way.
+pub const PAYER_FAVOUR: Duration = Duration::from_secs(120);
+
 pub const CONNECTIONS_MAX: usize = 16_384;
 
 /// Clients' part of the files that the process may open. With the overdraft it is half. A node that

@@ -176,6 +176,29 @@ fn a_neighbour_whose_connections_are_all_new_keeps_nobody_out() {
     });
 }
 
+#[test]
+fn a_connection_that_has_paid_outlasts_any_number_that_have_not() {
+    serve(async |served| {
+        let address = listen(Server::new(served.gateway.clone(), SCARCE));
+        let served = Served { address, client: http2_client(stranger(1)), ..served };
+        served.pay(served.sign(unsigned(1, 2, 5))).await;
+        let never_sent = [served.sign(unsigned(3, 4, 5))];
+        let request = served.post_binary("/v1/certificates?wait_ms=120000", &never_sent);
+        let waiting = served.with_retries(request).await;
+
+        // Its neighbours come first, and then other addresses.
+        let mut sockets = Vec::new();
+        for number in [1; 60].into_iter().chain(2..100) {
+            let mut socket = connect(stranger(number), address).await;
+            let _ = socket.write_all(b"GET /nowhere HTTP/1.1\r\n\r\n").await;
+            let _ = socket.read(&mut [0]).await;
+            sockets.push(socket);
+        }
+        served.pay(never_sent[0]).await;
+        assert!(waiting.bytes().await.is_ok());
+    });
+}
+
 /// Look-ups of so many rows that wait, until `client` is refused. `address` is its `X-Forwarded-For`.
 async fn take(served: &Served, client: &Client, address: &str, rows: usize) -> Vec<Response> {
     let (never_sent, mut waiting) = (vec![served.sign(unsigned(1, 2, 5)); rows], Vec::new());

@@ -22,7 +22,7 @@ use super::{
     problem::{Problems, malformed},
 };
 use crate::{
-    limits::{JSON_BYTES_MAX, JSON_ROW_BYTES, RECEIVE_TIMEOUT},
+    limits::{JSON_BYTES_MAX, JSON_ROW_BYTES, PAYER_FAVOUR, RECEIVE_TIMEOUT},
     rpc::{
         Events, Gateway, Holder, Rejection,
         quota::{Permit, Quota},
@@ -58,7 +58,11 @@ pub(super) async fn submit(
     let posted = Posted::from_request(request, &api).await.inspect_err(|it| count(it, rows))?;
     let reply = posted.reply(&api, &api.quotas.submitted_transfers);
     let reply = reply.inspect_err(|it| count(it, posted.transfers.len()))?;
-    let events = api.gateway.submit(posted.holder, posted.transfers, posted.wait).await?;
+    let events = api.gateway.submit(posted.holder.clone(), posted.transfers, posted.wait).await?;
+    // A stranger can open connections for nothing, as fast as they are closed. This one pays a fee.
+    if events.has_new_transfer {
+        api.quotas.connections.favour(&posted.holder, PAYER_FAVOUR);
+    }
     Ok(reply.send(&api.gateway, events))
 }
 

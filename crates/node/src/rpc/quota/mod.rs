@@ -109,6 +109,14 @@ impl Quota {
         permit.grow(size).map(|()| permit)
     }
 
+    /// For so long, others that hold as much give way before `holder` does.
+    pub fn favour(&self, holder: &Holder, duration: Duration) {
+        let addresses = &mut self.0.lock().addresses;
+        if let Some(connections) = addresses.favour(holder.caller.source.0, duration) {
+            connections.favour(holder.number(), duration);
+        }
+    }
+
     /// A permit that has yet to grow.
     pub fn nothing(&self, holder: &Holder) -> Permit {
         Permit { quota: self.clone(), holder: holder.clone(), size: 0 }

@@ -45,6 +45,15 @@ impl<V: Default> Ranking<V> {
         }
     }
 
+    /// Has it count as the newest of its size for so long, if it holds anything.
+    pub fn favour(&mut self, key: u64, duration: Duration) -> Option<&mut V> {
+        let Holding { size, since, value } = self.holdings.get_mut(&key)?;
+        self.order.remove(&(*size, Reverse(*since), key));
+        *since = Instant::now() + duration;
+        self.order.insert((*size, Reverse(*since), key));
+        Some(value)
+    }
+
     pub fn largest(&self) -> Option<u64> {
         self.order.last().map(|&(.., key)| key)
     }
