@@ -2,7 +2,7 @@
 //!
 //! A caller waits for one round of the others, however much those have asked for.
 
-use std::{collections::BTreeMap, ops::Bound, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -21,16 +21,19 @@ pub struct Turns(Arc<Mutex<Queue>>);
 struct Queue {
     /// Nobody waits unless this is 0.
     free: usize,
-    addresses: BTreeMap<u64, Address>,
-    last_address: u64,
+    /// By address, port and ticket.
+    waiting: Rotation<Rotation<BTreeMap<u64, oneshot::Sender<()>>>>,
     tickets: u64,
 }
 
+/// Members in the order of their turns. One that joins goes last, or a stream of newcomers could
+/// keep the others waiting.
 #[derive(Default)]
-struct Address {
-    /// By port and ticket.
-    waiting: BTreeMap<(u16, u64), oneshot::Sender<()>>,
-    last_port: u16,
+struct Rotation<V> {
+    /// By key, each with its place.
+    members: BTreeMap<u64, (u64, V)>,
+    /// The keys, by place.
+    order: BTreeMap<u64, u64>,
 }
 
 /// A turn, or a place in the queue for one. Either is given up when this is dropped.
@@ -42,9 +45,11 @@ pub struct Turn {
 
 impl Turns {
     pub fn new(at_once: usize) -> Self {
-        let queue =
-            Queue { free: at_once, addresses: BTreeMap::new(), last_address: 0, tickets: 0 };
-        Self(Arc::new(Mutex::new(queue)))
+        Self(Arc::new(Mutex::new(Queue {
+            free: at_once,
+            waiting: Rotation::default(),
+            tickets: 0,
+        })))
     }
 
     /// Waits for a turn of [`CALLER`]. Work that goes on if its client hangs up must own the turn.
@@ -77,8 +82,8 @@ impl Turns {
                 return turn;
             }
             let (grant, granted) = oneshot::channel();
-            let address = queue.addresses.entry(caller.source.0).or_default();
-            address.waiting.insert((caller.port, turn.ticket), grant);
+            let address = queue.waiting.join(caller.source.0);
+            address.join(caller.port.into()).insert(turn.ticket, grant);
             (turn, granted)
         };
         granted.await.expect("a place is left only with its turn, or by dropping this");
@@ -87,34 +92,63 @@ impl Turns {
 }
 
 impl Queue {
-    fn remove(&mut self, source: u64, place: (u16, u64)) -> Option<oneshot::Sender<()>> {
-        let address = self.addresses.get_mut(&source)?;
-        let grant = address.waiting.remove(&place);
-        if address.waiting.is_empty() {
-            self.addresses.remove(&source);
+    fn remove(&mut self, source: u64, port: u64, ticket: u64) -> Option<oneshot::Sender<()>> {
+        let address = self.waiting.get(source)?;
+        let connection = address.get(port)?;
+        let grant = connection.remove(&ticket);
+        if connection.is_empty() {
+            address.leave(port);
+        }
+        if address.members.is_empty() {
+            self.waiting.leave(source);
         }
         grant
     }
 
     fn next(&mut self) -> Option<oneshot::Sender<()>> {
-        let source = key_after(&self.addresses, self.last_address)?;
-        let address = self.addresses.get_mut(&source)?;
-        let place = key_after(&address.waiting, (address.last_port, u64::MAX))?;
-        (self.last_address, address.last_port) = (source, place.0);
-        self.remove(source, place)
+        let (source, address) = self.waiting.rotate()?;
+        let (port, connection) = address.rotate()?;
+        let ticket = *connection.keys().next()?;
+        self.remove(source, port, ticket)
     }
 }
 
-/// After the last key comes the first.
-fn key_after<K: Ord + Copy, V>(map: &BTreeMap<K, V>, key: K) -> Option<K> {
-    let later = map.range((Bound::Excluded(key), Bound::Unbounded));
-    later.chain(map).next().map(|(key, _)| *key)
+impl<V: Default> Rotation<V> {
+    fn get(&mut self, key: u64) -> Option<&mut V> {
+        self.members.get_mut(&key).map(|(_, value)| value)
+    }
+
+    /// A member keeps its place.
+    fn join(&mut self, key: u64) -> &mut V {
+        let new = || (Self::put_last(&mut self.order, key), V::default());
+        &mut self.members.entry(key).or_insert_with(new).1
+    }
+
+    fn leave(&mut self, key: u64) {
+        if let Some((place, _)) = self.members.remove(&key) {
+            self.order.remove(&place);
+        }
+    }
+
+    /// The first member, which then goes last.
+    fn rotate(&mut self) -> Option<(u64, &mut V)> {
+        let (_, key) = self.order.pop_first()?;
+        let (place, value) = self.members.get_mut(&key)?;
+        *place = Self::put_last(&mut self.order, key);
+        Some((key, value))
+    }
+
+    fn put_last(order: &mut BTreeMap<u64, u64>, key: u64) -> u64 {
+        let place = order.last_key_value().map_or(0, |(last, _)| last + 1);
+        order.insert(place, key);
+        place
+    }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
         let mut queue = self.turns.0.lock();
-        if queue.remove(self.caller.source.0, (self.caller.port, self.ticket)).is_some() {
+        if queue.remove(self.caller.source.0, self.caller.port.into(), self.ticket).is_some() {
             return;
         }
         match queue.next() {
@@ -162,6 +196,21 @@ mod tests {
     }
 
     #[test]
+    fn no_newcomer_passes_a_caller_that_is_waiting() {
+        for (source, port) in [(1, 9), (9, 1)] {
+            let turns = Turns::new(1);
+            let take =
+                |source, port| turns.take_for(Caller { source: Source(source), port }).boxed();
+            let first = block_on(turns.take());
+            let [mut waiting, mut newcomer] = [take(source, port), take(1, 2)];
+            assert!((&mut waiting).now_or_never().is_none());
+            assert!((&mut newcomer).now_or_never().is_none());
+            drop(first);
+            assert!(waiting.now_or_never().is_some());
+        }
+    }
+
+    #[test]
     fn no_turn_is_lost_or_gained_when_a_caller_stops_waiting() {
         let turns = Turns::new(1);
         let first = block_on(turns.take());
@@ -172,6 +221,6 @@ mod tests {
         drop(first);
         drop(late);
         let queue = turns.0.lock();
-        assert_eq!((queue.free, queue.addresses.len()), (1, 0));
+        assert_eq!((queue.free, queue.waiting.order.len()), (1, 0));
     }
 }

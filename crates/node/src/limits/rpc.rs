@@ -65,6 +65,10 @@ pub const PAYER_FAVOUR: Duration = Duration::from_secs(120);
 
 pub const CONNECTIONS_MAX: usize = 16_384;
 
+/// At that bound, one in so many may be waiting for its first turn. So a connection has about this
+/// many turns before it is the oldest.
+pub const NEWCOMERS_ONE_IN: usize = 16;
+
 /// Clients' part of the files that the process may open. With the overdraft it is half. A node that
 /// cannot open a file of its own stops.
 pub const CLIENT_FILES_PERCENT: u64 = 40;

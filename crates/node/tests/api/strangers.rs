@@ -199,6 +199,32 @@ fn a_connection_that_has_paid_outlasts_any_number_that_have_not() {
     });
 }
 
+/// All of them wait in the kernel before the node accepts the first.
+#[test]
+fn connections_that_come_faster_than_they_are_served_do_not_displace_one_that_is_unread() {
+    serve(async |served| {
+        let server = Server::new(served.gateway.clone(), SCARCE);
+        let listener = TcpSocket::new_v4().unwrap();
+        listener.bind((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+        let listener = listener.listen(256).unwrap().into_std().unwrap();
+        let mut sockets = Vec::new();
+        for number in 0..200 {
+            let mut socket = connect(stranger(number), listener.local_addr().unwrap()).await;
+            socket.write_all(b"GET /nowhere HTTP/1.1\r\n\r\n").await.unwrap();
+            sockets.push(socket);
+        }
+        // With one thread, the order in which tasks run does not depend on the machine.
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let (_stop, stopped) = tokio::sync::oneshot::channel::<()>();
+        std::thread::spawn(move || {
+            let router = server.router();
+            runtime.spawn(server.serve(router, listener));
+            runtime.block_on(stopped)
+        });
+        assert!(sockets[0].read(&mut [0]).await.is_ok_and(|length| length > 0));
+    });
+}
+
 /// Look-ups of so many rows that wait, until `client` is refused. `address` is its `X-Forwarded-For`.
 async fn take(served: &Served, client: &Client, address: &str, rows: usize) -> Vec<Response> {
     let (never_sent, mut waiting) = (vec![served.sign(unsigned(1, 2, 5)); rows], Vec::new());

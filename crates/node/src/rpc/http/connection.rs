@@ -35,7 +35,10 @@ use crate::{
         CLOSE_GRACE, CONNECTION_IDLE_MAX, CONNECTION_WINDOW_BYTES, HEAD_BYTES_MAX, RECEIVE_TIMEOUT,
         REQUEST_TIMEOUT, STREAM_WINDOW_BYTES, STREAMS_MAX,
     },
-    rpc::{Holder, quota::Closer},
+    rpc::{
+        Holder,
+        quota::{Closer, Permit},
+    },
 };
 
 pub struct Connection {
@@ -71,7 +74,12 @@ impl Connection {
     }
 
     /// An error is not worth logging: any client could fill the log with them.
-    pub async fn serve(&self, socket: TcpStream, tls: Option<Tls>) -> io::Result<()> {
+    pub async fn serve(
+        &self,
+        socket: TcpStream,
+        tls: Option<Tls>,
+        newcomer: Permit,
+    ) -> io::Result<()> {
         socket.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
         let _ = socket2::SockRef::from(&socket)
@@ -90,11 +98,13 @@ impl Connection {
         };
         // The turns limit it, so the runtime need not.
         let mut work = pin!(unconstrained(work));
+        let mut until_first_turn = Some(newcomer);
         loop {
             let turn = self.api.quotas.sockets.take_for(self.holder.caller).await;
             // The runtime serves tasks in order of waking. Only if turns are held in its queue do
             // they run out, and decide the order.
             requeue().await;
+            drop(until_first_turn.take());
             end.begin_turn();
             if let Poll::Ready(result) = futures::poll!(&mut work) {
                 return result;
@@ -169,7 +179,7 @@ impl Connection {
 }
 
 /// Goes to the back of the runtime's queue. `yield_now` would also wait for a look at all sockets.
-async fn requeue() {
+pub async fn requeue() {
     poll_fn(|context| {
         context.waker().wake_by_ref();
         Poll::Ready(())

@@ -16,7 +16,7 @@ use super::Api;
 use crate::{
     limits::{
         BODIES_BYTES_MAX, CLIENT_FILES_PERCENT, CONNECTION_TURNS, CONNECTIONS_MAX, DOWNLOADS_MAX,
-        LOOKED_UP_TRANSFERS_MAX, MEMORY_FOR_FULL_BOUNDS, MEMORY_FOR_LEAST_BOUNDS,
+        LOOKED_UP_TRANSFERS_MAX, MEMORY_FOR_FULL_BOUNDS, MEMORY_FOR_LEAST_BOUNDS, NEWCOMERS_ONE_IN,
         OPEN_REQUESTS_BYTES_MAX, PAGES_MAX, READS_MAX, UNSENT_BYTES_MAX, WAITING_REQUESTS_MAX,
         WAITING_TRANSFERS_MAX,
     },
@@ -29,6 +29,8 @@ use crate::{
 
 pub struct Quotas {
     pub connections: Quota,
+    /// Connections that came when there was no room, and have not had their first turn.
+    pub newcomers: Quota,
     pub open_requests: Quota,
     pub body_bytes: Quota,
     pub waiting_requests: Quota,
@@ -51,6 +53,10 @@ impl Quotas {
                 Limit::Connections,
                 resources.connections(),
                 Duration::ZERO,
+            ),
+            newcomers: Quota::new(
+                Limit::Connections,
+                resources.connections().div_ceil(NEWCOMERS_ONE_IN).max(2),
             ),
             open_requests: scaled(Limit::OpenRequests, OPEN_REQUESTS_BYTES_MAX),
             body_bytes: scaled(Limit::BodyBytes, BODIES_BYTES_MAX),

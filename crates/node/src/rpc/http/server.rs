@@ -1,6 +1,6 @@
 //! Takes connections, each of which is charged to its address until it is closed.
 
-use std::{io, path::Path, sync::Arc};
+use std::{io, path::Path, sync::Arc, time::Instant};
 
 use anyhow::{Context, Result, anyhow};
 use axum::Router;
@@ -17,10 +17,17 @@ use tokio_rustls::{
     },
 };
 
-use super::{Api, Proxies, Resources, connection::Connection, quota::Quotas};
+use super::{
+    Api, Proxies, Resources,
+    connection::{Connection, requeue},
+    quota::Quotas,
+};
 use crate::{
     limits::{ACCEPT_BACKLOG, ACCEPT_PAUSE},
-    rpc::{Gateway, Holder, quota::Closer},
+    rpc::{
+        Gateway, Holder, Rejection,
+        quota::{Closer, Permit},
+    },
 };
 
 /// A certificate chain and its key.
@@ -80,7 +87,14 @@ impl Server {
         listener.set_nonblocking(true)?;
         let listener = TcpListener::from_std(listener)?;
         let mut connections = JoinSet::new();
+        let mut accept_until = Instant::now();
         loop {
+            // Accepting gets no more of a thread than serving does.
+            let paused_at = Instant::now();
+            if paused_at >= accept_until {
+                requeue().await;
+                accept_until = Instant::now() + paused_at.elapsed();
+            }
             let (socket, address) = match listener.accept().await {
                 Ok(accepted) => accepted,
                 Err(error) => {
@@ -93,17 +107,24 @@ impl Server {
             let closer = Closer::default();
             let holder = Holder { caller: address.into(), closer: Some(closer.clone()) };
             // A connection over the limit is closed at once, so that its client turns to another node.
-            let Ok(permit) = self.api.take(&self.api.quotas.connections, &holder, 1) else {
-                continue;
-            };
+            let Ok((permit, newcomer)) = self.admit(&holder) else { continue };
             let proxies = self.proxies.clone().filter(|proxies| proxies.lists(address.ip()));
             let (api, router) = (self.api.clone(), router.clone());
             let connection = Connection { api, router, holder, proxies };
             let tls = self.tls.clone();
             connections.spawn(async move {
-                connection.unless_closed(&closer, connection.serve(socket, tls)).await;
+                connection.unless_closed(&closer, connection.serve(socket, tls, newcomer)).await;
                 drop(permit);
             });
         }
+    }
+
+    /// At the bound each new connection displaces an old one. If they did so faster than they are
+    /// served, all would be closed before their first request was read.
+    fn admit(&self, holder: &Holder) -> Result<(Permit, Permit), Rejection> {
+        let Quotas { connections, newcomers, .. } = &*self.api.quotas;
+        let size = if connections.has_room(holder, 1) { 0 } else { 1 };
+        let newcomer = self.api.take(newcomers, &holder.caller.into(), size)?;
+        Ok((self.api.take(connections, holder, 1)?, newcomer))
     }
 }

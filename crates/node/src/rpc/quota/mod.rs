@@ -109,6 +109,11 @@ impl Quota {
         permit.grow(size).map(|()| permit)
     }
 
+    /// Whether `holder` can have so much without anyone's giving way.
+    pub fn has_room(&self, holder: &Holder, size: usize) -> bool {
+        self.0.lock().has_room(holder, size)
+    }
+
     /// For so long, others that hold as much give way before `holder` does.
     pub fn favour(&self, holder: &Holder, duration: Duration) {
         let addresses = &mut self.0.lock().addresses;
@@ -124,6 +129,10 @@ impl Quota {
 }
 
 impl Usage {
+    fn has_room(&self, holder: &Holder, more: usize) -> bool {
+        self.free >= self.addresses.size(holder.caller.source.0) + 2 * more
+    }
+
     /// Whether `holder` may have `more`. If so, that much is free.
     fn make_room(&mut self, holder: &Holder, more: usize) -> bool {
         let source = holder.caller.source.0;
@@ -131,7 +140,7 @@ impl Usage {
         if more > self.free + overdraft - self.closing {
             return false;
         }
-        if self.free >= self.addresses.size(source) + 2 * more {
+        if self.has_room(holder, more) {
             return true;
         }
         while let Some(other) = self.addresses.giving_way_to(source, more, self.grace)
