@@ -104,6 +104,13 @@ pub const HEAD_BYTES_MAX: u32 = 16 << 10;
 pub const OPEN_REQUESTS_BYTES_MAX: usize = 768 << 20;
 pub const OPEN_REQUEST_BYTES: usize = 4 << 10;
 
+/// What a connection is charged there for each block of trailers, which is the most that one decodes to.
+pub const TRAILERS_BYTES: usize = 3 * HEAD_BYTES_MAX as usize;
+
+/// And for each entry that may keep a buffer in its table of recent headers, of as many as that can have.
+pub const TABLE_ENTRY_BYTES: usize = 4 * HEAD_BYTES_MAX as usize;
+pub const TABLE_ENTRIES_MAX: usize = 128;
+
 /// Refusals that found no room in that bound, and wait on one connection. One more closes it.
 pub const UNCHARGED_REFUSALS_MAX: usize = 16;
 

@@ -85,6 +85,38 @@ fn a_connection_that_leaves_too_many_requests_open_is_closed_whatever_their_path
     });
 }
 
+#[test]
+fn a_connection_that_sends_trailers_for_many_open_requests_is_closed() {
+    serve(async |served| {
+        let address = listen(Server::new(served.gateway.clone(), SCARCE));
+        let mut bytes = requests(GET, "", 0);
+        for (flags, block) in [(4, &b"\x82\x86\x04\x02/x"[..]), (5, b"\x00\x01a\x00")] {
+            bytes.extend((0..1000).flat_map(|number| frame(1, flags, 2 * number + 1, block)));
+        }
+        let mut socket = connect(stranger(1), address).await;
+        let ((mut reader, mut writer), mut sink) = (socket.split(), tokio::io::sink());
+        let _ = tokio::join!(writer.write_all(&bytes), tokio::io::copy(&mut reader, &mut sink));
+        eventually(async || (overloaded(&served, "open_requests") > 0).then_some(())).await;
+    });
+}
+
+#[test]
+fn connections_whose_header_tables_keep_many_buffers_are_closed() {
+    serve(async |served| {
+        let address = listen(Server::new(served.gateway.clone(), SCARCE));
+        // A path that joins the table, and then a header of 15,000 bytes that does not.
+        let head = [HEAD, b"\x86\x44\x02/x\x00\x01a\x7f\x99\x74", &[b'x'; 15_000]].concat();
+        let mut bytes = requests(GET, "", 0);
+        bytes.extend((0..100).flat_map(|number| frame(1, 5, 2 * number + 1, &head)));
+        for _ in 0..15 {
+            let mut socket = connect(stranger(1), address).await;
+            let _ = socket.write_all(&bytes).await;
+            tokio::spawn(async move { until_closed(&mut socket).await });
+        }
+        eventually(async || (overloaded(&served, "open_requests") > 0).then_some(())).await;
+    });
+}
+
 /// An answer with no body is handed over at once, and then nothing can be charged for it.
 #[test]
 fn a_client_that_does_not_read_its_socket_is_not_read_either() {

@@ -27,6 +27,7 @@ use tokio::{
 
 use super::{
     Api, Proxies, Tls,
+    frames::Metered,
     requests::Requests,
     socket::{Socket, TurnEnd},
 };
@@ -119,6 +120,8 @@ impl Connection {
         socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
         end: &TurnEnd,
     ) {
+        let permit = self.api.quotas.open_requests.nothing(&self.holder);
+        let socket = Metered::new(socket, permit, self.holder.closer.clone());
         let requests = Requests::new(self.api.clone(), self.router.clone(), &self.holder);
         let (started, to_run) = unbounded();
         let streams = Streams { started, closer: Arc::default() };

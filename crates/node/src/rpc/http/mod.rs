@@ -7,6 +7,7 @@ mod blocks;
 mod connection;
 mod dashboard;
 mod document;
+mod frames;
 mod problem;
 mod proxies;
 mod quota;
