@@ -8,7 +8,7 @@ Found by an outside reviewer. It broke S1.
 
 **Fix.** Every request is charged to [a quota](bug-silent-connections.md) from its head until its last byte has left, and only the two headers that are read are kept. A connection
 is charged the most that it has had open, since HTTP/2's tables never shrink. Without room a request is refused with a hint, and a connection with over 16 such refusals unread is closed.
-Answers with no body cannot be charged, so a socket is not read while a write to it waits. A request that is open after 300 s closes its connection.
+Answers with no body cannot be charged, so while a write to a socket waits, one byte is read for every 32 that leave. At first none was, and a tester showed that a fare then waited for a slow download on its connection. A request that is open after 300 s closes its connection.
 
 An independent tester then found two things that HTTP/2 keeps and shows to no request, each worth 2 GB in seconds: trailers, and the buffers of paths in its table of recent headers.
 The frames are now followed as they are read, and a connection is charged for both until it closes.

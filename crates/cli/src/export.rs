@@ -207,16 +207,19 @@ async fn accounts_before(node: &Node, block: &Block, opened: u32) -> Result<u32>
     Ok(accounts)
 }
 
-/// Asks again for a while, if the node is busy or does not have it yet.
+/// Asks again for a while, if the node is busy, does not have it yet, or closed the connection at a bound.
 async fn with_retries<T, Reading>(read: impl Fn() -> Reading) -> Result<T, Error>
 where
     Reading: Future<Output = Result<T, Error>>,
 {
     let deadline = Instant::now() + TIMEOUT;
-    let may_pass = |code: Code| code.is_retryable() || code == Code::NotFound;
+    let may_pass = |error: &Error| {
+        matches!(error, Error::Interrupted(_))
+            || error.code().is_some_and(|code| code.is_retryable() || code == Code::NotFound)
+    };
     loop {
         match read().await {
-            Err(error) if error.code().is_some_and(may_pass) && Instant::now() < deadline => {
+            Err(error) if may_pass(&error) && Instant::now() < deadline => {
                 tokio::time::sleep(RETRY_PAUSE).await;
             }
             result => return result,

@@ -56,7 +56,7 @@ pub const MEMORY_FOR_LEAST_BOUNDS: u64 = 1 << 30;
 /// A bound may be exceeded by one part in this many, while connections that gave way are closing.
 pub const OVERDRAFT_ONE_IN: usize = 4;
 
-/// How long a holder of a single read or download is safe from a newcomer. Without it, a crowd of honest clients
+/// How long a holder of a single read is safe from a newcomer. Without it, a crowd of honest clients
 /// would close one another's connections before any had its answer.
 pub const HOLDING_GRACE: Duration = Duration::from_secs(1);
 
@@ -87,6 +87,10 @@ pub const CONNECTION_TURN: Duration = Duration::from_millis(1);
 
 /// One read of a socket, which can hold 1,500 requests.
 pub const SOCKET_READ_BYTES_MAX: usize = 16 << 10;
+
+/// While writes to a socket wait, so many must leave for each byte that is read. The shortest request
+/// then costs its client more than the head of its answer.
+pub const WRITTEN_BYTES_A_READ_BYTE: usize = 32;
 
 /// The pause after a connection could not be accepted, most likely for want of descriptors.
 pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -152,6 +156,9 @@ pub const READS_MAX: usize = 4096;
 
 /// Whole blocks and states being sent, each of which stays in memory until its client has it all.
 pub const DOWNLOADS_MAX: usize = 32;
+
+/// A download gives way to a newcomer only once its client has taken no piece for this long.
+pub const DOWNLOAD_GRACE: Duration = Duration::from_secs(20);
 
 /// Answers that their clients have not read yet.
 pub const UNSENT_BYTES_MAX: usize = 256 << 20;

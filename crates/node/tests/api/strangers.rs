@@ -23,6 +23,7 @@ use tollway_protocol::limits::SUBMISSION_TRANSFERS_MAX;
 
 use crate::served::{AMPLE, Served, eventually, listen, serve, unsigned};
 
+const LONG_BYTES: usize = 32 << 20;
 const SCARCE: Resources = Resources { open_files: 100, memory_bytes: 0 };
 
 /// The two methods, as HTTP/2 encodes them.
@@ -139,7 +140,7 @@ fn a_client_that_does_not_read_its_socket_is_not_read_either() {
     });
 }
 
-/// Adds the path `/counted`, whose head is long and which keeps a core busy for a moment.
+/// Adds the path `/counted`, whose head is long and which keeps a core busy for a moment, and `/long`.
 fn listen_and_count(served: &Served) -> (SocketAddr, Arc<AtomicUsize>) {
     let (server, count) =
         (Server::new(served.gateway.clone(), AMPLE), Arc::new(AtomicUsize::new(0)));
@@ -150,6 +151,7 @@ fn listen_and_count(served: &Served) -> (SocketAddr, Arc<AtomicUsize>) {
     };
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let (address, router) = (listener.local_addr().unwrap(), server.router());
+    let router = router.route("/long", get(async || vec![0_u8; LONG_BYTES]));
     tokio::spawn(server.serve(router.route("/counted", get(counted)), listener));
     (address, count)
 }
@@ -331,6 +333,53 @@ fn clients_have_shares_of_their_own_only_behind_a_listed_proxy() {
                 let _waiting = take(&served, &proxy, "10.0.0.3", SUBMISSION_TRANSFERS_MAX).await;
                 assert!(may_look_up(&served, &proxy, "10.0.0.4").await);
             }
+        }
+    });
+}
+
+#[test]
+fn answers_that_a_proxys_client_leaves_unread_are_dropped_when_it_gives_way() {
+    serve(async |served| {
+        let header = ForwardingHeader::XForwardedFor;
+        let proxies = Proxies { addresses: vec![stranger(1).into()], header };
+        let address =
+            listen(Server::new(served.gateway.clone(), SCARCE).with_proxies(Some(proxies)));
+        let builder = Client::builder().no_proxy().http2_prior_knowledge();
+        let builder = builder.local_address(Some(stranger(1).into()));
+        let proxy = builder.http2_initial_stream_window_size(512).build().unwrap();
+        let url = format!("http://{address}/v1/openapi.json");
+        // Each client would hold half of the bound, and so has an earlier one give way.
+        let mut unread = Vec::new();
+        for client in 1..=6 {
+            loop {
+                let request = proxy.get(&url).header("x-forwarded-for", format!("10.0.0.{client}"));
+                let response = request.send().await.unwrap();
+                if !response.status().is_success() {
+                    break;
+                }
+                unread.push(response);
+            }
+        }
+        assert!(served.client.get(&url).send().await.unwrap().status().is_success());
+        assert!(unread.pop().unwrap().bytes().await.is_ok());
+    });
+}
+
+#[test]
+fn a_request_is_read_while_a_long_answer_leaves_slowly_on_its_connection() {
+    serve(async |served| {
+        let (address, answered) = listen_and_count(&served);
+        let mut socket = connect(stranger(1), address).await;
+        let mut bytes = requests(GET, "/long", 1);
+        bytes.extend(frame(4, 0, 0, &[0, 4, 0x40, 0, 0, 0]));
+        bytes.extend(frame(8, 0, 0, &[0x40, 0, 0, 0]));
+        socket.write_all(&bytes).await.unwrap();
+        socket.read_exact(&mut vec![0; 1 << 20]).await.unwrap();
+        socket.write_all(&frame(1, 5, 3, b"\x82\x86\x04\x08/counted")).await.unwrap();
+        let mut read = 0;
+        while answered.load(Ordering::Relaxed) == 0 {
+            read += socket.read(&mut [0; 4096]).await.unwrap();
+            assert!(read < LONG_BYTES / 2, "the request waits for the long answer");
         }
     });
 }

@@ -82,7 +82,7 @@ fn binary(block: Option<Arc<tollway_protocol::Block>>, permit: Permit) -> Body {
     let mut bytes = encode(&block.header().transfers);
     let mut numbers = 0..block.batches().len();
     let pieces = std::iter::from_fn(move || {
-        let _held_until_the_end = &permit;
+        permit.renew();
         while bytes.len() < DOWNLOAD_PIECE_BYTES
             && let Some(number) = numbers.next()
         {

@@ -15,10 +15,10 @@ use tollway_core::Limit;
 use super::Api;
 use crate::{
     limits::{
-        BODIES_BYTES_MAX, CLIENT_FILES_PERCENT, CONNECTION_TURNS, CONNECTIONS_MAX, DOWNLOADS_MAX,
-        LOOKED_UP_TRANSFERS_MAX, MEMORY_FOR_FULL_BOUNDS, MEMORY_FOR_LEAST_BOUNDS, NEWCOMERS_ONE_IN,
-        OPEN_REQUESTS_BYTES_MAX, PAGES_MAX, READS_MAX, UNSENT_BYTES_MAX, WAITING_REQUESTS_MAX,
-        WAITING_TRANSFERS_MAX,
+        BODIES_BYTES_MAX, CLIENT_FILES_PERCENT, CONNECTION_TURNS, CONNECTIONS_MAX, DOWNLOAD_GRACE,
+        DOWNLOADS_MAX, LOOKED_UP_TRANSFERS_MAX, MEMORY_FOR_FULL_BOUNDS, MEMORY_FOR_LEAST_BOUNDS,
+        NEWCOMERS_ONE_IN, OPEN_REQUESTS_BYTES_MAX, PAGES_MAX, READS_MAX, UNSENT_BYTES_MAX,
+        WAITING_REQUESTS_MAX, WAITING_TRANSFERS_MAX,
     },
     rpc::{
         Holder, Rejection,
@@ -63,7 +63,7 @@ impl Quotas {
             waiting_requests: scaled(Limit::WaitingRequests, WAITING_REQUESTS_MAX),
             submitted_transfers: scaled(Limit::SubmittedTransfers, WAITING_TRANSFERS_MAX),
             looked_up_transfers: Quota::new(Limit::LookedUpTransfers, LOOKED_UP_TRANSFERS_MAX),
-            downloads: Quota::new(Limit::Downloads, DOWNLOADS_MAX),
+            downloads: Quota::with_grace(Limit::Downloads, DOWNLOADS_MAX, DOWNLOAD_GRACE),
             reads: Quota::new(Limit::Reads, READS_MAX),
             unsent_bytes: scaled(Limit::UnsentBytes, UNSENT_BYTES_MAX),
             pages: Turns::new(PAGES_MAX),

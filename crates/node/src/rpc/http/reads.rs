@@ -71,7 +71,7 @@ pub(super) async fn balances(
     let summary = encode(state.summary());
     let starts = (0..state.accounts()).step_by(DOWNLOAD_PIECE_BALANCES as usize);
     let pieces = iter(starts).then(move |start| {
-        let _held_until_the_end = &permit;
+        permit.renew();
         let (gateway, state) = (api.gateway.clone(), state.clone());
         let accounts = (start..start + DOWNLOAD_PIECE_BALANCES).map(AccountId);
         let balances = accounts.map_while(move |account| state.balance(account));

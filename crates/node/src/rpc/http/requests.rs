@@ -5,7 +5,7 @@ use std::{
     collections::BTreeMap,
     pin::Pin,
     sync::Arc,
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
 };
 
 use axum::{
@@ -13,14 +13,14 @@ use axum::{
     body::{Body, Bytes, HttpBody},
     extract::Request,
     http::{
-        HeaderValue,
+        HeaderValue, Version,
         header::{ACCEPT, CONTENT_TYPE},
     },
     response::{IntoResponse, Response},
 };
 use hyper::body::{Frame, Incoming, SizeHint};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{sync::mpsc, time::Instant};
 use tollway_core::{Caller, Limit};
 use tower_service::Service;
 
@@ -87,6 +87,7 @@ impl Requests {
     ) -> impl Future<Output = Response<Answer>> + Send + use<> {
         let (mut request, size) = trim(request);
         let entry = Arc::new(self.enter(size, client.as_ref()));
+        let is_closed_alone = client.is_some() && request.version() == Version::HTTP_2;
         let holder = client.unwrap_or_else(|| self.holder.clone());
         let (caller, api, mut router) = (holder.caller, self.api.clone(), self.router.clone());
         request.extensions_mut().insert(holder);
@@ -97,7 +98,10 @@ impl Requests {
                 }
                 _ => router.call(request).await,
             };
-            response.map(|body| Answer { body, caller, entry })
+            response.map(|body| {
+                let unsent = (is_closed_alone && !body.is_end_stream()).then(Unsent::new);
+                Answer { body, caller, entry, unsent }
+            })
         })
     }
 
@@ -164,6 +168,23 @@ pub struct Answer {
     body: Body,
     caller: Caller,
     entry: Arc<Entry>,
+    /// If the request can be closed without its connection, the body ends only once every piece has
+    /// left. HTTP/2 drops what it holds of a stream only while that is unfinished.
+    unsent: Option<Unsent>,
+}
+
+/// Each piece has a sender, so the channel closes when the last is dropped.
+struct Unsent {
+    /// `None` once there are no more pieces to make.
+    sender: Option<mpsc::Sender<()>>,
+    receiver: mpsc::Receiver<()>,
+}
+
+impl Unsent {
+    fn new() -> Self {
+        let (sender, receiver) = mpsc::channel(1);
+        Self { sender: Some(sender), receiver }
+    }
 }
 
 impl HttpBody for Answer {
@@ -171,15 +192,24 @@ impl HttpBody for Answer {
     type Error = axum::Error;
 
     fn poll_frame(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
-        let frame = CALLER.sync_scope(self.caller, || Pin::new(&mut self.body).poll_frame(context));
-        frame.map_ok(|frame| frame.map_data(|bytes| charged(bytes, self.entry.clone())))
+        let Self { body, caller, entry, unsent } = self.get_mut();
+        if unsent.as_ref().is_none_or(|unsent| unsent.sender.is_some())
+            && let Some(frame) =
+                ready!(CALLER.sync_scope(*caller, || Pin::new(body).poll_frame(context)))
+        {
+            let held = (entry.clone(), unsent.as_ref().map(|unsent| unsent.sender.clone()));
+            return Poll::Ready(Some(frame.map(|frame| frame.map_data(|it| charged(it, held)))));
+        }
+        let Some(Unsent { sender, receiver }) = unsent else { return Poll::Ready(None) };
+        *sender = None;
+        receiver.poll_recv(context).map(|_| None)
     }
 
     fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
+        self.unsent.is_none() && self.body.is_end_stream()
     }
 
     fn size_hint(&self) -> SizeHint {

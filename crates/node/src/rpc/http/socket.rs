@@ -17,7 +17,7 @@ use tokio::{
     net::TcpStream,
 };
 
-use crate::limits::{CONNECTION_TURN, SOCKET_READ_BYTES_MAX};
+use crate::limits::{CONNECTION_TURN, SOCKET_READ_BYTES_MAX, WRITTEN_BYTES_A_READ_BYTE};
 
 /// When the connection's current turn ends.
 #[derive(Clone)]
@@ -47,11 +47,13 @@ pub struct Socket {
     end: TurnEnd,
     /// From a write that had to wait until all has been written.
     is_backed_up: bool,
+    /// What may be read meanwhile. Writes earn it, so that a fare need not wait for a slow download.
+    credit: usize,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream, end: TurnEnd) -> Self {
-        Self { stream, end, is_backed_up: false }
+        Self { stream, end, is_backed_up: false, credit: 0 }
     }
 }
 
@@ -61,17 +63,19 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.is_backed_up {
-            // The flush that ends this wakes the task.
+        let allowed = if self.is_backed_up { self.credit } else { SOCKET_READ_BYTES_MAX };
+        if allowed == 0 {
+            // The write or the flush that ends this wakes the task.
             return Poll::Pending;
         }
         ready!(self.stream.poll_read_ready(context))?;
         ready!(self.end.poll_time_left(context));
-        let length = buffer.remaining().min(SOCKET_READ_BYTES_MAX);
+        let length = buffer.remaining().min(allowed);
         let mut part = ReadBuf::new(buffer.initialize_unfilled_to(length));
         ready!(Pin::new(&mut self.stream).poll_read(context, &mut part))?;
         let read = part.filled().len();
         buffer.advance(read);
+        self.credit = self.credit.saturating_sub(read);
         Poll::Ready(Ok(()))
     }
 }
@@ -91,6 +95,13 @@ impl AsyncWrite for Socket {
         parts: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write_vectored(context, parts);
+        if let Poll::Ready(Ok(length)) = written
+            && self.is_backed_up
+        {
+            self.credit =
+                (self.credit + length / WRITTEN_BYTES_A_READ_BYTE).min(SOCKET_READ_BYTES_MAX);
+            context.waker().wake_by_ref();
+        }
         self.is_backed_up |= written.is_pending();
         written
     }

@@ -202,6 +202,11 @@ impl Permit {
         self.size
     }
 
+    /// Its holder is making progress, so its grace begins again.
+    pub fn renew(&self) {
+        self.quota.favour(&self.holder, Duration::ZERO);
+    }
+
     pub fn grow(&mut self, more: usize) -> Result<(), Limit> {
         if more == 0 {
             return Ok(());

@@ -58,3 +58,13 @@ fn holders_that_come_faster_than_others_close_overdraw_it_only_a_little() {
     let permits: Vec<_> = (0..1000).flat_map(take_twice).flatten().collect();
     assert_eq!(permits.len(), 64 + 64 / OVERDRAFT_ONE_IN);
 }
+
+#[test]
+fn a_holder_that_makes_progress_outlasts_a_newer_one_that_does_not() {
+    let quota = Quota::with_grace(Limit::Downloads, 4, Duration::ZERO);
+    let [reading, stalled, newcomer] = [1, 1, 1].map(connection);
+    let permits = [&reading, &stalled].map(|holder| quota.take(holder, 1).unwrap());
+    permits[0].renew();
+    assert!(quota.take(&newcomer, 1).is_ok());
+    assert_eq!([&reading, &stalled].map(is_closed), [false, true]);
+}
