@@ -44,9 +44,15 @@ impl Rejections {
     pub fn new(node: Arc<Node>) -> Self {
         let help =
             "Requests refused as overloaded, in whole or in part, by the limit that they hit";
+        let overloaded: Family<_, Counter> =
+            node.host.metric("gateway_overloaded", help, Family::default());
+        // An alert watches these, and would miss a burst in a series that did not begin at zero.
+        for limit in [Limit::Connections, Limit::OpenRequests] {
+            drop(overloaded.get_or_create(&[("limit", limit.name())]));
+        }
         Self {
             mean_hint_ms: node.spec.rules().block_interval().max(RETRY_HINT_MIN).as_millis() as u64,
-            overloaded: node.host.metric("gateway_overloaded", help, Family::default()),
+            overloaded,
             node,
         }
     }
