@@ -8,7 +8,7 @@ Found by an outside reviewer. It broke P6.
 again and printed `never=0`, and the simulation owed P6 to no bulk client.
 
 **Fix.** [Long terms](leaders.md): a slow leader is evicted, and an honest one then stays for a thousand blocks. Reports end with `expired=`, the funded rows whose bytes expired. The simulation owes P6 to each
-bulk client if all the clients' transfers fit in the blocks, or its own fit in its share.
+bulk client if all the clients' transfers fit in the blocks, or its own fit in its share. With 5 such liars of 16 on real processes, none of 202,751 fares now expires.
 
 **Cost.** That of long terms, which [their entry](leaders.md) records.
 

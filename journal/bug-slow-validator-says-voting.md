@@ -7,7 +7,7 @@ So did one whose clock was five minutes slow, and the check for a rolling restar
 
 **Cause.** The engine's mailbox held 1,024 messages, which it took in order, with a sync for each. `voting` went only by what the node itself had seen, and the check counted any traffic.
 
-**Fix.** The mailbox holds 8. Behind those the engine lets a finalization replace all that came before it, so a slow validator skips ahead. `voting` is false, with the reason in `activity`, while
+**Fix.** The mailbox holds 8. Behind those the engine lets a finalization replace all that came before it, so a slow validator skips ahead. In the same case it stays about 15 blocks behind, and the chain goes on within 14 s of the kill. `voting` is false, with the reason in `activity`, while
 f + 1 validators have left it behind, its clock is too slow for the last block, or it is cut off. Validators say whether they are voting when they answer for the lease, and the rolling restart and
 `QuorumAtRisk` go by the new `tollway_validators_voting`.
 
