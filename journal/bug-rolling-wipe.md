@@ -14,5 +14,7 @@ status, the guide says to wipe no other, and `HistoryMissing` fires.
 bound by their number instead: an independent tester measured about 160 a second on one busy machine, which is 18 minutes for a day of them and over four days for a year. If one fault too many
 happens meanwhile, the chain stands still for 2 s and four block intervals before it joins. The rest is computed.
 
+A liar that offers blocks which only it has, and then serves them falsely, makes each empty round slow. A tester saw that hold a vote back for 90 s, against 15 s with other lies.
+
 **Tests.** `a_wiped_validator_says_that_it_votes_only_once_its_history_is_back`. The two exceptions are in `a_wiped_validator_votes_before_its_history_is_back_if_the_chain_needs_it`
 and `a_gap_that_nobody_can_fill_keeps_no_validator_from_voting`.
