@@ -14,6 +14,13 @@ Found by an outside reviewer, and in the project's own documents. It broke P6.
 
 A stricter ramp, to the equal part plus what the last block took, was tried first. It kept more than 1% of a burst at a few gateways out of the next block.
 
+Other changes move the dice too, so these are the light clients' worst waits over many seeds, in blocks. The later runs also have other fixes to the mempool and the client.
+
+| Plan | Before | After |
+|---|---|---|
+| `flood-onset.ron` | 200 seeds: 15 at 2.6 or more, and one over 3 | 87 seeds: at most 2.3 |
+| 42000471, with its flood cut to 1.5 s | 150 seeds: 16 at 2.6 or more, and one over 3 | The same 150: at most 2.5 |
+
 **Cost.** In its first block, a burst at one gateway is forwarded sooner. That was not measured on a real network. A gateway that has had more than its part for a while, when a flood begins elsewhere, still has a deep lane to drain.
 
 **Tests.** `a_first_payment_does_not_wait_out_a_refusal_that_is_about_one_node` in the client. In `core/mempool/tests/forwarding.rs`, `room_that_was_offered_to_a_follower_is_kept…` and
