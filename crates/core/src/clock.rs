@@ -12,9 +12,9 @@ use tollway_protocol::Timestamp;
 /// A smaller step is believed at once. If it is wrong, the chain waits no longer than this.
 const STEP_MIN: Duration = Duration::from_secs(1);
 
-/// A step is doubted for as long as it is large, up to this. If every clock was rightly stepped forward,
-/// blocks are dated in the past for that long.
-const DOUBT_MAX: Duration = Duration::from_mins(5);
+/// A step is doubted for as long as it is large, up to this. A validator that a quorum needs can hold
+/// payments up for that long after its clock is corrected, so it is well under a transfer's default life.
+const DOUBT_MAX: Duration = Duration::from_secs(10);
 
 pub struct SteadyClock {
     /// The last reading that was believed, and when it was taken by the clock that never jumps.
@@ -56,11 +56,8 @@ mod tests {
             ("drift", &[[10, 5011, 0, 5011], [20, 5022, 0, 5022]]),
             ("fast for a moment", &[[1, 8601, 5000, 5001], [3, 5003, 5002, 5003]]),
             ("slow for a moment", &[[1, 1401, 5000, 1401], [3, 5003, 5000, 5003]]),
-            (
-                "a large step lasts",
-                &[[1, 8601, 0, 5001], [300, 8900, 0, 5300], [301, 8901, 0, 8901]],
-            ),
-            ("a small step lasts", &[[1, 5011, 0, 5001], [10, 5020, 0, 5010], [11, 5021, 0, 5021]]),
+            ("a large step lasts", &[[1, 8601, 0, 5001], [10, 8610, 0, 5010], [11, 8611, 0, 8611]]),
+            ("a small step lasts", &[[1, 5006, 0, 5001], [5, 5010, 0, 5005], [6, 5011, 0, 5011]]),
             ("a slow clock is corrected", &[[1, 8601, 8600, 8601]]),
         ];
         let at = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
