@@ -15,7 +15,7 @@ was a fifth of all that it counted.
  The test keeps its bound, and counts from when every client has been served twice.
 Sending trials with hedged transfers was tried, and dropped: it gave a censor the oldest ones again.
 
-**What is left.** On 4 cores that were shared with builds, where the test asks for 12, it failed 1 run of 7, against 3 of 8 while queues that were draining were still copied. In that run one client got more, and the others alike less.
+**What is left.** On 4 cores that were shared with builds, where the test asks for 12, it failed 1 run of 13, against 3 of 8 while queues that were draining were still copied. In that run one client got more, and the others alike less.
 It was not traced. An earlier trace shows such a case: a node that lags refuses everyone, and goes on draining the long queue that it took from the first client. That is about 1,500 transfers, so it can break the bound only
 where fewer than about 7,500 are ordered in 10 s.
 
