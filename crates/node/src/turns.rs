@@ -210,6 +210,19 @@ mod tests {
         }
     }
 
+    /// A request is not polled while its connection waits for a turn at the cores.
+    #[test]
+    #[should_panic(expected = "the turn is idle")]
+    fn known_bug_a_turn_is_not_kept_by_a_request_that_is_waiting_for_its_connection() {
+        let turns = Turns::new(1);
+        let first = block_on(turns.take());
+        let mut not_polled = turns.take().boxed();
+        assert!((&mut not_polled).now_or_never().is_none());
+        drop(first);
+        let other = turns.take_for(Caller { source: Source(2), port: 0 });
+        assert!(other.now_or_never().is_some(), "the turn is idle");
+    }
+
     #[test]
     fn no_turn_is_lost_or_gained_when_a_caller_stops_waiting() {
         let turns = Turns::new(1);

@@ -98,7 +98,8 @@ pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// How long a client has for each of its TLS handshake, its first request's head, and any body.
 pub const RECEIVE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// From a request's head to the last byte of its answer. Its connection is then closed.
+/// From a request's head to the last byte of its answer. Its connection is then closed, or only
+/// the request if a proxy has passed it on over HTTP/2.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub const HEAD_BYTES_MAX: u32 = 16 << 10;

@@ -137,7 +137,7 @@ impl Connection {
                 stream.poll_unpin(context)
             });
             match closer {
-                Some(closer) => self.unless_closed(&closer, stream).await,
+                Some(closer) => self.unless_closed(&closer, timeout(REQUEST_TIMEOUT, stream)).await,
                 None => stream.await,
             }
         }));
@@ -154,7 +154,9 @@ impl Connection {
             }
             let Some(idle) = requests.last_began().map(|it| it.elapsed()) else { return };
             let oldest = requests.oldest_began();
-            let is_overdue = oldest.is_some_and(|it| it.elapsed() > REQUEST_TIMEOUT);
+            // The margin lets a request that can be closed alone go first.
+            let is_overdue =
+                oldest.is_some_and(|it| it.elapsed() > REQUEST_TIMEOUT + RECEIVE_TIMEOUT);
             let is_done = idle > CONNECTION_IDLE_MAX + CLOSE_GRACE && oldest.is_none();
             if is_overdue || is_done {
                 return;
