@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
 use tollway_client::{Answer, Node, Outcome};
-use tollway_protocol::{AccountId, Amount, Code, Payee, SignedTransfer, Transfer};
+use tollway_protocol::{AccountId, Amount, Code, Payee, SignedTransfer, Timestamp, Transfer};
 use tollway_rig::{
     funding::Funding,
     local::Setup,
@@ -142,11 +142,31 @@ async fn a_node_whose_clock_makes_it_refuse_ordinary_transfers_is_not_ready() {
 const DOOMED_TRANSFERS: usize = 500;
 
 /// Gives the first node transfers that expire while the other validators are paused.
+///
+/// It takes none without a quorum, so they are paused between that and the next block's time.
 async fn expire_in_an_outage(site: &Site, lifetime: Duration) {
     let (payer, network, others) = (Payer::new(site), &site.network, 1..4);
-    let doomed = sign(&payer, DOOMED_TRANSFERS, lifetime);
-    others.clone().for_each(|node| network.pause(node).unwrap());
-    assert_eq!(offer(&payer.client.nodes()[0], doomed).await, Some(Vec::new()));
+    let (probe, interval) = (network.probe(0), payer.client.spec().rules().block_interval());
+    let height = async || probe.status().await.unwrap().ordered_height;
+    for attempt in 1.. {
+        assert!(attempt <= 10, "the validators were never paused in time");
+        // The first node would go on to propose them.
+        network.have_one_lead(&others).await.unwrap();
+        let (doomed, seen) = (sign(&payer, DOOMED_TRANSFERS, lifetime), height().await);
+        network.until("a block commits", async || height().await > seen).await.unwrap();
+        let last = payer.client.nodes()[0].block(height().await).await.unwrap();
+        let next_block_at = last.time_ms.plus(interval);
+        let refusals = offer(&payer.client.nodes()[0], doomed).await;
+        others.clone().for_each(|node| network.pause(node).unwrap());
+        if Timestamp::from(SystemTime::now()) < next_block_at {
+            assert_eq!(refusals, Some(Vec::new()));
+            break;
+        }
+        // These may be paid, which the node remembers in their sender's favour for a while.
+        others.clone().for_each(|node| network.resume(node).unwrap());
+        let forgotten_at = height().await.plus(10);
+        network.until("blocks pass", async || height().await >= forgotten_at).await.unwrap();
+    }
     tokio::time::sleep(lifetime + Duration::from_secs(1)).await;
     others.for_each(|node| network.resume(node).unwrap());
 }

@@ -278,8 +278,10 @@ async fn a_validator_that_finds_another_chains_snapshot_in_its_folder_halts() ->
     ensure!(refusal.contains("of another chain"), "the export says {refusal:?}");
 
     nodes.network.start(3)?;
-    let status = nodes.network.wait_for(3, |_| true).await?;
-    ensure!(nodes.status(3).await["conflicting_chain"] == true, "it took the snapshot: {status}");
+    nodes.network.wait_for(3, |_| true).await?;
+    // It is alone, so only its own files can make it halt.
+    let has_halted = async || nodes.status(3).await["conflicting_chain"] == true;
+    nodes.network.until("it halts on the snapshot", has_halted).await?;
     nodes.keeps(3, &own).await?;
     ensure!(nodes.network.probe(3).count(r#"tollway_events_total{kind="divergence"}"#).await? == 0);
     nodes.end()
