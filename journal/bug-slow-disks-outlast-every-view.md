@@ -12,7 +12,7 @@ disk, and liars can raise the bound.
 
 **Cost.** After such a spell the backstop, and the repeating of a lost vote to end a term, are up to four times slower for some seconds.
 
-**Open** for disks that are slower still. On real processes, payments went on with syncs of 220 ms on all four, and of 300 ms on one that was needed. An independent tester then found two limits, which have no test yet:
+**Open** for disks that are slower still. On real processes, payments went on with syncs of 220 ms on all four, and of 300 ms on one that was needed. An independent tester then found two limits. `known_bug_payments_stop_while_every_sync_takes_a_second` shows the harm:
 
 - From about 400 ms, blocks are 4 s apart, so every batch expires before a cut can name it. Blocks commit, all empty, and payments expire.
 - If every sync suddenly takes 500 ms or more, every leader is evicted before any vote's sync is timed, so the bound never grows enough, and nothing commits.

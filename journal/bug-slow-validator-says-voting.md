@@ -13,7 +13,7 @@ f + 1 validators have left it behind, its clock is too slow for the last block, 
 
 A status could also say `voting` with execution k + 1 blocks behind `ordered_height`, which counts a commit that is stored and not yet published. Both now come from the same figures. That race was seen once in 5,623 statuses, and has no test of its own.
 
-**Open.** A validator that hears the others and is not heard still says `voting`, though their `tollway_validators_voting` leaves it out. It has no test yet.
+**Open.** A validator that hears the others and is not heard still says `voting`, though their `tollway_validators_voting` leaves it out. `known_bug_a_validator_that_is_not_heard_says_that_it_votes` shows it.
 
 **Cost.** That answer between peers has one more byte, so all nodes need the new program. A validator that is left behind, or whose clock is slow, gives up its term at once.
 

@@ -8,6 +8,7 @@ use super::{
     calm_network,
     scene::{Said, Scene},
 };
+use crate::simulate::wires::{Obstacle, Traffic};
 
 fn seconds(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
@@ -85,5 +86,34 @@ fn a_validator_that_is_cut_off_does_not_say_that_it_votes() {
         assert_eq!(scene.gateway(leader).node.validators_voting(), 3);
         world.wires.clear(deaf);
         assert!(scene.within(seconds(2), || scene.status(deaf).voting).await);
+    });
+}
+
+#[test]
+#[should_panic(expected = "a validator that nobody hears says so")]
+fn known_bug_a_validator_that_is_not_heard_says_that_it_votes() {
+    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+        let [.., mute] = scene.by_turn();
+        let (from, to, delay) = ([mute].into(), (0..4).collect(), Duration::ZERO..=Duration::ZERO);
+        let obstacle =
+            Obstacle { from, to, traffic: Traffic::All, loss: 1.0, delay, keeps_order: false };
+        world.wires.obstruct(0, obstacle);
+        let says_so = scene.within(seconds(20), || !scene.status(mute).voting).await;
+        assert!(says_so, "a validator that nobody hears says so");
+    });
+}
+
+/// `journal/bug-slow-disks-outlast-every-view.md` has the two limits that such disks meet.
+#[test]
+#[should_panic(expected = "payments go on however slow the disks")]
+fn known_bug_payments_stop_while_every_sync_takes_a_second() {
+    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+        world.machines.iter().for_each(|it| it.ailments.lock().sync_delay = seconds(1));
+        world.sleep(seconds(60)).await;
+        let (fare, deadline) = (scene.fare(), world.elapsed() + seconds(50));
+        while scene.submit(0, fare).await != Said::Certified {
+            assert!(world.elapsed() < deadline, "payments go on however slow the disks");
+            world.sleep(world.interval()).await;
+        }
     });
 }
