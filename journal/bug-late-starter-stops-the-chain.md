@@ -16,6 +16,12 @@ The first form of the fix kept a list of the networks joined. An independent tes
 list, a mark left by another network's `join`, and a backup of the folder as `keygen` left it. So the note now names the key and its own inode and birth
 time, and the mark names the network. The same tester found that a key without the list had no way to get a mark.
 
+A second tester did it with a backup made of hard links, so `join` now empties the note before it removes it.
+
+**Open,** and new with this fix. If a copy of the folder is joined with `--first-time` and votes, the original still has its note. A plain `join` in it then marks the key, and that validator is
+[an old disk](bug-old-disk-signs-twice.md): it signed twice in one run of three. No file can know what a copy has done. Dropping the note would close it, but a launch without `--first-time` could then stop for good,
+which is worse. `join` and the guide say what to do. `known_bug_the_folder_that_keygen_made_vouches_for_nothing_once_a_copy_has_joined` shows it.
+
 **Cost.** A copy of `data` from before the first start used to be an empty disk, and is now an old one: any later signature that a peer
 shows exposes it. So is a snapshot of the volume from between `keygen` and `join`. A key that is copied before it joins, or kept for a new genesis, needs
 `--first-time`, and a false `--first-time` makes an old disk too. Speed was not measured.

@@ -34,6 +34,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Options {
     /// Send a few hundred transfers a second, with hot senders and some mistakes, to watch on the
     /// dashboard. Accounts 1 to 9 are left alone.
+    //
+    // It gives the dashboard something to show. It is off because it spends from the test accounts and fills
+    // the disk. Give it to look around, and not to test a client. There is no gain to measure. See
+    // `journal/dashboard.md`.
     #[arg(long)]
     demo: bool,
     /// The network's folder. If it holds one already, that chain goes on. The options below are

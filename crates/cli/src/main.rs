@@ -30,6 +30,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "tollway", version, after_help = exit::HELP)]
 struct Arguments {
     /// Print the result as one JSON value.
+    //
+    // It gives scripts a form that does not change with the wording. It is off because people read the text.
+    // Give it in scripts. There is no gain to measure, and no journal entry.
     #[arg(long, global = true)]
     json: bool,
     #[command(subcommand)]

@@ -55,6 +55,9 @@ pub struct Bench {
     #[arg(long, default_value_t = 0)]
     pub followers: usize,
     /// Give the liars no clients, so that the waits show only what they do to honest nodes' clients.
+    //
+    // It leaves lying gateways out of the figures. It is off because real clients meet those too. Use it to
+    // study the lanes. Its gain was not measured. See `journal/forwarding.md`.
     #[arg(long)]
     honest_gateways: bool,
     /// The round trip between any two nodes. Clients reach the nodes with no delay.
@@ -64,6 +67,9 @@ pub struct Bench {
     #[arg(long)]
     pub out: Option<PathBuf>,
     /// Look for the highest rate held with p99 under 1 s, starting from --rate.
+    //
+    // It finds the rate for you. It is off because it takes many runs. Use it to compare two builds' highest
+    // rates. There is no gain to measure. See `journal/one-box.md`.
     #[arg(long, conflicts_with = "plan")]
     pub search: bool,
     /// Run the nodes and the load on only this many cores.
@@ -79,6 +85,9 @@ pub struct Bench {
     #[arg(long, value_name = "BLOCKS", default_value_t = 0)]
     pub expiring_blocks: u32,
     /// Print each second's figures too.
+    //
+    // It shows when waits rose. It is off because it is long. Use it for runs with a fault or a burst. There
+    // is no gain to measure. See `journal/load-tool.md`.
     #[arg(long)]
     pub timeline: bool,
 }

@@ -36,6 +36,10 @@ enum Command {
         #[arg(long)]
         out: PathBuf,
         /// Write no trace: `load` can generate the same rows itself.
+        //
+        // It saves writing and copying the trace. It is off because the file is the record of what was
+        // offered. Use it for long runs on many machines. Its gain was not measured. See
+        // `journal/load-tool.md`.
         #[arg(long)]
         funding_only: bool,
         #[command(flatten)]
@@ -56,6 +60,9 @@ enum Command {
         #[arg(long)]
         out: Option<PathBuf>,
         /// Print each second's figures too.
+        //
+        // It shows when waits rose. It is off because it is long. Use it for runs with a fault or a burst.
+        // There is no gain to measure. See `journal/load-tool.md`.
         #[arg(long)]
         timeline: bool,
     },

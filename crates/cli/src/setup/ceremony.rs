@@ -77,13 +77,18 @@ pub struct JoinOptions {
     #[arg(long, value_name = "FILE", default_value = "accounts.csv")]
     accounts: PathBuf,
     /// Join although the old network's blocks above this one are left out of those accounts.
+    //
+    // It lets a new network start without blocks that nobody can read. It is off because their certified
+    // transfers are lost. Give it only once the operators have agreed to that, or for an export by an older
+    // program. There is no gain to measure. See `journal/bug-last-resort-drops-payments.md`.
     #[arg(long, value_name = "HEIGHT")]
     leave_out_above: Option<Height>,
     /// Say that this key has never run on this network, so that it may start late and still count. A
     /// key that `keygen` has just made in this folder needs no saying.
     //
-    // It is off because a validator that has voted, and is then joined with it, can sign twice. Give it
-    // once, for a kept key on a new genesis. See `journal/bug-late-starter-stops-the-chain.md`.
+    // Without it a late start and one more fault can stop the chain for good, as they did in 5 runs of 5. It
+    // is off because a validator that has voted, and is then joined with it, can sign twice. Give it once,
+    // for a copied key or a kept one on a new genesis. See `journal/bug-late-starter-stops-the-chain.md`.
     #[arg(long)]
     first_time: bool,
     /// What you agreed that a transfer costs.
@@ -187,6 +192,10 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
     match listed {
         Some(number) if is_unused => {
             data_folder::mark_key_as_unused(&options.dir, UnusedKey::new(&spec, number))?;
+            note(
+                "Noted that this key has not voted. If a copy of it has ever run on this network, \
+                 remove data/ before starting, or this validator can sign twice.",
+            );
         }
         Some(_) => eprintln!(
             "This key may have voted on this network. If the chain has begun when the validator starts, \

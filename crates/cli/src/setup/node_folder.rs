@@ -44,6 +44,8 @@ pub fn take_new_key_note(folder: &Path, identity: PublicKey) -> Result<bool> {
             read => read?,
         };
         let is_new = found == new_key_note(folder, identity)?.as_bytes();
+        // Emptied first, since a backup made of hard links shares the file.
+        File::create(&path)?.sync_all()?;
         fs::remove_file(&path)?;
         durable::sync_name(&path).map(|()| is_new)
     };

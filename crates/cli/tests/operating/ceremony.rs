@@ -147,15 +147,32 @@ fn join_notes_that_a_key_has_not_voted_only_if_it_is_new_or_the_operator_says_so
         assert_ne!(is_marked, is_warned, "{setup}");
         is_marked
     };
-    assert!(join("cp -a 0 backup", ""));
+    assert!(join("cp -a 0 backup; cp -al 0 linked", ""));
     for loss in [
         "rm -r 0/data 0/node.toml",
         "rm -r 0; cp -a backup 0",
+        "rm -r 0; mv linked 0",
         "rm -r 0; mv new-machine 0; cp backup/node.key backup/card.json 0",
     ] {
         assert!(!join(loss, ""), "{loss}");
     }
     assert!(join("rm 0/node.toml", " --first-time"));
+}
+
+/// No file can know what a copy of it has done: `journal/bug-late-starter-stops-the-chain.md`.
+#[test]
+#[should_panic(expected = "the original is taken for a key that has not voted")]
+fn known_bug_the_folder_that_keygen_made_vouches_for_nothing_once_a_copy_has_joined() {
+    let root = tempdir().unwrap();
+    let root = root.path();
+    prepare(root, 9000, &SecretKey::generate());
+    succeed(root, GENESIS);
+    let copied = Command::new("cp").current_dir(root).args(["-a", "0", "server"]).status();
+    assert!(copied.unwrap().success());
+    succeed(root, "join --dir server --network public --first-time");
+    succeed(root, "join --dir 0 --network public");
+    let is_marked = root.join("0/data").join(UnusedKey::PARTITION).exists();
+    assert!(!is_marked, "the original is taken for a key that has not voted");
 }
 
 #[tokio::test]

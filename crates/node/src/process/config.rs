@@ -31,11 +31,17 @@ pub struct Config {
     pub key: PathBuf,
     pub listen: SocketAddr,
     pub threads: Option<NonZeroUsize>,
+    /// Off by default. With it, a network begins its chain with no `tollway begin`. It is off because a
+    /// network that lost every disk would then begin again by itself. Turn it on where the money is not real,
+    /// as `init` does. There is no gain to measure. See `journal/second-chain.md`.
     #[serde(default)]
     pub test_network: bool,
     pub api: Api,
     #[serde(default)]
     pub history: History,
+    /// Unset by default. It lets a network go on after two chains have met. It is unset because it makes a
+    /// node ignore every proof of the other chain. Set it on every node, once the operators have agreed on
+    /// one. There is no gain to measure. See `journal/choosing-a-chain.md`.
     pub choice: Option<Choice>,
     pub validators: Vec<Peer>,
     #[serde(default)]
@@ -46,6 +52,10 @@ pub struct Config {
 #[serde(deny_unknown_fields)]
 pub struct Api {
     pub listen: SocketAddr,
+    /// Off by default. It hides clients' requests on the way, and shows them which node answers. It is off
+    /// because it needs a certificate, and proofs hold without it. Turn it on wherever clients come over a
+    /// network that you do not control. Its cost was not measured. Only `journal/bug-tls-key-in-log.md`
+    /// concerns it.
     pub tls: Option<TlsFiles>,
     /// Off by default. With it, each client behind a proxy has its own share of the gateway. Without
     /// it they have one between them, and a busy one once made every till wait 26 s. It is off because

@@ -51,6 +51,10 @@ pub struct Options {
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
     /// Stop when standard input closes, so as not to outlive the program that started this one.
+    //
+    // It leaves no orphan when the parent is killed. It is off because a service has no standard input, and
+    // would stop at once. Give it when a program starts nodes, as `devnet` does. Not measured, and no journal
+    // entry concerns it.
     #[arg(long)]
     pub until_stdin_closes: bool,
 }

@@ -37,6 +37,9 @@ pub struct Faults {
     #[arg(long, default_value_t = 100_000)]
     accounts: u32,
     /// Add no follower. It shares each fault of validator 0, and only it has statements to check.
+    //
+    // It saves a process. It is off because statements then go unchecked. Use it when cores are short. Its
+    // gain was not measured. See `journal/checker.md`.
     #[arg(long)]
     no_follower: bool,
     /// Also stop that follower for this long, and add a second that suffers no fault. Make it longer
@@ -50,6 +53,9 @@ pub struct Faults {
     #[arg(long, value_delimiter = ',')]
     only: Vec<Kind>,
     /// Make no fault but the lies.
+    //
+    // It shows what the lies do alone. It is off because faults are what this command is for. Use it for a
+    // control. Its gain was not measured. See `journal/joint-lies.md`.
     #[arg(long, conflicts_with = "only")]
     none: bool,
     #[command(flatten)]

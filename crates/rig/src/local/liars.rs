@@ -20,6 +20,9 @@ pub struct Liars {
     #[arg(long)]
     lie: Option<String>,
     /// Have the first leader and the next two among them. They all behave until the load starts.
+    //
+    // In a short run no liar might lead otherwise. It is off because it is the worst case and not the usual
+    // one. Use it for lies that only a leader can tell. Its gain was not measured. See `journal/leaders.md`.
     #[arg(long = "liars-lead", requires = "lie")]
     lead: bool,
 }

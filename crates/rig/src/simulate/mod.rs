@@ -67,23 +67,38 @@ pub struct Simulate {
     plan: Option<PathBuf>,
     /// In place of faults, have f validators lie in a calm network with 20 ms round trips, and fail
     /// if a commit gap or a funded transfer's wait passes 5 s.
+    //
+    // It bounds waits, which faults would excuse. It is off because it tries no fault. Use it after a change
+    // to the lanes or the leaders. Its gain was not measured. See `journal/waiting.md`.
     #[arg(long, conflicts_with = "plan")]
     waiting: bool,
     /// Draw overload for every seed, and not for one in twenty, and print how clients were served.
+    //
+    // It tries twenty times as many overloads. It is off because those seeds are slow. Use it after a change
+    // to the mempool or the client. See `journal/simulation.md`.
     #[arg(long, conflicts_with_all = ["plan", "waiting"])]
     overload: bool,
     #[command(flatten)]
     attack: Attack,
     /// Print each seed's plan, as `--plan` reads it, and run nothing.
+    //
+    // A printed plan stays the same when the draws change. It is off because nothing runs. Use it to keep a
+    // seed that failed. Its gain was not measured. See `journal/simulation.md`.
     #[arg(long)]
     print_plans: bool,
     /// How many seeds run at once. The default is one for each core.
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
     /// Fail unless the seeds reach every rare path, which takes a hundred or so.
+    //
+    // It shows that the seeds still reach what they are for. It is off because a few seeds cannot. Use it for
+    // long runs. Its gain was not measured. See `journal/simulation.md`.
     #[arg(long)]
     demand_rare_paths: bool,
     /// Start no more seeds once one has failed.
+    //
+    // It saves the remaining seeds. It is off because how many fail is worth knowing. Use it when one failure
+    // is the answer, as with a planted bug. Its gain was not measured. See `journal/simulation.md`.
     #[arg(long)]
     fail_fast: bool,
     /// Print each seed's plan and digest, and its nodes' logs at this level or by this filter.
