@@ -202,3 +202,4 @@ The same review planted bugs by hand, and the tests of `core` and `ledger` misse
 | `a_peer_whose_height_is_pruned_here_is_shown_the_last_landmark_below_it` | Asked about heights 9, 49 and 899 | 8, 48 and 898 | Its made-up blocks do not name their parents, and a neighbouring landmark now rightly conflicts with such a block | Not yet checked. |
 | `expire_in_an_outage`, for two tests in `load/expiry.rs` | Paused three validators, and then had the fourth accept 500 transfers | Has them accepted just after a block, and pauses the three before the next is due. If it was too late for that, it sets the scene again | It relied on a node admitting transfers with no quorum, which was a bug. The outage and every check are the same | Not yet checked. |
 | `a_validator_that_finds_another_chains_snapshot_in_its_folder_halts` | Had to be halted by its second answer | Waits for the halt, with every other node down | Nothing orders that check before the API's start, so it could fail by chance | **Accepted:** an independent tester asked for this very change. |
+| `blackbox/run.py`, the `proxy` run | The nodes knew nothing of the proxy | It is listed in `api.proxies` | That setting is the fix. The load and the verdicts are the same | Not yet checked. |
