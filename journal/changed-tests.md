@@ -103,7 +103,7 @@ A leader used to change with every view, and now stays for longer than any test 
 | `a_leader_whose_blocks_would_take_too_long…`, which is new | A block of over ten floors is committed | Some proposal is refused. The largest block is only printed | Voters now abstain on such a block | **Accepted in part.** A refusal for any reason would do, and no size was judged. **Closed:** the refusal must be for its size, and no block may be over ten floors |
 | `a_lone_trusted_node_cannot_keep_all_the_traffic` | With three of four gateways down, the fourth gets every request until the others are due a trial | That is not asserted. All four take turns | The better half are always in use, so that liars cannot become the only trusted ones | **Not as strict.** A client that can reach under half of its gateways sends most first attempts to the others, and loses a hedge's delay on each if they are silent. No test bounds that. **Open** until one in `pacing` bounds the waits with three of four paused |
 | `onset`: a node that stops while all have queues | The request is hedged within 1 s | After twice the median of the stated queues, or half of the transfer's life | Guessing queues from drips of certificates left transfers to expire | **Not as strict.** In an overload a censor may hold a transfer for seconds longer. The only bound is the unchanged `a_censor_cannot_hide_behind_a_backlog`, at 12 s against 8 s with no censor. The other cases are as exact as before. **Open** until a case bounds how long a node that stops keeps a request |
-| How long the verdict on waiting runs | One round of leaders, which was all that a liar could use | 34 s, where a liar that stays inside the deadline leads for 500 s | Nobody chose this | **Not as strict** for harm that builds up. Before 1d93ae6, `backdate` passed its test of 25 s, and in 240 s left half of the payments uncertified. It now keeps them for 240 s, with waits under 0.8 s. `lapse` and a test in `core` guard that fix. **Open** until a test runs the lies that keep their term for a whole term `backdate,pad` and `lapse` now run for 240 s, which guards that fault. `just-in-time` and `bide` do not, so this stays open |
+| How long the verdict on waiting runs | One round of leaders, which was all that a liar could use | 34 s, where a liar that stays inside the deadline leads for 500 s | Nobody chose this | **Not as strict** for harm that builds up. Before 1d93ae6, `backdate` passed its test of 25 s, and in 240 s left half of the payments uncertified. It now keeps them for 240 s, with waits under 0.8 s. `lapse` and a test in `core` guard that fix. **Open** until a test runs the lies that keep their term for a whole term. `backdate,pad` and `lapse` now run for 240 s, which guards that fault. `just-in-time` and `bide` do not, so this stays open |
 | `a_sender_whose_transfers_expired_in_an_outage_is_served_after_it` | Blocks of 500 ms, transfers that live 3 s, and an outage of 4 s, which is a batch's lifetime | Blocks of 1 s, transfers that live 4 s, and an outage of 5 s, inside a batch's 8 s. The assertions are the same | A new leader proposes at once. In half of the runs its block dropped the batch before a cut named it, and nobody is blamed for a dropped batch | **Accepted, as strict.** The sender must still be throttled and then served, in half as many blocks. The checker asked for a wait until the lane is open, and for a second test with the old timing and no throttle. Both were then added |
 
 ### As strict, or obsolete
@@ -156,50 +156,66 @@ The same review planted bugs by hand, and the tests of `core` and `ledger` misse
 | A read's bound takes one answer too few | `sync/freshness.rs`: `a_reads_bound_is_the_lowest_height_that_a_whole_quorum_has_not_gone_beyond` |
 | A debtor's turn is not halved | `mempool`: `an_address_in_debt_gets_half_as_much_of_the_lane_as_one_that_is_not` |
 
-## The round of bug fixes
-
-| Test | Old | New | Reason | Verdict |
-|---|---|---|---|---|
-| `a_seed_and_the_burn_rounds_decide_every_byte` | 13 files | 21 files | `init` leaves a mark and a label for each validator | Not yet checked. |
-| `a_node_that_cannot_write_exits_with_a_failure_and_says_why` | Made `data` | Uses the one that `init` made | The same | Not yet checked. |
-| The simulation's seeds, and `early-loss.ron` | Machines began on empty disks. Faults waited for first votes, and the plan had to reach `loss_refused_before_a_first_vote` | They begin with the mark, some late. No fault waits, the loss is carried out, and the plan has to reach `loss_before_a_first_vote` | The rule hid a bug | Not yet checked. |
-
 ## When the known bugs were fixed
 
-| Test | Old | New | Reason | Verdict and state |
-|---|---|---|---|---|
-| `gaps.rs`, the follower that is exported twice; `found` in `last_resort.rs` | Both exports went to one folder. `join` had no list of accounts | Each has its own folder. `join` is given the list | `export` no longer replaces an archive, and `join` demands a list. No assertion changed | Not yet checked. |
-## When history was made to last
+Each change to a test, verdict, plan, lie, planted bug, alert's test or check from outside was checked by a second person, who wrote none of them and read the differences.
+Almost no test was run for this. "Which is new" marks a test that was written with one of these fixes and changed afterwards.
+
+### Rejected, or accepted only in part
 
 | Test | Old | New | Reason | Verdict and state |
 |---|---|---|---|---|
-| `a_follower_fetches_what_lies_below_blocks_that_no_node_has` | Validators pruned while both followers were down | A third follower runs until they have pruned, and is then killed. Every check is kept | Validators now prune nothing that no follower holds | Not yet checked. |
-| `a_follower_knows_a_longer_chain_that_has_pruned_every_height_they_share` | The same, with its one follower down | A second follower is wiped with the validators, and killed once they have pruned. Every check is kept | The same | Not yet checked. |
-| `plans/dropped-snapshots.ron` | Four validators, and the only follower was wiped while they pruned | Seven validators and no follower. Validator 4 is wiped, with the same liar, times and path to reach. The old plan must still pass, in `past-failures/` | Validators no longer prune while their only follower recovers, so the old plan could not reach its path | Not yet checked. |
-| `a_mistake_in_the_configuration_is_reported_by_name` | Replaced `"12m"` with `"soon"` | Replaces `"forever"` | The default changed | Not yet checked. |
-| `HistoryMissing` in `alerts.test.yml` | A wiped validator raised no alert | It must raise one | The old case pinned the bug | Not yet checked. |
-| `a_log_of_another_version_or_network_is_refused_and_left_alone`, `a_data_folder_of_the_format_before_lanes_is_refused_under_a_new_genesis` | The messages named formats 4 and 3 | They name 5 and 4 | The format changed | Not yet checked. |
-| The tests in `rpc/statements/index.rs` | `write(lines, covered)` | `write(height, lines, covered)`, with the same checks | Each write leaves a mark for its block | Not yet checked. |
-| `a_bad_signature_takes_the_word_of_more_nodes_than_can_lie`, Python's `test_a_refusal_takes_more_nodes_than_can_lie` and `test_what_cannot_be_paid_ends_in_a_certain_no`, and the replay in `last_resort.rs` | f + 1 listed nodes made a bad signature `Refused` | It is `Unknown` with that reason, whatever their number | They pinned [a bug](bug-refused-but-paid.md) | Not yet checked. |
-| `a_sponsored_account_pays_with_its_own_key…` | `pay` with the wrong key exits with 3 | With 4, and the same reason | The same | Not yet checked. |
-| The simulation's verdict that a transfer which expires in the calm gets an outcome | A forgery had to end as `Refused` | It has to end as `Unknown` with `bad_signature` as the reason. Only bytes that are truly forged may | The same | Not yet checked. |
-| `test_a_balance_is_what_is_proved_and_no_older_than_asked` | One honest node behind three bad ones | f + 1 honest nodes behind the same three | [A balance needs f + 1 answers](bug-stale-balance-called-verified.md) | Not yet checked. |
-| `a_journal_that_this_engine_did_not_write_counts_as_empty` | Another validator's journal counted as empty | That case is `another_validators_journal_stops_the_node_and_stays_as_it_is`. The others must also be found set aside | It pinned the deletion of another node's journal | Not yet checked. |
-| `a_conflict_met_just_before_a_snapshot_is_remembered_after_a_restart` | Called `may_skip_to` | Calls `tie_own_blocks`, and expects `Halted` | The comparison with peers moved there, before the fetch | Not yet checked. |
-| Python: `test_what_a_full_network_refused_is_sent_again_oldest_first` | Eight single calls are eight requests, and are sent again in order of expiry | Eight calls of 1,024 are refused, and every row is then sent in order of expiry, one request at a time | Calls now share requests | Not yet checked. |
-| Python: `test_a_bad_node_neither_stops_a_payment…`, `test_no_number_of_unsigned_refusals…` and `test_payments_get_past_a_paused_validator` | Concurrent calls, so that each began at another node | Calls one after another, which take the nodes in turn | Concurrent calls would share one request, and might not meet the bad node | Not yet checked. |
-| `empty_blocks_that_are_committed_do_not_save_their_leader` | 6 rides a block | 60, with the same seed and bounds | Its lower bound shows that the lie does harm, and needs a ride within about 0.1 s of the last honest cut. With 6 that was chance, and the round of questions for submissions moved it: the longest wait was 684 ms. It is now 1,103 ms, and the upper bound is harder to keep | Not yet checked. |
-| The planted bug `lease-long` | The lease lasts three periods | And submissions skip their round of questions | With that round, a long lease admits nothing | Not yet checked. |
-| `QuorumAtRisk` in `alerts.test.yml` | By `tollway_validators_heard` | By `tollway_validators_voting` | The alert changed | Not yet checked. |
-| `a_validator_offers_forwarders_the_room_that_its_queue_leaves_or_else_their_next_turns` | With 2,000 queued by followers, the offer is 0 | It is 200 | That row pinned [a bug](bug-forwarder-ignores-offers.md) | Not yet checked. |
-| `a_backlog_from_bulk_clients_does_not_crowd_out_single_fares` | Began to count shares as soon as the clients had backlogs | First waits until each has been served twice more. The bound, the load and the spans are the same | It counted what the first client had put in empty lanes [before the others offered anything](bug-client-avoids-an-honest-gateway.md) | Not yet checked. |
-| `a_validator_given_headers_without_finalizations_fetches_them` | Wiped the validator without end, until it asked the liar | Fails after 40 wipes | It could hang | Not yet checked. |
-| `only_a_keys_first_join_of_a_network_says_that_it_has_not_voted` | A kept key was marked on a new genesis | Replaced by `join_notes_that_a_key_has_not_voted_only_if_it_is_new_or_the_operator_says_so`: that takes `--first-time`, and three ways to a false mark are refused | The list of networks could be fooled | Not yet checked. |
-| `blackbox/check.py`, R4 | Votes conflict only within a view | Also, no *finalize* after a *nullify* in the same term | Leaders have terms | **Accepted:** it is stricter, and was written by an independent tester. |
-| `blackbox/suite.py`, `late` and `late-betrayed` | The liar also stalled | It tells `false-testimony`, or `false-balances` | With terms, a stalling leader and a validator yet to start are two faults of four, so the chain never began and `late` tested nothing | **Accepted:** an independent tester chose the lies, and saw `late-betrayed` fail with them before the fix for late starters. |
-| `assert_held_up` in `simulate/tests/leaders.rs`, for `slow-proposal`, `postpone` and `slow-quorum` | Two liars hold the chain up for under 1.82 s | Under 2.42 s. They take about 2.0 s. For `stall` it falls to 1.42 s | Blocks are an interval apart again (A1), so each liar that leaves a block costs that interval | Not yet checked. |
-| `a_block_is_an_interval_after_its_parent_unless_its_leader_is_new` | A term's first block may be 1 ms after its parent | `a_terms_first_block_is_an_interval_after_its_parent_like_any_other` | It pinned the bug | Not yet checked. |
-| `a_peer_whose_height_is_pruned_here_is_shown_the_last_landmark_below_it` | Asked about heights 9, 49 and 899 | 8, 48 and 898 | Its made-up blocks do not name their parents, and a neighbouring landmark now rightly conflicts with such a block | Not yet checked. |
-| `expire_in_an_outage`, for two tests in `load/expiry.rs` | Paused three validators, and then had the fourth accept 500 transfers | Has them accepted just after a block, and pauses the three before the next is due. If it was too late for that, it sets the scene again | It relied on a node admitting transfers with no quorum, which was a bug. The outage and every check are the same | Not yet checked. |
-| `a_validator_that_finds_another_chains_snapshot_in_its_folder_halts` | Had to be halted by its second answer | Waits for the halt, with every other node down | Nothing orders that check before the API's start, so it could fail by chance | **Accepted:** an independent tester asked for this very change. |
-| `blackbox/run.py`, the `proxy` run | The nodes knew nothing of the proxy | It is listed in `api.proxies` | That setting is the fix. The load and the verdicts are the same | Not yet checked. |
+| `a_backlog_from_bulk_clients_does_not_crowd_out_single_fares` | Began to count shares as soon as the clients had backlogs | First waits until each has been served twice more. The bound, the load and the spans are the same | It counted what the first client had put in empty lanes [before the others offered anything](bug-client-avoids-an-honest-gateway.md) | **Rejected.** Leaving out what was already in the lanes is fair, but each of the two waits may last 120 s, and ends only when the worst-served client is served. So a client that is starved as the overload begins is waited for and never judged, and 8 s of starvation was the bug. The fares begin later too. A start that is not judged was refused once before, in the first table. **Open** until the wait is a fixed two or three blocks, whoever is served in them, and the fares begin when they did |
+| `assert_held_up` in `simulate/tests/leaders.rs`, for `slow-proposal`, `postpone` and `slow-quorum` | Two liars hold the chain up for under 1.82 s | Under 2.42 s. They take about 2.0 s. For `stall` it falls to 1.42 s | Blocks are an interval apart again (A1), so each liar that leaves a block costs that interval | **Accepted in part.** The old 1.82 s cannot be kept together with A1, [the cost is recorded](bug-blocks-under-an-interval-apart.md), and the 5 s of the verdict on waiting did not move. The new range is **rejected.** It is 0.95 to 2.42 s around 2.0 s, so a further delay of 0.4 s passes, and so does a lie that has lost half of its harm. Only `postpone`'s time is on record, and `stall` was already held to 1.35 s. **Open** until each lie has a range of its own, within about 0.15 s of what it takes. The runs are deterministic |
+| `a_peer_whose_height_is_pruned_here_is_shown_the_last_landmark_below_it` | Asked about heights 9, 49 and 899 | 8, 48 and 898 | Its made-up blocks do not name their parents, and a neighbouring landmark now rightly conflicts with such a block | **Accepted in part.** The made-up blocks were wrong, but the test stepped round them. It has lost the heights just below a landmark, so an answer that is one too high passes, and so does a halt on a true neighbour. **Open** until its blocks name their parents and it asks about 9, 49 and 899 again |
+| `a_wiped_validator_votes_before_its_history_is_back_if_the_chain_needs_it`, which is new | The validator must log that the chain stands still | Only if it still lacks 100 blocks when the second validator crashes | On a crowded machine its history could be back first, and the line never came | **Rejected.** The race was real, but a run that misses the scene now passes without trying the rule, and says nothing. **Open** until it wipes the validator again when too few are missing, fails after a few misses, and always demands the line |
+| `a_validator_lured_into_a_slow_snapshot…`, which is new | Every node had snapshots, and the victim was deaf until it was lured | Only the liar has them. The victim is healed while a request times out, up to ten times | A node now fetches no snapshot without a quorum | **Accepted in part.** The ten attempts set the scene, and do not repeat the check. But each wait allows 120 s, about what the bug took, so a victim that stopped the chain for 100 s would pass. **Open** until the recovery is bounded at some seconds |
+| `a_lone_follower_proves_whether_a_payment…`, which is new | `resolve --through` a height. Beyond the blocks that the node has, it "cannot tell" | `resolve --in-export`, with the same three answers, and a second chain in place of the missing blocks | A height does not say which chain is meant | **Accepted in part.** The second chain is stricter. No case now asks a node of the right chain that lacks some of the blocks, where "not in blocks" could have a payment made twice. **Open** until one does |
+
+### Accepted as they are
+
+| Test | Old | New | Reason | Verdict and state |
+|---|---|---|---|---|
+| `a_seed_and_the_burn_rounds_decide_every_byte` | 13 files | 21 files | `init` leaves a mark and a label for each validator | **Accepted.** Only the count changed, and the comparison of bytes now covers the new files too |
+| `a_node_that_cannot_write_exits_with_a_failure_and_says_why` | Made `data` | Uses the one that `init` made | The same | **Accepted.** Only a `create_dir` that would now fail went. The fault and the assertions are the same |
+| The simulation's seeds, and `early-loss.ron` | Machines began on empty disks. Faults waited for first votes, and the plan had to reach `loss_refused_before_a_first_vote` | They begin with the mark, some late. No fault waits, the loss is carried out, and the plan has to reach `loss_before_a_first_vote` | The rule hid a bug | **Accepted.** It is stricter, and late starts are drawn after the other draws. No seed now launches on empty disks, as a real key with no mark still does |
+| `gaps.rs`, the follower that is exported twice; `found` in `last_resort.rs` | Both exports went to one folder. `join` had no list of accounts | Each has its own folder. `join` is given the list | `export` no longer replaces an archive, and `join` demands a list. No assertion changed | **Accepted.** Both exports must still hold 120 transfers, and `join` only gained `--accounts` |
+| `a_follower_fetches_what_lies_below_blocks_that_no_node_has` | Validators pruned while both followers were down | A third follower runs until they have pruned, and is then killed. Every check is kept | Validators now prune nothing that no follower holds | **Accepted.** The spare is killed before the other two start, so the gap is still on no running node. Three checks were added |
+| `a_follower_knows_a_longer_chain_that_has_pruned_every_height_they_share` | The same, with its one follower down | A second follower is wiped with the validators, and killed once they have pruned. Every check is kept | The same | **Accepted.** The spare is killed before the old follower returns, so no running node has a shared height |
+| `plans/dropped-snapshots.ron` | Four validators, and the only follower was wiped while they pruned | Seven validators and no follower. Validator 4 is wiped, with the same liar, times and path to reach. The old plan must still pass, in `past-failures/` | Validators no longer prune while their only follower recovers, so the old plan could not reach its path | **Accepted.** It must reach the same path, and the old plan is kept. No plan now has a *follower* fetch a snapshot during pruning, which can still happen with two |
+| `a_mistake_in_the_configuration_is_reported_by_name` | Replaced `"12m"` with `"soon"` | Replaces `"forever"` | The default changed | **Accepted.** The same mistake and the same message |
+| `HistoryMissing` in `alerts.test.yml` | A wiped validator raised no alert | It must raise one | The old case pinned the bug | **Accepted.** It is stricter, and the short gap that must raise nothing is kept |
+| `a_log_of_another_version_or_network_is_refused_and_left_alone`, `a_data_folder_of_the_format_before_lanes_is_refused_under_a_new_genesis` | The messages named formats 4 and 3 | They name 5 and 4 | The format changed | **Accepted.** Only the numbers changed |
+| The tests in `rpc/statements/index.rs` | `write(lines, covered)` | `write(height, lines, covered)`, with the same checks | Each write leaves a mark for its block | **Accepted.** One more argument, and the same checks |
+| `a_bad_signature_takes_the_word_of_more_nodes_than_can_lie`, Python's `test_a_refusal_takes_more_nodes_than_can_lie` and `test_what_cannot_be_paid_ends_in_a_certain_no`, and the replay in `last_resort.rs` | f + 1 listed nodes made a bad signature `Refused` | It is `Unknown` with that reason, whatever their number | They pinned [a bug](bug-refused-but-paid.md) | **Accepted.** They pinned an outcome that could pay twice. The new ones demand the reason, and that a liar under many names cannot keep a certificate back. Python's forged row moved to `test_bytes_of_another_network…`, and a low fee limit took its place |
+| `a_sponsored_account_pays_with_its_own_key…` | `pay` with the wrong key exits with 3 | With 4, and the same reason | The same | **Accepted.** Only the exit code changed |
+| The simulation's verdict that a transfer which expires in the calm gets an outcome | A forgery had to end as `Refused` | It has to end as `Unknown` with `bad_signature` as the reason. Only bytes that are truly forged may | The same | **Accepted.** It takes both that reason and the rig's own check of the signature, and the bytes must still be in no block |
+| `test_a_balance_is_what_is_proved_and_no_older_than_asked` | One honest node behind three bad ones | f + 1 honest nodes behind the same three | [A balance needs f + 1 answers](bug-stale-balance-called-verified.md) | **Accepted.** The three bad nodes and every assertion stay. That one honest node is no longer enough is a real cost, and is documented |
+| `a_journal_that_this_engine_did_not_write_counts_as_empty` | Another validator's journal counted as empty | That case is `another_validators_journal_stops_the_node_and_stays_as_it_is`. The others must also be found set aside | It pinned the deletion of another node's journal | **Accepted.** The two remaining cases keep their check and gain one. The third moved to a stricter test |
+| `a_conflict_met_just_before_a_snapshot_is_remembered_after_a_restart` | Called `may_skip_to` | Calls `tie_own_blocks`, and expects `Halted` | The comparison with peers moved there, before the fetch | **Accepted.** The same set-up and checks, and `Halted` is more exact than `false` |
+| Python: `test_what_a_full_network_refused_is_sent_again_oldest_first` | Eight single calls are eight requests, and are sent again in order of expiry | Eight calls of 1,024 are refused, and every row is then sent in order of expiry, one request at a time | Calls now share requests | **Accepted.** It checks the order of every row. It replaces `Uplink.room` and `FULL_FOR`, so order with the real window is checked only for a first request |
+| Python: `test_a_bad_node_neither_stops_a_payment…`, `test_no_number_of_unsigned_refusals…` and `test_payments_get_past_a_paused_validator` | Concurrent calls, so that each began at another node | Calls one after another, which take the nodes in turn | Concurrent calls would share one request, and might not meet the bad node | **Accepted.** Calls in turn do meet the bad node. `test_no_number_of…` makes 2 calls where it made 5, and the second always passes all four liars |
+| `empty_blocks_that_are_committed_do_not_save_their_leader` | 6 rides a block | 60, with the same seed and bounds | Its lower bound shows that the lie does harm, and needs a ride within about 0.1 s of the last honest cut. With 6 that was chance, and the round of questions for submissions moved it: the longest wait was 684 ms. It is now 1,103 ms, and the upper bound is harder to keep | **Accepted.** Only the rides change. Its upper bound was raised later: see `assert_held_up` above |
+| The planted bug `lease-long` | The lease lasts three periods | And submissions skip their round of questions | With that round, a long lease admits nothing | **Accepted.** A long lease alone now has no planted bug, though `/v1/ready` still rests on the lease |
+| `QuorumAtRisk` in `alerts.test.yml` | By `tollway_validators_heard` | By `tollway_validators_voting` | The alert changed | **Accepted.** The values and expectations are the same |
+| `a_validator_offers_forwarders_the_room_that_its_queue_leaves_or_else_their_next_turns` | With 2,000 queued by followers, the offer is 0 | It is 200 | That row pinned [a bug](bug-forwarder-ignores-offers.md) | **Accepted.** It is still an exact value, and `a_forwarder_that_ignores_offers…` checks the new rule |
+| `a_validator_given_headers_without_finalizations_fetches_them` | Wiped the validator without end, until it asked the liar | Fails after 40 wipes | It could hang | **Accepted.** Every wipe has the same check, a pass still needs the liar to have been asked, and the last verdict is the same. The cap only turns a hang into a failure. Its odds assume that the three peers are asked alike, which nothing shows |
+| `only_a_keys_first_join_of_a_network_says_that_it_has_not_voted` | A kept key was marked on a new genesis | Replaced by `join_notes_that_a_key_has_not_voted_only_if_it_is_new_or_the_operator_says_so`: that takes `--first-time`, and three ways to a false mark are refused | The list of networks could be fooled | **Accepted.** The case that changed sides was the unsafe one, and the key that joins again is still refused a mark. The warning is checked too. Only a unit test of the fence now has a second network |
+| `blackbox/check.py`, R4 | Votes conflict only within a view | Also, no *finalize* after a *nullify* in the same term | Leaders have terms | **Accepted.** It only adds a verdict |
+| `blackbox/suite.py`, `late` and `late-betrayed` | The liar also stalled | It tells `false-testimony`, or `false-balances` | With terms, a stalling leader and a validator yet to start are two faults of four, so the chain never began and `late` tested nothing | **Accepted.** The loads and verdicts are the same, and `late-betrayed` failed with these lies before the fix for late starters |
+| `a_block_is_an_interval_after_its_parent_unless_its_leader_is_new` | A term's first block may be 1 ms after its parent | `a_terms_first_block_is_an_interval_after_its_parent_like_any_other` | It pinned the bug | **Accepted.** It is stricter: it tries a ballot on both sides of the limit, and every simulated block is now held to the interval too |
+| `expire_in_an_outage`, for two tests in `load/expiry.rs` | Paused three validators, and then had the fourth accept 500 transfers | Has them accepted just after a block, and pauses the three before the next is due. If it was too late for that, it sets the scene again | It relied on a node admitting transfers with no quorum, which was a bug. The outage and every check are the same | **Accepted.** Only the scene is tried again, by the clock and before any check, and ten misses fail. All 500 must still be accepted, no block is due before the pause, and the outage is as long. As before, only the first of the two tests shows that they expired |
+| `a_validator_that_finds_another_chains_snapshot_in_its_folder_halts` | Had to be halted by its second answer. It took the snapshots after 50 blocks | Waits for the halt, with every other node down. It takes them once one is whole | Nothing orders that check before the API's start, so it could fail by chance | **Accepted.** It is alone, so only its own files can halt it, and it must still keep its blocks |
+| `blackbox/run.py`, the `proxy` run | The nodes knew nothing of the proxy | It is listed in `api.proxies` | That setting is the fix. The load and the verdicts are the same | **Accepted.** Only the setting is added. Behind a proxy that is not listed, clients still share one share, and no run has that |
+| The lies `bury` and `scatter`, and their tests in `lies/joint.rs` | A batch that replaced an expired one had any date | It is dated as an honest one is. The lanes must stay open, and in joint attacks no payment may expire | Two dates in one place got the lane closed, which ended the lie | **Accepted.** The lies last longer, and the limits are the same |
+| The leaders' lies that are timed against the deadline | A new leader's bound ran from its term's start | From when its first cut is due | The nodes' rule changed | **Accepted.** The liars use the time that the rule now gives them |
+| The simulation's bulk clients | Their fares were never owed a place | They are, where the network carries their rate | Expired fares hid starvation | **Accepted.** Stricter |
+| The fence's model | Every validator voted from the start | Some may start late, and one that is asking or fenced may restart | Late starters | **Accepted.** It only adds states |
+| `a_block_is_kept_until_a_follower_holds_it…`, which is new | The validator's own blocks had a hole, and one follower held 30 to 35 | They have none, and it holds 21 to 35 | The rule changed | **Accepted.** The new rule keeps more |
+| `stray_names_do_not_cost_a_validator_its_vote_journal`, which is new | A stray file must be found in `strays/` | That is not asserted | Strays are passed over, and the folder went | **Accepted.** Nothing in it now checks that a stray file is left alone |
+| `each_greedy_source_gets_half…`; `Overloaded` in `alerts.test.yml` | | Moved to `quota/tests.rs`; a new summary, and one more case | Quotas and the alert were rebuilt | **Accepted.** The checks are the same. The first one's holders cannot be closed, unlike real connections, which the test after it has |
+| `a_step_forward_is_believed_once_it_has_lasted…`, which is new | A large step is doubted for 300 s | For 10 s, and the small step is 5 s, not 10 | A corrected clock held payments up for minutes | **Accepted.** Both edges are still exact. It is the protection that shrank, and a `known_bug` test shows what a block dated ahead then does |
+| `fork_and_prune` in `second_chain.rs`, which is new | The new branch could be behind in views | It is stalled until it is ahead | A branch that is behind gives itself away | **Accepted.** It is the harder case, and the checks are the same |
+| Three new tests in `last_resort.rs` and `durability.rs` that export at an early height | The default interval between snapshots | An hour | No state is kept below the newest snapshot, so they could fail by chance | **Accepted.** No assertion depends on it |
+| Python: `test_the_rows_sent_at_once_follow_how_fast_they_arrive`, which is new | A round trip of 10 ms, a slow link first, and at most 1 s of rows | Also 0.6 and 1.1 s, a fast link first, and at most 1 s and three round trips | It missed a fault on long round trips | **Accepted.** At 10 ms the bound is 3% looser. The rate still falls and rises, and the two new cases are harder |
+| `the_backlog_goes_on_at_once…`, which is new; the tests of the fence, the API, the store and the fuzzers | | Moved to `hedging.rs`; new names, fields and set-up | Functions and messages changed | **Accepted.** The same numbers and assertions |
