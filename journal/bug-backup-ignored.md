@@ -10,6 +10,8 @@ the last k blocks below it were `pruned` for the block and the feed, though thei
 **Fix.** Both files are loaded, the second under another number in memory. A block whose carrier was given up is served without `state_root`, and the accounts that it opened are
 numbered by counting the openings since its base.
 
+A lead, seen once in nine runs: filling a gap does not compare headers that are stored already, so it can join the true chain onto another chain's blocks below. The other check stopped the node in all 12 runs, and no wrong answer was seen.
+
 **Cost.** None known.
 
 **Tests.** `a_backup_that_is_copied_into_a_used_log_is_read_whole`, and the end of `a_follower_fetches_what_lies_below_blocks_that_no_node_has`.

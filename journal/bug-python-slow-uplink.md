@@ -9,7 +9,7 @@ Found by an independent tester. It broke C6, P6 and C3.
 **Fix.** The client keeps a window of rows that nodes have not acknowledged. It begins at one request, grows while they arrive within half a second, and halves when one takes over a second.
 A request's time on the link does not count against its node.
 
-An independent tester broke the first fix twice. A round trip of 0.6 s was taken for a queue, so the window shrank for good: those times now grow with the nodes' quickest answers. And after a long outage
+An independent tester broke the first fix twice. A round trip of 0.6 s was taken for a queue, so the window shrank for good: those times now grow with the nodes' quickest answers to requests of a few rows. And after a long outage
 the expired rows used the link until the live ones expired too: they now go last, and their look-ups count in the window.
 
 **Cost.** A new client's first burst takes a few round trips to reach its full rate.

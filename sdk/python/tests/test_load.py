@@ -266,8 +266,8 @@ def test_the_rows_sent_at_once_follow_how_fast_they_arrive(
             uplink.arrived(number, node, left_at, rows)
         return sum(requests) / rows_a_second
 
-    for rate in (20_000, 300, 20_000):
-        assert 1 / 3 < [send(rate) for _ in range(12)][-1] <= 1 + 3 * round_trip
+    for rate in (300, 20_000, 300):
+        assert 1 / 3 < [send(rate) for _ in range(12)][-1] <= 1 + 3 * (round_trip - 0.01)
 
 
 async def test_what_has_expired_waits_for_what_can_still_be_paid(

@@ -251,6 +251,7 @@ async fn a_lone_follower_proves_whether_a_payment_is_in_the_blocks_that_were_inc
     let root = folder.path();
     let mut network = running_network(root, "--followers 1 --snapshot-interval 1h").await;
     let pay = "pay --dir network --from 1 --to 2 --amount 5 --save";
+    network.kill(3);
     let unsent = format!("{pay} unpaid.json --node http://127.0.0.1:1 --timeout 100ms");
     exit_with(root, &unsent, UNKNOWN, "resolve");
     let paid = succeed(root, &format!("{pay} paid.json"))["position"].take();
@@ -273,8 +274,15 @@ async fn a_lone_follower_proves_whether_a_payment_is_in_the_blocks_that_were_inc
         assert_eq!(succeed(root, &resolve(file, "all"))["position"], paid);
     }
 
-    // The validators lose everything, and make a second chain without that payment.
     network.kill(FOLLOWER);
+    network.start(3).unwrap();
+    network.wait_for(3, |_| true).await.unwrap();
+    let node = network.folder().api(3);
+    let too_short = format!("{} --node {node} --timeout 1ms", resolve("paid.json", "all"));
+    exit_with(root, &too_short, UNKNOWN, "it lacks block");
+    network.kill(3);
+
+    // The validators lose everything, and make a second chain without that payment.
     (0..4).for_each(|node| fs::remove_dir_all(network.data_path(node)).unwrap());
     (0..4).for_each(|node| network.start(node).unwrap());
     network.wait_for(0, |status| status.executed_height >= top).await.unwrap();

@@ -23,6 +23,9 @@ UPLOAD_ROWS_MIN = 64
 UPLOAD_ROUND_TRIPS = 3
 ROUND_TRIP_MAX = 1.5
 
+#: A request so short takes no time on any link, and so measures the round trip.
+PROBE_ROWS = 4
+
 #: Reads whose latest request is under a block interval old.
 READS_STARTING_MAX = 32
 

@@ -17,9 +17,11 @@ class Uplink:
         self._narrowed_at = -math.inf
         #: When each request left that has had no verdict, and its rows.
         self._uploads: dict[object, tuple[float, int]] = {}
-        #: Each node's quickest verdict, and their median. That time is distance, and not a queue.
+        #: Each node's quickest verdict on a short request, and their median. That is distance.
         self._quickest: dict[Node, float] = {}
         self._round_trip = 0.0
+        #: The nodes that have been slow once, when it was not known how far away they are.
+        self._doubted: set[Node] = set()
 
     def room(self, now: float) -> int:
         """The rows that the next request may have."""
@@ -44,11 +46,17 @@ class Uplink:
         now = time.monotonic()
         self.forget(request)
         took = now - left_at
-        self._quickest[node] = min(took, self._quickest.get(node, limits.ROUND_TRIP_MAX))
-        self._round_trip = statistics.median(self._quickest.values())
+        if rows <= limits.PROBE_ROWS:
+            self._quickest[node] = min(took, self._quickest.get(node, limits.ROUND_TRIP_MAX))
+            self._round_trip = statistics.median(self._quickest.values())
+            self._window = max(self._window, limits.UPLOAD_ROWS_MIN)
         if took < self._allowance() / 2:
             most = limits.REQUEST_ROWS_MAX * limits.REQUESTS_UNDER_WAY_MAX
             self._window = min(self._window + rows, most)
+        elif node not in self._quickest and node not in self._doubted:
+            # Only a short request can tell a long round trip from a slow link.
+            self._doubted.add(node)
+            self._window, self._narrowed_at = limits.PROBE_ROWS, now
         elif took > self._allowance() and left_at > self._narrowed_at:
             self._window, self._narrowed_at = max(self._window // 2, limits.UPLOAD_ROWS_MIN), now
 
