@@ -104,10 +104,18 @@ impl Attack {
     /// Waits until they have told it so many more times. If that takes leading, they are given the terms.
     pub async fn until_told(&self, times: u64) -> Result<()> {
         let goal = self.told().await? + times;
+        let height = async || {
+            let status = self.network.probe(self.liars.start).status().await;
+            status.ok().map(|status| status.ordered_height)
+        };
+        let mut deposed_at = None;
         let is_told = async || {
             let is_told = self.told().await.is_ok_and(|told| told >= goal);
-            if self.lie.is_told_as_leader() && !is_told {
+            // Each honest leader commits a block first. Validators would take a chain that never
+            // moves for a slow one, and wait longer for every leader.
+            if self.lie.is_told_as_leader() && !is_told && height().await > deposed_at {
                 self.network.depose_unless(&self.liars).await.expect("a paused leader is replaced");
+                deposed_at = height().await;
             }
             is_told
         };
