@@ -12,7 +12,7 @@ The test had a fault too. It began to count before the first block, which holds 
 was a fifth of all that it counted.
 
 **Fix.** In a full network any certificate from a gateway brings it back, a request is not late while its gateway is serving it or an older one, and when a wait ends the client listens again at the same gateway.
- The test keeps its bound, and counts from when every client has been served twice.
+ The test keeps its bound, and counts from three blocks after the backlog has built up.
 Sending trials with hedged transfers was tried, and dropped: it gave a censor the oldest ones again.
 
 **What is left.** On 4 cores that were shared with builds, where the test asks for 12, it failed 1 run of 13, against 3 of 8 while queues that were draining were still copied. In that run one client got more, and the others alike less.

@@ -2,11 +2,11 @@
 
 use std::{fs, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy},
     net::{TcpListener, TcpStream},
-    time::{MissedTickBehavior, interval},
+    time::{Instant, MissedTickBehavior, interval, timeout_at},
 };
 use tollway_node::{limits::FETCH_TIMEOUT, process::Config};
 use tollway_rig::{
@@ -19,6 +19,9 @@ use crate::{attack::Attack, joint::setup};
 pub const LIES: [Lie; 2] = [Lure, Leech];
 
 const MB: u64 = 1_000_000;
+
+/// From a lured validator's healing until the chain moves again. The liar's snapshot would take four times as long.
+const RECOVERY_MAX: Duration = Duration::from_secs(30);
 
 /// The liar would take two minutes over this many accounts' chunks. Once it has a victim it casts no vote,
 /// so no block commits without the victim.
@@ -43,7 +46,9 @@ async fn a_validator_lured_into_a_slow_snapshot_catches_up_by_blocks_once_it_can
     let deafness = Disturbance { deaf_to: others.collect(), ..Disturbance::default() };
     // It asks for snapshots only if it hears a quorum. So it has to heal while a request for a block is
     // timing out, which is most of the time.
-    for attempt in 1.. {
+    let mut attempt = 0;
+    let deadline = loop {
+        attempt += 1;
         ensure!(attempt <= 10, "the victim was never lured");
         let failures = || network.log(victim).matches("no peer supplied").count();
         let before = failures();
@@ -51,15 +56,19 @@ async fn a_validator_lured_into_a_slow_snapshot_catches_up_by_blocks_once_it_can
         network.until("it is denied a block", async || failures() > before).await?;
         tokio::time::sleep(FETCH_TIMEOUT * 3 / 4).await;
         attack.disturb(victim, Disturbance::default())?;
+        let deadline = Instant::now() + RECOVERY_MAX;
         let healed_at = network.probe(leader.into()).status().await?.ordered_height;
-        network.wait_for(victim, |status| status.ordered_height >= healed_at).await?;
+        let caught_up = network.wait_for(victim, |status| status.ordered_height >= healed_at);
+        timeout_at(deadline, caught_up).await.context("the victim did not catch up in time")??;
         if attack.told().await? > 0 {
-            break;
+            break deadline;
         }
-    }
+    };
 
     let stuck_at = network.probe(leader.into()).status().await?.ordered_height;
-    network.wait_for(victim, |status| status.ordered_height > stuck_at.plus(5)).await?;
+    let moved_on = network.wait_for(victim, |status| status.ordered_height > stuck_at.plus(5));
+    timeout_at(deadline, moved_on).await.context("the chain did not move on in time")??;
+    println!("it recovered with {:?} to spare", deadline - Instant::now());
     ensure!(!network.log(victim).contains("fetched a snapshot"), "it waited for the snapshot");
     Ok(())
 }

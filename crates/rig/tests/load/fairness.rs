@@ -30,8 +30,8 @@ const HANDFUL: usize = 250;
 /// How many each would get while shares are measured, and the least part of that which it must.
 const SHARE: usize = 2000;
 pub const SHARE_MIN: f64 = 0.8;
-/// Each takes a block. They cover what was in the lanes before every client had a backlog.
-const SETTLING_ROUNDS: usize = 2;
+/// They hold what was in the lanes before every client had a backlog.
+const SETTLING_BLOCKS: u64 = 3;
 
 const RIDERS: Range<u32> = 100..140;
 const FARE_INTERVAL: Duration = Duration::from_millis(250);
@@ -91,12 +91,6 @@ async fn a_backlog_from_bulk_clients_does_not_crowd_out_single_fares() {
     let is_swamped =
         async || waiting() >= CROWDS.len() * BACKLOG && site.refusals("overloaded").await > 0;
     site.network.until("the backlog has built up", is_swamped).await.unwrap();
-    // The client that began a moment sooner had the empty lanes to itself, and owed nobody a share of them.
-    for _ in 0..SETTLING_ROUNDS {
-        let before = ordered();
-        let is_served = async || ordered().into_iter().zip(before).all(|(now, then)| now > then);
-        site.network.until("every bulk client is being served", is_served).await.unwrap();
-    }
 
     let till = Payer::new(&site);
     let pay = async |rider: u32| {
@@ -105,6 +99,10 @@ async fn a_backlog_from_bulk_clients_does_not_crowd_out_single_fares() {
         (ahead, till.client.deliver(&[fare], 3 * FARE_LIFE).await.remove(0))
     };
     let in_one_life = async {
+        // The client that began a moment sooner had the empty lanes to itself, and owed nobody a share of them.
+        let height = site.network.wait_for(0, |_| true).await.unwrap().ordered_height;
+        let settled = height.plus(SETTLING_BLOCKS);
+        site.network.wait_for(0, |status| status.ordered_height >= settled).await.unwrap();
         let before = ordered();
         sleep(FARE_LIFE).await;
         Vec::from_iter(ordered().into_iter().zip(before).map(|(now, before)| now - before))

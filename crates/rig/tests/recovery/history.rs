@@ -127,17 +127,35 @@ async fn a_wiped_validator_says_that_it_votes_only_once_its_history_is_back() ->
 #[tokio::test(flavor = "multi_thread")]
 async fn a_wiped_validator_votes_before_its_history_is_back_if_the_chain_needs_it() -> Result<()> {
     let mut trial = with_a_long_refill().await?;
-    wipe(&mut trial, 0).await?;
-    let is_refilling = async || {
-        let status = trial.nodes[0].status().await;
-        status.is_ok_and(|status| status.voting || status.activity.contains("old blocks"))
+    let times_needed = |trial: &Trial| trial.network.log(0).matches(NEEDED).count();
+    let mut misses = 0;
+    let before = loop {
+        // The longer the chain, the more it will lack.
+        trial.certifies(30).await?;
+        let before = times_needed(&trial);
+        wipe(&mut trial, 0).await?;
+        let is_refilling = async || {
+            let status = trial.nodes[0].status().await;
+            status.is_ok_and(|status| status.voting || status.activity.contains("old blocks"))
+        };
+        trial.network.until("it waits for its history", is_refilling).await?;
+        trial.crash(1).await?;
+        // On a crowded machine it may have fetched most of them by now. This many take it five seconds.
+        let missing = trial.network.probe(0).count(MISSING).await?;
+        println!("it lacks {missing} blocks");
+        if missing >= 100 {
+            break before;
+        }
+        misses += 1;
+        ensure!(misses < 5, "it never lacked enough blocks when the chain came to need it");
+        trial.network.start(1)?;
+        trial.recovers(0).await?;
+        trial.recovers(1).await?;
     };
-    trial.network.until("it waits for its history", is_refilling).await?;
-    trial.crash(1).await?;
-    // On a crowded machine it may have fetched most of them by now. This many take it five seconds.
-    if trial.network.probe(0).count(MISSING).await? >= 100 {
-        trial.logs(0, NEEDED).await?;
-    }
+    trial
+        .network
+        .until("it says that it is needed", async || times_needed(&trial) > before)
+        .await?;
     trial.certifies(5).await?;
     trial.network.start(1)?;
     trial.audit().await

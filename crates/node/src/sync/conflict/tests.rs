@@ -1,4 +1,4 @@
-use std::{future::ready, num::NonZeroU8, time::Duration};
+use std::{future::ready, iter::successors, num::NonZeroU8, time::Duration};
 
 use futures::FutureExt;
 use tollway_core::chain::ValidBlock;
@@ -132,15 +132,23 @@ fn a_node_leaves_its_blocks_for_a_snapshot_only_once_a_quorum_has_compared_chain
 #[test]
 fn a_peer_whose_height_is_pruned_here_is_shown_the_last_landmark_below_it() {
     Testbed::run(4, 3, async |bed| {
+        let child = |parent: &Header| {
+            let (height, view) = (parent.height.plus(1), parent.view + 1);
+            let (parent, time) = (parent.hash(), Timestamp(view));
+            Some(Header { height, view, time, parent, ..bed.spec.genesis_header() })
+        };
+        let chain = Vec::from_iter(successors(Some(bed.spec.genesis_header()), child).take(901));
+        let block = |height: usize| bed.finality(chain[height].clone());
         let landmarks = Landmarks::open(&bed.host, partition(bed.context(), landmarks::PARTITION));
         let landmarks = landmarks.await;
         for height in [10, 30, 50] {
-            landmarks.keep(block(&bed, 0, height)).await;
+            landmarks.keep(block(height)).await;
         }
-        let node = node_with(&bed, &block(&bed, 0, 900), None, [None, None, None]).await;
-        for (asked, expected) in [(30, 30), (48, 30), (898, 50), (900, 900), (8, 900)] {
-            let shown = node.answer_comparison(PeerId(1), block(&bed, 0, asked)).await;
-            assert_eq!(shown.unwrap().header.height, Height(expected), "{asked}");
+        let node = node_with(&bed, &block(900), None, [None, None, None]).await;
+        for (asked, expected) in [(30, 30), (49, 30), (899, 50), (900, 900), (9, 900)] {
+            let shown = node.answer_comparison(PeerId(1), block(asked)).await;
+            assert_eq!(shown.unwrap().header, chain[expected], "{asked}");
+            assert!(!node.is_halted(), "{asked}");
         }
     });
 }
