@@ -165,20 +165,13 @@ Almost no test was run for this. "Which is new" marks a test that was written wi
 
 | Test | Old | New | Reason | Verdict and state |
 |---|---|---|---|---|
-| `a_backlog_from_bulk_clients_does_not_crowd_out_single_fares` | Began to count shares as soon as the clients had backlogs | First waits until each has been served twice more. The bound, the load and the spans are the same | It counted what the first client had put in empty lanes [before the others offered anything](bug-client-avoids-an-honest-gateway.md) | **Rejected.** Leaving out what was already in the lanes is fair, but each of the two waits may last 120 s, and ends only when the worst-served client is served. So a client that is starved as the overload begins is waited for and never judged, and 8 s of starvation was the bug. The fares begin later too. A start that is not judged was refused once before, in the first table. **Open** until the wait is a fixed two or three blocks, whoever is served in them, and the fares begin when they did |
-| Python: `test_the_rows_sent_at_once_follow_how_fast_they_arrive`, which is new | A round trip of 10 ms, a slow link first, and at most 1 s of rows | Also 0.6 and 1.1 s, a fast link first, and at most 1 s and three round trips | It missed a fault on long round trips | **Rejected.** The long round trips are a gain, but the case that went now fails. On a link that takes 300 rows a second from the start, the client keeps sending 1,024 at once, where the old bound was 300, since it takes the upload's time for distance. **Mended:** the client takes distance only from requests of a few rows. The slow link comes first again, with the old bound at 10 ms |
-| `assert_held_up` in `simulate/tests/leaders.rs`, for `slow-proposal`, `postpone` and `slow-quorum` | Two liars hold the chain up for under 1.82 s | Under 2.42 s. They take about 2.0 s. For `stall` it falls to 1.42 s | Blocks are an interval apart again (A1), so each liar that leaves a block costs that interval | **Accepted in part.** The old 1.82 s cannot be kept together with A1, [the cost is recorded](bug-blocks-under-an-interval-apart.md), and the 5 s of the verdict on waiting did not move. The new range is **rejected.** It is 0.95 to 2.42 s around 2.0 s, so a further delay of 0.4 s passes, and so does a lie that has lost half of its harm. Only `postpone`'s time is on record, and `stall` was already held to 1.35 s. **Open** until each lie has a range of its own, within about 0.15 s of what it takes. The runs are deterministic |
-| `a_peer_whose_height_is_pruned_here_is_shown_the_last_landmark_below_it` | Asked about heights 9, 49 and 899 | 8, 48 and 898 | Its made-up blocks do not name their parents, and a neighbouring landmark now rightly conflicts with such a block | **Accepted in part,** though another checker accepted it whole. The made-up blocks were wrong, but the test stepped round them. It has lost the heights just below a landmark, so an answer that is one too high passes, and so does a halt on a true neighbour. **Open** until its blocks name their parents and it asks about 9, 49 and 899 again |
-| `a_wiped_validator_votes_before_its_history_is_back_if_the_chain_needs_it`, which is new | The validator must log that the chain stands still | Only if it still lacks 100 blocks when the second validator crashes | On a crowded machine its history could be back first, and the line never came | **Rejected.** The race was real, but a run that misses the scene now passes without trying the rule, and says nothing. **Open** until it wipes the validator again when too few are missing, fails after a few misses, and always demands the line |
-| `a_validator_lured_into_a_slow_snapshot…`, which is new | Every node had snapshots, and the victim was deaf until it was lured | Only the liar has them. The victim is healed while a request times out, up to ten times | A node now fetches no snapshot without a quorum | **Accepted in part.** The ten attempts set the scene, and do not repeat the check. But each wait allows 120 s, about what the bug took, so a victim that stopped the chain for 100 s would pass. **Open** until the recovery is bounded at some seconds |
-| `a_lone_follower_proves_whether_a_payment…`, which is new | `resolve --through` a height. Beyond the blocks that the node has, it "cannot tell" | `resolve --in-export`, with the same three answers, and a second chain in place of the missing blocks | A height does not say which chain is meant | **Accepted in part,** though another checker accepted it whole. The second chain is stricter. No case now asks a node of the right chain that lacks some of the blocks, where "not in blocks" could have a payment made twice. **Mended:** it now asks a validator that was stopped before the payment |
 | `a_backlog_from_bulk_clients_does_not_crowd_out_single_fares` | Began to count shares as soon as the clients had backlogs | First waits until each has been served twice more. The bound, the load and the spans are the same | It counted what the first client had put in empty lanes [before the others offered anything](bug-client-avoids-an-honest-gateway.md) | **Rejected.** Leaving out what was already in the lanes is fair, but each of the two waits may last 120 s, and ends only when the worst-served client is served. So a client that is starved as the overload begins is waited for and never judged, and 8 s of starvation was the bug. The fares begin later too. A start that is not judged was refused once before, in the first table. It was open until the wait is a fixed two or three blocks, whoever is served in them, and the fares begin when they did. **Mended:** the fares begin as soon as the backlog has built up, and shares are counted from three blocks later, whoever is served in them. It passed 8 runs of 8, on 9 or 12 cores, and the least share was 96% of an equal one |
-| Python: `test_the_rows_sent_at_once_follow_how_fast_they_arrive`, which is new | A round trip of 10 ms, a slow link first, and at most 1 s of rows | Also 0.6 and 1.1 s, a fast link first, and at most 1 s and three round trips | It missed a fault on long round trips | **Rejected.** The long round trips are a gain, but the case that went now fails. On a link that takes 300 rows a second from the start, the client keeps sending 1,024 at once, where the old bound was 300, since it takes the upload's time for distance. **Open** until the client is mended and a slow link comes first again |
+| Python: `test_the_rows_sent_at_once_follow_how_fast_they_arrive`, which is new | A round trip of 10 ms, a slow link first, and at most 1 s of rows | Also 0.6 and 1.1 s, a fast link first, and at most 1 s and three round trips | It missed a fault on long round trips | **Rejected.** The long round trips are a gain, but the case that went now fails. On a link that takes 300 rows a second from the start, the client keeps sending 1,024 at once, where the old bound was 300, since it takes the upload's time for distance. **Mended:** the client takes distance only from requests of a few rows. The slow link comes first again, with the old bound at 10 ms |
 | `assert_held_up` in `simulate/tests/leaders.rs`, for `slow-proposal`, `postpone` and `slow-quorum` | Two liars hold the chain up for under 1.82 s | Under 2.42 s. They take about 2.0 s. For `stall` it falls to 1.42 s | Blocks are an interval apart again (A1), so each liar that leaves a block costs that interval | **Accepted in part.** The old 1.82 s cannot be kept together with A1, [the cost is recorded](bug-blocks-under-an-interval-apart.md), and the 5 s of the verdict on waiting did not move. The new range is **rejected.** It is 0.95 to 2.42 s around 2.0 s, so a further delay of 0.4 s passes, and so does a lie that has lost half of its harm. Only `postpone`'s time is on record, and `stall` was already held to 1.35 s. It was open until each lie has a range of its own, within about 0.15 s of what it takes. The runs are deterministic. **Mended:** each lie must be within 0.14 s of what it takes: 1.11 s for `stall`, 1.924 s for `slow-proposal`, and 1.96 s for `postpone` and `slow-quorum` |
 | `a_peer_whose_height_is_pruned_here_is_shown_the_last_landmark_below_it` | Asked about heights 9, 49 and 899 | 8, 48 and 898 | Its made-up blocks do not name their parents, and a neighbouring landmark now rightly conflicts with such a block | **Accepted in part,** though another checker accepted it whole. The made-up blocks were wrong, but the test stepped round them. It has lost the heights just below a landmark, so an answer that is one too high passes, and so does a halt on a true neighbour. It was open until its blocks name their parents and it asks about 9, 49 and 899 again. **Mended:** its blocks form a true chain, and it asks about 9, 49 and 899 again. It compares whole headers, and the node must not halt |
 | `a_wiped_validator_votes_before_its_history_is_back_if_the_chain_needs_it`, which is new | The validator must log that the chain stands still | Only if it still lacks 100 blocks when the second validator crashes | On a crowded machine its history could be back first, and the line never came | **Rejected.** The race was real, but a run that misses the scene now passes without trying the rule, and says nothing. It was open until it wipes the validator again when too few are missing, fails after a few misses, and always demands the line. **Mended:** if under 100 blocks are missing, it lets the chain grow and wipes the validator again, and five misses fail. It always demands the line, logged since the last wipe |
 | `a_validator_lured_into_a_slow_snapshot…`, which is new | Every node had snapshots, and the victim was deaf until it was lured | Only the liar has them. The victim is healed while a request times out, up to ten times | A node now fetches no snapshot without a quorum | **Accepted in part.** The ten attempts set the scene, and do not repeat the check. But each wait allows 120 s, about what the bug took, so a victim that stopped the chain for 100 s would pass. It was open until the recovery is bounded at some seconds. **Mended:** within 30 s of its healing, the victim must have caught up and the chain must have gone six blocks further. That took 6 to 8 s in five runs |
-| `a_lone_follower_proves_whether_a_payment…`, which is new | `resolve --through` a height. Beyond the blocks that the node has, it "cannot tell" | `resolve --in-export`, with the same three answers, and a second chain in place of the missing blocks | A height does not say which chain is meant | **Accepted in part,** though another checker accepted it whole. The second chain is stricter. No case now asks a node of the right chain that lacks some of the blocks, where "not in blocks" could have a payment made twice. **Open** until one does |
+| `a_lone_follower_proves_whether_a_payment…`, which is new | `resolve --through` a height. Beyond the blocks that the node has, it "cannot tell" | `resolve --in-export`, with the same three answers, and a second chain in place of the missing blocks | A height does not say which chain is meant | **Accepted in part,** though another checker accepted it whole. The second chain is stricter. No case now asks a node of the right chain that lacks some of the blocks, where "not in blocks" could have a payment made twice. **Mended:** it now asks a validator that was stopped before the payment |
 
 ### Accepted as they are
 
