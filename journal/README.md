@@ -86,6 +86,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 |---|---|
 | [bug-busy-strangers-slow-others.md](bug-busy-strangers-slow-others.md) | Busy strangers slow a back end, and the feed |
 | [bug-fast-clocks-stop-the-chain.md](bug-fast-clocks-stop-the-chain.md) | A moment of fast clocks stopped the chain for as long as they were fast by |
+| [bug-honest-http2-clients-meet-the-bounds.md](bug-honest-http2-clients-meet-the-bounds.md) | Two of the bounds on connections catch honest HTTP/2 clients |
 | [bug-late-starter-stops-the-chain.md](bug-late-starter-stops-the-chain.md) | A validator that first started late was taken for a wiped one, and a launch could stop for good |
 | [bug-old-disk-signs-twice.md](bug-old-disk-signs-twice.md) | A validator on an old disk can sign twice if nobody that reports has its later votes |
 | [bug-older-fares-wait.md](bug-older-fares-wait.md) | After an outage, older fares can wait while newer ones pass |
@@ -123,6 +124,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-genesis-takes-an-account.md](bug-genesis-takes-an-account.md) | Whoever assembled a genesis could take any account |
 | [bug-history-pruned-by-default.md](bug-history-pruned-by-default.md) | By default, every block was gone after 12 minutes |
 | [bug-idle-connections-use-up-files.md](bug-idle-connections-use-up-files.md) | Idle connections ended a node that could open few files |
+| [bug-idle-payers-shut-out-newcomers.md](bug-idle-payers-shut-out-newcomers.md) | Idle tills that had paid shut a gateway to every new till |
 | [bug-index-grows.md](bug-index-grows.md) | The index of blocks grew in memory by 46 MB a day |
 | [bug-join-needs-the-card.md](bug-join-needs-the-card.md) | `join` again needed a file that the backup omits |
 | [bug-journals-lost-as-chains-meet.md](bug-journals-lost-as-chains-meet.md) | Validators that started as two chains met lost their sound journals, and a choice then stopped the chain |

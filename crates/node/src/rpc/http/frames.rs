@@ -229,6 +229,21 @@ mod tests {
         [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
     }
 
+    /// Each path came in a buffer of a few bytes: `journal/bug-honest-http2-clients-meet-the-bounds.md`.
+    #[test]
+    #[should_panic(expected = "an honest client is charged megabytes")]
+    fn known_bug_a_connection_is_charged_only_for_what_its_table_can_keep() {
+        let mut frames = Frames::default();
+        frames.read(PREFACE);
+        for stream in (1..256).step_by(2) {
+            frames.read(&frame(HEADERS, 5, stream, b"\x82\x44\x02/a"));
+        }
+        for _ in 0..250 {
+            frames.read(&frame(0, 0, 255, &[0; 1 << 14]));
+        }
+        assert!(frames.bytes_held() < 1 << 20, "an honest client is charged megabytes");
+    }
+
     /// `D` is also the first byte of a path that joins the table.
     #[test]
     fn only_trailers_and_entries_that_keep_a_buffer_are_counted_however_the_bytes_arrive() {

@@ -35,6 +35,8 @@ struct Usage {
     closing: usize,
     /// By source, and then by [`Holder::number`].
     addresses: Ranking<Ranking<Option<Closer>>>,
+    /// The source of each favoured connection. All have one unit, so the largest is the oldest.
+    favoured: Ranking<u64>,
 }
 
 /// Whom a permit is charged to.
@@ -98,8 +100,8 @@ impl Quota {
     }
 
     pub fn with_grace(limit: Limit, size: usize, grace: Duration) -> Self {
-        let usage =
-            Usage { limit, size, grace, free: size, closing: 0, addresses: Ranking::default() };
+        let (addresses, favoured) = Default::default();
+        let usage = Usage { limit, size, grace, free: size, closing: 0, addresses, favoured };
         Self(Arc::new(Mutex::new(usage)))
     }
 
@@ -115,10 +117,20 @@ impl Quota {
     }
 
     /// For so long, others that hold as much give way before `holder` does.
+    ///
+    /// Only the latest are favoured, up to half of the quota. If all were, each newcomer would be the
+    /// oldest of the rest, and the next would close it before its first request.
     pub fn favour(&self, holder: &Holder, duration: Duration) {
-        let addresses = &mut self.0.lock().addresses;
-        if let Some(connections) = addresses.favour(holder.caller.source.0, duration) {
-            connections.favour(holder.number(), duration);
+        let (mut usage, key) = (self.0.lock(), (holder.caller.source.0, holder.number()));
+        usage.date(key, duration);
+        usage.favoured.change(key.1, |size, source| (*size, *source) = (1, key.0));
+        usage.favoured.favour(key.1, Duration::ZERO);
+        if usage.favoured.len() > usage.size / 2
+            && let Some(oldest) = usage.favoured.largest()
+        {
+            let source = *usage.favoured.get(oldest).expect("it is ranked");
+            usage.favoured.change(oldest, |size, _| *size = 0);
+            usage.date((source, oldest), Duration::ZERO);
         }
     }
 
@@ -129,6 +141,13 @@ impl Quota {
 }
 
 impl Usage {
+    /// Has a connection, and its address, count as having begun so far from now.
+    fn date(&mut self, (source, number): (u64, u64), ahead: Duration) {
+        if let Some(connections) = self.addresses.favour(source, ahead) {
+            connections.favour(number, ahead);
+        }
+    }
+
     fn has_room(&self, holder: &Holder, more: usize) -> bool {
         self.free >= self.addresses.size(holder.caller.source.0) + 2 * more
     }
@@ -204,7 +223,8 @@ impl Permit {
 
     /// Its holder is making progress, so its grace begins again.
     pub fn renew(&self) {
-        self.quota.favour(&self.holder, Duration::ZERO);
+        let key = (self.holder.caller.source.0, self.holder.number());
+        self.quota.0.lock().date(key, Duration::ZERO);
     }
 
     pub fn grow(&mut self, more: usize) -> Result<(), Limit> {

@@ -24,6 +24,10 @@ struct Holding<V> {
 }
 
 impl<V: Default> Ranking<V> {
+    pub fn len(&self) -> usize {
+        self.holdings.len()
+    }
+
     pub fn size(&self, key: u64) -> usize {
         self.holdings.get(&key).map_or(0, |holding| holding.size)
     }

@@ -68,3 +68,20 @@ fn a_holder_that_makes_progress_outlasts_a_newer_one_that_does_not() {
     assert!(quota.take(&newcomer, 1).is_ok());
     assert_eq!([&reading, &stalled].map(is_closed), [false, true]);
 }
+
+#[test]
+fn idle_payers_do_not_leave_each_newcomer_to_be_closed_by_the_next() {
+    let quota = Quota::with_grace(Limit::Connections, 64, Duration::ZERO);
+    let mut open = Vec::new();
+    let mut connect = |source| {
+        open.retain(|(holder, _): &(Holder, Permit)| !is_closed(holder));
+        let holder = connection(source);
+        open.push((holder.clone(), quota.take(&holder, 1).unwrap()));
+        holder
+    };
+    for source in 0..200 {
+        quota.favour(&connect(source), Duration::from_secs(3600));
+    }
+    let newcomers = Vec::from_iter((200..216).map(connect));
+    assert!(!newcomers.iter().any(is_closed));
+}
