@@ -9,6 +9,8 @@ Two things hid it. `bury` and `scatter` liars dated a batch that replaced an exp
 
 **Fix.** The three causes were fixed with the change to long terms. Those liars now date such a batch as an honest gateway does, and only the ones behind it expire early. The last line of a report has `expired=`.
 
+**Not yet confirmed.** The outside check's `bury` kept P6 in the one run since. That command itself was last run 12 times before the liars' lanes were kept open, and [failed once](../docs/testing.md#a-failure-that-is-still-open).
+
 **Cost.** None.
 
 **Tests.** `under_a_small_budget_a_lane_is_checked_and_made_ready_no_faster_than_an_honest_one_sends`, `under_a_small_budget_the_longest_batches_get_a_lane_little_more_than_its_equal_part`,

@@ -219,4 +219,4 @@ Almost no test was run for this. "Which is new" marks a test that was written wi
 | `fork_and_prune` in `second_chain.rs`, which is new | The new branch could be behind in views | It is stalled until it is ahead | A branch that is behind gives itself away | **Accepted.** It is the harder case, and the checks are the same |
 | Three new tests in `last_resort.rs` and `durability.rs` that export at an early height | The default interval between snapshots | An hour | No state is kept below the newest snapshot, so they could fail by chance | **Accepted.** No assertion depends on it |
 | `the_backlog_goes_on_at_once…` and `a_read_over_a_slow_link…`, which are new; the tests of the fence, the API, the store and the fuzzers | | The first moved to `hedging.rs`. New names, fields and set-up | Functions and messages changed | **Accepted.** The same numbers and assertions |
-| `Attack::until_told`, for `blocks_shown_to_a_minority_do_not_fill_their_disks` and the test of overfull blocks | Paused each honest leader as soon as it led, so that nothing committed for minutes | Lets each commit one block first | Validators now wait longer for leaders while nothing commits, [for slow disks](bug-slow-disks-outlast-every-view.md). Deposing then took 2.8 s and not 1.75, and the first test ran out of time in two runs of two. Its limits, its 20 lies and its bound are the same | Not yet checked. |
+| `Attack::until_told`, for `blocks_shown_to_a_minority_do_not_fill_their_disks` and the test of overfull blocks | Paused each honest leader as soon as it led, so that nothing committed for minutes | Lets each commit one block first | Validators now wait longer for leaders while nothing commits, [for slow disks](bug-slow-disks-outlast-every-view.md). Deposing then took 2.8 s and not 1.75, and the first test ran out of time in two runs of two. Its limits, its 20 lies and its bound are the same | **Accepted.** The lies, the bound and the time limits are unchanged, and the old scene had two faults of four. The overfull test's 5 s no longer faces pauses back to back. |

@@ -4,7 +4,24 @@ The [bugs](README.md#bugs) were fixed after c475940, together with the change to
 
 ## Speed
 
-SPEED
+c475940 against the code with all but the last few fixes, alternately, three runs each, on one idle machine of 32 cores with 12 million accounts:
+
+    tollway-rig bench --validators 4 --round-trip-ms 20 --rate RATE --seconds SECONDS --init-arg=--burn-rounds=12000
+
+| Load | Figure | Before | After |
+|---|---|---|---|
+| 30,000/s for 25 s | p99, ms | 596; 593; 595 | 623; 623; 620 |
+| | CPU a transfer, µs | 58.0; 56.5; 58.5 | 61.9; 62.2; 59.5 |
+| | Private memory, MB | 688; 695; 714 | 720; 713; 725 |
+| 90,000/s for 25 s | p99, ms | 631; 635; 635 | 665; 666; 665 |
+| | CPU a transfer, µs | 54.2; 55.1; 55.2 | 55.8; 56.1; 54.9 |
+| | Private memory, MB | 1,061; 1,022; 1,001 | 1,058; 1,089; 1,113 |
+| | Blocks on disk, MiB | 255 each time | 255 each time |
+| 300,000/s offered for 15 s | Transfers a second | 130,188; 126,055; 135,769 | 127,287; 127,344; 125,929 |
+
+So the p99 rose by about 30 ms, and CPU by 7% at the lower rate. The other ranges overlap. Which fix costs the 30 ms was not isolated, but each payment now waits for one more round trip and one more sync.
+The last row is the rate under overload, not the highest that is held. No run was long enough for the old default to prune: by arithmetic, a day at 30,000/s now takes about 300 GB on each node, where 12 minutes took 2.4 GB.
+Nothing was measured with 100 validators, or on separate machines.
 
 ## Formats and protocols
 

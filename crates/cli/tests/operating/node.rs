@@ -163,6 +163,7 @@ async fn a_node_that_cannot_write_exits_with_a_failure_and_says_why() {
     assert_eq!(exit_of(network.process(0).unwrap()).await.code(), Some(1));
     let log = fs::read_to_string(network.log_path(0)).unwrap();
     assert!(log.lines().any(|line| line.starts_with("error:") && line.contains("block")), "{log}");
+    assert!(log.lines().any(|line| line.contains("ERROR") && line.contains("block")), "{log}");
 }
 
 /// The program has no way to be made to panic, so this test runs itself as the node.

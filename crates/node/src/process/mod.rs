@@ -139,7 +139,10 @@ pub fn run(
             () = signals.received() => Ok(()),
             () = os::stdin_closed(), if options.until_stdin_closes => Ok(()),
         };
-        tracing::info!("stopping");
+        match &result {
+            Ok(()) => tracing::info!("stopping"),
+            Err(reason) => tracing::error!("the node stops: {reason:#}"),
+        }
         // What was promised is on disk already, so a task that is slow to stop loses nothing.
         drop(context.child("stop").stop(0, Some(limits::SHUTDOWN_TIMEOUT)).await);
         result
