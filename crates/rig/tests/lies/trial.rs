@@ -175,13 +175,21 @@ impl Trial {
     }
 
     async fn ensure_no_honest_lane_was_closed(&self) -> Result<()> {
-        let forkers = if self.lies.contains(&Lie::ForkLane) { self.liars.len() as u64 } else { 0 };
+        // These floods replace their batches at every block, and whoever sees two has proof of a fork.
+        let forking =
+            [Lie::ForkLane, Lie::JunkFlood, Lie::ReplayFlood, Lie::ForgeryFlood, Lie::CrumbFlood];
+        let may_fork = self.lies.iter().any(|lie| forking.contains(lie));
+        let forkers = if may_fork { self.liars.len() as u64 } else { 0 };
         for node in self.honest.clone() {
             let closed = self.network.probe(node).count("tollway_closed_lanes").await?;
             ensure!(
                 closed <= forkers,
                 "validator {node} closed {closed} lanes, and {forkers} fork"
             );
+            let forks = || self.network.log(node).matches("ForkedLane").count() as u64;
+            self.network
+                .until("each closed lane has its proof", async || forks() >= closed)
+                .await?;
             let log = self.network.log(node);
             for line in log.lines().filter(|line| line.contains(CONFLICT_LOGGED)) {
                 let is_named = |liar| line.contains(&format!(r#""validator":{liar},"#));
