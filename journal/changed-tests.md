@@ -220,5 +220,6 @@ Almost no test was run for this. "Which is new" marks a test that was written wi
 | Three new tests in `last_resort.rs` and `durability.rs` that export at an early height | The default interval between snapshots | An hour | No state is kept below the newest snapshot, so they could fail by chance | **Accepted.** No assertion depends on it |
 | `the_backlog_goes_on_at_once…` and `a_read_over_a_slow_link…`, which are new; the tests of the fence, the API, the store and the fuzzers | | The first moved to `hedging.rs`. New names, fields and set-up | Functions and messages changed | **Accepted.** The same numbers and assertions |
 | `Attack::until_told`, for `blocks_shown_to_a_minority_do_not_fill_their_disks` and the test of overfull blocks | Paused each honest leader as soon as it led, so that nothing committed for minutes | Lets each commit one block first | Validators now wait longer for leaders while nothing commits, [for slow disks](bug-slow-disks-outlast-every-view.md). Deposing then took 2.8 s and not 1.75, and the first test ran out of time in two runs of two. Its limits, its 20 lies and its bound are the same | **Accepted.** The lies, the bound and the time limits are unchanged, and the old scene had two faults of four. The overfull test's 5 s no longer faces pauses back to back. |
-| `ensure_no_honest_lane_was_closed`, in trials with floods | No lane may be closed unless the lie is `fork-lane` | A flooding liar's own may be. In every trial, each closed lane must now have a logged proof, and each proof must name a liar | `a_lane_of_forgeries…` failed once. The saved proof showed two of the liar's own batches in one place, born 250 ms apart, which those floods sign at every block | VERDICT1 |
-| `a_leader_whose_blocks_would_take_too_long_to_execute_loses_its_term` | The last eviction of the run is the liar's | The first term to end after the refused block is the liar's | It failed twice beside other tests. In the run that was traced the liar lost its term at once, and 26 s later two honest leaders missed a bound of about 250 ms. The joint lies now also reserve 10 cores, not 6 | VERDICT2 |
+| `ensure_no_honest_lane_was_closed`, in trials with floods | No lane may be closed unless the lie is `fork-lane` | A flooding liar's own may be. In every trial, each closed lane must now have a logged proof, and each proof must name a liar | `a_lane_of_forgeries…` failed once. The saved proof showed two of the liar's own batches in one place, born 250 ms apart, which those floods sign at every block | **Accepted.** The test was wrong, and an honest lane's closure still fails it. |
+| `a_leader_whose_blocks_would_take_too_long_to_execute_loses_its_term` | The last eviction of the run is the liar's | The first term to end after the refused block is the liar's | It failed twice on later evictions of honest leaders, once at a load average of 160 | **Rejected, and put back.** It was weaker. In the other run the machine's clock had jumped by 16.6 s just before those evictions |
+| The joint lies, in `.config/nextest.toml` | Each reserved 6 cores | 10 | They have up to 52 nodes | The checker notes that this changes what runs beside them. No limit, load or check changed |

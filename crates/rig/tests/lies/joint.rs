@@ -199,15 +199,10 @@ async fn a_leader_whose_blocks_would_take_too_long_to_execute_loses_its_term() -
     }
     println!("the largest block had {largest} transfers: {:?}", status.evictions);
     ensure!(largest <= 10 * FLOOR, "a block of {largest} transfers was committed");
-    let log = attack.network.log(0);
-    let (_, later) = log
-        .split_once("far larger than the validators can execute")
-        .context("no block was too large for a vote")?;
-    // A busy machine may go on to evict honest leaders, so only the next ending is judged.
-    let ending = later.lines().find(|line| line.contains("term ended early"));
-    let ending = ending.context("no term ended")?;
-    let is_named = |liar| ending.contains(&format!(r#""leader":"{liar}""#));
-    ensure!(attack.liars.clone().any(is_named), "{ending}");
+    let was_refused = attack.network.log(0).contains("far larger than the validators can execute");
+    ensure!(was_refused, "no block was too large for a vote");
+    let last = status.evictions.last().context("no term ended")?;
+    ensure!(attack.liars.contains(&last.leader.into()), "{:?}", status.evictions);
     ensure_served_within(&report, 5000)?;
     attack.end()
 }
