@@ -6,7 +6,7 @@ Found by the project's own tests.
 
 **Cause.** A moment without a core is enough to evict a leader, which is routine and costs under a second. It was logged as a warning all the same.
 
-**Fix.** It is logged as information. `EvictionsContinue` is the alert for when they go on. The test is unchanged.
+**Fix.** It is logged as information. `EvictionsContinue` is the alert for when they go on. The test failed again when its machine was frozen for a minute, on the number of lines. So a complaint, which has its own metric and may come to nothing, is now logged only for debugging. The test is unchanged.
 
 **Cost.** None.
 

@@ -92,7 +92,7 @@ impl Consensus {
             if std::mem::replace(&mut stance, decision.stance) != stance {
                 lanes.apply(Event::Stance(stance));
                 if let Stance::Complaining(Term(term)) = stance {
-                    tracing::info!(term, leader = %leaders.of(facts.view), "complaining");
+                    tracing::debug!(term, leader = %leaders.of(facts.view), "complaining");
                     voter.metrics.event("complained");
                 }
             }
