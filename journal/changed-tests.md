@@ -223,3 +223,17 @@ Almost no test was run for this. "Which is new" marks a test that was written wi
 | `ensure_no_honest_lane_was_closed`, in trials with floods | No lane may be closed unless the lie is `fork-lane` | A flooding liar's own may be. In every trial, each closed lane must now have a logged proof, and each proof must name a liar | `a_lane_of_forgeries…` failed once. The saved proof showed two of the liar's own batches in one place, born 250 ms apart, which those floods sign at every block | **Accepted.** The test was wrong, and an honest lane's closure still fails it. |
 | `a_leader_whose_blocks_would_take_too_long_to_execute_loses_its_term` | The last eviction of the run is the liar's | The first term to end after the refused block is the liar's | It failed twice on later evictions of honest leaders, once at a load average of 160 | **Rejected, and put back.** It was weaker. In the other run the machine's clock had jumped by 16.6 s just before those evictions |
 | The joint lies, in `.config/nextest.toml` | Each reserved 6 cores | 10 | They have up to 52 nodes | The checker notes that this changes what runs beside them. No limit, load or check changed |
+
+## Names that went
+
+So that each can be searched for. The verdicts are those of the rows under [terms](#when-leaders-were-given-terms), which describe these tests by group. Nobody has checked them again one by one.
+
+| Gone or renamed | Its row |
+|---|---|
+| `a_faulty_node_gets_only_trials_until_it_proves_something_new`, `no_more_than_a_third_are_avoided_for_being_slow_and_they_are_the_worst`, `nodes_are_still_tried_when_all_are_down`, `the_pause_before_a_trial_grows_with_how_long_a_node_fails_and_not_how_often`, `a_request_is_left_with_a_node_that_works_through_it_no_slower_than_the_others` | They went when the Rust client's choice of gateways was rewritten. See the rows on `endpoints.rs` and `onset` |
+| `by_fewer_blank_views`, `with_terms_by_a_floor_in_a_terms_first_view`, `with_terms_by_an_engine_that_finalizes_in_a_nullified_term`, `with_terms_by_one_blank_term`, `with_terms_by_the_present_check_for_gaps_in_the_journal` | Merged and renamed. See the row on the fence's model |
+| `f_validators_lie_and_their_longest_row_is_the_one_asked_for` | See the row that has `f_validators_lie…` |
+| `the_lease_is_held_while_a_quorum_has_answered_questions_of_the_last_term` | It now ends in `period`, since a term is a leader's. It had no row |
+
+Three larger searches of the fence's model came with terms, and are ignored like the 11 before them because they take minutes: `with_terms_of_four_views`, `with_terms_on_an_old_disk_that_restarts_twice`
+and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of open bugs. None of the 14 has been run since the model gained late starters.
