@@ -227,17 +227,25 @@ impl LocalNetwork {
     }
 
     /// Pauses the leader, unless it is `wanted`, until another has taken over. A term lasts for minutes,
-    /// so this is how a test gets a chosen validator to lead. Only wanted validators are asked who leads.
+    /// so this is how a test gets a chosen validator to lead.
     pub async fn depose_unless(&self, wanted: &Range<usize>) -> Result<()> {
-        let leader = async || {
-            let status = self.probe(wanted.start).full_status().await.ok()?;
+        let leader = async |node| {
+            let status = self.probe(node).full_status().await.ok()?;
             Some(usize::from(status.leaders[0])).filter(|_| status.voting)
         };
-        let Some(unwanted) = leader().await.filter(|leader| !wanted.contains(leader)) else {
+        let Some(unwanted) = leader(wanted.start).await.filter(|it| !wanted.contains(it)) else {
             return Ok(());
         };
+        // A liar may be in a term that only it knows of, while the end of its own still needs every
+        // honest vote. A pause would then be one fault too many.
+        let heard = join_all((0..self.validators).map(leader)).await;
+        let agreeing = heard.into_iter().filter(|&leader| leader == Some(unwanted)).count();
+        if agreeing < self.folder.spec()?.quorum() {
+            return Ok(());
+        }
         self.pause(unwanted)?;
-        self.until("the leader is replaced", async || leader().await != Some(unwanted)).await?;
+        let is_replaced = async || leader(wanted.start).await != Some(unwanted);
+        self.until("the leader is replaced", is_replaced).await?;
         self.resume(unwanted)
     }
 
