@@ -53,6 +53,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | Testing | |
 |---|---|
 | [checker.md](checker.md) | Judging a recorded history by the promises alone |
+| [outside-checks.md](outside-checks.md) | A checker that shares no code with the system, and its switches |
 | [simulation.md](simulation.md) | The real node on simulated machines, one schedule of faults for each seed |
 | [waiting.md](waiting.md) | A bound on commit gaps and waits under attack, and what it must assume |
 | [changed-tests.md](changed-tests.md) | Every test that was deleted or made easier to pass, and whether it is back |

@@ -223,6 +223,8 @@ Almost no test was run for this. "Which is new" marks a test that was written wi
 | `ensure_no_honest_lane_was_closed`, in trials with floods | No lane may be closed unless the lie is `fork-lane` | A flooding liar's own may be. In every trial, each closed lane must now have a logged proof, and each proof must name a liar | `a_lane_of_forgeries…` failed once. The saved proof showed two of the liar's own batches in one place, born 250 ms apart, which those floods sign at every block | **Accepted.** The test was wrong, and an honest lane's closure still fails it. |
 | `a_leader_whose_blocks_would_take_too_long_to_execute_loses_its_term` | The last eviction of the run is the liar's | The first term to end after the refused block is the liar's | It failed twice on later evictions of honest leaders, once at a load average of 160 | **Rejected, and put back.** It was weaker. In the other run the machine's clock had jumped by 16.6 s just before those evictions |
 | The joint lies, in `.config/nextest.toml` | Each reserved 6 cores | 10 | They have up to 52 nodes | The checker notes that this changes what runs beside them. No limit, load or check changed |
+| `LocalNetwork::depose_unless`, in every test of a lying leader | Paused whoever the first liar said was leading | Also waits until a quorum says so | It could [make f + 1 faults](bug-test-pauses-a-second-validator.md) | Not yet checked. |
+| `.config/nextest.toml` | Tests ran in the order of their names. The joint lies reserved 10 cores, those of overload 12 and the simulations 16 | Simulations and models run first, and reserve 12. The six largest joint lies run alone, and those of overload reserve 16 | [They had fewer cores than they need](bug-large-networks-share-the-cores.md) | Not yet checked. |
 
 ## Names that went
 
