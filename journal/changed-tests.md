@@ -239,3 +239,10 @@ So that each can be searched for. The verdicts are those of the rows under [term
 
 Three larger searches of the fence's model came with terms, and are ignored like the 11 before them because they take minutes: `with_terms_of_four_views`, `with_terms_on_an_old_disk_that_restarts_twice`
 and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of open bugs. None of the 14 has been run since the model gained late starters.
+
+## When the clients' last wrong answers were fixed
+
+| Test | Old | New | Reason | Verdict |
+|---|---|---|---|---|
+| `an_account_is_unknown_only_on_the_word_of_more_nodes_than_can_lie`, now `an_account_is_unknown_only_by_a_state_that_is_proved_fresh` | One honest node and two silent ones gave no verdict | One node that plays back an old state and two silent ones give none | One honest node now brings a quorum's signatures | Not yet checked. |
+| `test_a_balance_is_what_is_proved_and_no_older_than_asked`, `test_an_account_is_unknown_by_a_proved_state…`, and the scripted nodes in Rust | f + 1 nodes proved account 0 | One node gives a proof of freshness. The assertions are the same | [The clients ask for that now](bug-stale-balance-called-verified.md) | Not yet checked. |

@@ -7,8 +7,8 @@ use std::{
 
 use tokio::sync::Mutex;
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Code, Height, Payee, Position, Receipt, SignedTransfer,
-    StateSummary, Timestamp, Transfer, TransferId,
+    AccountId, Amount, ChainSpec, Code, Header, Height, Payee, Position, Receipt, SignedTransfer,
+    Timestamp, Transfer, TransferId,
     api::{self, Stage},
 };
 
@@ -25,21 +25,21 @@ pub struct Client {
     nodes: Arc<[Node]>,
     reader: Arc<Reader>,
     driver: Arc<PerRuntime<Handle>>,
-    last_survey: Arc<PerRuntime<Arc<Mutex<Option<Survey>>>>>,
+    latest: Arc<PerRuntime<Arc<Mutex<Option<Latest>>>>>,
 }
 
-/// A settled state that was fresh for any read which began before `began_at`.
-struct Survey {
-    began_at: Instant,
-    state: StateSummary,
+/// A block that is fresh for any read which began before `asked_at`.
+struct Latest {
+    asked_at: Instant,
+    header: Header,
 }
 
 impl Client {
     /// Connects to nothing yet.
     ///
-    /// Every outcome, balance and receipt is checked against genesis, whoever runs the nodes. That a
-    /// balance is also fresh takes more honest nodes in the list than f, or no liar. To go on while f
-    /// validators are down, list at least 2f + 1.
+    /// Every outcome, balance and receipt is checked against genesis, whoever runs the nodes and
+    /// however often one is listed. To learn of an expiry while f validators are down, list at least
+    /// 2f + 1.
     pub fn new(
         spec: Arc<ChainSpec>,
         addresses: impl IntoIterator<Item = impl AsRef<str>>,
@@ -50,7 +50,7 @@ impl Client {
             spec,
             nodes: nodes.into(),
             driver: PerRuntime::new().into(),
-            last_survey: PerRuntime::new().into(),
+            latest: PerRuntime::new().into(),
         })
     }
 
@@ -114,13 +114,13 @@ impl Client {
             Some(Code::UnknownAccount) => Error::TimedOut,
             _ => error,
         };
-        let mut state = self.fresh_state(left()).await.map_err(unproved)?;
+        let mut state = self.latest_block(left()).await.map_err(unproved)?.carried;
         while account.0 >= state.accounts {
             if Some(state.height) >= min_height {
                 return Err(Error::Refused(api::Problem::new(Code::UnknownAccount, 0).into()));
             }
             tokio::time::sleep(self.spec.rules().block_interval().min(left())).await;
-            state = self.fresh_state(left()).await.map_err(unproved)?;
+            state = self.latest_block(left()).await.map_err(unproved)?.carried;
         }
         let query =
             api::AccountQuery { min_height: min_height.max(Some(state.height)), proof: true };
@@ -162,10 +162,20 @@ impl Client {
         self.reader.any(timeout, None, read).await
     }
 
-    /// The highest block that ready nodes prove committed, of which at least one is honest.
-    pub async fn latest_block(&self, timeout: Duration) -> Result<api::Block, Error> {
-        let read = |node: Node| async move { node.block(node.ready().await?.ordered_height).await };
-        self.reader.highest(timeout, |block: &api::Block| block.height, read).await
+    /// A committed block that is no lower than any certificate that existed when the call began, on
+    /// the signed word of a quorum. Concurrent calls share a request.
+    pub async fn latest_block(&self, timeout: Duration) -> Result<Header, Error> {
+        let (began_at, latest) = (Instant::now(), self.latest.get_or_make(Arc::default));
+        let latest = tokio::time::timeout(timeout, latest.lock()).await;
+        let mut latest = latest.map_err(|_| Error::TimedOut)?;
+        if let Some(latest) = latest.as_ref().filter(|latest| latest.asked_at > began_at) {
+            return Ok(latest.header.clone());
+        }
+        let read = |node: Node| async move { node.latest_block().await };
+        let (asked_at, left) = (Instant::now(), timeout.saturating_sub(began_at.elapsed()));
+        let header = self.reader.any(left, None, read).await?;
+        *latest = Some(Latest { asked_at, header: header.clone() });
+        Ok(header)
     }
 
     /// The feed's page at `cursor`, checked as [`Node::feed`] says. Waits for one that is yet to
@@ -200,25 +210,5 @@ impl Client {
         };
         tokio::join!(send, receive);
         results
-    }
-
-    /// A settled state no older than an honest node would answer from. Concurrent calls share a survey.
-    async fn fresh_state(&self, timeout: Duration) -> Result<StateSummary, Error> {
-        let (asked_at, last) = (Instant::now(), self.last_survey.get_or_make(Arc::default));
-        let last = tokio::time::timeout(timeout, last.lock()).await;
-        let mut last = last.map_err(|_| Error::TimedOut)?;
-        if let Some(survey) = last.as_ref().filter(|survey| survey.began_at > asked_at) {
-            return Ok(survey.state);
-        }
-        // Account 0 is in every state.
-        let query = api::AccountQuery { min_height: None, proof: true };
-        let read = |node: Node| async move {
-            let proof = node.account(AccountId(0), query).await?.proof;
-            Ok(proof.expect("it was asked for, and has been checked").0.finality.header.carried)
-        };
-        let (began_at, left) = (Instant::now(), timeout.saturating_sub(asked_at.elapsed()));
-        let state = self.reader.highest(left, |state: &StateSummary| state.height, read).await?;
-        *last = Some(Survey { began_at, state });
-        Ok(state)
     }
 }

@@ -50,9 +50,6 @@ pub const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// each copy of it that is known to be slow.
 pub const READ_PATIENCE_FACTOR: u32 = 4;
 
-/// How long a read that needs an honest node's answer waits for all but f of the listed nodes.
-pub const SURVEY_WAIT_INTERVALS: u32 = 10;
-
 /// How long a node may take over a block's transfers or all balances.
 pub const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 

@@ -11,8 +11,8 @@ use std::{
 use reqwest::{RequestBuilder, Response, Url, header};
 use serde::de::DeserializeOwned;
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Height, Malformed, Position, SignedTransfer, StateSummary,
-    Timestamp, TransferId,
+    AccountId, Amount, ChainSpec, Header, Height, Malformed, Nonce, Position, SignedTransfer,
+    StateSummary, Timestamp, TransferId,
     api::{self, Hex},
     decode, encode,
     limits::TRANSFER_BYTES_MAX,
@@ -145,6 +145,16 @@ impl Node {
             require(proven == claimed, "its proof is of another balance")?;
         }
         Ok(account)
+    }
+
+    /// A committed block that is no lower than any certificate that existed when the call began.
+    /// All of that is verified.
+    pub async fn latest_block(&self) -> Result<Header, Error> {
+        let nonce = Nonce::random();
+        let request = self.get("freshness")?.query(&api::FreshnessQuery { nonce });
+        let api::Freshness { proof: Hex(mut proof), .. } = self.json(request).await?;
+        self.verifier.prepare(&mut proof.finality).await?;
+        Ok(proof.verify(self.spec(), nonce)?.clone())
     }
 
     /// From `ordered` on, `transfer` and `position` are verified. Once `settled`, so is `receipt`.

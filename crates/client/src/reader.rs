@@ -11,11 +11,11 @@ use std::{
 
 use rand::seq::SliceRandom;
 use tokio::{task::JoinSet, time::sleep};
-use tollway_protocol::{ChainSpec, Code, Height};
+use tollway_protocol::{ChainSpec, Code};
 
 use crate::{
     Error, Node,
-    limits::{READ_PATIENCE_FACTOR, READ_TIMEOUT, SURVEY_WAIT_INTERVALS},
+    limits::{READ_PATIENCE_FACTOR, READ_TIMEOUT},
     timing::Timing,
 };
 
@@ -100,53 +100,7 @@ impl Reader {
         Ok(answer)
     }
 
-    /// Asks every node, and returns the highest answer once one of them must be an honest node's.
-    /// A liar can prove an old height, but not one that is yet to come.
-    ///
-    /// More than f answers would do if each came from another node. But a liar may be listed under
-    /// several names, so for a while it waits for all but f.
-    pub async fn highest<T, Reading>(
-        &self,
-        timeout: Duration,
-        height_of: impl Fn(&T) -> Height,
-        read: impl Fn(Node) -> Reading,
-    ) -> Result<T, Error>
-    where
-        T: Send + 'static,
-        Reading: Future<Output = Result<T, Error>> + Send + 'static,
-    {
-        let ask = |number: usize, failures: u8, pause: Duration| {
-            let reading = read(self.nodes[number].clone());
-            async move {
-                sleep(pause).await;
-                (number, failures, reading.await)
-            }
-        };
-        let mut readings: JoinSet<_> =
-            (0..self.nodes.len()).map(|number| ask(number, 0, Duration::ZERO)).collect();
-        let most = self.nodes.len().saturating_sub(self.faults).max(self.enough());
-        let wait = (self.timing.interval * SURVEY_WAIT_INTERVALS).min(timeout / 2);
-        let (began_at, mut answers, mut failure) = (Instant::now(), Vec::new(), Error::TimedOut);
-        while answers.len() < most {
-            let limit = if answers.len() < self.enough() { timeout } else { wait };
-            let left = limit.saturating_sub(began_at.elapsed());
-            let Ok(Some(Ok(ended))) = tokio::time::timeout(left, readings.join_next()).await else {
-                break;
-            };
-            match ended {
-                (.., Ok(answer)) => answers.push(answer),
-                (number, failures, Err(error)) => {
-                    let pause = self.timing.backoff(failures, &mut rand::rng());
-                    readings.spawn(ask(number, failures.saturating_add(1), pause));
-                    failure = error;
-                }
-            }
-        }
-        let is_enough = answers.len() >= self.enough();
-        answers.into_iter().max_by_key(height_of).filter(|_| is_enough).ok_or(failure)
-    }
-
-    /// So many of the listed nodes include an honest one, unless the list is shorter.
+    /// So many of the listed nodes likely include an honest one. Only pauses may rest on that.
     fn enough(&self) -> usize {
         self.nodes.len().min(self.faults + 1)
     }

@@ -13,7 +13,9 @@ use tollway_core::{
     sync::{CatchUp, Choice, Join},
 };
 use tollway_ledger::{DamagedKey, GenesisKeys, LiveIds, State};
-use tollway_protocol::{ChainSpec, Hash, Header, Height, SecretKey, ValidatorSecret, api};
+use tollway_protocol::{
+    ChainSpec, Hash, Header, Height, Nonce, SecretKey, Survey, ValidatorSecret, api,
+};
 
 use crate::{
     Host, Leaders, Runtime, Watch,
@@ -29,7 +31,8 @@ use crate::{
     store::Store,
     sync::{
         BlockSource, Conflicts, Finalizations, Freshness, FullDisk, Joiner, Journal, Position,
-        Proofs, Resumer, Retention, Server, Snapshots, Syncer, Upkeep, Witness, stop_if_abandoned,
+        Proofs, Resumer, Retention, Server, Snapshots, Surveys, Syncer, Upkeep, Witness,
+        stop_if_abandoned,
     },
 };
 
@@ -78,6 +81,7 @@ pub struct Node {
     oversight: Oversight,
     standing: Standing,
     freshness: Freshness,
+    surveys: Surveys,
     finalized: Finalizations,
     witness: Witness,
     may_begin: Watch<bool>,
@@ -141,6 +145,14 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         move || (!conflicts.is_halted()).then(|| ordered_height(&chain.snapshot(), &store))
     };
     let freshness = Freshness::new(host.clone(), peers.clone(), spec.clone(), committed);
+    let surveys = Surveys {
+        host: host.clone(),
+        peers: peers.clone(),
+        spec: spec.clone(),
+        identity: identity.clone(),
+        freshness: freshness.clone(),
+        waiting: Watch::default(),
+    };
     let witness = Witness::new(spec.clone(), &journal);
     // What the disk proves has to be known before this node reports on votes, or asks others to.
     let proofs = [conflicts.own_finality(Height(u64::MAX)).await, snapshots.newest_finality()];
@@ -168,6 +180,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         oversight: Oversight::default(),
         standing: Standing::new(host.clone(), chain.clone(), freshness.clone()),
         freshness: freshness.clone(),
+        surveys: surveys.clone(),
         finalized: finalized.clone(),
         witness: witness.clone(),
         may_begin: Watch::new(setup.may_begin),
@@ -223,6 +236,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         retention: node.retention.clone(),
         resumer: resumer.clone(),
         deriver,
+        surveys,
     };
     let (retention, refill) = (node.retention.clone(), Watch::default());
     let upkeep = Upkeep { source: source.clone(), snapshots, retention, refill };
@@ -301,6 +315,11 @@ impl Node {
     /// No block above this had a certificate before the call. It takes a round trip to a quorum.
     pub async fn certified_bound(&self) -> Option<Height> {
         self.freshness.bound().await.filter(|_| !self.is_halted())
+    }
+
+    /// The same bound with the quorum's signatures, for the client that drew `nonce`.
+    pub async fn survey(&self, nonce: Nonce) -> Option<Survey> {
+        self.surveys.survey(nonce).await.filter(|_| !self.is_halted())
     }
 
     /// How far a quorum had lately committed, at once. `None` if the node is out of touch with one.

@@ -21,6 +21,8 @@ pub enum ProofError {
     Signer,
     #[error("an honest validator could have signed both")]
     NoConflict,
+    #[error("no quorum says that the chain has gone no further")]
+    Stale,
 }
 
 /// A quorum's *finalize* votes for one block, in the consensus engine's encoding.

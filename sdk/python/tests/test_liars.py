@@ -146,13 +146,33 @@ async def test_a_certificate_of_another_transfer_is_no_outcome() -> None:
         assert await client.deliver([other], timeout=1) == [Unknown(None)]
 
 
-async def test_a_balance_is_what_is_proved_and_no_older_than_asked() -> None:
+def draw_the_nonce_of_the_vectors(monkeypatch: pytest.MonkeyPatch) -> str:
+    """Returns the proof of freshness that is then true."""
+    fresh = VECTORS["freshness"][0]
+    monkeypatch.setattr("secrets.token_bytes", lambda _: bytes.fromhex(fresh["nonce"]))
+    return str(fresh["encoding"])
+
+
+@pytest.mark.parametrize("names", [1, 10])
+async def test_an_old_balance_is_no_answer_even_if_only_the_liar_answers(names: int) -> None:
+    def playback(kind: str) -> bytes:
+        return json.dumps({"spendable": "7", "proof": VECTORS[kind][0]["encoding"]}).encode()
+
+    for bodies in ([playback("balances")], [playback("balances"), playback("freshness")]):
+        async with client_of(*bodies * names) as client:
+            with pytest.raises(TimeoutError):
+                await client.balance(3, timeout=2)
+
+
+async def test_a_balance_is_what_is_proved_and_no_older_than_asked(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
     true, false = (VECTORS["balances"][number] for number in (0, -1))
 
     def account(proof: str) -> bytes:
         return json.dumps({"balance": "7", "spendable": "7", "proof": proof}).encode()
 
-    honest = [account(true["encoding"])] * (SPEC.faults + 1)
+    honest = map(account, [true["encoding"], draw_the_nonce_of_the_vectors(monkeypatch)])
     async with client_of(None, b"[]", account(false["encoding"]), *honest) as client:
         for _ in range(4):
             assert (await client.balance(3)).balance == int(true["result"]["balance"])
@@ -163,10 +183,12 @@ async def test_a_balance_is_what_is_proved_and_no_older_than_asked() -> None:
 async def test_an_account_is_unknown_by_a_proved_state_and_not_on_the_word_of_nodes(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
+    fresh = draw_the_nonce_of_the_vectors(monkeypatch)
+
     async def deny(_node: Node, path: str, *_: object, **__: object) -> Any:
-        if path != "accounts/0":
+        if path != "freshness":
             raise RefusedError(Code.UNKNOWN_ACCOUNT)
-        return {"proof": VECTORS["balances"][0]["encoding"]}
+        return {"proof": fresh}
 
     monkeypatch.setattr(Node, "get", deny)
     async with Client(SPEC, [f"http://127.0.0.1:1/{name}" for name in range(5)]) as client:

@@ -25,6 +25,7 @@ from tollway import (
     SignedTransfer,
     TollwayError,
 )
+from tollway.freshness import FreshnessProof
 from tollway.header import Header
 from tollway.lane import LaneTip, SignedBatchHeader
 from tollway.merkle import root_from
@@ -106,6 +107,12 @@ def test_balance_proofs_get_the_same_verdict(case: Any) -> None:
         return {"balance": str(balance), "height": height}
 
     expect(case, verify)
+
+
+@cases("freshness")
+def test_freshness_proofs_get_the_same_verdict(case: Any) -> None:
+    nonce = bytes.fromhex(case["nonce"])
+    expect(case, lambda data: FreshnessProof.decode(data).verify(SPEC, nonce).height)
 
 
 @cases("receipts")

@@ -14,9 +14,10 @@ use commonware_utils::non_empty;
 use tollway_ledger::State;
 use tollway_protocol::{
     Absence, AccountId, Amount, BalanceProof, Batch, BatchHeader, Block, Certificate, ChainSpec,
-    EngineFinalization, Finality, Finalization, Genesis, Hash, Header, Height, LaneTip, Payee,
-    Position, ReceiptProof, Rules, SecretKey, SignedTransfer, Timestamp, Transfer, TransferId,
-    ValidatorSecret, VoteScheme, limits, test_seed::TestSeed,
+    EngineFinalization, Finality, Finalization, FreshnessProof, Genesis, Hash, Header, Height,
+    LaneTip, Nonce, Payee, Position, ReceiptProof, Rules, SecretKey, SignedHeight, SignedTransfer,
+    Survey, Timestamp, Transfer, TransferId, ValidatorSecret, VoteScheme, limits, merkle::Tree,
+    test_seed::TestSeed,
 };
 
 pub const SEED: TestSeed = TestSeed([7; 32]);
@@ -170,6 +171,22 @@ impl Chain {
 
     pub fn absence(&self, validator: u16, transfers: &[SignedTransfer]) -> Absence {
         Absence::sign(&self.spec, validator, self.identity(validator), transfers)
+    }
+
+    /// `validators` sign that they have voted for nothing above `height`. The challenge has three nonces.
+    pub fn freshness_proof(
+        &self,
+        nonce: Nonce,
+        height: Height,
+        validators: impl IntoIterator<Item = u16>,
+    ) -> FreshnessProof {
+        let tree = Tree::new([Nonce([0; 16]), nonce, Nonce([2; 16])].map(|it| it.leaf()).into());
+        let sign = |validator| {
+            SignedHeight::sign(&self.spec, validator, self.identity(validator), tree.root(), height)
+        };
+        let (siblings, heights) = (tree.prove([1]), validators.into_iter().map(sign).collect());
+        let survey = Survey { nonces: 3, nonce_number: 1, siblings, heights };
+        FreshnessProof { finality: self.block(height).1.clone(), survey }
     }
 
     /// Of the balance after block `height`, whose child must be committed.

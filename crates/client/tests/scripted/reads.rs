@@ -42,8 +42,8 @@ async fn a_false_balance_or_receipt_or_another_use_of_the_id_is_an_error() {
 }
 
 #[tokio::test]
-async fn an_account_is_unknown_only_on_the_word_of_more_nodes_than_can_lie() {
-    let stage = Stage::new(&[Honest, Honest, Paused, Paused]).await;
+async fn an_account_is_unknown_only_by_a_state_that_is_proved_fresh() {
+    let stage = Stage::new(&[Stale, Honest, Paused, Paused]).await;
     let (missing, brief) = (AccountId(ACCOUNTS), Duration::from_secs(1));
     let error = stage.client().balance(missing, None, PLENTY).await.unwrap_err();
     assert_eq!(error.code(), Some(Code::UnknownAccount));
@@ -62,6 +62,18 @@ async fn a_liar_cannot_pass_off_an_old_balance_under_any_number_of_names() {
                 stage.client_with_aliases(nodes).balance(AccountId(1), None, PLENTY).await;
             assert_eq!(account.unwrap().balance, Amount(OPENING_BALANCE.0 - 11), "{nodes:?}");
         }
+    }
+}
+
+#[tokio::test]
+async fn an_old_balance_is_no_answer_even_if_only_the_liar_answers() {
+    let stage = Stage::new(&[Stale, Honest, Paused, Paused]).await;
+    let paid = stage.client().deliver(&stage.payments(1), PLENTY).await[0].position().unwrap();
+    stage.until(|world| world.chain.tip().carried.height >= paid.height).await;
+    for nodes in [&[0, 0, 2, 3][..], &[0]] {
+        let client = stage.client_with_aliases(nodes);
+        let account = client.balance(AccountId(1), None, Duration::from_secs(2)).await;
+        assert_eq!(account.ok().map(|account| account.balance), None, "{nodes:?}");
     }
 }
 

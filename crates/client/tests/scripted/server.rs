@@ -18,7 +18,8 @@ use axum::{
 use tokio::{net::TcpListener, sync::mpsc};
 use tollway_client::Client;
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Code, Height, SignedTransfer, Timestamp, Transfer, TransferId,
+    AccountId, Amount, ChainSpec, Code, Height, Nonce, SignedTransfer, Timestamp, Transfer,
+    TransferId,
     api::{self, Hex},
     decode,
     stream::{Event, Refusal, Row, Submission},
@@ -50,7 +51,7 @@ pub enum Script {
     Tamper(fn(&mut Event)),
     /// Reports one more unit of money than it proves.
     Inflate,
-    /// Proves the balances of genesis.
+    /// Proves the balances of genesis, and plays back a proof of freshness from then.
     Stale,
     /// Gives a false receipt, as of a transfer that is executed and so needs no proof.
     Unproved,
@@ -102,6 +103,7 @@ impl Stage {
             let router = Router::new()
                 .route("/v1/{errand}", post(answer))
                 .route("/v1/accounts/{number}", get(account))
+                .route("/v1/freshness", get(freshness))
                 .route("/v1/transfers/{from}/{id}", get(transfer))
                 .with_state((stage.clone(), number));
             let nest = |all: Router, name| all.nest(&format!("/as/{name}"), router.clone());
@@ -262,6 +264,22 @@ async fn answer(
     Body::from_stream(futures::stream::poll_fn(move |context| outgoing.poll_recv(context)))
 }
 
+async fn freshness(
+    State((stage, node)): State<(Stage, usize)>,
+    Query(api::FreshnessQuery { nonce }): Query<api::FreshnessQuery>,
+) -> Response {
+    let script = stage.world().scripts[node];
+    let (nonce, height) = match script {
+        Script::Paused => std::future::pending().await,
+        Script::Refuse(code, _) => return problem(code),
+        Script::Stale => (Nonce([1; 16]), Height(1)),
+        _ => (nonce, stage.world().chain.tip().height),
+    };
+    let chain = &stage.world().chain;
+    let proof = Hex(chain.freshness_proof(nonce, height, 0..chain.spec.quorum() as u16));
+    Json(api::Freshness { height, proof }).into_response()
+}
+
 async fn account(
     State((stage, node)): State<(Stage, usize)>,
     Path(account): Path<AccountId>,
@@ -271,8 +289,7 @@ async fn account(
     match script {
         Script::Paused => std::future::pending().await,
         Script::Refuse(code, _) => problem(code),
-        // Account 0 is only asked for its height.
-        Script::Trickle if account != AccountId(0) => {
+        Script::Trickle => {
             let body = async move {
                 stage.until(|world| world.free_links.contains(&node)).await;
                 let response = proved_account(&stage.world().chain, account, script);

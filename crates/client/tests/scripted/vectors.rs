@@ -5,8 +5,8 @@
 use serde_json::{Value, json};
 use tollway_protocol::{
     AccountId, Amount, BalanceProof, Batch, BatchHeader, Certificate, Code, Finalization,
-    ForkProof, Height, Payee, PublicKey, ReceiptProof, SignedTransfer, Timestamp, Transfer,
-    TransferId,
+    ForkProof, FreshnessProof, Height, Nonce, Payee, PublicKey, ReceiptProof, SignedTransfer,
+    Timestamp, Transfer, TransferId,
     api::{self, Hex},
     encode,
     stream::{Event, Refusal, Submission},
@@ -73,6 +73,7 @@ fn vectors() -> Value {
         "certificates": certificates(&chain, &rows),
         "absences": absences(&chain, &rows),
         "balances": balances(&chain),
+        "freshness": freshness(&chain),
         "receipts": receipts(&chain),
         "lanes": lanes(&chain),
         "forks": forks(&chain, &rows),
@@ -237,6 +238,41 @@ fn balances(chain: &Chain) -> Value {
             result.map(|(balance, height)| json!({ "balance": balance, "height": height }));
         let mut case = case(name, Hex(proof), result);
         case["account"] = account.into();
+        case
+    };
+    cases.into_iter().map(case).collect()
+}
+
+fn freshness(chain: &Chain) -> Value {
+    let (nonce, old_block) = (Nonce([9; 16]), &chain.block(Height(1)).1);
+    let by = |validators: &[u16]| chain.freshness_proof(nonce, Height(2), validators.to_vec());
+    let edited = |edit: &dyn Fn(&mut FreshnessProof)| {
+        let mut proof = by(&[0, 1, 2, 4, 5, 7, 9]);
+        edit(&mut proof);
+        proof
+    };
+    let lower = chain.freshness_proof(nonce, Height(1), [0, 1, 2, 4, 5, 7, 9]).survey.heights;
+    let cases = [
+        ("a quorum", edited(&|_| ())),
+        ("signers that trail the block", edited(&|it| it.survey.heights = lower.clone())),
+        ("false: for another nonce", chain.freshness_proof(Nonce([8; 16]), Height(2), 0..7)),
+        ("false: one signer short of a quorum", by(&[0, 1, 2, 4, 5, 7])),
+        ("false: one signer twice", by(&[0, 1, 2, 4, 5, 7, 7])),
+        (
+            "false: one signer has voted for a later block",
+            edited(&|it| {
+                it.finality = old_block.clone();
+                it.survey.heights[1..].clone_from_slice(&lower[1..]);
+            }),
+        ),
+        ("false: a lowered height", edited(&|it| it.survey.heights[3].voted = Height(1))),
+        ("false: no such validator", edited(&|it| it.survey.heights[6].validator = 10)),
+        ("false: a block that is not committed", edited(&|it| it.finality.header.height.0 += 1)),
+    ];
+    let case = |(name, proof): (&str, FreshnessProof)| {
+        let height = proof.verify(&chain.spec, nonce).ok().map(|header| header.height);
+        let mut case = case(name, Hex(proof), height);
+        case["nonce"] = json!(nonce);
         case
     };
     cases.into_iter().map(case).collect()

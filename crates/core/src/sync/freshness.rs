@@ -68,6 +68,10 @@ impl ReadRound {
 
     /// At most once for each validator.
     pub fn record(&mut self, Progress { voted, .. }: Progress) {
+        self.record_height(voted);
+    }
+
+    pub fn record_height(&mut self, voted: Height) {
         self.voted.insert(self.voted.partition_point(|&lower| lower < voted), voted);
         assert!(self.voted.len() <= self.quorum + self.faults, "a validator was counted twice");
     }

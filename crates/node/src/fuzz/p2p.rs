@@ -7,7 +7,8 @@ use commonware_cryptography::{certificate::Verifier, sha256::Digest};
 use tollway_core::sync::{Archive, Progress};
 use tollway_ledger::Restore;
 use tollway_protocol::{
-    Batch, Block, CompactBlock, Entry, Hash, Height, LaneTip, VoteScheme, encode,
+    Batch, Block, CompactBlock, Entry, Hash, Height, LaneTip, Signature, SignedHeight, VoteScheme,
+    encode,
 };
 
 use super::{Samples, decode_exactly, fuzz, lanes};
@@ -61,6 +62,7 @@ fn requests() {
         Request::Headers { top: Height(9), count: 3 },
         Request::VoteReport,
         Request::Progress,
+        Request::SignedHeight(Hash::ZERO),
         Request::FirstBlock,
         Request::Choice,
         Request::Compare(Box::new(Samples::new().finality)),
@@ -98,6 +100,11 @@ fn responses() {
             prunes: true,
         }),
         Response::HeldFrom(Some(Height(3))),
+        Response::SignedHeight(SignedHeight {
+            validator: 1,
+            voted: Height(9),
+            signature: Signature([0; 64]),
+        }),
         Response::Offers(vec![finality]),
         Response::Chunk(bytes),
         Response::Cut(Box::new(lanes::cut(&Samples::new()))),

@@ -9,7 +9,8 @@ use tollway_core::{
     sync::{Archive, Progress},
 };
 use tollway_protocol::{
-    CompactBlock, Finality, Finalization, Hash, Header, Height, stream::FRAME_BYTES_MAX,
+    CompactBlock, Finality, Finalization, Hash, Header, Height, SignedHeight,
+    stream::FRAME_BYTES_MAX,
 };
 
 use crate::limits::{self, FETCH_BATCHES_MAX};
@@ -58,6 +59,8 @@ pub enum Request {
     HeldFrom,
     /// The highest block that the peer can prove, at or below this height.
     Proof(Height),
+    /// How far the peer has voted, signed together with this challenge.
+    SignedHeight(Hash),
 }
 
 impl Request {
@@ -85,6 +88,7 @@ impl Request {
             Self::Compare(_) | Self::Proof(_) => FRAME_BYTES_MAX,
             Self::VoteReport
             | Self::Progress
+            | Self::SignedHeight(_)
             | Self::FirstBlock
             | Self::Kept { .. }
             | Self::Choice
@@ -121,6 +125,7 @@ pub enum Response {
     Cut(Box<Cut>),
     Archive(Archive),
     HeldFrom(Option<Height>),
+    SignedHeight(SignedHeight),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -27,7 +27,7 @@ use tollway_core::mempool::BlockTimes;
 pub use tollway_core::{Caller, Source};
 use tollway_ledger::State;
 use tollway_protocol::{
-    AccountId, Block, Code, Height, SignedTransfer, Timestamp, TransferId, api,
+    AccountId, Block, Code, Height, Nonce, SignedTransfer, Timestamp, TransferId, api,
 };
 
 pub use self::{events::Events, quota::Holder, rejection::Rejection};
@@ -108,6 +108,11 @@ impl Gateway {
             }
         }
         self.hinted(Err(Code::NotReady))
+    }
+
+    pub async fn freshness(&self, nonce: Nonce) -> Result<api::Freshness, Rejection> {
+        let proof = self.hinted(tips::prove_fresh(&self.node, nonce).await)?;
+        Ok(api::Freshness { height: proof.finality.header.height, proof: api::Hex(proof) })
     }
 
     pub async fn activity(&self) -> Result<api::Activity, Rejection> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tollway_protocol::{Code, Height};
+use tollway_protocol::{Code, FreshnessProof, Height, Nonce};
 
 use super::Rejection;
 use crate::{Node, Tip, limits::READ_WAIT_MAX};
@@ -30,6 +30,21 @@ pub async fn fresh(
 /// A tip whose executed state is fresh.
 pub async fn executed(node: &Node) -> Result<Arc<Tip>, Code> {
     fresh(node, Height::GENESIS, |tip| Some(tip.executed.height())).await
+}
+
+/// A fresh block, proved so to the client that drew `nonce`. Its carried state can be read here.
+pub async fn prove_fresh(node: &Node, nonce: Nonce) -> Result<FreshnessProof, Code> {
+    current(node)?;
+    let prove = async {
+        let survey = node.survey(nonce).await?;
+        let bound = survey.bound();
+        let high_finality = |tip: &Option<Arc<Tip>>| {
+            let (_, finality) = tip.as_ref()?.settled.as_ref()?;
+            (finality.header.height >= bound).then(|| finality.clone())
+        };
+        Some(FreshnessProof { finality: node.tip.find(high_finality).await, survey })
+    };
+    node.host.timeout(READ_WAIT_MAX, prove).await.flatten().ok_or(Code::NotReady)
 }
 
 /// The tip, if `height` is committed. Only a quorum can say that it is not.

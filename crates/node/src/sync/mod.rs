@@ -15,6 +15,7 @@ mod retention;
 mod serve;
 mod snapshots;
 mod source;
+mod surveys;
 mod upkeep;
 
 pub use catch_up::{Position, Syncer};
@@ -30,4 +31,5 @@ pub use retention::Retention;
 pub use serve::Server;
 pub use snapshots::Snapshots;
 pub use source::BlockSource;
+pub use surveys::Surveys;
 pub use upkeep::Upkeep;

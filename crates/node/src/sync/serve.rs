@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use tollway_core::lanes::Cut;
 use tollway_protocol::{Hash, Height, Timestamp, decode};
 
-use super::{BlockSource, Freshness, Resumer, Retention, Snapshots, Witness};
+use super::{BlockSource, Freshness, Resumer, Retention, Snapshots, Surveys, Witness};
 use crate::{
     Host,
     consensus::Deriver,
@@ -28,6 +28,7 @@ pub struct Server {
     pub retention: Retention,
     pub resumer: Resumer,
     pub deriver: Deriver,
+    pub surveys: Surveys,
 }
 
 impl Server {
@@ -56,6 +57,9 @@ impl Server {
                 }
                 Request::Progress => {
                     freshness.answer().map_or(Response::Nothing, Response::Progress)
+                }
+                Request::SignedHeight(challenge) => {
+                    self.surveys.answer(challenge).map_or(Response::Nothing, Response::SignedHeight)
                 }
                 Request::Cut(view) => match self.deriver.cut(view) {
                     Some(cut) => Response::Cut(Box::new(Cut::clone(&cut))),
@@ -129,7 +133,10 @@ impl Server {
             Request::Archive => Some(Response::Archive(self.retention.archive())),
             Request::HeldFrom => Some(Response::HeldFrom(self.retention.held_from())),
             Request::Choice => Some(self.resumer.answer()),
-            Request::VoteReport | Request::Progress | Request::Cut(_) => None,
+            Request::VoteReport
+            | Request::Progress
+            | Request::SignedHeight(_)
+            | Request::Cut(_) => None,
         }
     }
 

@@ -1,7 +1,7 @@
 use reqwest::header::CONTENT_TYPE;
 use serde_json::json;
 use tollway_protocol::{
-    Amount, Code, Hash, Payee, PublicKey, Timestamp, Transfer,
+    Amount, Code, Hash, Nonce, Payee, PublicKey, Timestamp, Transfer,
     api::{self, Account, Outcome},
     encode,
     limits::SUBMISSION_TRANSFERS_MAX,
@@ -96,6 +96,8 @@ fn every_bad_path_or_parameter_gets_a_problem() {
             ("/v1/accounts/1?proof=maybe", 400, Code::Malformed),
             ("/v1/accounts/4294967295", 404, Code::UnknownAccount),
             ("/v1/accounts/1?min_height=18446744073709551615", 503, Code::NotReady),
+            ("/v1/freshness", 400, Code::Malformed),
+            ("/v1/freshness?nonce=00", 400, Code::Malformed),
             ("/v1/transfers/1/abc", 400, Code::Malformed),
             ("/v1/blocks/-1", 400, Code::Malformed),
             ("/v1/blocks/18446744073709551615", 404, Code::NotFound),
@@ -113,8 +115,9 @@ fn a_node_that_hears_no_quorum_takes_nothing_and_answers_nothing_but_its_status(
     serve_with(rules(), 4, async |served| {
         let signed = served.sign(unsigned(1, 2, 5));
         let transfer = format!("/v1/transfers/1/{}", signed.transfer.id);
-        let reads =
-            ["/v1/ready", "/v1/accounts/1", "/v1/balances", &transfer].map(|path| served.get(path));
+        let freshness = format!("/v1/freshness?nonce={}", Nonce::random());
+        let reads = ["/v1/ready", "/v1/accounts/1", "/v1/balances", &transfer, &freshness]
+            .map(|path| served.get(path));
         for request in reads.into_iter().chain([served.post_json("/v1/transfers", &[signed])]) {
             let api::Problem { status, code, certain, .. } = problem(request).await;
             assert_eq!((status, code, certain), (503, Code::NotReady, false));

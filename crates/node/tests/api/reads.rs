@@ -5,9 +5,9 @@ use serde_json::{Value, json};
 use tollway_ledger::Summary;
 use tollway_node::{Tip, limits::STORE_RECENT_BLOCKS_MAX};
 use tollway_protocol::{
-    AccountId, Amount, Code, Genesis, Payee, Rules, SecretKey, SignedTransfer, StateSummary,
+    AccountId, Amount, Code, Genesis, Nonce, Payee, Rules, SecretKey, SignedTransfer, StateSummary,
     Timestamp, Transfer,
-    api::{Account, Activity, Block, BlockTransfers, Stage, TransferReport},
+    api::{Account, Activity, Block, BlockTransfers, Freshness, Stage, TransferReport},
     decode, encode, stream,
 };
 
@@ -30,6 +30,21 @@ fn a_balance_comes_from_the_height_asked_for_and_with_a_proof_if_settled() {
             let proof = payee.proof.unwrap().0.verify(&served.spec, AccountId(2));
             assert_eq!(proof, Ok((Amount(BALANCE + 5), payee.height)));
             assert!(payee.settled && payee.height >= height);
+        });
+    }
+}
+
+#[test]
+fn a_proof_of_freshness_reaches_the_last_certificate_and_holds_for_its_own_nonce_alone() {
+    for k in [0, 3] {
+        serve_with(Rules { k, ..rules() }, 1, async |served| {
+            let paid = served.pay(served.sign(unsigned(1, 2, 5))).await.height;
+            let nonce = Nonce::random();
+            let Freshness { height, proof } =
+                served.read(&format!("/v1/freshness?nonce={nonce}")).await;
+            assert_eq!(proof.0.verify(&served.spec, nonce).unwrap().height, height);
+            assert!(proof.0.survey.bound() >= paid);
+            assert!(proof.0.verify(&served.spec, Nonce::random()).is_err());
         });
     }
 }

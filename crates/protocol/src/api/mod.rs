@@ -6,6 +6,7 @@
 //! | `POST /v1/certificates?`[`Wait`] | The same bodies and answers, but submits nothing: what became of these? |
 //! | `GET /v1/transfers/{from}/{id}?`[`TransferQuery`] | [`TransferReport`] |
 //! | `GET /v1/accounts/{number}?`[`AccountQuery`] | [`Account`] |
+//! | `GET /v1/freshness?`[`FreshnessQuery`] | [`Freshness`] |
 //! | `GET /v1/blocks/{height}` | [`Block`] |
 //! | `GET /v1/blocks/{height}/transfers?`[`Page`] | [`BlockTransfers`], or binary |
 //! | `GET /v1/feed?`[`FeedQuery`] | [`FeedPage`] |

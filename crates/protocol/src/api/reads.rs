@@ -5,8 +5,8 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{Hex, Transfer};
 use crate::{
-    AccountId, Amount, BalanceProof, Certificate, Finality, Hash, Height, Position, PublicKey,
-    Receipt, ReceiptProof, Timestamp,
+    AccountId, Amount, BalanceProof, Certificate, Finality, FreshnessProof, Hash, Height, Nonce,
+    Position, PublicKey, Receipt, ReceiptProof, Timestamp,
 };
 
 /// The most transfers in one [`Page`].
@@ -81,6 +81,22 @@ pub struct Account {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub proof: Option<Hex<BalanceProof>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct FreshnessQuery {
+    /// Drawn at random for this read. The proof shows nothing if anyone knew it before.
+    #[param(inline)]
+    pub nonce: Nonce,
+}
+
+/// A committed block that is no lower than any certificate that existed when the nonce was drawn.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Freshness {
+    pub height: Height,
+    #[schema(value_type = String)]
+    pub proof: Hex<FreshnessProof>,
 }
 
 /// A committed block.

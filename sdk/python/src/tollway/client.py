@@ -1,6 +1,9 @@
 """The client: a network's genesis, and some nodes to reach it through."""
 
 import asyncio
+import math
+import secrets
+import time
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -15,7 +18,8 @@ from .codes import Code
 from .delivery import Delivery
 from .endpoints import Endpoints
 from .errors import ProofError, RefusedError
-from .freshness import Freshness
+from .freshness import NONCE_BYTES, FreshnessProof
+from .header import Header
 from .history import FeedPage, Statement
 from .node import Node
 from .outcome import Outcome
@@ -38,8 +42,8 @@ class Account:
 class Client:
     """Use it in `async with`, and from one event loop. Every `timeout` is in seconds.
 
-    Every outcome, balance and receipt is checked against genesis, whoever runs the nodes. That a
-    balance is also fresh takes more honest nodes in the list than f, or no liar.
+    Every outcome, balance and receipt is checked against genesis, whoever runs the nodes and
+    however often one is listed.
     """
 
     def __init__(self, spec: ChainSpec, urls: Iterable[str]) -> None:
@@ -57,7 +61,9 @@ class Client:
         self._submissions = Delivery(self._endpoints, uplink, submits=True)
         self._look_ups = Delivery(self._endpoints, uplink, submits=False)
         self._read = Reader(self._endpoints).read
-        self._freshness = Freshness(spec, self._endpoints)
+        #: A block that is fresh for any read which began before the time beside it.
+        self._latest: tuple[Header | None, float] = None, -math.inf
+        self._asking_latest = asyncio.Lock()
 
     async def __aenter__(self) -> Self:
         return self
@@ -65,7 +71,6 @@ class Client:
     async def __aexit__(self, *_: object) -> None:
         await self._submissions.close()
         await self._look_ups.close()
-        await self._freshness.close()
         await self._http.aclose()
 
     async def deliver(
@@ -102,13 +107,32 @@ class Client:
             return Account(balance, height, int(answer["spendable"]))
 
         async with asyncio.timeout(timeout):
-            while not 0 <= account < (state := await self._freshness.state(timeout)).accounts:
+            while not 0 <= account < (state := (await self.latest_block(timeout)).carried).accounts:
                 if state.height >= min_height:
                     raise RefusedError(Code.UNKNOWN_ACCOUNT)
                 await asyncio.sleep(self._endpoints.interval)
             min_height = max(min_height, state.height)
             path, query = f"accounts/{account}", {"proof": True, "min_height": min_height}
             return await self._read(path, query, check, timeout)
+
+    async def latest_block(self, timeout: float = 30) -> Header:
+        """A committed block no lower than any certificate that existed when the call began.
+
+        That rests on the signed word of a quorum. Concurrent calls share a request.
+        """
+        began_at = time.monotonic()
+        async with asyncio.timeout(timeout), self._asking_latest:
+            header, asked_at = self._latest
+            if header is None or asked_at <= began_at:
+                asked_at, nonce = time.monotonic(), secrets.token_bytes(NONCE_BYTES)
+
+                def check(answer: Any) -> Header:
+                    proof = FreshnessProof.decode(bytes.fromhex(answer["proof"]))
+                    return proof.verify(self.spec, nonce)
+
+                header = await self._read("freshness", {"nonce": nonce.hex()}, check, timeout)
+                self._latest = header, asked_at
+            return header
 
     async def receipt(self, signed: SignedTransfer, timeout: float = 30) -> Receipt:
         """Waits until an ordered transfer is settled, and returns its verified receipt."""

@@ -61,8 +61,5 @@ BACKOFF_MAX_INTERVALS = 4.0
 HINT_FOLLOWED = 1.0
 HINT_FOLLOWED_INTERVALS = 2
 
-#: How long a balance waits for all but f of the listed nodes to say how far the chain has come.
-SURVEY_WAIT_INTERVALS = 10
-
 #: How long a node that failed is passed over.
 AVOIDED_FOR = 10.0

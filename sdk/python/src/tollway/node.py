@@ -57,7 +57,7 @@ class Node:
         await self._exchange(request, wait, listen)
 
     async def get(
-        self, path: str, query: Mapping[str, int | bool], on_head: Callable[[], None] = lambda: None
+        self, path: str, query: Mapping[str, int | str], on_head: Callable[[], None] = lambda: None
     ) -> Any:
         async def read(response: httpx.Response) -> Any:
             on_head()

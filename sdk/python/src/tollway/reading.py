@@ -30,7 +30,7 @@ class Reader:
     async def read(
         self,
         path: str,
-        query: Mapping[str, int | bool],
+        query: Mapping[str, int | str],
         check: Callable[[Any], T],
         timeout: float,
         denial: Code | None = None,

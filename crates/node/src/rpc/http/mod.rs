@@ -48,6 +48,7 @@ struct Api {
 fn router(api: Api) -> Router {
     let (router, document) = OpenApiRouter::with_openapi(document::Document::openapi())
         .routes(routes!(reads::account))
+        .routes(routes!(reads::freshness))
         .routes(routes!(reads::transfer))
         .routes(routes!(reads::balances))
         .routes(routes!(reads::activity))

@@ -12,7 +12,10 @@ use axum::{
 use futures::{StreamExt, stream::iter};
 use tollway_protocol::{
     AccountId, Genesis, TransferId,
-    api::{Account, AccountQuery, Activity, Status, TransferQuery, TransferReport},
+    api::{
+        Account, AccountQuery, Activity, Freshness, FreshnessQuery, Status, TransferQuery,
+        TransferReport,
+    },
     encode, stream,
 };
 
@@ -35,6 +38,20 @@ pub(super) async fn account(
     Parameters(query): Parameters<AccountQuery>,
 ) -> Result<Json<Account>, Rejection> {
     api.gateway.account(number, query).await.map(Json)
+}
+
+/// Proof of how far the chain has got
+///
+/// An old balance has a good proof too. One is fresh if it is no older than this block's carried state.
+#[utoipa::path(
+    get, path = "/v1/freshness", params(FreshnessQuery),
+    responses((status = 200, description = "A fresh block", body = Freshness), Problems),
+)]
+pub(super) async fn freshness(
+    State(api): State<Api>,
+    Parameters(query): Parameters<FreshnessQuery>,
+) -> Result<Json<Freshness>, Rejection> {
+    api.gateway.freshness(query.nonce).await.map(Json)
 }
 
 /// A transfer's status, certificate and receipt

@@ -1,0 +1,107 @@
+//! Proof that a block is recent, which rests on no clock and on no node's word.
+//!
+//! An old block's finality is as good as a new one's. So the client draws a nonce, and a quorum signs,
+//! together with that nonce, how far each has voted. A certificate that existed before the nonce took a
+//! quorum's *finalize* votes. The two quorums share an honest validator, whose height is no lower than
+//! that certificate's.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    ChainSpec, Finality, Hash, Header, Height, ProofError, SecretKey, Signature, encode,
+    hash::hex_bytes, keys::system_random, merkle::root_from,
+};
+
+hex_bytes! {
+    /// Bytes that nobody could know before the read that they are drawn for.
+    Nonce[16]
+}
+
+impl Nonce {
+    pub fn random() -> Self {
+        Self(system_random())
+    }
+
+    /// A node puts the nonces of many reads in one Merkle tree, whose root is the *challenge*.
+    pub fn leaf(&self) -> Hash {
+        Hash::tagged("tollway/nonce", self)
+    }
+}
+
+/// One validator's statement that, when it saw a challenge, it had voted to finalize nothing above `voted`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedHeight {
+    /// The validator's number in genesis.
+    pub validator: u16,
+    pub voted: Height,
+    pub signature: Signature,
+}
+
+impl SignedHeight {
+    pub fn sign(
+        spec: &ChainSpec,
+        validator: u16,
+        identity: &SecretKey,
+        challenge: Hash,
+        voted: Height,
+    ) -> Self {
+        let signature = identity.sign(&spec.namespace("height"), &encode(&(challenge, voted)));
+        Self { validator, voted, signature }
+    }
+
+    pub fn verify(&self, spec: &ChainSpec, challenge: Hash) -> Result<(), ProofError> {
+        let validator = spec.validators().get(usize::from(self.validator));
+        let identity = validator.ok_or(ProofError::Signer)?.identity;
+        let message = encode(&(challenge, self.voted));
+        if !identity.verify(&spec.namespace("height"), &message, &self.signature) {
+            return Err(ProofError::Signer);
+        }
+        Ok(())
+    }
+}
+
+/// A quorum's signed heights, and the path from one nonce to the challenge that they signed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Survey {
+    /// How many nonces the challenge covers.
+    pub nonces: u32,
+    pub nonce_number: u32,
+    pub siblings: Vec<Hash>,
+    /// By ascending validator.
+    pub heights: Vec<SignedHeight>,
+}
+
+impl Survey {
+    /// If the survey is true, no block above this had a certificate when its nonce was drawn.
+    pub fn bound(&self) -> Height {
+        self.heights.iter().map(|signed| signed.voted).max().unwrap_or_default()
+    }
+
+    pub fn verify(&self, spec: &ChainSpec, nonce: Nonce) -> Result<Height, ProofError> {
+        let leaf = vec![(self.nonce_number as usize, nonce.leaf())];
+        let challenge =
+            root_from(self.nonces as usize, leaf, &self.siblings).ok_or(ProofError::Path)?;
+        let are_distinct = self.heights.is_sorted_by(|one, next| one.validator < next.validator);
+        if !are_distinct || self.heights.len() < spec.quorum() {
+            return Err(ProofError::Stale);
+        }
+        self.heights.iter().try_for_each(|signed| signed.verify(spec, challenge))?;
+        Ok(self.bound())
+    }
+}
+
+/// Proof that a committed block is no lower than any certificate that existed when a nonce was drawn.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FreshnessProof {
+    pub finality: Finality,
+    pub survey: Survey,
+}
+
+impl FreshnessProof {
+    pub fn verify(&self, spec: &ChainSpec, nonce: Nonce) -> Result<&Header, ProofError> {
+        if self.finality.header.height < self.survey.verify(spec, nonce)? {
+            return Err(ProofError::Stale);
+        }
+        self.finality.verify(spec)
+    }
+}
