@@ -23,6 +23,10 @@ UPLOAD_ROWS_MIN = 64
 UPLOAD_ROUND_TRIPS = 3
 ROUND_TRIP_MAX = 1.5
 
+#: The round trips are measured again once no request has been quick for so many of those times:
+#: while the window is at its narrowest, and otherwise.
+ROUND_TRIP_DOUBTED_AFTER = 3, 15
+
 #: A request so short takes no time on any link, and so measures the round trip.
 PROBE_ROWS = 4
 
