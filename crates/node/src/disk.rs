@@ -2,7 +2,7 @@
 //!
 //! A node does without data that it cannot read, and stops for a disk that it cannot write.
 
-use std::{future::ready, io, sync::Arc};
+use std::{io, sync::Arc};
 
 use bytes::Bytes;
 pub use commonware_runtime::Error as DiskError;
@@ -94,7 +94,7 @@ impl<B: Blob> File for B {
 }
 
 /// A read that fails says nothing about the bytes, and often succeeds the next time.
-async fn read_again_on_failure<T, Read: Future<Output = Result<T, DiskError>>>(
+pub async fn read_again_on_failure<T, Read: Future<Output = Result<T, DiskError>>>(
     read: impl Fn() -> Read,
 ) -> Result<T, DiskError> {
     for _ in 1..DISK_READ_ATTEMPTS {
@@ -104,60 +104,6 @@ async fn read_again_on_failure<T, Read: Future<Output = Result<T, DiskError>>>(
         }
     }
     read().await
-}
-
-/// A view of `disk` that drops every change, for a command that only looks. A file that is not there
-/// reads as empty.
-pub async fn read_only(disk: Box<dyn Disk>) -> Result<Box<dyn Disk>, DiskError> {
-    Ok(Box::new(ReadOnly { names: disk.names().await?, disk }))
-}
-
-struct ReadOnly {
-    disk: Box<dyn Disk>,
-    /// In order.
-    names: Vec<Vec<u8>>,
-}
-
-struct ReadOnlyFile(Option<Arc<dyn File>>);
-
-impl Disk for ReadOnly {
-    fn open<'a>(&'a self, name: &'a [u8]) -> Io<'a, (Arc<dyn File>, u64)> {
-        Box::pin(async move {
-            let exists = self.names.binary_search_by(|found| found[..].cmp(name)).is_ok();
-            let (file, length) =
-                if exists { Some(self.disk.open(name).await?) } else { None }.unzip();
-            Ok((Arc::new(ReadOnlyFile(file)) as Arc<dyn File>, length.unwrap_or(0)))
-        })
-    }
-
-    fn remove<'a>(&'a self, _: &'a [u8]) -> Io<'a, ()> {
-        ready(Ok(())).boxed()
-    }
-
-    fn names(&self) -> Io<'_, Vec<Vec<u8>>> {
-        ready(Ok(self.names.clone())).boxed()
-    }
-}
-
-impl File for ReadOnlyFile {
-    fn read(&self, offset: u64, length: usize, cache: Cache) -> Io<'_, Bytes> {
-        match &self.0 {
-            Some(file) => file.read(offset, length, cache),
-            None => ready(Err(DiskError::BlobInsufficientLength)).boxed(),
-        }
-    }
-
-    fn write(&self, _: u64, _: Vec<Bytes>, _: Cache) -> Io<'_, ()> {
-        ready(Ok(())).boxed()
-    }
-
-    fn write_durably(&self, _: u64, _: Bytes) -> Io<'_, ()> {
-        ready(Ok(())).boxed()
-    }
-
-    fn sync(&self) -> Io<'_, ()> {
-        ready(Ok(())).boxed()
-    }
 }
 
 /// Whether opening a file failed because the runtime's own header in it is damaged.

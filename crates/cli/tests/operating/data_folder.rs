@@ -13,7 +13,7 @@ use tollway_client::{Answer, Node};
 use tollway_rig::local::LocalNetwork;
 
 use crate::{
-    program::{fail, running_network, succeed},
+    program::{eventually, fail, running_network, succeed},
     traffic::{self, Ledger},
 };
 
@@ -105,4 +105,48 @@ async fn exporting_the_state_changes_no_file_of_the_node() {
     succeed(root.path(), "export-state --dir network/node-0 --out last");
     let after = files(&network.data_path(0));
     assert!(after == before, "{:?} became {:?}", before.keys(), after.keys());
+}
+
+#[tokio::test]
+async fn damaged_headers_and_an_empty_file_neither_stop_an_export_nor_are_changed_by_it() {
+    let root = tempdir().unwrap();
+    let (network, _) = stopped_network(root.path()).await;
+    let export = |out| {
+        let exported =
+            succeed(root.path(), &format!("export-state --dir network/node-0 --out {out}"));
+        (exported["state_root"].clone(), exported["committed_height"].clone())
+    };
+    let (data, sound) = (network.data_path(0), export("sound"));
+    for folder in ["blocks", "snapshots"] {
+        for path in files(&data.join(folder)).into_keys() {
+            fs::File::options().write(true).open(path).unwrap().write_all_at(&[1], 2000).unwrap();
+        }
+    }
+    fs::write(data.join("snapshots/0000000000000000"), "").unwrap();
+    // Making the runtime's lock anew would show that the export needs a disk that it can write.
+    fs::remove_file(data.join(".hold")).unwrap();
+    let before = files(&data);
+    assert_eq!(export("damaged"), sound);
+    assert!(files(&data) == before, "a file was changed");
+}
+
+#[tokio::test]
+async fn damaged_first_balances_stop_only_a_node_without_a_snapshot_which_says_what_to_do() {
+    let root = tempdir().unwrap();
+    let mut network = running_network(root.path(), "--snapshot-interval 100ms").await;
+    // A snapshot is finished before the next is begun.
+    let snapshots =
+        || fs::read_dir(network.data_path(0).join("snapshots")).map_or(0, Iterator::count);
+    eventually("it has a snapshot", async || (snapshots() > 1).then_some(())).await;
+    (0..2).for_each(|node| network.kill(node));
+    let path = network.folder().path().join("accounts.balances");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[9] ^= 1;
+    fs::remove_file(&path).unwrap();
+    fs::write(path, bytes).unwrap();
+
+    fs::remove_dir_all(network.data_path(1)).unwrap();
+    fail(root.path(), "node --dir network/node-1", "Copy the file from any operator");
+    network.start(0).unwrap();
+    network.wait_for(0, |status| status.voting).await.unwrap();
 }

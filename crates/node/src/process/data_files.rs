@@ -1,22 +1,29 @@
 //! What a node does where the runtime gives up on real files: for a stray name in a folder, and for
-//! damage to the header that the runtime puts before a file's contents.
+//! damage to the header that the runtime puts before a file's contents. A command that only looks
+//! does without the runtime, which writes to a file whose header it does not like.
 
 use std::{
     fs::{self, File},
     io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
+use bytes::Bytes;
 use commonware_runtime::Storage;
+use futures::{FutureExt, future::ready};
 use tokio::{sync::Mutex, task::spawn_blocking};
 
-use crate::disk::DiskError;
+use crate::disk::{self, Cache, Disk, DiskError, Io, read_again_on_failure};
 
 /// The folders whose files have checksums of their own, and may be the only copy.
 const MENDED_PARTITIONS: [&str; 2] = ["blocks", "snapshots"];
 
 const BLANK_PARTITION: &str = "blank";
+
+/// The runtime's header has this length for good, and says nothing of the contents.
+const HEADER_BYTES: u64 = 4096;
 
 /// The runtime's files in the folder. Anything else there, such as `lost+found`, is passed over.
 pub async fn names(folder: PathBuf) -> Result<Vec<Vec<u8>>, DiskError> {
@@ -64,4 +71,77 @@ pub async fn mend_header(
     // If it stays, it holds only an empty file.
     let _ = storage.remove(BLANK_PARTITION, None).await;
     is_mended
+}
+
+/// A view of one of the runtime's folders that opens nothing for writing, and drops every change. A file
+/// or a folder that is not there reads as empty.
+pub fn read_only(folder: PathBuf) -> Box<dyn Disk> {
+    Box::new(ReadOnly(folder))
+}
+
+struct ReadOnly(PathBuf);
+
+struct ReadOnlyFile(Option<Arc<File>>);
+
+impl Disk for ReadOnly {
+    fn open<'a>(&'a self, name: &'a [u8]) -> Io<'a, (Arc<dyn disk::File>, u64)> {
+        let open = move || async move {
+            let file = match File::open(self.0.join(hex::encode(name))) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+                file => Some(Arc::new(file?)),
+            };
+            let metadata = file.as_ref().map(|file| file.metadata()).transpose()?;
+            let length = metadata.map_or(0, |it| it.len().saturating_sub(HEADER_BYTES));
+            Ok((Arc::new(ReadOnlyFile(file)) as Arc<dyn disk::File>, length))
+        };
+        read_again_on_failure(open).boxed()
+    }
+
+    fn remove<'a>(&'a self, _: &'a [u8]) -> Io<'a, ()> {
+        ready(Ok(())).boxed()
+    }
+
+    fn names(&self) -> Io<'_, Vec<Vec<u8>>> {
+        Box::pin(async {
+            let mut found =
+                if self.0.try_exists()? { names(self.0.clone()).await? } else { Vec::new() };
+            found.sort();
+            Ok(found)
+        })
+    }
+}
+
+impl disk::File for ReadOnlyFile {
+    fn read(&self, offset: u64, length: usize, _: Cache) -> Io<'_, Bytes> {
+        read_again_on_failure(move || read_at(self.0.clone(), offset, length)).boxed()
+    }
+
+    fn write(&self, _: u64, _: Vec<Bytes>, _: Cache) -> Io<'_, ()> {
+        ready(Ok(())).boxed()
+    }
+
+    fn write_durably(&self, _: u64, _: Bytes) -> Io<'_, ()> {
+        ready(Ok(())).boxed()
+    }
+
+    fn sync(&self) -> Io<'_, ()> {
+        ready(Ok(())).boxed()
+    }
+}
+
+/// With the errors that the runtime would give, since those tell damage from a read that failed.
+async fn read_at(file: Option<Arc<File>>, offset: u64, length: usize) -> Result<Bytes, DiskError> {
+    let file = file.ok_or(DiskError::BlobInsufficientLength)?;
+    let offset = offset.checked_add(HEADER_BYTES).ok_or(DiskError::OffsetOverflow)?;
+    let read = move || {
+        let mut bytes = vec![0; length];
+        match file.read_exact_at(&mut bytes, offset) {
+            Ok(()) => Ok(bytes.into()),
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                Err(DiskError::BlobInsufficientLength)
+            }
+            Err(_) => Err(DiskError::ReadFailed),
+        }
+    };
+    spawn_blocking(read).await.map_err(|_| DiskError::Closed)?
 }

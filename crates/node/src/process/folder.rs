@@ -111,7 +111,11 @@ impl Folder {
     }
 
     fn mismatch(&self, name: &str) -> String {
-        format!("{} is not the file that genesis was made from", self.0.join(name).display())
+        let path = self.0.join(name);
+        format!(
+            "{} is not the file that genesis was made from: copy it again from any operator",
+            path.display()
+        )
     }
 
     #[expect(unsafe_code, reason = "there is no safe way to map a file")]

@@ -1,13 +1,11 @@
 //! The last state in a stopped node's data folder, for a chain that cannot go on.
 //!
-//! It needs no quorum and no secret key, and it changes nothing there but a file's damaged header.
+//! It needs no quorum and no secret key, and it changes nothing there.
 //!
 //! The disk is not believed: the snapshot is checked against its root, each block against a finalization,
 //! and each state against any root that is committed for it.
 
-use std::{
-    collections::VecDeque, num::NonZeroUsize, path::Path, sync::Arc, thread, time::SystemTime,
-};
+use std::{collections::VecDeque, num::NonZeroUsize, path::Path, sync::Arc, thread};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
@@ -15,8 +13,8 @@ use tollway_core::{chain::unsigned, sync::Conflict};
 use tollway_ledger::{GenesisKeys, State};
 use tollway_protocol::{Amount, ChainSpec, Finality, Height};
 
-use super::{Config, Folder, os};
-use crate::{Host, Pools, Priority, Workers, reclocked::Reclocked, store::Store, sync::Snapshots};
+use super::{Config, Folder, data_files, os};
+use crate::{Host, Pools, Priority, Workers, store::Store, sync::Snapshots};
 
 pub struct LastState {
     pub spec: Arc<ChainSpec>,
@@ -43,15 +41,16 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
     let _lock = os::lock_folder(&data).context("the node has to be stopped first")?;
     let threads = thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let workers = Workers::Pools(Arc::new(Pools::start(threads)?));
-    let runtime = runtime::Config::new().with_storage_directory(&data);
+    // The runtime locks its folder by writing a file there, and the node's disk may be read-only.
+    let scratch = tempfile::tempdir().context("cannot make a temporary folder")?;
+    let runtime = runtime::Config::new().with_storage_directory(scratch.path());
     runtime::Runner::new(runtime).start(async |context| {
-        let context = Reclocked::new(context, SystemTime::now).in_folder(&data);
         let host = Host::new(context.child("host"), workers);
         let read = async {
-            let store = Store::open_read_only(context.child("store"), host.clone(), spec.clone()).await;
-            let snapshots = context.child("snapshots");
+            let folder_of = |partition: &str| data_files::read_only(data.join(partition));
+            let store = Store::open_read_only(folder_of, host.clone(), spec.clone()).await;
             let snapshots =
-                Snapshots::open_read_only(snapshots, host.clone(), spec.clone(), keys.clone()).await;
+                Snapshots::open_read_only(folder_of, host.clone(), spec.clone(), keys.clone()).await;
             let start = match snapshots.load().await {
                 Some((state, carrier)) => {
                     ensure_own_chain(&store, &carrier).await?;
@@ -102,7 +101,10 @@ fn genesis(folder: &Folder, spec: &ChainSpec, keys: GenesisKeys) -> Result<State
     let bytes = folder.account_balances(spec.genesis())?;
     let balances = bytes.as_chunks().0.iter().map(|bytes| Amount(u64::from_le_bytes(*bytes)));
     let state = State::genesis(&Vec::from_iter(balances), keys);
-    ensure!(*state.summary() == spec.genesis().state, "the first balances are not genesis's");
+    ensure!(
+        *state.summary() == spec.genesis().state,
+        "accounts.balances is not the file that genesis was made from: copy it again from any operator"
+    );
     Ok(state)
 }
 
@@ -142,7 +144,7 @@ async fn replay(
     }
     let (settled_height, last_height) = (settled.0.height(), state.height());
     ensure!(
-        through.is_some() || !store.has_lost(last_height.next()),
+        through.is_some() || !store.may_have_lost(last_height.next()),
         "block {} is damaged or cannot be read. Try again, or another node. To do without it and all \
          later ones, add --through {last_height}",
         last_height.next()

@@ -176,11 +176,14 @@ impl Store {
     }
 
     /// For a command that only looks. Unlike a node, it cannot wait for a failed read to succeed.
-    pub async fn open_read_only(context: impl Runtime, host: Host, spec: Arc<ChainSpec>) -> Self {
+    pub async fn open_read_only(
+        folder_of: impl Fn(&str) -> Box<dyn Disk>,
+        host: Host,
+        spec: Arc<ChainSpec>,
+    ) -> Self {
         let load = async {
-            let disk = disk::read_only(disk::partition(context, PARTITION)).await?;
             let Unstarted { store, leftovers, .. } =
-                Self::try_load(disk, Sizes::REAL, host.clone(), spec).await?;
+                Self::try_load(folder_of(PARTITION), Sizes::REAL, host.clone(), spec).await?;
             store.log.check_one_chain(&leftovers).await?;
             let unread = store.log.state.lock().unread.first().copied();
             match unread {
@@ -329,10 +332,14 @@ impl Store {
         self.log.state.lock().index.lowest()
     }
 
-    /// Whether a read has found the commit or a block at this height damaged or unreadable.
-    pub fn has_lost(&self, height: Height) -> bool {
-        let (commits, blocks) = self.log.state.lock().index.lost();
-        commits.contains_key(&height) || blocks.values().any(|stored| stored.height == height)
+    /// Whether a read has found the commit or a block at this height damaged or unreadable. That may
+    /// be so of any height while a whole file cannot be read.
+    pub fn may_have_lost(&self, height: Height) -> bool {
+        let state = self.log.state.lock();
+        let (commits, blocks) = state.index.lost();
+        !state.unread.is_empty()
+            || commits.contains_key(&height)
+            || blocks.values().any(|stored| stored.height == height)
     }
 
     /// Every such run that reaches `from`, ascending.

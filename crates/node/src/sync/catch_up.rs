@@ -311,7 +311,10 @@ impl Syncer {
         if let Some(state) = state.filter(|state| *state.summary() == spec.genesis().state) {
             return state;
         }
-        host.fail("the first accounts' balances are not the ones that genesis describes");
+        host.fail(
+            "accounts.balances is not the file that genesis was made from, and this node has no \
+             snapshot to start from. Copy the file from any operator, and start it again",
+        );
         std::future::pending().await
     }
 

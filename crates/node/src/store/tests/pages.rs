@@ -114,3 +114,17 @@ fn a_page_that_cannot_be_opened_is_a_gap_until_it_can_be() {
         check(&store, &blocks[20]).await;
     });
 }
+
+/// An export would otherwise take the block before for the end of the chain.
+#[test]
+fn a_block_in_a_closed_page_that_cannot_be_read_is_not_taken_for_one_that_was_never_there() {
+    let mut machine = Machine::new();
+    machine.run_with(PAGED, async |store| store.keep(&chain(100, 2, 3)).await);
+    machine.boot(async |context| {
+        let store = open(&context, PAGED).await;
+        assert!(store.is_closed(Height(50)) && !store.may_have_lost(Height(50)));
+        context.storage_fault_config().write().read_rate = Probability::new(1, 1);
+        assert!(store.block_at(Height(50)).await.is_none());
+        assert!(store.may_have_lost(Height(50)), "the block seems never to have been there");
+    });
+}

@@ -58,15 +58,12 @@ impl Snapshots {
 
     /// For a command that only looks. It removes nothing.
     pub async fn open_read_only(
-        context: impl Runtime,
+        folder_of: impl Fn(&str) -> Box<dyn Disk>,
         host: Host,
         spec: Arc<ChainSpec>,
         genesis_keys: GenesisKeys,
     ) -> Self {
-        match disk::read_only(disk::partition(context, file::PARTITION)).await {
-            Ok(disk) => Self::on(disk, host, spec, genesis_keys).await,
-            Err(error) => stop(&host, "list the snapshots", error).await,
-        }
+        Self::on(folder_of(file::PARTITION), host, spec, genesis_keys).await
     }
 
     async fn on(
