@@ -11,8 +11,9 @@ Found by an outside reviewer. It broke O7, and the first ceremony had the same g
 `verify` also checks an export's keys against the old chain: see [payments in doubt](bug-payment-in-doubt-after-a-new-genesis.md).
 
 An independent tester then took the money another way, with a fee of 999,000, and added nine validators. So `join` also compares the fees, and the validators with the operator's cards, and prints every rule.
-The cards are in the guide's command. Without them `join` only warns.
+At first the cards could be left out, with a warning, and their addresses were not compared, so the assembler could still add validators, or point every node at machines of its own.
+Now `join` does not run without the cards, and refuses an `addresses.json` that differs from them.
 
-**Cost.** `join` needs the list, `accounts.csv` in the working folder by default, so the backup includes it. It takes as long as `genesis` does to read and hash it.
+**Cost.** `join` needs the list, `accounts.csv` in the working folder by default, and the cards, so the backup includes them. A script that joins without cards exits with 2. It takes as long as `genesis` does to read and hash it.
 
-**Tests.** `a_genesis_with_other_accounts_than_the_operator_agreed_to_is_not_joined` and `a_genesis_with_other_fees_or_validators…`, in `crates/cli/tests/operating/ceremony.rs`.
+**Tests.** `a_genesis_with_other_accounts_than_the_operator_agreed_to_is_not_joined`, `a_genesis_with_other_fees_or_validators…` and `no_genesis_is_joined_without_the_cards_or_with_other_addresses_than_theirs`, in `crates/cli/tests/operating/ceremony.rs`.

@@ -97,8 +97,8 @@ pub struct JoinOptions {
     /// What you agreed that opening an account costs.
     #[arg(long, default_value_t = Rules::default().opening_fee)]
     opening_fee: Amount,
-    /// The card of every validator, each from its own operator.
-    #[arg(value_name = "CARD")]
+    /// The card of every validator, each from its own operator. Never take them from whoever made genesis.
+    #[arg(required = true, value_name = "CARD")]
     cards: Vec<PathBuf>,
     /// Where the other nodes reach this one [default: as on its card, or in the network's folder]
     #[arg(long, value_name = "HOST:PORT")]
@@ -161,8 +161,9 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
     folder.account_keys(spec.genesis())?;
     folder.account_balances(spec.genesis())?;
     check_accounts(options, spec.genesis())?;
-    check_terms(options, &spec)?;
+    check_fees(options, &spec)?;
     let addresses: Vec<Address> = read_json(&folder.path().join(ADDRESSES_FILE))?;
+    check_validators(options, &spec, &addresses)?;
     let seed = secret_file::read(&options.dir.join(node_folder::KEY_FILE))?;
     let keys = ValidatorSecret::from_seed(seed).public();
     let listed = spec.validators().iter().position(|listed| listed.identity == keys.identity);
@@ -227,24 +228,37 @@ fn check_accounts(options: &JoinOptions, genesis: &Genesis) -> Result<()> {
     }
 }
 
-/// A fee could empty any account into account 0, and a quorum of the assembler's could certify anything.
-fn check_terms(options: &JoinOptions, spec: &ChainSpec) -> Result<()> {
+/// A fee could empty any account into account 0.
+fn check_fees(options: &JoinOptions, spec: &ChainSpec) -> Result<()> {
     let Rules { fee, opening_fee, .. } = *spec.rules();
     ensure!(
         (fee, opening_fee) == (options.fee, options.opening_fee),
         "genesis has other fees. If you agreed to them, add --fee {fee} --opening-fee {opening_fee}"
     );
-    if options.cards.is_empty() {
-        note("warning: no cards were given, so the validators of genesis were not checked");
-        return Ok(());
-    }
-    let cards = options.cards.iter().map(|path| Ok(read_json::<Card>(path)?.keys));
-    let (agreed, listed) = (cards.collect::<Result<Vec<_>>>()?, spec.validators());
+    Ok(())
+}
+
+/// A quorum of the assembler's could certify anything, and addresses of its own could cut validators off.
+fn check_validators(options: &JoinOptions, spec: &ChainSpec, addresses: &[Address]) -> Result<()> {
+    let cards = options.cards.iter().map(|path| read_json(path)).collect::<Result<Vec<Card>>>()?;
+    let listed = spec.validators();
     ensure!(
-        listed.iter().all(|keys| agreed.contains(keys))
-            && agreed.iter().all(|keys| listed.contains(keys)),
+        listed.iter().all(|keys| cards.iter().any(|card| card.keys == *keys))
+            && cards.iter().all(|card| listed.contains(&card.keys)),
         "genesis has other validators than these cards"
     );
+    ensure!(addresses.len() == listed.len(), "{ADDRESSES_FILE} is not of these validators");
+    for (card, path) in cards.iter().zip(&options.cards) {
+        let number = spec.validator_number(&card.keys.identity).expect("it is listed");
+        let address = &addresses[usize::from(number)];
+        ensure!(
+            *address == card.address,
+            "{ADDRESSES_FILE} has validator {number} at {address}, and {} has it at {}. If it has \
+             moved, ask its operator which is right, and correct the other",
+            path.display(),
+            card.address
+        );
+    }
     Ok(())
 }
 

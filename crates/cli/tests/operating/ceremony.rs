@@ -13,10 +13,12 @@ use tollway_rig::{
     probe::Probe,
 };
 
-use crate::program::{eventually, fail, network, succeed, tollway};
+use crate::program::{WRONG_COMMAND, eventually, exit_with, fail, network, succeed, tollway};
 
 const GENESIS: &str = "genesis --dir public --name trial --accounts accounts.csv --burn-us 0 \
     --block-interval-ms 100 0/card.json 1/card.json 2/card.json 3/card.json";
+
+const CARDS: &str = "0/card.json 1/card.json 2/card.json 3/card.json";
 
 /// Four operators make their keys, and the second of two accounts holds 500.
 fn prepare(root: &Path, first_port: usize, holder: &SecretKey) {
@@ -46,7 +48,7 @@ impl Operators {
         let agreed = succeed(root.path(), GENESIS);
         let join = |operator: usize| {
             let api = format!("127.0.0.1:{}", ports.first() + 2 * operator + 1);
-            let join = format!("join --dir {operator} --network public --api {api}");
+            let join = format!("join --dir {operator} --network public --api {api} {CARDS}");
             assert_eq!(succeed(root.path(), &join), agreed);
             format!("http://{api}")
         };
@@ -139,7 +141,8 @@ fn join_notes_that_a_key_has_not_voted_only_if_it_is_new_or_the_operator_says_so
         assert!(
             Command::new("sh").current_dir(root).args(["-ec", setup]).status().unwrap().success()
         );
-        let joined = tollway(root, &format!("join --dir 0 --network public{options}")).output();
+        let joined =
+            tollway(root, &format!("join --dir 0 --network public {CARDS}{options}")).output();
         let joined = joined.unwrap();
         assert!(joined.status.success(), "{joined:?}");
         let is_marked = root.join("0/data").join(UnusedKey::PARTITION).exists();
@@ -169,8 +172,8 @@ fn known_bug_the_folder_that_keygen_made_vouches_for_nothing_once_a_copy_has_joi
     succeed(root, GENESIS);
     let copied = Command::new("cp").current_dir(root).args(["-a", "0", "server"]).status();
     assert!(copied.unwrap().success());
-    succeed(root, "join --dir server --network public --first-time");
-    succeed(root, "join --dir 0 --network public");
+    succeed(root, &format!("join --dir server --network public --first-time {CARDS}"));
+    succeed(root, &format!("join --dir 0 --network public {CARDS}"));
     let is_marked = root.join("0/data").join(UnusedKey::PARTITION).exists();
     assert!(!is_marked, "the original is taken for a key that has not voted");
 }
@@ -222,7 +225,7 @@ fn begin_is_refused_for_a_follower_and_for_a_test_network() {
     let operators = Operators::join();
     let root = operators.root.path();
     succeed(root, "keygen --dir follower --address example.org:9000");
-    succeed(root, "join --dir follower --network public");
+    succeed(root, &format!("join --dir follower --network public {CARDS}"));
     fail(root, "begin --dir follower", "is a follower");
 
     network(root, "");
@@ -272,15 +275,15 @@ fn a_genesis_with_other_accounts_than_the_operator_agreed_to_is_not_joined() {
     for (theirs, expected) in cases {
         fs::write(root.join("theirs.csv"), theirs).unwrap();
         succeed(root, &GENESIS.replace("accounts.csv", "theirs.csv"));
-        fail(root, "join --dir 0 --network public", expected);
+        fail(root, &format!("join --dir 0 --network public {CARDS}"), expected);
         assert!(!root.join("0/node.toml").exists());
         fs::remove_dir_all(root.join("public")).unwrap();
     }
 
     succeed(root, GENESIS);
     fs::rename(root.join("accounts.csv"), root.join("mine.csv")).unwrap();
-    fail(root, "join --dir 0 --network public", "give --accounts");
-    succeed(root, "join --dir 0 --network public --accounts mine.csv");
+    fail(root, &format!("join --dir 0 --network public {CARDS}"), "give --accounts");
+    succeed(root, &format!("join --dir 0 --network public --accounts mine.csv {CARDS}"));
 }
 
 #[test]
@@ -294,11 +297,14 @@ fn a_node_joins_again_with_only_its_key() {
             .unwrap();
     }
     let listen = |dir: &str| Config::read(&root.join(dir)).unwrap().listen;
-    succeed(root, "join --dir new-0 --network public");
+    succeed(root, &format!("join --dir new-0 --network public {CARDS}"));
     assert_eq!(listen("new-0"), listen("0"));
 
-    fail(root, "join --dir new-follower --network public", "give --address");
-    succeed(root, "join --dir new-follower --network public --address [2001:db8::1]:9000");
+    fail(root, &format!("join --dir new-follower --network public {CARDS}"), "give --address");
+    succeed(
+        root,
+        &format!("join --dir new-follower --network public --address [2001:db8::1]:9000 {CARDS}"),
+    );
     assert_eq!(listen("new-follower").to_string(), "[::]:9000");
 }
 
@@ -322,4 +328,25 @@ fn a_genesis_with_other_fees_or_validators_than_the_operator_agreed_to_is_not_jo
     }
     succeed(root, &format!("{GENESIS} --fee 2"));
     succeed(root, &format!("{join} --fee 2"));
+}
+
+#[test]
+fn no_genesis_is_joined_without_the_cards_or_with_other_addresses_than_theirs() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    prepare(root, 7000, &SecretKey::generate());
+    succeed(root, GENESIS);
+    let (join, path) = (format!("join --dir 0 --network public {CARDS}"), "public/addresses.json");
+    let agreed = fs::read_to_string(root.join(path)).unwrap();
+    for (theirs, expected) in [
+        (agreed.replace("127.0.0.1:7004", "example.org:7004"), "validator 2 at example.org:7004"),
+        (agreed.replace("]", r#", "example.org:1"]"#), "not of these validators"),
+    ] {
+        fs::write(root.join(path), theirs).unwrap();
+        fail(root, &join, expected);
+    }
+    fs::write(root.join(path), agreed).unwrap();
+    exit_with(root, "join --dir 0 --network public", WRONG_COMMAND, "<CARD>");
+    assert!(!root.join("0/node.toml").exists());
+    succeed(root, &join);
 }

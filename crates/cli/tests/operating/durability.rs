@@ -70,7 +70,7 @@ async fn every_command_syncs_what_it_wrote_and_the_folders_that_list_it() {
         "new-key --out out/account.key",
         "keygen --dir out/node --address example.org:9000",
         "genesis --dir out/new --name new --burn-us 0 --accounts out/last/accounts.csv out/node/card.json",
-        "join --dir out/node --network out/new --accounts out/last/accounts.csv --leave-out-above 0",
+        "join --dir out/node --network out/new --accounts out/last/accounts.csv --leave-out-above 0 out/node/card.json",
         "init --dir out/test --accounts 5 --burn-us 0",
     ] {
         missed.extend(unsynced(root, arguments));

@@ -65,7 +65,9 @@ fn found(root: &Path, accounts: &str, ports: &Ports) -> (ChainSpec, Vec<Process>
         let api = format!("127.0.0.1:{}", port(operator) + 1);
         succeed(
             root,
-            &format!("join --dir {operator} --network new --accounts {accounts} --api {api}"),
+            &format!(
+                "join --dir {operator} --network new --accounts {accounts} --api {api} {cards}"
+            ),
         );
         let node = tollway(root, &format!("node --dir {operator} --threads 2"));
         let log = root.join(format!("{operator}.log"));
@@ -211,7 +213,7 @@ async fn a_genesis_that_leaves_out_a_certified_transfer_is_joined_only_if_that_i
         root,
         &format!("genesis --dir short --name short --burn-us 0 {accounts} new/card.json"),
     );
-    let join = "join --dir new --network short --accounts";
+    let join = "join --dir new --network short new/card.json --accounts";
     fail(root, &format!("{join} all/accounts.csv"), "other balances");
     fail(root, &format!("{join} same/accounts.csv"), "holds later blocks as committed");
     fs::copy(root.join("same/accounts.csv"), root.join("accounts.csv")).unwrap();

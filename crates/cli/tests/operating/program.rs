@@ -16,6 +16,7 @@ use tollway_rig::{
 pub const ACCOUNTS: u32 = 50;
 pub const BALANCE: u64 = 1_000_000;
 
+pub const WRONG_COMMAND: i32 = 2;
 pub const REFUSED: i32 = 3;
 pub const UNKNOWN: i32 = 4;
 pub const UNPROVEN: i32 = 5;
