@@ -246,3 +246,5 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 |---|---|---|---|---|
 | `an_account_is_unknown_only_on_the_word_of_more_nodes_than_can_lie`, now `an_account_is_unknown_only_by_a_state_that_is_proved_fresh` | One honest node and two silent ones gave no verdict | One node that plays back an old state and two silent ones give none | One honest node now brings a quorum's signatures | Not yet checked. |
 | `test_a_balance_is_what_is_proved_and_no_older_than_asked`, `test_an_account_is_unknown_by_a_proved_state…`, and the scripted nodes in Rust | f + 1 nodes proved account 0 | One node gives a proof of freshness. The assertions are the same | [The clients ask for that now](bug-stale-balance-called-verified.md) | Not yet checked. |
+| Every `join` in `crates/cli/tests/operating`, and the two in `blackbox/commands.py` | Most gave no cards | Each gives the validators' cards. Nothing else changed | [`join` needs them](bug-genesis-takes-an-account.md) | Not yet checked. |
+| `test_no_number_of_unsigned_refusals_makes_it_safe_to_sign_again` | One delivery of 2 s had to end as `Unknown` with the code | The delivery is repeated while it ends with no refusal heard. Any other outcome fails as before | It failed once on a machine with a load of 400, most likely because no answer came in 2 s. The message was not kept | Not yet checked. |

@@ -30,6 +30,7 @@ from tollway import (
     RefusedError,
     SignedTransfer,
     Transfer,
+    Unknown,
 )
 
 SCHEMA = """
@@ -150,15 +151,26 @@ class BackEnd:
                 return code
             case Expired():
                 return await self.decline(signed.transfer)
+            case Unknown(Code.UNKNOWN_ACCOUNT) if await self.expired_without_rider(signed):
+                return Code.UNKNOWN_ACCOUNT
         return None
+
+    async def expired_without_rider(self, signed: SignedTransfer) -> bool:
+        """Nodes have no key for such a rider, so only we can tell which network it is for."""
+        transfer = signed.transfer
+        if signed != transfer.sign(self.folder.spec, self.folder.test_key(transfer.sender)):
+            return False
+        try:
+            block = await self.client.latest_block(self.timeout)
+        except TimeoutError:
+            return False
+        return block.time_ms > transfer.expires_at and block.carried.accounts <= transfer.sender
 
     async def decline(self, transfer: Transfer) -> Code | None:
         """Why the rider cannot pay, if that can be shown."""
         try:
             account = await self.client.balance(transfer.sender, timeout=self.timeout)
-        except RefusedError as refusal:
-            return refusal.code if refusal.code == Code.UNKNOWN_ACCOUNT else None
-        except TimeoutError:
+        except (RefusedError, TimeoutError):
             return None
         can_pay = account.balance >= transfer.amount + transfer.fee_limit
         return None if can_pay else Code.INSUFFICIENT_RESERVE

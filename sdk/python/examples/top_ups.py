@@ -58,8 +58,9 @@ class Service:
         spec, key = self.folder.spec, self.folder.test_key(self.treasury)
         while True:
             if self.height > 0 and self.float_in_hand() < target:
-                treasury = await self.client.balance(self.treasury)
-                amount = min(target, treasury.spendable - spec.rules.fee)
+                # Not `spendable`, which is one node's word. This height takes in every refill.
+                treasury = await self.client.balance(self.treasury, self.height)
+                amount = min(target, treasury.balance - spec.rules.fee)
                 if amount <= 0:
                     return
                 print(f"the float is {self.float_in_hand()}: asking for {amount} more")

@@ -5,10 +5,12 @@ import sqlite3
 import subprocess
 import sys
 from contextlib import closing, suppress
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 from conftest import BALANCE, PAUPER
+from test_vectors import SPEC as OTHER_NETWORK
 
 from tollway import Certificate, Certified, Folder, SignedTransfer, Transfer
 
@@ -83,8 +85,15 @@ async def test_each_fare_is_charged_once_across_crashes(folder: Folder, tmp_path
 
 
 async def test_top_ups_outspend_the_opening_balance_until_the_treasury_is_empty(
-    folder: Folder,
+    folder: Folder, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    # As if a liar gave every balance, and said that nothing can be spent.
+    lie = "import runpy, sys, tollway as t; sys.argv = sys.argv[1:]; balance = t.Client.balance\n"
+    lie += (
+        "async def lied_to(*a): b = await balance(*a); return t.Account(b.balance, b.height, 0)\n"
+    )
+    lie += "t.Client.balance = lied_to; runpy.run_path(sys.argv[0], run_name='__main__')"
+    monkeypatch.setattr(sys.modules[__name__], "PYTHON", [sys.executable, "-c", lie])
     summary = run("top_ups.py", "--dir", folder.path, "--blocks", 6).splitlines()[-1]
     assert summary.startswith("24000 certified, ") and " refills in " in summary
     for rider in (100, 4099):
@@ -141,6 +150,17 @@ async def test_a_rider_is_declined_on_a_proved_balance_and_not_on_a_refusal(
     monkeypatch.setattr(sys.modules[__name__], "PYTHON", [sys.executable, "-c", lie])
     verdicts = charge(folder.path, tmp_path, "tap,rider,amount\n")
     assert verdicts == (0, ["insufficient_reserve: 1", "paid: 1"])
+
+
+def test_an_unknown_rider_is_declined_unless_another_network_may_have_charged_it(
+    folder: Folder, tmp_path: Path
+) -> None:
+    assert charge(folder.path, tmp_path, "tap,rider,amount\n") == (0, [])
+    stale, key = Transfer.new(folder.spec, 1_000_000, 23, 5, -1), folder.test_key(1_000_000)
+    other = replace(stale, id=bytes(16)).sign(OTHER_NETWORK, key)
+    save_fares(tmp_path, {"ours": stale.sign(folder.spec, key), "another's": other})
+    verdicts = charge(folder.path, tmp_path, "tap,rider,amount\n")
+    assert verdicts == (1, ["open: 1", "unknown_account: 1"])
 
 
 def test_fares_in_doubt_do_not_stop_the_others(folder: Folder, tmp_path: Path) -> None:

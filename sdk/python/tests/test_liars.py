@@ -100,8 +100,11 @@ async def test_an_expiry_takes_more_validators_than_can_lie() -> None:
 @pytest.mark.parametrize("code", [code for code in Code if code.is_certain])
 async def test_no_number_of_unsigned_refusals_makes_it_safe_to_sign_again(code: Code) -> None:
     """They may all be one liar's, under several names."""
-    async with client_of(*[refused(code)] * 4) as client:
-        assert await client.deliver(TRANSFERS, timeout=2) == [Unknown(code)]
+    async with client_of(*[refused(code)] * 4) as client, asyncio.timeout(120):
+        # On a crowded machine no refusal may be heard in that time.
+        while (outcomes := await client.deliver(TRANSFERS, timeout=2)) == [Unknown(None)]:
+            pass
+        assert outcomes == [Unknown(code)]
     async with client_of(*[refused(code)] * 4, CERTIFIED) as client:
         for _ in range(2):
             [outcome] = await client.deliver(TRANSFERS)

@@ -109,6 +109,14 @@ async def test_bytes_of_another_network_are_never_called_unpaid(folder: Folder) 
         assert await client.resolve(foreign) == [Unknown(Code.BAD_SIGNATURE)] * 2
 
 
+async def test_nor_are_they_by_a_network_that_lacks_their_sender(folder: Folder) -> None:
+    transfer = Transfer.new(folder.spec, 1_000_000, 13, 10, lifetime=-1)
+    foreign = [transfer.sign(OTHER_NETWORK, folder.test_key(1_000_000))]
+    async with folder.client() as client:
+        assert await client.deliver(foreign) == [Unknown(Code.UNKNOWN_ACCOUNT)]
+        assert await client.resolve(foreign) == [Unknown(Code.UNKNOWN_ACCOUNT)]
+
+
 async def test_a_liar_under_many_names_cannot_pass_off_an_old_balance(folder: Folder) -> None:
     async with folder.client() as client, httpx.AsyncClient() as http:
         old = await client.balance(5)

@@ -37,6 +37,9 @@ const QUIET_TIME: Duration = Duration::from_secs(3);
 /// How long to spend finding out why no outcome came.
 const DIAGNOSIS_TIME: Duration = Duration::from_secs(2);
 
+/// How long to spend on the proof that a sender does not exist.
+const PROOF_TIME: Duration = Duration::from_secs(10);
+
 #[derive(Args)]
 #[group(skip)]
 pub struct Options {
@@ -166,6 +169,12 @@ async fn finish(
                 let why = because(last_refusal);
                 return Err(anyhow!("it expired unpaid{why}").context(Exit::Refused));
             }
+            Outcome::Unknown { last_refusal: Some(code @ Code::UnknownAccount), .. }
+                if expired_without_sender(client, &signed.transfer).await =>
+            {
+                let why = because(Some(code));
+                return Err(anyhow!("it expired unpaid{why}").context(Exit::Refused));
+            }
             Outcome::Unknown { last_refusal, .. } => {
                 let why = match last_refusal {
                     Some(_) => because(last_refusal),
@@ -184,6 +193,15 @@ async fn finish(
         file = record.update(&file).context(Exit::Unknown)?;
     }
     Ok(Paid { transfer: signed.into(), position, opened: record.opened, file })
+}
+
+/// Validators sign no absence for an unknown sender, whose bytes may be another network's. A record
+/// is of this one, so a block proves as much if it is past the expiry, and its base lacks the sender.
+async fn expired_without_sender(client: &Client, transfer: &Transfer) -> bool {
+    let latest = client.latest_block(PROOF_TIME).await;
+    latest.is_ok_and(|block| {
+        block.time > transfer.expires_at && block.carried.accounts <= transfer.from.0
+    })
 }
 
 /// Why no node can be reached, such as a certificate that is not trusted. Empty if one may be.

@@ -99,6 +99,16 @@ async fn a_sponsored_account_pays_with_its_own_key_and_no_more_than_it_has() {
     network.ensure_alive().unwrap();
 }
 
+#[tokio::test]
+async fn a_payment_from_an_account_that_does_not_exist_is_proved_unpaid() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, _network) = (root.path(), running_network(root.path(), "").await);
+    succeed(root, "new-key --out rider.key");
+    let pay = "pay --dir network --from 999 --to 2 --amount 1 --key rider.key --save fare.json";
+    exit_with(root, pay, REFUSED, "expired unpaid (unknown_account");
+    exit_with(root, "resolve --dir network fare.json", REFUSED, "expired unpaid (unknown_account");
+}
+
 #[test]
 fn invalid_terms_are_refused_with_no_network_and_leave_no_file() {
     let root = tempfile::tempdir().unwrap();

@@ -382,8 +382,9 @@ impl<T: Ticket> Submitter<T> {
             // These rest on what one node has seen of the sender, so no other is likely to agree.
             let is_local = matches!(code, Code::SenderThrottled | Code::IdPending);
             let refers = kind == Kind::Submit && matches!(code, Code::Duplicate | Code::Expired);
-            if code == Code::BadSignature {
-                self.on_denial(now, id, key, Denial::Forged);
+            // Until the expiry an unknown sender may be about to open, and a look-up does not say so.
+            if code == Code::BadSignature || (kind, code) == (Kind::LookUp, Code::UnknownAccount) {
+                self.on_denial(now, id, key, Denial::Foreign(code));
             } else if !transfer.leave(id) {
                 if refers && purpose == Purpose::Extra {
                     referred.push(key);

@@ -36,7 +36,7 @@ pub(super) struct Pending<T> {
     pub copies: u32,
     last_refusal: Option<Code>,
     /// So many nodes have said so that it is the reason to give, whatever the others say.
-    is_called_forged: bool,
+    agreed_refusal: Option<Code>,
     /// With the node that gave each.
     denials: Vec<(usize, Denial)>,
 }
@@ -44,8 +44,9 @@ pub(super) struct Pending<T> {
 /// One node's word that these bytes are in no block and never will be.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Denial {
-    /// Nobody signs this, and it says nothing of the payment that the bytes were meant to make.
-    Forged,
+    /// They are not the sender's on this network, or it has no such sender. Nobody signs this, and it
+    /// says nothing of the payment that the bytes were meant to make.
+    Foreign(Code),
     /// Counted by who signed it, since a node can pass on another's. A follower signs nothing, so
     /// its word only shows that others must be asked.
     Absent { validator: Option<u16> },
@@ -68,7 +69,7 @@ impl<T> Pending<T> {
             last_node: None,
             copies: 0,
             last_refusal: None,
-            is_called_forged: false,
+            agreed_refusal: None,
             denials: Vec::new(),
         }
     }
@@ -162,7 +163,7 @@ impl<T> Pending<T> {
     }
 
     /// Takes the word of one of so many `nodes`. It has expired once more than `faults` validators have
-    /// signed so. Once every node has called it forged, there is nothing more to learn.
+    /// signed so. Once every node has called it foreign, there is nothing more to learn.
     pub fn note_denial(
         &mut self,
         (node, nodes): (usize, usize),
@@ -177,8 +178,11 @@ impl<T> Pending<T> {
         self.denials.push((node, denial));
         let mut agreeing =
             Vec::from_iter(self.denials.iter().filter(is_alike).map(|known| known.1));
-        if denial == Denial::Forged {
-            self.is_called_forged = agreeing.len() > faults || agreeing.len() == nodes;
+        if let Denial::Foreign(code) = denial {
+            let alike = agreeing.iter().filter(|&&known| known == denial).count();
+            if alike > faults || alike == nodes {
+                self.agreed_refusal = Some(code);
+            }
             return (agreeing.len() == nodes).then(|| self.unknown());
         }
         agreeing.retain(|&known| known != Denial::Absent { validator: None });
@@ -191,9 +195,7 @@ impl<T> Pending<T> {
     pub fn unknown(&self) -> Outcome {
         let always_refused =
             self.order.kind == Kind::Submit && self.copies == 0 && self.last_refusal.is_some();
-        let last_refusal =
-            if self.is_called_forged { Some(Code::BadSignature) } else { self.last_refusal };
-        Outcome::Unknown { last_refusal, always_refused }
+        Outcome::Unknown { last_refusal: self.agreed_refusal.or(self.last_refusal), always_refused }
     }
 
     pub fn done(self, outcome: Outcome) -> Action<T> {

@@ -1,10 +1,10 @@
 //! Delivery gets past bad nodes, and never claims more than it knows.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use tollway_client::{Client, Outcome, Policy};
 use tollway_protocol::{
-    AccountId, Amount, Code, SignedTransfer,
+    AccountId, Amount, Code, SignedTransfer, Timestamp,
     stream::{Event, Refusal},
 };
 
@@ -144,6 +144,20 @@ async fn bytes_of_another_network_end_in_doubt_with_the_reason() {
     let outcomes = stage.client().deliver(&[foreign], Duration::MAX).await;
     let last_refusal = Some(Code::BadSignature);
     assert_eq!(outcomes, [Outcome::Unknown { last_refusal, always_refused: true }]);
+}
+
+#[tokio::test]
+async fn bytes_whose_sender_no_node_finds_end_in_doubt_once_nothing_more_can_be_learnt() {
+    let stage = Stage::new(&[Refuse(Code::UnknownAccount, 0); 4]).await;
+    let (client, signed) = (stage.client(), stage.payment(1, BRIEF));
+    let delivery =
+        tokio::time::timeout(PLENTY, async { client.deliver(&[signed], Duration::MAX).await });
+    let last_refusal = Some(Code::UnknownAccount);
+    assert_eq!(delivery.await.unwrap(), [Outcome::Unknown { last_refusal, always_refused: true }]);
+    assert!(
+        Timestamp::from(SystemTime::now()) > signed.transfer.expires_at,
+        "the sender might have opened"
+    );
 }
 
 /// A network with a lower fee may have made the payment. Validators sign no absence of such bytes.

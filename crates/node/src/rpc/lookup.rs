@@ -200,13 +200,17 @@ impl Lookup {
         findings.unreadable.extend(candidates.map(|it| it.asked));
     }
 
-    /// Bytes that their sender never signed may be a miscopy of a payment that was made. They are
-    /// in no block, but saying so would invite another payment.
+    /// Bytes that their sender never signed for this network may be a payment that another has made, or
+    /// a miscopy of one. They are in no block, but saying so would invite another payment. The same
+    /// goes for those of an unknown sender, whose signature nothing can check.
     async fn refuse_unsigned(&self, findings: &mut Findings) {
         let absent = std::mem::take(&mut findings.absent);
         let Ok(keys) = self.keys_of(&absent).await else {
             return findings.unreadable.extend(absent);
         };
+        let (absent, unknown): (Vec<_>, Vec<_>) =
+            absent.into_iter().partition(|asked| has_sender(&keys, asked));
+        unknown.into_iter().for_each(|asked| findings.refuse(asked, Code::UnknownAccount));
         let transfers: Vec<_> = absent.iter().map(|&(_, signed)| signed).collect();
         let spec = self.node.spec.clone();
         let check = move || check_each(&spec, &keys, transfers.iter());
@@ -231,7 +235,7 @@ impl Lookup {
     /// sender unknown, and a validator signs no absence without one.
     async fn keys_of(&self, rows: &[Asked]) -> Result<State, Code> {
         let mut tip = tips::current(&self.node)?;
-        let is_known = |(_, signed): &Asked| tip.executed.balance(signed.transfer.from).is_some();
+        let is_known = |asked| has_sender(&tip.executed, asked);
         if self.node.validator.is_some() || !rows.iter().all(is_known) {
             tip = tips::executed(&self.node).await?;
         }
@@ -246,6 +250,10 @@ impl Lookup {
         let sign = |validator| Absence::sign(&node.spec, validator, &node.identity, &transfers);
         Event::Expired { rows, absence: node.validator.map(sign) }
     }
+}
+
+fn has_sender(state: &State, (_, signed): &Asked) -> bool {
+    state.balance(signed.transfer.from).is_some()
 }
 
 impl Findings {

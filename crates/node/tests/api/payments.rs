@@ -136,3 +136,15 @@ fn only_a_transfer_that_expired_unordered_is_declared_absent() {
         assert_eq!(refusal(&answer.results[1]), Some(Code::Duplicate));
     });
 }
+
+/// They may be a payment that another network has made, and there is no key to tell by.
+#[test]
+fn bytes_of_an_unknown_sender_are_never_declared_absent() {
+    serve(async |served| {
+        let expired = |from| Transfer { expires_at: from_now(0), ..unsigned(from, 2, 5) };
+        let rows = [ACCOUNTS, 1].map(|from| served.sign(expired(from)));
+        let answer = served.look_up(&rows).await;
+        assert_eq!(refusal(&answer.results[0]), Some(Code::UnknownAccount));
+        assert_eq!(answer.results[1], Outcome::Expired { absence: Some(0) });
+    });
+}

@@ -158,7 +158,7 @@ class _Visit:
 
         def hear(row: int, answer: Answer) -> None:
             errand = errands[row]
-            has_helped = self._add(errand, answer)
+            has_helped = self._add(errand, answer, is_look_up=path == "certificates")
             if not isinstance(answer, Refusal):
                 self._retry(errand, goes_now=has_helped)
             elif answer.code in (Code.OVERLOADED, Code.NOT_READY):
@@ -180,9 +180,9 @@ class _Visit:
                 hear(row, Refusal(refusal.code, refusal.retry_after))
         return referred
 
-    def _add(self, errand: Errand, answer: Answer) -> bool:
+    def _add(self, errand: Errand, answer: Answer, is_look_up: bool) -> bool:
         was_open, nodes = errand.is_open, len(self._delivery.endpoints.nodes)
-        has_helped = errand.pending.hear(self._node, answer, self._node.spec.faults, nodes)
+        has_helped = errand.pending.hear(self._node, answer, nodes, is_look_up)
         if isinstance(answer, Certified):
             self._delivery.gateways.certified(self._node)
         if was_open and errand.pending.outcome:
@@ -210,11 +210,11 @@ class _Visit:
             self._delivery.queue(errand, not_before)
 
     def _arrived(self) -> None:
-        self._delivery.uplink.forget(self)
-        if not self._has_arrived:
-            self._has_arrived = True
-            self._delivery.uplink.arrived(self, self._node, self._left_at, len(self.errands))
-            self._answered()
+        if self._has_arrived:
+            return self._delivery.uplink.forget(self)
+        self._has_arrived = True
+        self._delivery.uplink.arrived(self, self._node, self._left_at, len(self.errands))
+        self._answered()
 
     def _answered(self) -> None:
         if not self._is_answered:

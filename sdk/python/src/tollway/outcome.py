@@ -34,7 +34,8 @@ class Unknown:
 
     Bytes that the nodes refuse as `bad_signature` end so too, at once if all of them do. Nobody
     signs that refusal, and the bytes may be a payment that another network has made, or a damaged
-    copy of one that this network has.
+    copy of one that this network has. So do expired bytes whose sender is an `unknown_account`,
+    since nothing can check which network they were signed for.
     """
 
     last_refusal: Code | None
