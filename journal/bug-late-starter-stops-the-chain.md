@@ -18,19 +18,21 @@ time, and the mark names the network. The same tester found that a key without t
 
 A second tester did it with a backup made of hard links, so `join` now empties the note before it removes it.
 
-**Open,** and new with this fix. If a copy of the folder is joined with `--first-time` and votes, the original still has its note. A plain `join` in it then marks the key, and that validator is
-[an old disk](bug-old-disk-signs-twice.md): it signed twice in one run of three. No file can know what a copy has done. Dropping the note would close it, but a launch without `--first-time` could then stop for good,
-which is worse. `join` and the guide say what to do. `known_bug_the_folder_that_keygen_made_vouches_for_nothing_once_a_copy_has_joined` shows it.
+That still left the original folder, once a copy had been joined with `--first-time` and had voted. A plain `join` in it marked the key, which signed twice in one run of three.
+No file can know what a copy has done, but the other validators can. So a marked validator now signs a random number, its *debut*, and has q - 1 others store that before it votes. A second folder
+signs another number, is shown the first, and loses its mark. That also covers a false `--first-time`, and any copy from before the first start.
 
-**Cost.** A copy of `data` from before the first start used to be an empty disk, and is now an old one: any later signature that a peer
-shows exposes it. So is a snapshot of the volume from between `keygen` and `join`. A key that is copied before it joins, or kept for a new genesis, needs
-`--first-time`, and a false `--first-time` makes an old disk too. Speed was not measured.
+**Cost.** A first start takes one more round trip, and every validator makes one empty file for each validator, in `data/debuts`. Every start sends each validator the new request `Debut`.
+A key that is copied before it joins, or kept for a new genesis, needs `--first-time`. A copy made between the first start and the first vote is [an old disk](bug-old-disk-signs-twice.md). Speed was not measured.
 
 **Tests.** `a_validator_that_first_starts_late_votes_though_the_quorum_needs_it` and `a_copy_of_the_disk_from_before_the_first_start_is_exposed_as_old`
 run real processes, as does `join_notes_that_a_key_has_not_voted_only_if_it_is_new_or_the_operator_says_so`. The fence's model has latecomers, and finds an intact validator fenced without the mark. The simulation draws late starts,
 has the plans `late-start.ron` and `early-loss.ron`, and no longer spares validators before their first vote.
 
-Without that rule, `power-cut-1426.ron` showed one more fault: a validator started its engine, and voted, while its status still said that it
+`the_folder_that_keygen_made_vouches_for_nothing_once_a_copy_has_run` replaces `known_bug_the_folder_that_keygen_made_vouches_for_nothing_once_a_copy_has_joined`, and
+`a_key_that_is_marked_as_unused_a_second_time_never_signs_twice` looks for the double vote itself, in the simulation.
+
+Without the simulation's old rule, `power-cut-1426.ron` showed one more fault: a validator started its engine, and voted, while its status still said that it
 was behind. It now starts only once the status would say `voting`.
 
 A wait that the rig gives up now prints every node's `activity`, which would have named this at once, and a failed test keeps its logs.

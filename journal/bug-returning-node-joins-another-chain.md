@@ -6,24 +6,20 @@ Found by an outside tester. It broke R9 and P1.
 pruned every height that it had. It took their snapshot, and called its payment `settled` while the payee's balance lacked it.
 
 **Cause.** Before taking a snapshot a node showed its highest block to its peers, and went on unless one showed a conflict. A peer that had pruned
-that height had only the proof of block 1, and after a choice not even that. A timeout also counted as an answer.
+that height had nothing to show. Finding no conflict was taken for proof.
 
-**Fix.** A fork begins only where validators start again, so each keeps the proof of the first new block after each start, and shows the last at or
-below a pruned height. A quorum of validators has to answer before a snapshot is fetched. Under a choice no one early proof is believed. So a node
-whose blocks predate the choice needs more than f validators to show its own highest block, and halts if more than f show conflicts.
+**First fix, since removed.** Validators kept the proofs of the blocks around each of their starts. An independent tester broke that twice, and it still missed a fork
+if those who saw it begin were wiped or out of reach, or if the node had only blocks proposed before the old disks were copied. Under a choice it also left a wiped node
+stuck, if that was stopped while it replayed the chosen chain.
 
-An independent tester broke the first form twice. It stopped at the first quorum of answers, and so missed the one validator that had the proof. Now every
-peer gets its second to answer, unless more than f show the node's own highest block. And validators that got their right disks back had no proof near the
-fork. Now each also keeps its last block before a start, which is higher than the short branch and yet earlier, and holds a peer's block against these.
+**Fix.** Every node keeps every header for good (`sync/lineage`). Before it leaves a gap above its own blocks, it follows the hashes from the snapshot down to them. They
+match, or it halts, or nobody has the headers and it waits and says so. That needs no quorum and believes nobody, so it works the same under a choice. A wiped validator
+has the headers back before it votes, so wiping one after another loses none.
 
-**Open.** With pruning on, a fork goes unseen if every validator that saw it begin has since been wiped, is out of reach or has started 1,024 times, or if the
-node has only blocks that were proposed before the old disks were copied. Stopping whenever nothing proves the tie would also stop every validator that
-returns from a long outage, which has to rejoin by itself. Having a wiped validator copy these proofs from its peers would narrow it, and was not built.
-`known_bug_a_validator_knows_a_pruned_fork_though_no_peer_remembers_its_beginning` is expected to fail.
+**Cost.** 302 bytes a block on every node, for ever: 52 MB a day at 500 ms. One write a second and one sync in 5 s. A returning node fetches 271 bytes for each block that it skips, 1,024
+to a request, and does so twice: to compare, and to keep. A node whose peers have all lost those headers has to be wiped, as does one that returns to peers which pruned them under an older program.
+The request `Ancestors` replaces `Proof`, and `data/headers` replaces `data/landmarks`. These figures are computed. Speed was not measured.
 
-**Cost.** Up to a second before a snapshot is fetched, if a peer is silent. Two small synced files for each start, in `data/landmarks`. Without a quorum, a node catches up only by blocks. A node from before a choice
-may need its folder moved aside, and so may a wiped one that is stopped while it replays those blocks. Speed was not measured.
-
-**Tests.** `a_block_that_is_later_than_a_higher_landmark_is_answered_with_it_and_halts_the_node`,
-`a_validator_knows_a_fork_whose_other_branch_has_pruned_every_height_they_share`, `a_validator_that_missed_the_choice_of_another_chain_does_not_join_it`,
-`a_node_leaves_its_blocks_for_a_snapshot_only_once_a_quorum_has_compared_chains` and `a_peer_whose_height_is_pruned_here_is_shown_the_last_landmark_below_it`.
+**Tests.** `a_validator_joins_no_pruned_fork_though_no_peer_remembers_its_beginning`, which was `known_bug_a_validator_knows_a_pruned_fork_though_no_peer_remembers_its_beginning`,
+`a_validator_knows_a_fork_whose_other_branch_has_pruned_every_height_they_share` and `a_validator_that_missed_the_choice_of_another_chain_does_not_join_it` run real processes.
+`a_node_leaves_its_blocks_for_a_snapshot_only_if_hashes_lead_from_it_to_them` has forks that no view or time gives away, and `blocks_from_before_a_choice_are_tied_to_the_chosen_chain_by_their_hashes` the stuck node.

@@ -14,7 +14,9 @@ status, the guide says to wipe no other, and `HistoryMissing` fires.
 bound by their number instead: an independent tester measured about 160 a second on one busy machine, which is 18 minutes for a day of them and over four days for a year. If one fault too many
 happens meanwhile, the chain stands still for 2 s and four block intervals before it joins. The rest is computed.
 
-A liar that offers blocks which only it has, and then serves them falsely, makes each empty round slow. A tester saw that hold a vote back for 90 s, against 15 s with other lies.
+A liar that offered blocks which only it had, and then did not supply them, held a vote back for 90 s. Each try at a gap that failed waited 8 s for any silent peer, and the tries ran one after
+another. Now twelve take their first step at once, and only those that got something go on. So an empty round takes about 8 s for each twelve, and there are three. To prolong the wait further a liar has
+to hand over true history that nobody else has, which is what the wait is for.
 
 **Tests.** `a_wiped_validator_says_that_it_votes_only_once_its_history_is_back`. The two exceptions are in `a_wiped_validator_votes_before_its_history_is_back_if_the_chain_needs_it`
-and `a_gap_that_nobody_can_fill_keeps_no_validator_from_voting`.
+and `a_gap_that_nobody_can_fill_keeps_no_validator_from_voting`. The liar is in `a_liar_that_offers_every_gap_and_supplies_nothing_costs_a_round_only_one_failed_try`.

@@ -225,6 +225,11 @@ Almost no test was run for this. "Which is new" marks a test that was written wi
 | The joint lies, in `.config/nextest.toml` | Each reserved 6 cores | 10 | They have up to 52 nodes | The checker notes that this changes what runs beside them. No limit, load or check changed |
 | `LocalNetwork::depose_unless`, in every test of a lying leader | Paused whoever the first liar said was leading | Also waits until a quorum says so | It could [make f + 1 faults](bug-test-pauses-a-second-validator.md) | Not yet checked. |
 | `.config/nextest.toml` | Tests ran in the order of their names. The joint lies reserved 10 cores, those of overload 12 and the simulations 16 | Simulations and models run first, and reserve 12. The six largest joint lies run alone, and those of overload reserve 16 | [They had fewer cores than they need](bug-large-networks-share-the-cores.md) | Not yet checked. |
+| `known_bug_a_validator_knows_a_pruned_fork_though_no_peer_remembers_its_beginning` | The peers lost `landmarks`, and the node had to halt | `a_validator_joins_no_pruned_fork_though…`: they lose `headers`. It must not join or give a balance, and must halt once one peer has them back | [Fixed](bug-returning-node-joins-another-chain.md). With no header anywhere, nothing can prove a conflict, so the node waits | Not yet checked. |
+| `a_node_leaves_its_blocks_for_a_snapshot_only_once_a_quorum_has_compared_chains`, `a_peer_whose_height_is_pruned_here_is_shown_the_last_landmark_below_it`, `a_block_that_is_later_than_a_higher_landmark_is_answered_with_it_and_halts_the_node` | Tested landmarks, and a quorum's word | `…only_if_hashes_lead_from_it_to_them`, `blocks_from_before_a_choice_are_tied…` and `a_peers_block_is_compared_with_the_header_that_outlives_this_nodes_own` | Both were replaced by a proof, and one row pinned the bug | Not yet checked. |
+| `a_conflict_met_just_before_a_snapshot_is_remembered_after_a_restart` | Peers' answers showed the conflict | The snapshot's proof does | The function that it called is gone. The checks are the same | Not yet checked. |
+| `known_bug_the_folder_that_keygen_made_vouches_for_nothing_once_a_copy_has_joined` | `join` must leave no mark | `…once_a_copy_has_run`: the node must find the mark false. `a_key_that_is_marked_as_unused_a_second_time_never_signs_twice` checks the votes | No offline command can know. [The other validators do](bug-late-starter-stops-the-chain.md) | Not yet checked. |
+| The simulation's twins | Both started with the mark alone | Both also have the same debut | Otherwise the second would be found out, and would equivocate less | Not yet checked. |
 
 ## Names that went
 

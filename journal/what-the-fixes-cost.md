@@ -32,7 +32,7 @@ What clients sign and verify is unchanged, and genesis is still of version 2. No
 |---|---|
 | Between nodes, now version 3 | Long terms. A leader may propose the last block again, so a finalization's view can be later than its header's. New requests about history and proofs. The block after a `choice` has another hash |
 | The block log, now format 4 | Its files are tied to their network, and its index is paged |
-| `data/` | New: `owner`, `not-voted/`, `landmarks/` and `votes-set-aside-N/`. The index of statements has a new layout |
+| `data/` | New: `owner`, `not-voted/`, `debuts/`, `headers/` and `votes-set-aside-N/`. The index of statements has a new layout |
 | A node's folder | `keygen` leaves `key-is-new` |
 | `export-state` | The second column is `exported_balance`, and `proof.json` has `leaves_out_transfers` |
 | A saved opening | It keeps `opened` |

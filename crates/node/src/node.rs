@@ -18,7 +18,7 @@ use tollway_protocol::{
 };
 
 use crate::{
-    Host, Leaders, Runtime, Watch,
+    Debut, Host, Leaders, Runtime, Watch,
     chain::ChainHandle,
     consensus::{Consensus, Deriver, Oversight, Proposer, Standing, Voter},
     disk,
@@ -30,8 +30,8 @@ use crate::{
     p2p::{Link, Peers},
     store::Store,
     sync::{
-        BlockSource, Conflicts, Finalizations, Freshness, FullDisk, Joiner, Journal, Position,
-        Proofs, Resumer, Retention, Server, Snapshots, Surveys, Syncer, Upkeep, Witness,
+        BlockSource, Conflicts, Debuts, Finalizations, Freshness, FullDisk, Joiner, Journal,
+        Position, Proofs, Resumer, Retention, Server, Snapshots, Surveys, Syncer, Upkeep, Witness,
         stop_if_abandoned,
     },
 };
@@ -117,6 +117,11 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         stop_if_abandoned(choice, &host, &store, &snapshots).await;
     }
     let journal = Journal::inspect(context.child("inspect"), &host, &spec, me).await;
+    let folder = disk::partition(context.child("debuts"), Debut::PARTITION);
+    let debuts = Debuts::open(&host, &spec, &peers, folder).await;
+    if journal.is_marked_unused() {
+        debuts.make_own(&identity).await;
+    }
 
     let live_ids = Arc::new(LiveIds::default());
     let chain = Chain::new(*spec.rules(), live_ids.clone());
@@ -237,6 +242,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         resumer: resumer.clone(),
         deriver,
         surveys,
+        debuts: debuts.clone(),
     };
     let (retention, refill) = (node.retention.clone(), Watch::default());
     let upkeep = Upkeep { source: source.clone(), snapshots, retention, refill };
@@ -245,7 +251,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     host.spawn("sync", syncer.run(node.join.clone()));
     host.spawn("upkeep", upkeep.clone().snapshot_and_prune(interval));
     host.spawn("backfill", upkeep.clone().backfill());
-    let is_one_chain = source.conflicts.refuse_mixture();
+    let lineage = source.conflicts.lineage.clone();
     let BlockSource { spec, peers, store, chain, .. } = source.clone();
     host.spawn("proofs", Proofs { host: host.clone(), spec, peers, store }.run(chain));
 
@@ -269,7 +275,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         finalized,
         freshness,
         witness,
-        journal,
+        debuts,
         resumer,
         upkeep,
         may_begin,
@@ -277,11 +283,11 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         is_behind: node.is_behind.clone(),
         earlier_view,
     };
-    host.spawn("join", joiner.run(context, start_engine));
+    host.spawn("join", joiner.run(context, journal, start_engine));
     host.spawn("show_voting", node.clone().show_voting(metrics));
     if node.validator.is_none() {
         // A follower is where backups are restored, and it would serve them as soon as this returns.
-        host.timeout(limits::INFORMED_WAIT, is_one_chain.until(|&known| known)).await;
+        host.timeout(limits::INFORMED_WAIT, lineage.until_one_chain()).await;
     }
     node
 }

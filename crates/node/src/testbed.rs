@@ -1,6 +1,7 @@
 //! One node's view of a network whose other members are scripts, on the deterministic runtime.
 
 use std::{
+    iter::successors,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -18,11 +19,11 @@ use commonware_parallel::Sequential;
 use commonware_runtime::{Runner, Supervisor, deterministic};
 use commonware_utils::non_empty;
 use futures::{FutureExt, StreamExt, channel::mpsc, future::BoxFuture, stream};
-use tollway_core::chain::Chain;
+use tollway_core::chain::{Chain, ValidBlock};
 use tollway_ledger::State;
 use tollway_protocol::{
-    Amount, ChainSpec, EngineFinalization, Finality, Genesis, Hash, Header, Rules, ValidatorSecret,
-    VoteScheme, decode, encode, limits::PROTOCOL_VERSION,
+    Amount, ChainSpec, EngineFinalization, Finality, Genesis, Hash, Header, Rules, Timestamp,
+    ValidatorSecret, VoteScheme, decode, encode, limits::PROTOCOL_VERSION,
 };
 
 use crate::{
@@ -32,6 +33,7 @@ use crate::{
     p2p::{
         Channel, Directory, Inbox, Link, Numbered, Outbox, PeerId, Peers, Request, Response, To,
     },
+    store::Store,
 };
 
 pub const ME: PeerId = PeerId(0);
@@ -192,10 +194,42 @@ impl Testbed {
         self.finalization_by(&Vec::from_iter(self.spec.faults()..self.signers.len()), view, block)
     }
 
+    /// Genesis and `blocks` empty blocks, by height. Two chains with different `fork`s share those below
+    /// the lower one, and their views and times do not tell them apart.
+    pub fn headers(&self, blocks: usize, fork: u64) -> Vec<Header> {
+        let child = |parent: &Header| {
+            let (height, view) = (parent.height.next(), parent.view + 1);
+            let time = Timestamp(2 * view + u64::from(height.0 == fork));
+            Some(Header { height, view, time, parent: parent.hash(), ..parent.clone() })
+        };
+        successors(Some(self.spec.genesis_header()), child).take(blocks + 1).collect()
+    }
+
+    /// Opens the node's block log, and commits these empty blocks to it.
+    pub async fn store_with(&self, headers: &[Header]) -> Store {
+        let store = Store::open(self.context(), self.host.clone(), self.spec.clone(), None).await;
+        for header in headers {
+            self.commit(&store, header).await;
+        }
+        store
+    }
+
+    pub async fn commit(&self, store: &Store, header: &Header) {
+        store.put(ValidBlock::empty(header.clone()).block).await;
+        store.commit(header, Some(self.finality(header.clone()).finalization)).await;
+    }
+
     pub fn finality(&self, header: Header) -> Finality {
         let finalization = (&self.finalization(header.view, header.hash())).into();
         Finality { header, descendants: [].into(), finalization }
     }
+}
+
+/// What a peer that has `chain`, by height, says to a request for ancestors. It is silent otherwise.
+pub fn ancestors_in(chain: &[Header], request: &Request) -> Option<Response> {
+    let &Request::Ancestors { top, count } = request else { return None };
+    let headers = chain.get(1..=top.0 as usize).unwrap_or_default().iter().rev();
+    Some(Response::Headers(headers.take(count.into()).map(|it| (it.clone(), None)).collect()))
 }
 
 /// The hash of the block that votes in `view` are for.

@@ -87,8 +87,9 @@ pub struct JoinOptions {
     /// key that `keygen` has just made in this folder needs no saying.
     //
     // Without it a late start and one more fault can stop the chain for good, as they did in 5 runs of 5. It
-    // is off because a validator that has voted, and is then joined with it, can sign twice. Give it once,
-    // for a copied key or a kept one on a new genesis. See `journal/bug-late-starter-stops-the-chain.md`.
+    // is off because, if it is false, only the other validators' memory of the key's first start keeps it from
+    // signing twice. Give it once, for a copied key or a kept one on a new genesis. See
+    // `journal/bug-late-starter-stops-the-chain.md`.
     #[arg(long)]
     first_time: bool,
     /// What you agreed that a transfer costs.
@@ -193,10 +194,7 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
     match listed {
         Some(number) if is_unused => {
             data_folder::mark_key_as_unused(&options.dir, UnusedKey::new(&spec, number))?;
-            note(
-                "Noted that this key has not voted. If a copy of it has ever run on this network, \
-                 remove data/ before starting, or this validator can sign twice.",
-            );
+            note("Noted that this key has not voted. Keep data/.");
         }
         Some(_) => eprintln!(
             "This key may have voted on this network. If the chain has begun when the validator starts, \

@@ -31,6 +31,12 @@ fn prepare(root: &Path, first_port: usize, holder: &SecretKey) {
         .unwrap();
 }
 
+fn shell(folder: &Path, script: &str) {
+    assert!(
+        Command::new("sh").current_dir(folder).args(["-ec", script]).status().unwrap().success()
+    );
+}
+
 /// A real network's four validators, always started with the same command.
 struct Operators {
     root: TempDir,
@@ -42,13 +48,20 @@ struct Operators {
 
 impl Operators {
     fn join() -> Self {
+        Self::join_after("", "")
+    }
+
+    /// Runs `script` before the operators join, which they do with these options.
+    fn join_after(script: &str, options: &str) -> Self {
         let (root, ports, holder) =
             (tempdir().unwrap(), Ports::claim(4).unwrap(), SecretKey::generate());
         prepare(root.path(), ports.first(), &holder);
         let agreed = succeed(root.path(), GENESIS);
+        shell(root.path(), script);
         let join = |operator: usize| {
             let api = format!("127.0.0.1:{}", ports.first() + 2 * operator + 1);
-            let join = format!("join --dir {operator} --network public --api {api} {CARDS}");
+            let join =
+                format!("join --dir {operator} --network public --api {api} {CARDS}{options}");
             assert_eq!(succeed(root.path(), &join), agreed);
             format!("http://{api}")
         };
@@ -108,9 +121,7 @@ impl Operators {
 
     fn each_data_folder(&self, script: &str) {
         for operator in 0..4 {
-            let mut shell = Command::new("sh");
-            shell.current_dir(self.root.path().join(operator.to_string())).args(["-ec", script]);
-            assert!(shell.status().unwrap().success());
+            shell(&self.root.path().join(operator.to_string()), script);
         }
     }
 }
@@ -162,20 +173,24 @@ fn join_notes_that_a_key_has_not_voted_only_if_it_is_new_or_the_operator_says_so
     assert!(join("rm 0/node.toml", " --first-time"));
 }
 
-/// No file can know what a copy of it has done: `journal/bug-late-starter-stops-the-chain.md`.
-#[test]
-#[should_panic(expected = "the original is taken for a key that has not voted")]
-fn known_bug_the_folder_that_keygen_made_vouches_for_nothing_once_a_copy_has_joined() {
-    let root = tempdir().unwrap();
-    let root = root.path();
-    prepare(root, 9000, &SecretKey::generate());
-    succeed(root, GENESIS);
-    let copied = Command::new("cp").current_dir(root).args(["-a", "0", "server"]).status();
-    assert!(copied.unwrap().success());
-    succeed(root, &format!("join --dir server --network public --first-time {CARDS}"));
-    succeed(root, &format!("join --dir 0 --network public {CARDS}"));
-    let is_marked = root.join("0/data").join(UnusedKey::PARTITION).exists();
-    assert!(!is_marked, "the original is taken for a key that has not voted");
+/// No file can know what a copy of it has done, but the other validators do.
+#[tokio::test]
+async fn the_folder_that_keygen_made_vouches_for_nothing_once_a_copy_has_run() {
+    let mut operators = Operators::join_after("mv 0 original; cp -a original 0", " --first-time");
+    let root = operators.root.path().to_owned();
+    operators.start();
+    operators.begin(0..4);
+    operators.pay().await;
+    operators.all_vote().await;
+
+    operators.nodes.clear();
+    shell(&root, "rm -r 0; mv original 0");
+    let api = operators.apis[0].trim_start_matches("http://");
+    succeed(&root, &format!("join --dir 0 --network public --api {api} {CARDS}"));
+    operators.start();
+    operators.all_vote().await;
+    let log = fs::read_to_string(root.join("0.log")).unwrap();
+    assert!(log.contains("this key has run from another folder"), "{log}");
 }
 
 #[tokio::test]

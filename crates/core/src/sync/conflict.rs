@@ -37,7 +37,7 @@ impl Conflict {
 }
 
 /// Along a chain, every block has a later view and a later time than its parent.
-pub fn are_in_conflict(one: &Header, other: &Header) -> bool {
+fn are_in_conflict(one: &Header, other: &Header) -> bool {
     let [lower, upper] = if one.height <= other.height { [one, other] } else { [other, one] };
     match upper.height.above(lower.height) {
         0 => lower != upper,

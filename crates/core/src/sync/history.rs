@@ -87,7 +87,11 @@ impl Refill {
     }
 
     pub fn is_done(&self) -> bool {
-        self.has_no_gaps || self.empty_rounds >= EMPTY_ROUNDS_MAX
+        self.has_no_gaps || self.is_given_up()
+    }
+
+    pub fn is_given_up(&self) -> bool {
+        self.empty_rounds >= EMPTY_ROUNDS_MAX
     }
 }
 

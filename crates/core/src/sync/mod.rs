@@ -17,7 +17,7 @@ mod votes;
 pub use self::{
     catch_up::{CatchUp, is_snapshot_due},
     choice::Choice,
-    conflict::{Conflict, are_in_conflict},
+    conflict::Conflict,
     fence::{BLANK_TERMS, Fence, FenceAction, FenceEvent, PeerStatus},
     floor::Floor,
     freshness::{Lease, Progress, ReadRound, VotedHeight},

@@ -69,7 +69,8 @@ fn requests() {
         Request::Kept { from: Height(3) },
         Request::Archive,
         Request::HeldFrom,
-        Request::Proof(Height(3)),
+        Request::Debut(None),
+        Request::Ancestors { top: Height(3), count: 2 },
         Request::Snapshot(SnapshotRequest::Offers),
         Request::Snapshot(SnapshotRequest::Chunk { height: Height(9), number: 1 }),
     ];
@@ -105,6 +106,7 @@ fn responses() {
             voted: Height(9),
             signature: Signature([0; 64]),
         }),
+        Response::Debuts(Vec::new()),
         Response::Offers(vec![finality]),
         Response::Chunk(bytes),
         Response::Cut(Box::new(lanes::cut(&Samples::new()))),

@@ -22,6 +22,7 @@ pub const FETCH_RETRY: Duration = Duration::from_millis(50);
 pub const FETCH_BYTES: usize = 1 << 20;
 pub const FETCH_BATCHES_MAX: usize = 512;
 pub const FETCH_HEADERS_MAX: u16 = 128;
+pub const FETCH_ANCESTORS_MAX: u16 = 1024;
 
 /// Requests under way for one block of history. Those for a recent block are all made at once.
 pub const FETCHES_A_BLOCK: usize = 6;

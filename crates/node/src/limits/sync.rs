@@ -53,6 +53,13 @@ pub const RETENTION_SLACK: Duration = Duration::from_secs(20);
 pub const BACKFILL_BYTES_A_SECOND: f64 = 40e6;
 pub const BACKFILL_PAUSE: Duration = Duration::from_secs(1);
 
+/// Tries at filling gaps that take their first step at once.
+pub const FILLS_BEGUN_AT_ONCE: usize = 12;
+
+/// How often the file of headers is synced. It is well within [`RETENTION_SLACK`], so that a header is
+/// durable before its block can be pruned.
+pub const LINEAGE_SYNC_INTERVAL: Duration = Duration::from_secs(5);
+
 /// If a block's proof goes through more descendants than this, the node looks for a nearer
 /// finalization. Each adds 236 bytes to every certificate of the block.
 pub const PROOF_DESCENDANTS_TOLERATED: u64 = 8;
@@ -75,9 +82,6 @@ pub const REQUEST_BYTES_MAX: usize = 64 + FETCH_BATCHES_MAX * 36;
 
 /// The longest proof that is kept after its block is pruned, which has to fit in a request.
 pub const KEPT_PROOF_BYTES_MAX: usize = REQUEST_BYTES_MAX / 2;
-
-/// A validator keeps two proofs for each of its latest 1,024 starts.
-pub const LANDMARKS_MAX: usize = 2 * 1024;
 
 /// The least time between two vote reports to one peer, each a hundred times its request's length.
 pub const VOTE_REPORT_GAP: Duration = Duration::from_millis(50);

@@ -10,10 +10,13 @@ use tollway_core::{
 };
 use tollway_protocol::{
     CompactBlock, Finality, Finalization, Hash, Header, Height, SignedHeight,
-    stream::FRAME_BYTES_MAX,
+    limits::VALIDATORS_MAX, stream::FRAME_BYTES_MAX,
 };
 
-use crate::limits::{self, FETCH_BATCHES_MAX};
+use crate::{
+    Debut,
+    limits::{self, FETCH_BATCHES_MAX},
+};
 
 /// A request or its response, with the number that pairs them.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -57,10 +60,15 @@ pub enum Request {
     Archive,
     /// The lowest block that a validator keeps only because no follower holds it.
     HeldFrom,
-    /// The highest block that the peer can prove, at or below this height.
-    Proof(Height),
     /// How far the peer has voted, signed together with this challenge.
     SignedHeight(Hash),
+    /// The same as `Headers`, with no finalizations, and also where the blocks are pruned.
+    Ancestors {
+        top: Height,
+        count: u16,
+    },
+    /// Which debuts the peer keeps, once it has stored the asker's.
+    Debut(Option<Debut>),
 }
 
 impl Request {
@@ -69,7 +77,7 @@ impl Request {
         match self {
             Self::CompactBlock(_, height) => *height,
             Self::Batches { height, .. } | Self::Headers { top: height, .. } => Some(*height),
-            Self::Proof(height) => Some(*height),
+            Self::Ancestors { top, .. } => Some(*top),
             Self::Compare(theirs) => Some(theirs.header.height),
             _ => None,
         }
@@ -82,10 +90,12 @@ impl Request {
             Self::CompactBlock(..)
             | Self::Batches { .. }
             | Self::Headers { .. }
+            | Self::Ancestors { .. }
             | Self::Snapshot(SnapshotRequest::Chunk { .. }) => limits::MESSAGE_BYTES_MAX,
             // Any proof that a node gives fits in a client's frame.
             Self::Snapshot(SnapshotRequest::Offers) => limits::SNAPSHOTS_KEPT * FRAME_BYTES_MAX,
-            Self::Compare(_) | Self::Proof(_) => FRAME_BYTES_MAX,
+            Self::Compare(_) => FRAME_BYTES_MAX,
+            Self::Debut(_) => (VALIDATORS_MAX + 1) * size_of::<Debut>(),
             Self::VoteReport
             | Self::Progress
             | Self::SignedHeight(_)
@@ -126,6 +136,7 @@ pub enum Response {
     Archive(Archive),
     HeldFrom(Option<Height>),
     SignedHeight(SignedHeight),
+    Debuts(Vec<Debut>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -151,7 +151,7 @@ impl Syncer {
     /// on a divergence, and breaks off if a snapshot arrives that is further on.
     async fn commit(&mut self, ancestry: Ancestry) -> Result<ControlFlow<()>, Missing> {
         let source = self.source.clone();
-        source.conflicts.fits_own_chain(&ancestry).await.then_some(()).ok_or(Missing)?;
+        source.conflicts.tie(&ancestry).await.map_err(|_| Missing)?;
         let top = ancestry[0].0.height;
         let below = source.urgency_below(top);
         let save = |index: usize| {
@@ -250,15 +250,14 @@ impl Syncer {
 
     /// Whether the chain now starts from a peer's snapshot. If that takes long, it may do so later.
     async fn fetch_snapshot(&mut self, above: Height) -> bool {
-        if let Err(untied) = self.source.conflicts.tie_own_blocks().await {
-            self.note(untied.to_string());
+        if self.source.conflicts.is_halted() {
             return false;
         }
         // A snapshot from before a choice of one chain would be fetched only to be refused.
         let above = self.source.conflicts.choice.map_or(above, |choice| above.max(choice.height));
-        let BlockSource { host, peers, chain, .. } = self.source.clone();
+        let BlockSource { host, peers, chain, conflicts, .. } = self.source.clone();
         let note = move |activity| drop(chain.apply(Event::Progress(activity)));
-        let start = || Fetch::start(&self.snapshots, peers, above, note);
+        let start = || Fetch::start(&self.snapshots, peers, conflicts, above, note);
         host.timeout(limits::SNAPSHOT_WAIT, self.fetch.get_or_insert_with(start).until_over())
             .await;
         self.take_snapshot(above).await
@@ -270,7 +269,8 @@ impl Syncer {
         let Some((state, carrier)) = fetched.filter(|(state, _)| state.height() > above) else {
             return false;
         };
-        if !self.source.conflicts.may_skip_to(&carrier).await {
+        // The node may have committed more blocks since the fetch asked this.
+        if self.source.conflicts.may_skip_to(&carrier).await.is_err() {
             return false;
         }
         self.metrics.event("snapshot_fetched");

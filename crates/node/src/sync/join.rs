@@ -11,7 +11,9 @@ use futures::{FutureExt, StreamExt, future::join_all};
 use tollway_core::sync::{Floor, Join};
 use tollway_protocol::{EngineFinalization, Finalization, Height, VoteScheme};
 
-use super::{BlockSource, Finalizations, Freshness, Journal, Resumer, Upkeep, Witness, fence};
+use super::{
+    BlockSource, Debuts, Finalizations, Freshness, Journal, Resumer, Upkeep, Witness, fence,
+};
 use crate::{
     Priority, Runtime, Watch,
     p2p::{Channel, Inbox},
@@ -22,7 +24,7 @@ pub struct Joiner {
     pub finalized: Finalizations,
     pub freshness: Freshness,
     pub witness: Witness,
-    pub journal: Journal,
+    pub debuts: Debuts,
     pub resumer: Resumer,
     pub upkeep: Upkeep,
     pub may_begin: Watch<bool>,
@@ -36,19 +38,24 @@ impl Joiner {
     /// `start_engine` is given the finalization to start from. A follower has none, and only ever
     /// listens. A conflicting chain ends both.
     pub async fn run(
-        mut self,
+        self,
         context: impl Runtime,
+        mut journal: Journal,
         start_engine: Option<impl FnOnce(Option<EngineFinalization>, Inbox) -> Handle<()>>,
     ) {
-        let BlockSource { host, peers, chain, conflicts, .. } = &self.source;
-        if let Some(choice) = conflicts.choice {
-            // The vote that passes a choice is cast outside the engine, so no journal has it.
-            self.journal.close_views_up_to(choice.view());
+        let BlockSource { host, peers, conflicts, .. } = &self.source;
+        if start_engine.is_some() {
+            host.spawn("debuts", self.debuts.clone().exchange());
         }
         let mut certificates = peers.take_inbox(Channel::Certificates);
-        let last_block = conflicts.highest_finality().await;
         let ready = async {
+            if journal.is_marked_unused() && self.debuts.has_run_elsewhere().await {
+                tracing::warn!("this key has run from another folder: its votes count as lost");
+                journal.drop_mark(&context, host).await;
+            }
             if let Some(choice) = conflicts.choice {
+                // The vote that passes a choice is cast outside the engine, so no journal has it.
+                journal.close_views_up_to(choice.view());
                 self.resumer.pass(choice).await;
             }
             let Some(start_engine) = start_engine else {
@@ -56,7 +63,7 @@ impl Joiner {
                 self.stage.set(Join::Following);
                 return pending().await;
             };
-            self.prepare_to_vote(context).await;
+            self.prepare_to_vote(context, &journal).await;
             start_engine
         };
         let start_engine = select! {
@@ -68,12 +75,6 @@ impl Joiner {
         let floor = self.finalized.latest.get();
         if let Some(start_engine) = start_engine.filter(|_| !conflicts.is_halted()) {
             tracing::info!(after_view = self.finalized.view(), "voting");
-            let earlier_view = self.earlier_view.get().unwrap_or_default();
-            let landmarks = conflicts.landmarks.clone();
-            host.spawn(
-                "landmark",
-                landmarks.keep_around_start(last_block, earlier_view, chain.clone()),
-            );
             let mut engine = start_engine(floor, certificates);
             self.stage.set(Join::Voting);
             select! {
@@ -84,8 +85,8 @@ impl Joiner {
         self.stage.set(Join::Halted);
     }
 
-    async fn prepare_to_vote(&self, context: impl Runtime) {
-        let Self { finalized, witness, journal, may_begin, .. } = self;
+    async fn prepare_to_vote(&self, context: impl Runtime, journal: &Journal) {
+        let Self { finalized, witness, may_begin, .. } = self;
         let BlockSource { host, peers, store, .. } = &self.source;
         // A validator copies the blocks that its journal or a report proves, even if too few report
         // for it ever to vote.
@@ -107,6 +108,7 @@ impl Joiner {
         let mut ordered = self.catch_up(Join::Fenced(floor)).await;
         if floor != Floor::GENESIS || self.upkeep.has_lost_history() {
             self.stage.set(Join::Refilling);
+            self.debuts.until_exchanged().await;
             self.upkeep.until_refilled().await;
             ordered = self.catch_up(Join::CatchingUp(finalized.view())).await;
         }

@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use tollway_core::lanes::Cut;
 use tollway_protocol::{Hash, Height, Timestamp, decode};
 
-use super::{BlockSource, Freshness, Resumer, Retention, Snapshots, Surveys, Witness};
+use super::{BlockSource, Debuts, Freshness, Resumer, Retention, Snapshots, Surveys, Witness};
 use crate::{
     Host,
     consensus::Deriver,
@@ -29,6 +29,7 @@ pub struct Server {
     pub resumer: Resumer,
     pub deriver: Deriver,
     pub surveys: Surveys,
+    pub debuts: Debuts,
 }
 
 impl Server {
@@ -97,7 +98,7 @@ impl Server {
     /// What a request is charged as, however short its answer: what it makes this node read.
     fn work_for(&self, request: &Request) -> usize {
         let reading = match request {
-            Request::Headers { count, .. } => {
+            Request::Headers { count, .. } | Request::Ancestors { count, .. } => {
                 usize::from(limits::FETCH_HEADERS_MAX.min(*count)) * limits::REQUEST_COST_BYTES / 2
             }
             Request::Batches { block, .. } => self.source.store.contents_bytes(*block),
@@ -116,13 +117,11 @@ impl Server {
                 self.batches(peer, block, wanted).await.map(Response::Batches)
             }
             Request::Headers { top, count } => Some(headers(store, top, count).await),
+            Request::Ancestors { top, count } => Some(conflicts.lineage.serve(top, count).await),
             Request::Snapshot(request) => Some(self.snapshots.serve(request).await),
             Request::Compare(theirs) => {
                 let ours = conflicts.answer_comparison(peer, *theirs).await?;
                 Some(Response::Compared(Box::new(ours)))
-            }
-            Request::Proof(height) => {
-                conflicts.own_finality(height).await.map(Box::new).map(Response::Compared)
             }
             Request::FirstBlock => {
                 conflicts.first_block.get().map(Box::new).map(Response::Compared)
@@ -132,6 +131,7 @@ impl Server {
             Request::Archive if conflicts.is_halted() => None,
             Request::Archive => Some(Response::Archive(self.retention.archive())),
             Request::HeldFrom => Some(Response::HeldFrom(self.retention.held_from())),
+            Request::Debut(theirs) => Some(self.debuts.answer(theirs).await),
             Request::Choice => Some(self.resumer.answer()),
             Request::VoteReport
             | Request::Progress

@@ -3,7 +3,11 @@
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use futures::{StreamExt, future::join_all, stream};
+use futures::{
+    StreamExt,
+    future::{join, join_all},
+    stream,
+};
 use tokio::sync::Mutex;
 use tollway_core::{
     chain::Chain,
@@ -97,10 +101,24 @@ impl Upkeep {
         };
         let may_succeed =
             of_validators().count() + 1 < spec.quorum() || gaps.iter().any(is_offered);
+        // A try that fails waits for every peer. So all take their first step together, and only those
+        // that got something go on. Otherwise each false offer would make the round that much longer.
+        let first_step = async |run: Run| {
+            let headers = self.fetch_next_headers(&run, *run.end());
+            let blocks = self.fetch_blocks(&run, limits::CATCH_UP_BLOCKS_AHEAD);
+            let (headers, blocks) = join(headers, blocks).await;
+            (headers.is_some() || blocks > 0).then_some((run, blocks))
+        };
+        let tries = plan(gaps, offers.into_iter().map(|(_, runs)| runs).collect());
+        let begun: Vec<_> = stream::iter(tries)
+            .map(first_step)
+            .buffered(limits::FILLS_BEGUN_AT_ONCE)
+            .collect()
+            .await;
         let mut round = if may_succeed { FillRound::Failed } else { FillRound::Empty };
-        for run in plan(gaps, offers.into_iter().map(|(_, runs)| runs).collect()) {
+        for (run, first_blocks) in begun.into_iter().flatten() {
             self.fetch_headers(&run).await;
-            if self.fetch_blocks(run).await > 0 {
+            if first_blocks + self.fetch_blocks(&run, usize::MAX).await > 0 {
                 round = FillRound::Fetched;
             }
         }
@@ -112,14 +130,18 @@ impl Upkeep {
     ///
     /// Until then the next validator must not be wiped, since the last copies could go with it.
     pub async fn until_refilled(&self) {
-        let BlockSource { host, spec, peers, chain, .. } = &self.source;
+        let BlockSource { host, spec, peers, chain, conflicts, .. } = &self.source;
         let interval = spec.rules().block_interval();
         let patience = limits::REFILL_STALL + interval * limits::REFILL_STALL_INTERVALS;
         let height = || chain.snapshot().ordered().map(|header| header.height);
         // Counted in steps, so that the time for which this process was paused counts as one at most.
         let mut stalled = Duration::ZERO;
         while stalled < patience {
-            let (before, done) = (height(), self.refill.until(Refill::is_done));
+            let before = height();
+            let done = async {
+                conflicts.lineage.until_refilled().await;
+                self.refill.until(Refill::is_done).await;
+            };
             if host.timeout(limits::CATCH_UP_RETRY, done).await.is_some() {
                 return;
             }
@@ -156,30 +178,36 @@ impl Upkeep {
     }
 
     /// Goes down from the top of the run, since a child proves its parent. Stops at a failure.
-    async fn fetch_headers(&self, run: &Run) -> Option<()> {
-        let store = &self.source.store;
+    async fn fetch_headers(&self, run: &Run) {
         let mut top = *run.end();
-        loop {
-            let floor = self.retention.floor().max(*run.start());
-            top = store.highest_without_header(floor..=top)?;
-            let ancestry = match store.header(top.next()).await {
-                Some((child, _)) => self.source.ancestors(&child).await.ok()?,
-                None => self.source.finalized_headers(top).await?,
-            };
-            self.source.conflicts.fits_own_chain(&ancestry).await.then_some(())?;
-            let lowest = ancestry.last()?.0.height;
-            for (header, finalization) in ancestry {
-                if header.height >= floor && store.header(header.height).await.is_none() {
-                    store.commit(&header, finalization).await;
-                }
-            }
+        while let Some(lowest) = self.fetch_next_headers(run, top).await {
             top = lowest.minus(1);
         }
     }
 
-    /// Goes up from the bottom of the run, since peers prune from there. Stops at a failure, and
-    /// tells how many blocks it stored.
-    async fn fetch_blocks(&self, run: Run) -> u64 {
+    /// Stores some of the highest headers up to `top` that the run lacks, and tells how far down they go.
+    async fn fetch_next_headers(&self, run: &Run, top: Height) -> Option<Height> {
+        let BlockSource { store, conflicts, .. } = &self.source;
+        let floor = self.retention.floor().max(*run.start());
+        let top = store.highest_without_header(floor..=top)?;
+        let ancestry = match store.header(top.next()).await {
+            Some((child, _)) => self.source.ancestors(&child).await.ok()?,
+            None => self.source.finalized_headers(top).await?,
+        };
+        conflicts.lineage.stop_if_mixed(&ancestry).await;
+        conflicts.fits_own_chain(&ancestry).await.then_some(())?;
+        let lowest = ancestry.last()?.0.height;
+        for (header, finalization) in ancestry {
+            if header.height >= floor && store.header(header.height).await.is_none() {
+                store.commit(&header, finalization).await;
+            }
+        }
+        Some(lowest)
+    }
+
+    /// Goes up from the bottom of the run, since peers prune from there. Stops at a failure or after
+    /// `most`, and tells how many blocks it stored.
+    async fn fetch_blocks(&self, run: &Run, most: usize) -> u64 {
         let BlockSource { host, store, fetcher, .. } = &self.source;
         let fetch = async |height| {
             let (header, _) = store.header(height).await?;
@@ -188,7 +216,7 @@ impl Upkeep {
             Some(header.transfers)
         };
         let floor = self.retention.floor().max(*run.start());
-        let heights = store.awaiting_blocks(floor..=*run.end());
+        let heights = store.awaiting_blocks(floor..=*run.end()).take(most);
         let mut fetched = stream::iter(heights).map(fetch).buffered(limits::CATCH_UP_BLOCKS_AHEAD);
         let mut stored = 0;
         while let Some(Some(transfers)) = fetched.next().await {
@@ -229,7 +257,106 @@ fn overlap(gap: &Run, runs: &[Run]) -> Option<Run> {
 
 #[cfg(test)]
 mod tests {
+    use std::future::ready;
+
+    use bytes::Bytes;
+    use tollway_protocol::{Header, ValidatorSecret};
+
     use super::*;
+    use crate::{
+        Setup,
+        disk::partition,
+        executor::Executor,
+        lanes::{Fetcher, Lanes},
+        metrics::Metrics,
+        misbehaviour::Recorder,
+        p2p::Peers,
+        sync::Conflicts,
+        testbed::Testbed,
+    };
+
+    /// Of a node that has these blocks, and has to keep all.
+    async fn upkeep(bed: &Testbed, blocks: &[Header], peers: Peers) -> Upkeep {
+        let (host, spec, store) =
+            (bed.host.clone(), bed.spec.clone(), bed.store_with(blocks).await);
+        let (chain, metrics) = (bed.chain(), Metrics::new(&host));
+        let executor = Executor::start(host.clone(), metrics.clone(), chain.clone());
+        let recorder = Recorder::start(bed.context(), host.clone(), spec.clone(), metrics.clone());
+        let lanes = Lanes::start(
+            host.clone(),
+            spec.clone(),
+            peers.clone(),
+            store.clone(),
+            executor,
+            metrics,
+            recorder,
+        );
+        let folder = |name| partition(bed.context(), name);
+        let conflicts = Conflicts::start(folder, &host, &spec, &peers, &store, &chain, None).await;
+        let setup = Setup {
+            spec: spec.clone(),
+            secret: ValidatorSecret::from_seed([0; 32]),
+            genesis_keys: Bytes::from(vec![0; 32]).into(),
+            genesis_balances: Bytes::new(),
+            retention: None,
+            room_wanted_bytes: 0,
+            first_height: Height(1),
+            snapshot_interval: 1,
+            may_begin: false,
+            choice: None,
+        };
+        let retention = Retention::new(store.clone(), &setup);
+        let snapshots =
+            Snapshots::open(bed.context(), host.clone(), spec.clone(), setup.genesis_keys).await;
+        let fetcher = Fetcher::new(&lanes);
+        let source = BlockSource { host, spec, peers, store, fetcher, chain, conflicts };
+        Upkeep { source, snapshots, retention, refill: Watch::default() }
+    }
+
+    /// The headers come in one answer, which runs on below the gap, down to genesis.
+    #[test]
+    fn a_gap_is_not_closed_over_another_chains_blocks() {
+        for fork in [0, 1, 16] {
+            Testbed::run(4, 3, async |bed| {
+                let chain = bed.headers(60, 0);
+                let blocks = [&bed.headers(16, fork)[1..], &chain[52..]].concat();
+                let peers = bed.peers(move |_, request| match request {
+                    Request::Headers { top, .. } => {
+                        let headers = chain[..=top.0 as usize].iter().rev();
+                        ready(Some(Response::Headers(
+                            headers.map(|it| (it.clone(), None)).collect(),
+                        )))
+                    }
+                    _ => ready(Some(Response::Nothing)),
+                });
+                let (upkeep, gap) = (upkeep(&bed, &blocks, peers).await, Height(17)..=Height(51));
+                let patience = Duration::from_secs(60);
+                bed.host.timeout(patience, upkeep.fetch_headers(&gap)).await;
+                let is_closed = upkeep.source.store.header(Height(17)).await.is_some();
+                let has_stopped = bed.host.timeout(patience, bed.host.failure()).await.is_some();
+                assert_eq!((is_closed, has_stopped), (fork == 0, fork != 0), "fork at {fork}");
+            });
+        }
+    }
+
+    #[test]
+    fn a_liar_that_offers_every_gap_and_supplies_nothing_costs_a_round_only_one_failed_try() {
+        Testbed::run(4, 3, async |bed| {
+            let blocks = Vec::from_iter(bed.headers(40, 0).into_iter().skip(10).step_by(10));
+            let offers =
+                [(2, 9), (12, 19), (22, 29), (32, 39)].map(|(a, b)| (Height(a), Height(b)));
+            let peers = bed.peers(move |peer, request| match (peer, request) {
+                (PeerId(1), Request::Kept { .. }) => ready(Some(Response::Kept(offers.into()))),
+                (PeerId(1), _) => ready(None),
+                (_, Request::Kept { .. }) => ready(Some(Response::Kept(Vec::new()))),
+                _ => ready(Some(Response::Nothing)),
+            });
+            let (upkeep, began) = (upkeep(&bed, &blocks, peers).await, bed.host.clock());
+            assert_eq!(upkeep.fill(&upkeep.retention.gaps()).await, FillRound::Empty);
+            let took = bed.host.since(began);
+            assert!(took < 3 * limits::FETCH_TIMEOUT, "the round took {took:?}");
+        });
+    }
 
     type Runs<'a> = &'a [(u64, u64)];
 

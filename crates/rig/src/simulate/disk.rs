@@ -41,8 +41,8 @@ pub enum Change {
 }
 
 impl Image {
-    pub fn with_empty_file(path: Path) -> Self {
-        Self([(path, Vec::new())].into())
+    pub fn with_empty_files(paths: impl IntoIterator<Item = Path>) -> Self {
+        Self(paths.into_iter().map(|path| (path, Vec::new())).collect())
     }
 
     #[cfg(test)]

@@ -10,7 +10,7 @@ use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tollway_node::{
-    Host, Setup, UnusedKey, Workers,
+    Debut, Host, Setup, UnusedKey, Workers,
     p2p::{Channel, Link, Outbox, PeerId, To},
     rpc::Gateway,
 };
@@ -101,7 +101,14 @@ impl Machine {
             return self.start(world, Image::default());
         }
         let mark = UnusedKey::new(&world.spec, self.peer.index());
-        self.start(world, Image::with_empty_file((UnusedKey::PARTITION.into(), mark.name())));
+        let mut files = vec![(UnusedKey::PARTITION.into(), mark.name())];
+        if world.plan.twins.contains(&self.peer.index()) {
+            // With two debuts, the second twin would be found out, and would sit out the first views.
+            let identity = ValidatorSecret::from_seed(world.seed.node_seed(self.peer.0)).identity;
+            let debut = Debut::sign(&world.spec, self.peer.0, &identity, 0);
+            files.push((Debut::PARTITION.into(), debut.name()));
+        }
+        self.start(world, Image::with_empty_files(files));
     }
 
     pub fn start(&self, world: &Arc<World>, image: Image) {

@@ -194,19 +194,32 @@ async fn a_validator_knows_a_fork_whose_other_branch_has_pruned_every_height_the
     nodes.end()
 }
 
-/// Validators that are wiped one at a time forget where a fork began, and then nothing shows it.
+/// With nothing to tell the chains apart by, it waits. One validator that has the headers ends that.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "has joined the other chain")]
-async fn known_bug_a_validator_knows_a_pruned_fork_though_no_peer_remembers_its_beginning() {
-    let (mut nodes, top) = fork_and_prune().await.unwrap();
+async fn a_validator_joins_no_pruned_fork_though_no_peer_remembers_its_beginning() -> Result<()> {
+    let (mut nodes, top) = fork_and_prune().await?;
     (0..3).for_each(|node| nodes.network.kill(node));
-    for node in 0..3 {
-        fs::remove_dir_all(nodes.network.data_path(node).join("landmarks")).unwrap();
-    }
-    nodes.start_and_reach(0..3, top).await.unwrap();
-    let outcome = nodes.halts_on_its_return(3, top.plus(10)).await;
-    nodes.end().unwrap();
-    outcome.unwrap();
+    let headers = [0, 1, 2].map(|node| nodes.network.data_path(node).join("headers"));
+    headers.iter().try_for_each(|folder| fs::rename(folder, folder.with_file_name("away")))?;
+    nodes.start_and_reach(0..3, top).await?;
+    nodes.network.start(3)?;
+    let has_joined = async || nodes.height(3).await.is_ok_and(|height| height > top.plus(10));
+    let has_decided = async || {
+        let status = nodes.status(3).await;
+        status["activity"].as_str().is_some_and(|it| it.contains("no peer has the headers"))
+            || status["conflicting_chain"] == true
+            || has_joined().await
+    };
+    nodes.network.until("the node waits, halts or goes on", has_decided).await?;
+    ensure!(!has_joined().await, "node 3 has joined the other chain");
+    nodes.refuses_balances(3).await?;
+
+    [0, 3].into_iter().for_each(|node| nodes.network.kill(node));
+    fs::remove_dir_all(&headers[0])?;
+    fs::rename(headers[0].with_file_name("away"), &headers[0])?;
+    nodes.network.start(0)?;
+    nodes.halts_on_its_return(3, top.plus(10)).await?;
+    nodes.end()
 }
 
 /// Validator 3 is stopped at about the height returned. The others go on from old disks, and prune it.

@@ -4,7 +4,6 @@
 //! commits and accepts nothing more, and gives no balances, until its operator removes the evidence.
 //! Once the operators have made a [`Choice`], proofs of the other chain are only reported.
 
-mod mixture;
 mod snapshots;
 #[cfg(test)]
 mod tests;
@@ -18,7 +17,8 @@ use tollway_protocol::{
     ChainSpec, EngineFinalization, Finality, Finalization, Hash, Header, Height, decode, encode,
 };
 
-use super::landmarks::{self, Landmarks};
+pub use self::snapshots::Untied;
+use super::lineage::{self, Lineage};
 use crate::{
     Host, Priority, Watch,
     chain::ChainHandle,
@@ -45,10 +45,11 @@ pub struct Conflicts {
     alarm: Gauge,
     evidence: Arc<dyn Disk>,
     /// The proof of block 1, kept after the block is pruned. Two chains that each began from genesis
-    /// differ there. Without it, a node could take the longer for a continuation of its own, once no
-    /// peer keeps a height that it has too.
+    /// differ there, so it shows one to the other without any search.
     pub first_block: Watch<Option<Finality>>,
-    pub landmarks: Landmarks,
+    pub lineage: Lineage,
+    /// A height of this node's, and the last block far above it that was found to descend from it.
+    descendant: Watch<Option<(Height, Header)>>,
     /// Set once the node has halted, to a height at or above which the chains differ.
     halted: Watch<Option<Height>>,
     pub choice: Option<Choice>,
@@ -80,7 +81,8 @@ impl Conflicts {
             alarm: host.metric("conflicting_chain", help, Gauge::default()),
             evidence: folder(PARTITION).into(),
             first_block: Watch::default(),
-            landmarks: Landmarks::open(host, folder(landmarks::PARTITION)).await,
+            lineage: Lineage::start(host, spec, peers, store, folder(lineage::PARTITION)).await,
+            descendant: Watch::default(),
             halted: Watch::default(),
             choice,
             abandoned_proofs: host.metric("abandoned_chain_proofs", abandoned, Counter::default()),
@@ -133,16 +135,12 @@ impl Conflicts {
         self.find(ancestry).await.map(|conflict| self.report(conflict)).is_none()
     }
 
-    /// Checks a peer's block, and returns a landmark that conflicts with it. Failing that, it returns this
-    /// node's block at or below that height, or else its highest.
+    /// Checks a peer's block, and returns this node's at or below that height, or else its highest.
     pub async fn answer_comparison(&self, peer: PeerId, theirs: Finality) -> Option<Finality> {
-        let (height, landmark) = (theirs.header.height, self.landmarks.against(&theirs.header));
+        let height = theirs.header.height;
         if !self.check_shown(peer, theirs).await {
             self.peers.block(peer, "a false proof of a conflicting block");
             return None;
-        }
-        if landmark.is_some() {
-            return landmark;
         }
         match self.own_finality(height).await {
             Some(ours) => Some(ours),
@@ -152,13 +150,7 @@ impl Conflicts {
 
     /// Proof of the block at `height`, or else of the nearest below it that this node can prove.
     pub async fn own_finality(&self, height: Height) -> Option<Finality> {
-        let stored = self.stored_finality(height).await;
-        stored.or_else(|| self.landmarks.at_or_below(height)).or_else(|| self.first_block.get())
-    }
-
-    /// Proof of the highest block in this node's own log.
-    pub async fn highest_finality(&self) -> Option<Finality> {
-        self.stored_finality(Height(u64::MAX)).await
+        self.stored_finality(height).await.or_else(|| self.first_block.get())
     }
 
     async fn stored_finality(&self, height: Height) -> Option<Finality> {
@@ -190,13 +182,12 @@ impl Conflicts {
         }
     }
 
-    /// Returns what the peer showed, which may be false.
-    async fn compare_with(&self, peer: PeerId, ours: &Finality) -> Option<Finality> {
+    async fn compare_with(&self, peer: PeerId, ours: &Finality) {
         let request = Request::Compare(Box::new(ours.clone()));
         let answer = self.peers.ask(peer, request, limits::COMPARISON_INTERVAL).await;
-        let Some(Response::Compared(theirs)) = answer else { return None };
-        self.check_shown(peer, (*theirs).clone()).await;
-        Some(*theirs)
+        if let Some(Response::Compared(theirs)) = answer {
+            self.check_shown(peer, *theirs).await;
+        }
     }
 
     /// Halts if a block that a peer shows is finalized and conflicts, unless the operators have
@@ -238,11 +229,10 @@ impl Conflicts {
         let stored = self.store.history().map_or(Height::GENESIS, |kept| *kept.end());
         for height in Conflict::heights_to_compare(bottom, top, stored) {
             if ours.iter().all(|header| header.height != height) {
-                ours.extend(self.store.header(height).await.map(|(header, _)| header));
+                ours.extend(self.lineage.header(height).await);
             }
         }
         ours.extend(self.first_block.read(|first| Some(first.as_ref()?.header.clone())));
-        ours.extend(self.landmarks.against(&theirs[0].0).map(|landmark| landmark.header));
         Conflict::find(ours, theirs)
     }
 

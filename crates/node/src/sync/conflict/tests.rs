@@ -1,13 +1,13 @@
-use std::{future::ready, iter::successors, num::NonZeroU8, time::Duration};
+use std::{future::ready, num::NonZeroU8};
 
+use commonware_macros::select;
 use futures::FutureExt;
-use tollway_core::chain::ValidBlock;
 use tollway_protocol::Timestamp;
 
-use super::{snapshots::Untied, *};
+use super::*;
 use crate::{
     disk::{File, Io, partition},
-    testbed::Testbed,
+    testbed::{Testbed, ancestors_in},
 };
 
 /// The simulated disk never makes a caller wait, and so never lets one be dropped.
@@ -46,123 +46,108 @@ fn after_a_choice_an_empty_node_takes_no_snapshot_from_before_it() {
                 ..bed.spec.genesis_header()
             })
         };
-        assert!(!conflicts.may_skip_to(&carrier(60)).await);
-        assert!(conflicts.may_skip_to(&carrier(choice.view() + 60)).await);
+        assert_eq!(conflicts.may_skip_to(&carrier(60)).await, Err(Untied::OtherChain));
+        assert_eq!(conflicts.may_skip_to(&carrier(choice.view() + 60)).await, Ok(()));
     });
 }
 
-/// Every peer shows the conflict at once. The first answer halts the node, so the others are
-/// dealt with sooner than it, and it is the one that [`Conflicts::tie_own_blocks`] drops.
+/// The fetch of a snapshot can be dropped at any moment, also just after it has halted the node.
 #[test]
 fn a_conflict_met_just_before_a_snapshot_is_remembered_after_a_restart() {
     Testbed::run(4, 3, async |bed| {
-        let first = |view| Header { height: Height(1), view, ..bed.spec.genesis_header() };
-        let [ours, theirs] = [3, 4].map(|view| bed.finality(first(view)));
-        let store = Store::open(bed.context(), bed.host.clone(), bed.spec.clone(), None).await;
-        store.put(ValidBlock::empty(ours.header.clone()).block).await;
-        store.commit(&ours.header, Some(ours.finalization.clone())).await;
-        let start = async |shown: Option<Finality>| {
-            let peers =
-                bed.peers(move |_, _| ready(shown.clone().map(|it| Response::Compared(it.into()))));
-            let folder =
-                |name| Box::new(Slow(bed.host.clone(), partition(bed.context(), name))) as _;
+        let [ours, theirs] = [0, 1].map(|fork| bed.headers(1, fork).remove(1));
+        let store = bed.store_with(std::slice::from_ref(&ours)).await;
+        let start = async |run| {
+            let peers = bed.peers(|_, _| ready(None));
+            // The first run's tasks live on, and a file can be open only once.
+            let name = |name| if name == lineage::PARTITION { run } else { name };
+            let slow = |it| Slow(bed.host.clone(), partition(bed.context(), name(it)));
+            let folder = |name| Box::new(slow(name)) as _;
             Conflicts::start(folder, &bed.host, &bed.spec, &peers, &store, &bed.chain(), None).await
         };
-        assert_eq!(start(Some(theirs)).await.tie_own_blocks().await, Err(Untied::Halted));
+        let (node, carrier) = (start("first").await, bed.finality(theirs));
+        select! {
+            () = node.until_halted() => {},
+            outcome = node.may_skip_to(&carrier) => assert_eq!(outcome, Err(Untied::OtherChain)),
+        }
         bed.host.sleep(limits::COMPARISON_INTERVAL / 2).await;
-        let restarted = start(None).await;
+        let restarted = start("second").await;
         assert!(restarted.is_halted());
-        assert_eq!(restarted.finalized.get().unwrap().proposal.payload, ours.header.hash().into());
+        assert_eq!(restarted.finalized.get().unwrap().proposal.payload, ours.hash().into());
     });
 }
 
-/// The block at `height` of a chain whose views are its heights, plus `branch`.
-fn block(bed: &Testbed, branch: u64, height: u64) -> Finality {
-    let (view, time) = (height + branch, Timestamp(height + branch));
-    bed.finality(Header { height: Height(height), view, time, ..bed.spec.genesis_header() })
-}
-
-/// A node that has only `ours`, among validators 1 to 3 that each show one block or are silent.
+/// A node that has only the block `ours`, among validators 1 to 3 that have these chains' headers.
 async fn node_with(
     bed: &Testbed,
-    ours: &Finality,
+    ours: &Header,
     choice: Option<Choice>,
-    shown: [Option<Finality>; 3],
+    chains: [Option<Vec<Header>>; 3],
 ) -> Conflicts {
-    let store = Store::open(bed.context(), bed.host.clone(), bed.spec.clone(), None).await;
-    store.put(ValidBlock::empty(ours.header.clone()).block).await;
-    store.commit(&ours.header, Some(ours.finalization.clone())).await;
-    let host = bed.host.clone();
+    let store = bed.store_with(std::slice::from_ref(ours)).await;
     let peers = bed.peers(move |peer, request| {
-        let shown =
-            shown[peer.index() - 1].clone().filter(|_| matches!(request, Request::Compare(_)));
-        let turn = host.sleep(Duration::from_millis(100) * u32::from(peer.0));
-        turn.map(|()| shown.map(|it| Response::Compared(it.into())))
+        ready(chains[peer.index() - 1].as_ref().and_then(|chain| ancestors_in(chain, &request)))
     });
     let folder = |name| partition(bed.context(), name);
     Conflicts::start(folder, &bed.host, &bed.spec, &peers, &store, &bed.chain(), choice).await
 }
 
+/// The node has block 20 of chain 0. Any other chain is named by the height at which it leaves that one.
 #[test]
-fn a_node_leaves_its_blocks_for_a_snapshot_only_once_a_quorum_has_compared_chains() {
-    let (same, rival, earlier) = (Some((0, 20)), Some((1, 20)), Some((0, 5)));
-    let choice = Some(Choice { number: NonZeroU8::MIN, height: Height(90), hash: Hash::ZERO });
-    for (case, choice, shown, expected) in [
-        ("all are silent", None, [None, None, None], Err(Untied::TooFewAnswers)),
-        ("one answers", None, [same, None, None], Err(Untied::TooFewAnswers)),
-        ("a quorum has pruned its height", None, [earlier, earlier, None], Ok(())),
-        (
-            "only the last to answer saw the fork",
-            None,
-            [earlier, earlier, rival],
-            Err(Untied::Halted),
-        ),
-        ("a liar shows the abandoned chain", choice, [rival, same, same], Ok(())),
-        ("its own chain was abandoned", choice, [same, rival, rival], Err(Untied::Halted)),
-        ("it may have been", choice, [same, earlier, earlier], Err(Untied::BeforeTheChoice)),
+fn a_node_leaves_its_blocks_for_a_snapshot_only_if_hashes_lead_from_it_to_them() {
+    const TOP: usize = 2500;
+    let (other, unknown) = (Err(Untied::OtherChain), Err(Untied::NoHeaders));
+    for (case, offered, held, expected) in [
+        ("all are silent", 0, [None, None, None], unknown),
+        ("one has the headers", 0, [None, None, Some(0)], Ok(())),
+        ("the others show a fork's", 0, [Some(5), Some(0), Some(20)], Ok(())),
+        ("it differs only above the node's blocks", 21, [Some(21); 3], Ok(())),
+        ("it differs from the node's last block", 20, [Some(20); 3], other),
+        ("it differs from an earlier one", 5, [None, Some(5), None], other),
+        ("only the node's own chain is shown", 20, [Some(0); 3], unknown),
     ] {
         Testbed::run(4, 3, async |bed| {
-            let shown = shown.map(|it| it.map(|(branch, height)| block(&bed, branch, height)));
-            let node = node_with(&bed, &block(&bed, 0, 20), choice, shown).await;
-            assert_eq!(node.tie_own_blocks().await, expected, "{case}");
+            let chains = held.map(|fork| fork.map(|fork| bed.headers(TOP, fork)));
+            let node = node_with(&bed, &bed.headers(20, 0)[20], None, chains).await;
+            let carrier = bed.finality(bed.headers(TOP, offered).remove(TOP));
+            assert_eq!(node.may_skip_to(&carrier).await, expected, "{case}");
+            assert_eq!(node.is_halted(), expected == other, "{case}");
+        });
+    }
+}
+
+/// As when it was wiped, and then stopped while it replayed the chosen chain.
+#[test]
+fn blocks_from_before_a_choice_are_tied_to_the_chosen_chain_by_their_hashes() {
+    for (own_fork, expected) in [(0, Ok(())), (3, Err(Untied::OtherChain))] {
+        Testbed::run(4, 3, async |bed| {
+            let mut chain = bed.headers(91, 0);
+            let choice =
+                Choice { number: NonZeroU8::MIN, height: Height(90), hash: chain[90].hash() };
+            chain[91].view = choice.view();
+            let carrier = bed.finality(chain[91].clone());
+            let ours = &bed.headers(4, own_fork)[4];
+            let node = node_with(&bed, ours, Some(choice), [None, Some(chain), None]).await;
+            let abandoned = bed.finality(bed.headers(95, 2).remove(95));
+            assert_eq!(node.may_skip_to(&abandoned).await, Err(Untied::OtherChain));
+            assert!(!node.is_halted());
+            assert_eq!(node.may_skip_to(&carrier).await, expected);
+            assert_eq!(node.is_halted(), expected.is_err());
         });
     }
 }
 
 #[test]
-fn a_peer_whose_height_is_pruned_here_is_shown_the_last_landmark_below_it() {
+fn a_peers_block_is_compared_with_the_header_that_outlives_this_nodes_own() {
     Testbed::run(4, 3, async |bed| {
-        let child = |parent: &Header| {
-            let (height, view) = (parent.height.plus(1), parent.view + 1);
-            let (parent, time) = (parent.hash(), Timestamp(view));
-            Some(Header { height, view, time, parent, ..bed.spec.genesis_header() })
-        };
-        let chain = Vec::from_iter(successors(Some(bed.spec.genesis_header()), child).take(901));
-        let block = |height: usize| bed.finality(chain[height].clone());
-        let landmarks = Landmarks::open(&bed.host, partition(bed.context(), landmarks::PARTITION));
-        let landmarks = landmarks.await;
-        for height in [10, 30, 50] {
-            landmarks.keep(block(height)).await;
+        let chain = bed.headers(900, 0);
+        let node = node_with(&bed, &chain[900], None, [Some(chain.clone()), None, None]).await;
+        node.lineage.until_refilled().await;
+        for height in [1, 30, 899, 900] {
+            node.answer_comparison(PeerId(1), bed.finality(chain[height].clone())).await;
+            assert!(!node.is_halted(), "{height}");
         }
-        let node = node_with(&bed, &block(900), None, [None, None, None]).await;
-        for (asked, expected) in [(30, 30), (49, 30), (899, 50), (900, 900), (9, 900)] {
-            let shown = node.answer_comparison(PeerId(1), block(asked)).await;
-            assert_eq!(shown.unwrap().header, chain[expected], "{asked}");
-            assert!(!node.is_halted(), "{asked}");
-        }
-    });
-}
-
-/// The validators ran on old disks for a while, and then got the right ones back.
-#[test]
-fn a_block_that_is_later_than_a_higher_landmark_is_answered_with_it_and_halts_the_node() {
-    Testbed::run(4, 3, async |bed| {
-        let node = node_with(&bed, &block(&bed, 5000, 900), None, [None, None, None]).await;
-        for landmark in [block(&bed, 0, 1), block(&bed, 0, 122), block(&bed, 5000, 123)] {
-            node.landmarks.keep(landmark).await;
-        }
-        let shown = node.answer_comparison(PeerId(1), block(&bed, 1000, 40)).await;
-        assert_eq!(shown.unwrap().header.height, Height(122));
+        node.answer_comparison(PeerId(1), bed.finality(bed.headers(40, 40).remove(40))).await;
         assert!(node.is_halted());
     });
 }

@@ -127,6 +127,20 @@ impl Journal {
         hashes
     }
 
+    /// Whether a mark says that the key has never voted.
+    pub fn is_marked_unused(&self) -> bool {
+        self.mark.is_some_and(|mark| mark.above_view == 0)
+    }
+
+    /// For good. Unless it holds votes, the journal is then a lost one.
+    pub async fn drop_mark(&mut self, context: &impl Runtime, host: &Host) {
+        if let Err(error) = UnusedKey::remove(context).await {
+            stop(host, "remove data/not-voted", error).await
+        }
+        self.mark = None;
+        self.votes.0.remove(&Signed::GENESIS);
+    }
+
     /// Notes that the engine will start from a finalization in `view` or later, so that no vote up to
     /// there counts as lost. An empty journal may have lost later votes too, and stays empty unless its
     /// mark rules that out.

@@ -1,5 +1,6 @@
 //! Runs the vote fence: asks peers for reports, and verifies the evidence in them.
 
+mod debut;
 mod evidence;
 #[cfg(test)]
 mod fuzz;
@@ -19,6 +20,7 @@ use tollway_core::{
 };
 
 pub use self::{
+    debut::{Debut, Debuts},
     evidence::{Activity, Evidence},
     journal::Journal,
     mark::UnusedKey,

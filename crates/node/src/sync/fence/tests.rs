@@ -6,6 +6,7 @@ use commonware_consensus::{Viewable, simplex::types::Vote};
 use commonware_cryptography::{certificate::Verifier, sha256};
 use commonware_runtime::{Blob, ReadOptions, Storage, WriteOptions};
 use commonware_storage::journal::segmented::variable;
+use tollway_protocol::ValidatorSecret;
 
 use super::{
     evidence::{Activity, Artifact},
@@ -248,6 +249,65 @@ fn the_first_vote_ends_the_mark_of_an_unused_key() {
         let copying = Journal::keep_last_vote(bed.context(), bed.host.clone(), sent);
         bed.host.timeout(Duration::from_secs(1), copying).await;
         assert!(bed.journal().await.votes.0.is_empty());
+    });
+}
+
+fn debut(bed: &Testbed, validator: u8, number: u64) -> Debut {
+    let identity = ValidatorSecret::from_seed([validator; 32]).identity;
+    Debut::sign(&bed.spec, validator.into(), &identity, number)
+}
+
+/// This node's debuts, among validators 1 to 3 that show these, or are silent. They also keep its own.
+async fn debuts_among(bed: &Testbed, shown: [Option<Vec<Debut>>; 3]) -> Debuts {
+    let peers = bed.peers(move |peer, request| {
+        let Request::Debut(asker) = request else { panic!("{request:?}") };
+        let shown = shown[peer.index() - 1].clone();
+        ready(shown.map(|shown| Response::Debuts(shown.into_iter().chain(asker).collect())))
+    });
+    Debuts::open(&bed.host, &bed.spec, &peers, disk::partition(bed.context(), Debut::PARTITION))
+        .await
+}
+
+#[test]
+fn a_mark_counts_once_a_quorum_has_shown_no_other_debut_of_its_key() {
+    Testbed::run(4, 3, async |bed| {
+        let shows = |debut| Some(vec![debut]);
+        let (none, earlier) = (Some(vec![]), shows(debut(&bed, 0, 7)));
+        let (anothers, forged) = (shows(debut(&bed, 1, 7)), shows(debut(&bed.other_spec(), 0, 7)));
+        for (case, shown, expected) in [
+            ("too few answer", [none.clone(), None, None], None),
+            ("it is the first", [none.clone(), None, anothers], Some(false)),
+            ("a liar forges one", [none.clone(), forged, None], Some(false)),
+            ("a copy has run", [none, None, earlier], Some(true)),
+        ] {
+            let debuts = debuts_among(&bed, shown).await;
+            debuts.make_own(&ValidatorSecret::from_seed([0; 32]).identity).await;
+            bed.host.spawn("exchange", debuts.clone().exchange());
+            let outcome = bed.host.timeout(Duration::from_secs(10), debuts.has_run_elsewhere());
+            assert_eq!(outcome.await, expected, "{case}");
+        }
+    });
+}
+
+#[test]
+fn a_node_keeps_each_validators_first_debut_through_a_restart_and_copies_those_that_it_lacks() {
+    Testbed::run(4, 3, async |bed| {
+        let kept = async |debuts: &Debuts, shown| match debuts.answer(shown).await {
+            Response::Debuts(kept) => kept,
+            other => panic!("{other:?}"),
+        };
+        let debuts = debuts_among(&bed, [None, None, None]).await;
+        assert_eq!(kept(&debuts, Some(debut(&bed.other_spec(), 1, 6))).await, []);
+        assert_eq!(kept(&debuts, Some(debut(&bed, 1, 7))).await, [debut(&bed, 1, 7)]);
+        debuts.make_own(&ValidatorSecret::from_seed([0; 32]).identity).await;
+        let mut expected = kept(&debuts, None).await;
+
+        let shown = Some(vec![debut(&bed, 1, 8), debut(&bed, 2, 9)]);
+        let restarted = debuts_among(&bed, [shown.clone(), shown, None]).await;
+        restarted.make_own(&ValidatorSecret::from_seed([0; 32]).identity).await;
+        restarted.clone().exchange().await;
+        expected.push(debut(&bed, 2, 9));
+        assert_eq!(kept(&restarted, Some(debut(&bed, 1, 8))).await, expected);
     });
 }
 

@@ -6,7 +6,14 @@ use tollway_ledger::State;
 use tollway_protocol::{Finality, Height};
 
 use super::Snapshots;
-use crate::{Watch, p2p::Peers};
+use crate::{
+    Watch, limits,
+    p2p::Peers,
+    sync::conflict::{Conflicts, Untied},
+};
+
+const NO_HEADERS: &str = "no peer has the headers that would show its blocks to be of their chain: \
+    start a node that has them, or move `data` aside";
 
 /// Dropping it ends the download, and frees its chunks.
 pub struct Fetch {
@@ -16,19 +23,29 @@ pub struct Fetch {
 }
 
 impl Fetch {
-    /// Looks for a state above `above`.
+    /// Looks for a state above `above`, and for the proof that it follows from this node's blocks.
     pub fn start(
         snapshots: &Snapshots,
         peers: Peers,
+        conflicts: Conflicts,
         above: Height,
         report: impl Fn(String) + Send + Sync + 'static,
     ) -> Self {
         let (outcome, (mut interest, _interest)) = (Watch::default(), oneshot::channel());
         let (restorer, done) = (snapshots.restorer.clone(), outcome.clone());
+        let fetch = async move {
+            let (state, carrier) = restorer.fetch(&peers, above, &report).await?;
+            report("comparing its blocks with a snapshot's chain".into());
+            while conflicts.may_skip_to(&carrier).await == Err(Untied::NoHeaders) {
+                report(NO_HEADERS.into());
+                restorer.host.sleep(limits::BACKFILL_PAUSE).await;
+            }
+            Some((state, carrier))
+        };
         snapshots.host.spawn("fetch_snapshot", async move {
             select! {
                 () = interest.closed() => {},
-                fetched = restorer.fetch(&peers, above, report) => done.set(Some(fetched)),
+                fetched = fetch => done.set(Some(fetched)),
             }
         });
         Self { outcome, _interest }

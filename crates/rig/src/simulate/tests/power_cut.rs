@@ -36,3 +36,36 @@ fn a_commit_that_clients_may_have_heard_of_outlives_a_power_cut() {
         });
     }
 }
+
+/// The log shows a commit while its sync is under way, and a status or an absence may go by that. The
+/// votes for the block were synced before, so it is committed again.
+#[test]
+fn a_commit_whose_sync_a_power_cut_interrupts_is_made_again() {
+    for seed in 0..4 {
+        let config = deterministic::Config::new().with_start_time(start_time());
+        let runner = deterministic::Runner::new(config.with_cycle(Duration::from_micros(10)));
+        runner.start(async |context| {
+            let world = World::new(context, calm_network(seed, Rules::default()));
+            world.spawn(world.wires.clone().deliver());
+            world.machines.iter().for_each(|machine| machine.launch(&world));
+            let first_shown = async || loop {
+                for gateway in world.machines.iter().filter_map(|machine| machine.gateway()) {
+                    if let Some((header, _)) = gateway.node.store.header(Height(6)).await {
+                        return header;
+                    }
+                }
+                world.sleep(Duration::from_micros(100)).await;
+                assert!(world.elapsed() < Duration::from_secs(60), "seed {seed}: no block 6");
+            };
+            let shown = first_shown().await;
+            let disks = Vec::from_iter(world.machines.iter().map(|it| it.stop(&world, true)));
+            world
+                .machines
+                .iter()
+                .zip(disks)
+                .for_each(|(machine, disk)| machine.start(&world, disk));
+            assert_eq!(first_shown().await, shown, "seed {seed}");
+            world.machines.iter().for_each(|machine| drop(machine.stop(&world, false)));
+        });
+    }
+}

@@ -1,0 +1,101 @@
+//! The file of headers. Each has a slot of one size at its height, so they can be written in any order.
+
+use std::sync::Arc;
+
+use tollway_protocol::{ChainSpec, Hash, Header, Height, decode, encode};
+
+use crate::{
+    Host, Priority,
+    disk::{Cache, Disk, DiskError, File, is_bad_header, stop},
+};
+
+const NAME: &[u8] = b"headers";
+
+/// Genesis needs no slot. This one has a copy of a header below which no slot was left empty.
+const MARK: Height = Height::GENESIS;
+
+#[derive(Clone)]
+pub struct HeaderFile {
+    host: Host,
+    file: Arc<dyn File>,
+    slot_bytes: usize,
+}
+
+impl HeaderFile {
+    pub async fn open(host: &Host, spec: &ChainSpec, disk: &dyn Disk) -> Self {
+        let open = async {
+            match disk.open(NAME).await {
+                Err(error) if is_bad_header(&error) => disk.remove(NAME).await?,
+                opened => return opened,
+            }
+            disk.open(NAME).await
+        };
+        let slot_bytes = slot(&spec.genesis_header()).len();
+        match open.await {
+            Ok((file, _)) => Self { host: host.clone(), file, slot_bytes },
+            Err(error) => stop(host, "open the file in data/headers", error).await,
+        }
+    }
+
+    /// What the `count` slots from `top` down hold. It is empty if the file is too short or unreadable.
+    pub async fn read(&self, top: Height, count: u64) -> Vec<Option<Header>> {
+        let (count, slot_bytes) = (count.min(top.0), self.slot_bytes);
+        let Some(offset) = self.offset(top.minus(count).next()) else { return Vec::new() };
+        let Ok(bytes) = self.file.read(offset, count as usize * slot_bytes, Cache::Keep).await
+        else {
+            return Vec::new();
+        };
+        let check = move || {
+            let at = |(slot, height)| header_in(slot).filter(|it| it.height == Height(height));
+            bytes.rchunks(slot_bytes).zip((1..=top.0).rev()).map(at).collect()
+        };
+        self.host.compute(Priority::Intake, check).await
+    }
+
+    /// `headers` are consecutive, with the highest first.
+    pub async fn write(&self, headers: &[Header]) {
+        if let Some(lowest) = headers.last() {
+            self.write_at(lowest.height, headers.iter().rev().flat_map(slot).collect()).await;
+        }
+    }
+
+    /// `None` also if the file has been cut short since.
+    pub async fn mark(&self) -> Option<Header> {
+        let bytes = self.file.read(self.offset(MARK)?, self.slot_bytes, Cache::Keep).await.ok()?;
+        let mark = header_in(&bytes)?;
+        self.read(mark.height, 1).await.pop()?.filter(|header| *header == mark)
+    }
+
+    /// Makes what was written durable. The mark comes after that, so it never vouches for a lost write.
+    pub async fn sync(&self, mark: Option<&Header>) {
+        self.or_stop(self.file.sync().await).await;
+        if let Some(mark) = mark {
+            self.write_at(MARK, slot(mark)).await;
+        }
+    }
+
+    async fn write_at(&self, height: Height, bytes: Vec<u8>) {
+        let offset = self.offset(height).expect("no chain is that long");
+        self.or_stop(self.file.write(offset, vec![bytes.into()], Cache::Keep).await).await;
+    }
+
+    /// A peer may ask for any height.
+    fn offset(&self, height: Height) -> Option<u64> {
+        height.0.checked_mul(self.slot_bytes as u64).filter(|&offset| offset < 1 << 60)
+    }
+
+    async fn or_stop(&self, outcome: Result<(), DiskError>) {
+        if let Err(error) = outcome {
+            stop(&self.host, "write the file in data/headers", error).await
+        }
+    }
+}
+
+fn slot(header: &Header) -> Vec<u8> {
+    encode(&(header, header.hash()))
+}
+
+fn header_in(slot: &[u8]) -> Option<Header> {
+    let (header, hash) = decode::<(Header, Hash)>(slot).ok()?;
+    (header.hash() == hash).then_some(header)
+}

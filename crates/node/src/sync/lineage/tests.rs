@@ -1,0 +1,125 @@
+use std::{future::ready, time::Duration};
+
+use super::*;
+use crate::{
+    disk::partition,
+    testbed::{Testbed, ancestors_in},
+};
+
+const TOP: usize = 2500;
+
+/// Long enough for whatever is going to happen.
+const SETTLING: Duration = Duration::from_secs(60);
+
+/// Peers that have `chain`, and answer at once.
+fn peers_with(bed: &Testbed, chain: &[Header]) -> Peers {
+    let chain = chain.to_vec();
+    bed.peers(move |_, request| ready(ancestors_in(&chain, &request)))
+}
+
+async fn start(bed: &Testbed, peers: &Peers, store: &Store) -> Lineage {
+    let disk = partition(bed.context(), PARTITION);
+    Lineage::start(&bed.host, &bed.spec, peers, store, disk).await
+}
+
+/// Leaves the file as a run that had all of `chain` would.
+async fn earlier_run(bed: &Testbed, chain: &[Header]) {
+    let file = HeaderFile::open(&bed.host, &bed.spec, &*partition(bed.context(), PARTITION)).await;
+    file.write(&Vec::from_iter(chain[1..].iter().rev().cloned())).await;
+    file.sync(chain.last()).await;
+    file.sync(None).await;
+}
+
+async fn assert_has(lineage: &Lineage, chain: &[Header]) {
+    for header in chain {
+        assert_eq!(lineage.header(header.height).await.as_ref(), Some(header));
+    }
+}
+
+#[test]
+fn headers_outlive_their_blocks() {
+    Testbed::run(4, 3, async |bed| {
+        let chain = bed.headers(300, 0);
+        let store = bed.store_with(&chain[1..]).await;
+        let lineage = start(&bed, &peers_with(&bed, &[]), &store).await;
+        bed.host.sleep(limits::RETENTION_SLACK).await;
+        assert_eq!(lineage.file.mark().await.as_ref(), chain.last());
+        store.prune(Height(290)).await;
+        assert_has(&lineage, &chain).await;
+        let Response::Headers(served) = lineage.serve(Height(200), u16::MAX).await else {
+            panic!()
+        };
+        assert!(served.iter().map(|(header, _)| header).eq(chain[1..=200].iter().rev()));
+        assert_eq!(bed.requests_sent(), 0);
+    });
+}
+
+#[test]
+fn a_file_that_is_lost_old_or_another_chains_is_filled_from_peers() {
+    for (blocks, fork, requests) in [(0, 0, 3), (2000, 0, 1), (TOP, 0, 0), (2000, 7, 3)] {
+        Testbed::run(4, 3, async |bed| {
+            let chain = bed.headers(TOP, 0);
+            earlier_run(&bed, &bed.headers(blocks, fork)).await;
+            let store = bed.store_with(&chain[TOP..]).await;
+            let lineage = start(&bed, &peers_with(&bed, &chain), &store).await;
+            lineage.until_refilled().await;
+            assert_has(&lineage, &chain).await;
+            assert_eq!(bed.requests_sent(), requests, "{blocks} blocks of chain {fork}");
+        });
+    }
+}
+
+#[test]
+fn a_damaged_header_is_not_served_and_is_fetched_again() {
+    Testbed::run(4, 3, async |bed| {
+        let chain = bed.headers(100, 0);
+        earlier_run(&bed, &chain).await;
+        {
+            let disk = partition(bed.context(), PARTITION);
+            let (file, length) = disk.open(b"headers").await.unwrap();
+            file.write_durably(length / 2, vec![7; 8].into()).await.unwrap();
+        }
+        let store = bed.store_with(&chain[100..]).await;
+        let lineage = start(&bed, &peers_with(&bed, &chain), &store).await;
+        lineage.until_refilled().await;
+        let Response::Headers(served) = lineage.serve(Height(100), 100).await else { panic!() };
+        assert_eq!(served.len(), 50);
+        bed.host.sleep(SETTLING).await;
+        assert_has(&lineage, &chain).await;
+    });
+}
+
+#[test]
+fn headers_that_nobody_has_end_a_refill_though_new_blocks_keep_coming() {
+    Testbed::run(4, 3, async |bed| {
+        let chain = bed.headers(100, 0);
+        let store = bed.store_with(&chain[50..=50]).await;
+        let lineage = start(&bed, &peers_with(&bed, &[]), &store).await;
+        for header in &chain[51..] {
+            bed.commit(&store, header).await;
+            bed.host.sleep(limits::BACKFILL_PAUSE / 2).await;
+        }
+        assert!(
+            bed.host.timeout(Duration::from_millis(1), lineage.until_refilled()).await.is_some()
+        );
+    });
+}
+
+#[test]
+fn another_chains_blocks_below_a_gap_stop_the_node() {
+    // Its own file is enough, and so are its peers'.
+    for (fork, has_file) in [(0, false), (0, true), (16, false), (16, true)] {
+        Testbed::run(4, 3, async |bed| {
+            let chain = bed.headers(60, 0);
+            if has_file {
+                earlier_run(&bed, &chain).await;
+            }
+            let store = bed.store_with(&[&bed.headers(16, fork)[1..], &chain[52..]].concat()).await;
+            let peers = peers_with(&bed, if has_file { &[] } else { &chain });
+            let lineage = start(&bed, &peers, &store).await;
+            let is_served = bed.host.timeout(SETTLING, lineage.until_one_chain()).await.is_some();
+            let failure = bed.host.timeout(SETTLING, bed.host.failure()).await;
+            assert_eq!((is_served, failure.is_some()), (fork == 0, fork != 0), "{failure:?}");
+        });
+    }
+}
