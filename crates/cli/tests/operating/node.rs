@@ -237,4 +237,24 @@ async fn a_node_whose_file_of_keys_is_cut_short_stops_and_says_so() {
     assert_eq!(exit_of(network.process(0).unwrap()).await.code(), Some(1));
     let log = fs::read_to_string(network.log_path(0)).unwrap();
     assert!(log.lines().last().unwrap().starts_with("error: accounts.keys"), "{log}");
+    assert!(has_logged_error(&log, "accounts.keys"), "{log}");
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_start_logs_that_as_an_error() {
+    let root = tempdir().unwrap();
+    let mut network = network(root.path(), "");
+    fs::write(Config::path(&network.folder().node_path(0)), "nonsense").unwrap();
+    // The runtime's first write is to a file of this name.
+    fs::create_dir(network.data_path(1).join(".hold")).unwrap();
+    for (node, reason) in [(0, "node.toml"), (1, "Is the disk full or failing?")] {
+        network.start(node).unwrap();
+        assert_eq!(exit_of(network.process(node).unwrap()).await.code(), Some(1));
+        assert!(has_logged_error(&network.log(node), reason), "{}", network.log(node));
+    }
+}
+
+fn has_logged_error(log: &str, words: &str) -> bool {
+    let lines = log.lines().filter(|line| line.contains(words));
+    lines.flat_map(serde_json::from_str::<serde_json::Value>).any(|line| line["level"] == "ERROR")
 }

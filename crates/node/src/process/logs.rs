@@ -4,11 +4,13 @@ use std::{
     backtrace::Backtrace,
     io::{IsTerminal, stderr},
     panic::PanicHookInfo,
+    sync::{Once, OnceLock},
     time::Instant,
 };
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use serde_json::json;
 use tracing::{Event, Level, Subscriber, callsite::Identifier};
 use tracing_subscriber::{EnvFilter, Layer, layer::Context, prelude::*};
 
@@ -26,18 +28,20 @@ const FAILED: i32 = 1;
 /// `TOLLWAY_LOG` chooses what is logged, and `TOLLWAY_LOG_FORMAT` is `text` or `json`.
 pub fn start() {
     let filter = EnvFilter::try_from_env("TOLLWAY_LOG").unwrap_or_else(|_| DEFAULT_FILTER.into());
-    let is_terminal = stderr().is_terminal();
-    let is_json = std::env::var("TOLLWAY_LOG_FORMAT").map_or(!is_terminal, |name| name == "json");
     let logs = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(stderr)
-        .with_ansi(is_terminal)
+        .with_ansi(stderr().is_terminal())
         .log_internal_errors(false);
     // A program that embeds the node may have set up logs of its own, and those stay.
-    drop(match is_json {
+    drop(match is_json() {
         true => logs.json().flatten_event(true).finish().with(Rations::default()).try_init(),
         false => logs.finish().with(Rations::default()).try_init(),
     });
+}
+
+fn is_json() -> bool {
+    std::env::var("TOLLWAY_LOG_FORMAT").map_or(!stderr().is_terminal(), |name| name == "json")
 }
 
 /// Bounds the lines that each statement writes, since peers and clients decide how often many of them run.
@@ -64,6 +68,12 @@ impl<S: Subscriber> Layer<S> for Rations {
     }
 }
 
+/// Logs why the node stops, unless that has been done.
+pub fn failure(reason: &anyhow::Error) {
+    static LOGGED: Once = Once::new();
+    LOGGED.call_once(|| tracing::error!("the node stops: {reason:#}"));
+}
+
 /// A node with one task dead would look alive. It is safe to crash, so it does.
 pub fn exit_on_panic() {
     std::panic::set_hook(Box::new(|panic| {
@@ -76,11 +86,13 @@ pub fn exit_on_panic() {
     }));
 }
 
-/// A panic is the engine's only way to report that a vote could not be saved, and the transport's
-/// that its port is taken. The vote is not sent, so neither is a bug.
+/// A panic is the engine's only way to report that a vote could not be saved, the transport's that its
+/// port is taken, and the runtime's that it cannot write to the folder. The vote is not sent, so none is a bug.
 fn failure_of_machine(panic: &PanicHookInfo) -> Option<String> {
     let (file, message) = (panic.location()?.file(), panic.payload_as_str()?);
-    if file.contains("commonware-consensus") && message.contains(" journal: Runtime(") {
+    if file.contains("commonware-consensus") && message.contains(" journal: Runtime(")
+        || file.contains("commonware-runtime") && message.contains("storage directory hold")
+    {
         Some(format!("{message}. Is the disk full or failing?"))
     } else if file.contains("commonware-p2p") && message.contains("failed to bind listener") {
         Some("cannot listen for peers. Is the port of `listen` in node.toml in use?".into())
@@ -93,12 +105,20 @@ fn failure_of_machine(panic: &PanicHookInfo) -> Option<String> {
 /// end the node with no message. The only files that it maps are those of the first accounts.
 #[expect(unsafe_code, reason = "a signal that cannot be returned from needs a raw handler")]
 pub fn exit_on_unreadable_mapping() {
+    const REASON: &str = "accounts.keys or accounts.balances was cut short or cannot be read: \
+        replace it with a copy from another node";
+    // A handler can neither log nor allocate, so its lines are made now, and have no time.
+    static LINES: OnceLock<String> = OnceLock::new();
+    LINES.get_or_init(|| {
+        let logged = json!({ "level": "ERROR", "message": format!("the node stops: {REASON}") });
+        let logged = if is_json() { format!("{logged}\n") } else { String::new() };
+        format!("{logged}error: {REASON}\n")
+    });
     extern "C" fn stop(_: libc::c_int) {
-        const MESSAGE: &str = "error: accounts.keys or accounts.balances was cut short or cannot \
-            be read: replace it with a copy from another node\n";
+        let lines = LINES.get().map_or("", String::as_str);
         // SAFETY: both calls are allowed in a signal handler, and the bytes are static.
         unsafe {
-            libc::write(libc::STDERR_FILENO, MESSAGE.as_ptr().cast(), MESSAGE.len());
+            libc::write(libc::STDERR_FILENO, lines.as_ptr().cast(), lines.len());
             libc::_exit(FAILED);
         }
     }

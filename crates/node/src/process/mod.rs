@@ -71,6 +71,14 @@ pub fn run(
     logs::start();
     logs::exit_on_panic();
     logs::exit_on_unreadable_mapping();
+    run_until_stopped(options, wrap_link, wrap_router).inspect_err(logs::failure)
+}
+
+fn run_until_stopped(
+    options: &Options,
+    wrap_link: impl FnOnce(Link, &Host, &Setup) -> Link,
+    wrap_router: impl FnOnce(Router, &Node) -> Router,
+) -> Result<()> {
     os::allow_open_files();
     let dir = &options.dir;
     let config = Config::read(dir)?;
@@ -139,9 +147,10 @@ pub fn run(
             () = signals.received() => Ok(()),
             () = os::stdin_closed(), if options.until_stdin_closes => Ok(()),
         };
+        // Now, since stopping can hang on the disk that has failed.
         match &result {
             Ok(()) => tracing::info!("stopping"),
-            Err(reason) => tracing::error!("the node stops: {reason:#}"),
+            Err(reason) => logs::failure(reason),
         }
         // What was promised is on disk already, so a task that is slow to stop loses nothing.
         drop(context.child("stop").stop(0, Some(limits::SHUTDOWN_TIMEOUT)).await);

@@ -39,7 +39,9 @@ pub async fn stop_if_abandoned(choice: Choice, host: &Host, store: &Store, snaps
     if let Some(header) = stored.into_iter().chain(carrier).find(|header| choice.abandons(header)) {
         host.fail(format_args!(
             "`choice` gives up block {}, which this node has committed: name the last block of the \
-             chosen chain, or move the data folder aside if it is the other chain's",
+             chosen chain, or move the data folder aside if it is the other chain's. If validators \
+             prune, it may be the only copy of the blocks from before the fork: first run this node \
+             without the line, until a follower that has the line shows no gaps",
             header.height
         ));
         pending().await

@@ -4,7 +4,7 @@ use std::{fs, ops::Range, path::PathBuf, process::Command, time::Duration};
 
 use anyhow::{Result, ensure};
 use reqwest::StatusCode;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 use tollway_client::{Client, Outcome};
 use tollway_node::{
@@ -395,6 +395,36 @@ async fn after_a_choice_the_other_chain_is_reported_and_halts_only_the_node_that
     nodes.end()
 }
 
+/// The validators have pruned the blocks that both chains share, and their follower is on the other.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_choice_keeps_the_history_that_only_the_other_chains_follower_has() -> Result<()> {
+    let mut nodes = Nodes::begin(&format!("--followers 2 {BRIEF}")).await?;
+    let (shared, successor) = (nodes.hashes(FOLLOWER).await?, FOLLOWER + 1);
+    nodes.wipe(successor..successor + 1)?;
+    nodes.prune_beyond(VALIDATORS, Height(1)).await?;
+    let copies = nodes.back_up_validators()?;
+    nodes.grow(FOLLOWER, 30).await?;
+    let top = nodes.height(FOLLOWER).await?;
+    nodes.network.kill(FOLLOWER);
+    nodes.restore_validators(copies)?;
+    nodes.start_and_reach(VALIDATORS, top).await?;
+    nodes.network.start(FOLLOWER)?;
+    let choice = nodes.choose_once_halted(1, VALIDATORS).await?;
+    nodes.configure(successor, choice)?;
+    nodes.network.start_all()?;
+    let is_whole = async || {
+        let status = nodes.status(successor).await;
+        status["ordered_height"].as_u64() > Some(choice.height.0) && status["gaps"] == json!([])
+    };
+    nodes.network.until("the new follower has no gap", is_whole).await?;
+    nodes.network.kill(FOLLOWER);
+    nodes.keeps(successor, &shared).await?;
+    ensure!(nodes.network.probe(successor).block(choice.height).await?.hash == choice.hash);
+    nodes.pay(PAYEE, 1).await?;
+    nodes.has_paid(successor..successor + 1, 2).await?;
+    nodes.end()
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_fork_after_a_choice_halts_every_node_until_the_next_choice() -> Result<()> {
     let mut nodes = Nodes::begin("--followers 1 --snapshot-interval 1h").await?;
@@ -674,7 +704,8 @@ impl Nodes {
         let process = Process::spawn(self.network.command(node), &log)?;
         let has_ended = async || process.exit().is_ok_and(|exit| exit.is_some());
         self.network.until("the node refuses to start", has_ended).await?;
-        ensure!(fs::read_to_string(log)?.contains("`choice` gives up block"));
+        let said = fs::read_to_string(log)?;
+        ensure!(said.contains("`choice` gives up block") && said.contains("may be the only copy"));
         Ok(())
     }
 
