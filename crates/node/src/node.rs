@@ -451,6 +451,7 @@ impl Node {
             conflicting_chain: self.is_halted(),
             time_ms: now,
             pending: 0,
+            lane_open: false,
             backlog: load.own + load.others,
             budget: load.budget,
             term: Term::of(view).0,

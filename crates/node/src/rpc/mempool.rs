@@ -70,6 +70,7 @@ pub struct MempoolHandle {
     requests: mpsc::Sender<Request>,
     slots: Quota,
     pending: Gauge,
+    lane_open: Gauge,
 }
 
 impl MempoolHandle {
@@ -77,7 +78,8 @@ impl MempoolHandle {
         let (requests, inbox) = mpsc::channel(MEMPOOL_REQUESTS_QUEUED);
         let (host, updates, task) = (node.host.clone(), node.updates(), Task::new(node.clone()));
         let slots = Quota::new(Limit::Intake, MEMPOOL_REQUESTS_QUEUED);
-        let handle = Self { requests, slots, pending: task.pending.clone() };
+        let (pending, lane_open) = (task.pending.clone(), task.lane_open.clone());
+        let handle = Self { requests, slots, pending, lane_open };
         host.spawn("mempool", Arc::new(task).run(updates, inbox).map(drop));
         host.spawn("forwarded", handle.clone().take_forwarded(node));
         handle
@@ -127,6 +129,10 @@ impl MempoolHandle {
         self.pending.get() as u64
     }
 
+    pub fn is_lane_open(&self) -> bool {
+        self.lane_open.get() == 1
+    }
+
     async fn ask<T>(
         &self,
         request: impl FnOnce(oneshot::Sender<Option<T>>) -> Request,
@@ -151,6 +157,7 @@ struct Task {
     recalled: Counter,
     pending: Gauge,
     queued: Gauge,
+    lane_open: Gauge,
     throttled: Gauge,
     block_age_ms: Gauge,
 }
@@ -170,6 +177,7 @@ impl Task {
             ),
             pending: gauge("gateway_pending", "Accepted transfers neither ordered nor expired"),
             queued: gauge("gateway_queued", "Accepted transfers that wait for room in the lane"),
+            lane_open: gauge("gateway_lane_open", "1 if this validator can write in its lane"),
             throttled: gauge("gateway_throttled_senders", "Senders throttled for unpaid waste"),
             block_age_ms: gauge(
                 "gateway_block_age_ms",
@@ -252,7 +260,9 @@ impl Task {
                 node.peers.send(To::One(to), Channel::Forwards, encode(&transfers));
             }
             // The queue looks empty while its batch is being signed, and a frame would not wait for it.
-            let queued = mempool.queued_for_lane(&load).filter(|_| is_taking);
+            let queued = mempool.queued_for_lane(&load);
+            self.lane_open.set(queued.is_some().into());
+            let queued = queued.filter(|_| is_taking);
             if !is_batching && std::mem::replace(&mut shown_queued, queued) != queued {
                 node.lanes.apply(lanes::Event::Queued(queued));
             }

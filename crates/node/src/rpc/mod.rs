@@ -162,7 +162,8 @@ impl Gateway {
     }
 
     pub fn status(&self) -> api::Status {
-        api::Status { pending: self.mempool.pending(), ..self.node.status() }
+        let (pending, lane_open) = (self.mempool.pending(), self.mempool.is_lane_open());
+        api::Status { pending, lane_open, ..self.node.status() }
     }
 
     /// The status, if the node can give a fresh answer and, load apart, would take a submission.

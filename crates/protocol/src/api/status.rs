@@ -26,6 +26,9 @@ pub struct Status {
     pub gaps: Vec<Gap>,
     /// Whether its votes count now. If not, `activity` says why.
     pub voting: bool,
+    /// Whether it can write in its lane. A follower has none, and a validator's is shut for a while after a start.
+    #[serde(default)]
+    pub lane_open: bool,
     /// What it is doing, in a few words.
     pub activity: String,
     /// Whether it has met a chain that conflicts with its own, and has halted.

@@ -72,6 +72,11 @@ async fn a_restarted_gateway_serves_its_clients_before_its_lane_reopens() {
     site.network.start(0).unwrap();
     site.network.wait_for(0, |status| status.executed_height >= last_seen).await.unwrap();
 
+    // A rolling restart waits for this.
+    let probe = site.network.probe(0);
+    let says_lane_is_open = async || probe.full_status().await.unwrap().lane_open;
+    assert!(!says_lane_is_open().await);
+
     let served = pay_through(&site, 0, 100).await.pop_last().unwrap();
     assert!(time_of(&site, served).await <= reopens_at, "the fares waited for the lane");
     assert!(forwarded_by(&site, 0).await >= 100);
@@ -82,4 +87,5 @@ async fn a_restarted_gateway_serves_its_clients_before_its_lane_reopens() {
         forwarded_by(&site, 0).await == before
     };
     site.network.until("the lane reopens", uses_its_lane).await.unwrap();
+    assert!(says_lane_is_open().await);
 }
