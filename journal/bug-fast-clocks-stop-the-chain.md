@@ -9,13 +9,20 @@ Found by an outside reviewer. It takes over f wrong clocks, so it broke no promi
 **Fix.** A validator doubts a step of its clock for as long as the step is large, up to 10 s, and meanwhile dates and judges blocks by the earlier time (`core/clock.rs`). A step that
 a committed block confirms is believed at once. The limit was five minutes at first. An independent tester then stopped payments for 122 s, by correcting the slow clock of a validator that the quorum needed.
 
-**What stays open.** If a quorum starts with fast clocks, or keeps them for over 10 s, a block is dated ahead. Once the clocks are right, the chain waits for them to reach it. Neither way
-round that is safe and useful:
+**What stays open, and why no fix keeps the promises.** If a quorum starts with fast clocks, or keeps them for over 10 s, a block B is committed with a time an hour ahead, say. Once the clocks are right, the chain waits
+for that hour. A fix would have to do one of four things:
 
-- Time cannot go back. By that block's time validators have signed absences, and have forgotten the ids of transfers that had expired. With an earlier time those transfers could be ordered, or ordered again.
-- Blocks could go on from the wrong time, but every transfer that is signed by a right clock would be expired in them.
+1. **Not commit B.** Validators that start with clocks an hour fast see exactly what they would see after being off for an hour, and then they must go on (R2). A step that lasts looks just like the correction of a slow clock.
+   A longer doubt only moves the limit, and holds payments up after each true correction.
+2. **Undo B.** Its transfers have certificates (P1).
+3. **Date the next block before B.** A1 forbids it, and for a reason. By B's time validators have signed that transfers expired unpaid, and their senders were told that it is safe to sign again. With an earlier time the old bytes could be
+   ordered too, and pay twice (A4, C2). To refuse all that expire before B's time is to refuse every transfer signed by a right clock.
+4. **Date it after B, ahead of the clocks.** A1 forbids that too. Every transfer signed by a right clock would be expired in it, since none lives over a minute, so payments would still stand. Clients would have to
+   sign by the chain's time instead, and an expiry would no longer limit for how long signed bytes can be spent by anyone's clock.
 
-So every validator says that it is not voting, `activity` gives the reason and the wait, and `ClockBehind` fires. Nothing is lost.
+The next block is dated either before B or after it, so there is no fifth way within one chain. Outside it there is [a new genesis](../docs/operating.md#the-last-resort-a-new-genesis), which keeps every balance.
+
+Meanwhile every validator says that it is not voting, `activity` gives the reason and the wait, and `ClockBehind` fires. Nothing is lost.
 
 **Cost.** If the clock of a validator that the quorum needs is rightly stepped forward, blocks are dated in the past for up to 10 s, and transfers signed by the
 new time may be refused meanwhile. A lone validator whose clock is set back now waits for it too.

@@ -1,22 +1,39 @@
-# Disks that were slow, but worked, stopped the chain
+# Disks that were slow, but worked, stopped payments
 
-Found by an independent tester. It broke R2.
+Found by an independent tester, and again by another after the first fix. It broke R2, P6 and R5.
 
-**How it showed.** With syncs of 220 ms on all four validators, or of 300 ms on one while another was down, nothing committed for as long as the disks were slow.
+**How it showed.** With syncs of 220 ms on all four validators, or of 300 ms on one while another was down, nothing committed. Once that was mended, blocks were all empty from about 400 ms,
+and nothing committed if every sync suddenly took 500 ms or more. Every status said `voting`.
 
-**Cause.** A view takes about nine syncs. The leader's bound grew to allow for that, but the engine's own timeout was fixed at an interval and 1.5 s, and ended every term first.
+**Causes.** A view takes 9 to 14 syncs, and four things did not allow for that.
 
-**Fix.** Once three terms have ended and 6 s have passed without a commit, a validator doubles the engine's timeouts, up to four times their length (`core/leaders/patience.rs`).
-They halve after 16 quick commits. The engine cannot be told so, and its voter is given a slower clock instead. They do not follow the bound, since a fast validator does not know of another's slow
-disk, and liars can raise the bound.
+1. The engine's own timeout was fixed at an interval and 1.5 s.
+2. The leader's bound timed a sync only after a notarization. If none fitted in the bound, it never learned.
+3. A validator knew only of its own disk, so the quick ones evicted every leader for a slow one's votes.
+4. A batch is born at the time of the last committed block, and a cut is made before its parent commits. With blocks 4 s apart, every batch had expired by the first cut that could name it.
 
-**Cost.** After such a spell the backstop, and the repeating of a lost vote to end a term, are up to four times slower for some seconds.
+**Fix.** Each validator times every sync of its vote journal, and gives the median in its answers for the lease. The bound and the engine's timeouts are at least two views on the slowest disk of the quickest quorum,
+a figure that liars cannot raise above an honest validator's. Liars can hide a needed disk by withholding their votes, so a slower one is believed by steps once honest leaders have failed too (`core/leaders/credence.rs`).
+A leader whose blocks are a batch's lifetime apart lets the parent commit, and gateways write again, before it cuts. For delays of other kinds the engine's timeouts still double while terms end and nothing commits (`patience.rs`).
 
-**Open** for disks that are slower still. On real processes, payments went on with syncs of 220 ms on all four, and of 300 ms on one that was needed. An independent tester then found two limits. `known_bug_payments_stop_while_every_sync_takes_a_second` shows the harm:
+On real processes, with the default rules:
 
-- From about 400 ms, blocks are 4 s apart, so every batch expires before a cut can name it. Blocks commit, all empty, and payments expire.
-- If every sync suddenly takes 500 ms or more, every leader is evicted before any vote's sync is timed, so the bound never grows enough, and nothing commits.
+| Syncs | Blocks apart | `tollway pay` |
+|---|---|---|
+| 400 ms on all four | 5.7 s | 4 of 4 |
+| 500 ms, 1 s and 3 s on one, with another down | 5.4, 9.4 and 27 s | 4 of 4 each |
+| 600 ms and 1.2 s on one, with a liar that casts no votes | 3 to 30 s | 5 of 5 each |
+| 1 s on all four | 13 s | 5 of 5 |
+| 2 s on all four | 27 s | 2 of 4. The others expired unpaid |
 
-The simulated disk makes fewer syncs in a view, so its test passes at 600 ms.
+A transfer has to outlive the wait for the next cut. `pay` signs for 15 s, the clients for 30 s, and genesis allows 60 s by default. Syncs of over 5 s are not allowed for.
 
-**Tests.** `payments_go_on_while_every_quorum_has_a_very_slow_disk`, in simulation, and a table in `patience.rs`.
+**Open,** for a very slow honest disk together with a liar. One that votes for all but finalizing lets views run ahead of the slow validator, which must then finalize each in turn. With syncs of 600 ms blocks committed late,
+and no payment was certified. With a liar that casts no votes, payments can still take over 50 s. `known_bug_payments_stop_while_a_liar_withholds_its_votes_and_an_honest_disk_is_very_slow` shows it.
+
+**Cost.** The answer between peers has two more bytes, so all nodes need the new program. Nothing changes while a quorum syncs in under about 20 ms. Beyond that a leader that stalls on purpose keeps its term
+for up to 32 syncs. A dead one is passed over as soon as before. If over f whole terms fail for another reason while a liar claims a slow disk, its ally can hold one term up for 8 s, or after more such rounds for up to 160 s.
+
+**Tests.** In simulation: `payments_go_on_while_every_sync_takes_a_second` (once `known_bug_payments_stop_while_every_sync_takes_a_second`), `payments_go_on_while_every_quorum_has_a_very_slow_disk` and
+`every_gateway_is_served_and_the_leader_stays_while_a_quorum_needs_a_disk_that_takes_seconds`. The simulated disk makes
+fewer syncs in a view than a real one. Tables are in `core/leaders` and `core/sync/freshness.rs`.

@@ -13,9 +13,10 @@ f + 1 validators have left it behind, its clock is too slow for the last block, 
 
 A status could also say `voting` with execution k + 1 blocks behind `ordered_height`, which counts a commit that is stored and not yet published. Both now come from the same figures. That race was seen once in 5,623 statuses, and has no test of its own.
 
-**Open.** A validator that hears the others and is not heard still says `voting`, though their `tollway_validators_voting` leaves it out. `known_bug_a_validator_that_is_not_heard_says_that_it_votes` shows it.
+A tester then found that a validator which hears the others and is not heard still said `voting`, since each proposal that it heard counted as a sign of life. Now one that no quorum has answered for 10 s says
+`out of touch with a quorum`, and votes for no block. Answers that are too late for the lease count for this, so a slow link does not silence it.
 
-**Cost.** That answer between peers has one more byte, so all nodes need the new program. A validator that is left behind, or whose clock is slow, gives up its term at once.
+**Cost.** That answer between peers has one more byte, so all nodes need the new program. A validator that is left behind, or whose clock is slow, gives up its term at once. After a pause or a cut of over 10 s, its first vote waits for one round trip.
 
-**Tests.** In simulation: `a_validator_with_a_slow_disk_skips_ahead_and_is_there_when_another_crashes`, `a_validator_whose_clock_is_slow_does_not_say_that_it_votes` and
-`a_validator_that_is_cut_off_does_not_say_that_it_votes`.
+**Tests.** In simulation: `a_validator_with_a_slow_disk_skips_ahead_and_is_there_when_another_crashes`, `a_validator_whose_clock_is_slow_does_not_say_that_it_votes`,
+`a_validator_that_is_cut_off_does_not_say_that_it_votes` and `a_validator_that_is_not_heard_does_not_say_that_it_votes` (once `known_bug_a_validator_that_is_not_heard_says_that_it_votes`).

@@ -13,8 +13,11 @@ is opened for each use (`node/few_files.rs`). On real processes, after 15 minute
 
 **Cost.** The rules of voting changed, so all validators need the new program. A finalization's view can be later than its block's. A chain whose commits trail by 32 blocks now waits for them.
 
-**Open.** The engine forgets a view only at a finalization, and it would be unsafe to drop its votes sooner. So while terms end and nothing commits, it keeps one more small file and its memory about every 2 s
-(112 in 200 s, in simulation), and a restart reads them all. Resting between terms was considered. A short rest only divides that rate, and a long one delays recovery by as much.
-`known_bug_the_engine_keeps_every_view_for_as_long_as_nothing_commits` shows it.
+**The journal itself** still grew by a file, and its memory, every 2 s: 43,000 in a day, each to be read at a restart and removed afterwards. The engine forgets a view only at a finalization. Nor can terms just stop: to two honest validators,
+a liar that never finalizes beside a crashed one looks the same as an honest one that needs a new term beside a silent liar. So after 64 terms without a finalization, terms double in length with every 16 more (`core/leaders/rest.rs`).
+By that rule a day leaves about 230 terms of two files each, and a century under 1,000. When a validator begins to vote again, a round of terms has the usual length.
+
+That costs availability in one case. If such an outage ends with no validator coming back, say because a liar relents, each term that is still needed takes about a twentieth of the outage. Restarting any validator ends that wait.
 
 **Tests.** `a_long_failure_to_commit_piles_up_neither_blocks_nor_open_files` and `validators_that_restart_just_as_a_repeated_block_commits_go_on`, in simulation with the lie `no-finalize`.
+So is `the_vote_journal_levels_off_while_nothing_commits_and_a_return_ends_the_wait_at_once`, which replaces `known_bug_the_engine_keeps_every_view_for_as_long_as_nothing_commits`. `rest.rs` has the century.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tollway_protocol::{Hash, Header, Rules, StateSummary, Timestamp};
+use tollway_protocol::{Hash, Header, Height, Rules, StateSummary, Timestamp};
 
 use crate::{
     chain::Chain,
@@ -45,6 +45,22 @@ impl Turn {
             return first_block_wait(&self.rules, &self.parent, now);
         }
         self.due().since(now).min(self.rules.block_interval())
+    }
+
+    /// Whether to let the parent commit, and gateways write their batches again, before making the cut.
+    ///
+    /// A batch is born at the time of the last `committed` block, and a cut is made before its parent
+    /// commits. So once views take seconds, every batch has expired by the first cut that could name it.
+    /// One that is born of the parent itself never has. Only this term's blocks count: an outage before it
+    /// says nothing of its pace, and a parent from before it may commit only with this block.
+    pub fn awaits_batches(&self, committed: &Header, now: Timestamp) -> bool {
+        let is_own = |header: &&Header| Term::of(header.view) == Term::of(self.view);
+        let oldest = [committed, &self.parent].into_iter().find(is_own);
+        oldest.is_some_and(|header| now >= header.time.plus(self.rules.batch_lifetime()))
+    }
+
+    pub fn parent_height(&self) -> Height {
+        self.parent.height
     }
 
     /// How often to halve the block's budget. Timeouts are fixed, so blocks too large for them could

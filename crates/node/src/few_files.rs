@@ -4,15 +4,18 @@
 //! nothing commits, that would end the process for lack of descriptors, and again at every restart. So a
 //! file beyond the limit is opened afresh for each use. The runtime makes a file's earlier writes durable
 //! when it is opened again, so a sync means what it always does.
+//!
+//! It also times the journal's syncs, since those are made even while no view gets anywhere.
 
 use std::{ops::RangeInclusive, sync::Arc};
 
 use commonware_runtime::{
-    Blob, BlobVersion, Error, Handle, IoBufs, IoBufsMut, ReadOptions, Storage, WriteOptions,
+    Blob, BlobVersion, Clock, Error, Handle, IoBufs, IoBufsMut, ReadOptions, Storage, WriteOptions,
 };
 use tokio::sync::{Mutex, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
+use tollway_core::leaders::Delay;
 
-use crate::limits::JOURNAL_OPEN_FILES_MAX;
+use crate::{Watch, limits::JOURNAL_OPEN_FILES_MAX};
 
 pub struct FewFiles<S> {
     storage: Arc<S>,
@@ -20,11 +23,17 @@ pub struct FewFiles<S> {
     places: Arc<Semaphore>,
     /// Held while any other file is open.
     turn: Arc<Mutex<()>>,
+    syncs: Watch<Delay>,
 }
 
-pub enum File<S: Storage> {
-    Open { blob: Arc<S::Blob>, _place: OwnedSemaphorePermit },
-    Closed { files: FewFiles<S>, partition: String, name: Vec<u8>, version: BlobVersion },
+pub struct File<S: Storage> {
+    files: FewFiles<S>,
+    state: State<S::Blob>,
+}
+
+enum State<B> {
+    Open { blob: Arc<B>, _place: OwnedSemaphorePermit },
+    Closed { partition: String, name: Vec<u8>, version: BlobVersion },
 }
 
 /// The fields are dropped in this order, so the file is closed before the next turn begins.
@@ -34,19 +43,25 @@ struct InUse<B> {
 }
 
 impl<S> FewFiles<S> {
-    pub fn new(storage: S) -> Self {
+    pub fn new(storage: S, syncs: Watch<Delay>) -> Self {
         let places = Arc::new(Semaphore::new(JOURNAL_OPEN_FILES_MAX));
-        Self { storage: Arc::new(storage), places, turn: Arc::default() }
+        Self { storage: Arc::new(storage), places, turn: Arc::default(), syncs }
     }
 }
 
 impl<S> Clone for FewFiles<S> {
     fn clone(&self) -> Self {
-        Self { storage: self.storage.clone(), places: self.places.clone(), turn: self.turn.clone() }
+        let Self { storage, places, turn, syncs } = self;
+        Self {
+            storage: storage.clone(),
+            places: places.clone(),
+            turn: turn.clone(),
+            syncs: syncs.clone(),
+        }
     }
 }
 
-impl<S: Storage> Storage for FewFiles<S> {
+impl<S: Storage + Clock> Storage for FewFiles<S> {
     type Blob = File<S>;
 
     async fn open_versioned(
@@ -58,14 +73,11 @@ impl<S: Storage> Storage for FewFiles<S> {
         let _turn = self.turn.lock().await;
         let (blob, length, version) =
             self.storage.open_versioned(partition, name, versions).await?;
-        let file = match self.places.clone().try_acquire_owned() {
-            Ok(_place) => File::Open { blob: Arc::new(blob), _place },
-            Err(_) => {
-                let (files, partition, name) = (self.clone(), partition.into(), name.into());
-                File::Closed { files, partition, name, version }
-            }
+        let state = match self.places.clone().try_acquire_owned() {
+            Ok(_place) => State::Open { blob: Arc::new(blob), _place },
+            Err(_) => State::Closed { partition: partition.into(), name: name.into(), version },
         };
-        Ok((file, length, version))
+        Ok((File { files: self.clone(), state }, length, version))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
@@ -77,11 +89,21 @@ impl<S: Storage> Storage for FewFiles<S> {
     }
 }
 
-impl<S: Storage> File<S> {
+impl<S: Storage + Clock> File<S> {
+    async fn timed(&self, sync: impl Future<Output = Result<(), Error>>) -> Result<(), Error> {
+        let FewFiles { storage: clock, syncs, .. } = &self.files;
+        let started = clock.current();
+        sync.await?;
+        let took = clock.current().duration_since(started).unwrap_or_default();
+        syncs.update(|syncs| syncs.record(took));
+        Ok(())
+    }
+
     async fn open(&self) -> Result<InUse<S::Blob>, Error> {
-        match self {
-            Self::Open { blob, .. } => Ok(InUse { blob: blob.clone(), _turn: None }),
-            Self::Closed { files, partition, name, version } => {
+        let files = &self.files;
+        match &self.state {
+            State::Open { blob, .. } => Ok(InUse { blob: blob.clone(), _turn: None }),
+            State::Closed { partition, name, version } => {
                 let turn = files.turn.clone().lock_owned().await;
                 let opening = files.storage.open_versioned(partition, name, *version..=*version);
                 Ok(InUse { blob: Arc::new(opening.await?.0), _turn: Some(turn) })
@@ -90,7 +112,7 @@ impl<S: Storage> File<S> {
     }
 }
 
-impl<S: Storage> Blob for File<S> {
+impl<S: Storage + Clock> Blob for File<S> {
     async fn read_at_buf(
         &self,
         offset: u64,
@@ -116,7 +138,9 @@ impl<S: Storage> Blob for File<S> {
         bytes: impl Into<IoBufs> + Send,
         options: WriteOptions,
     ) -> Result<(), Error> {
-        self.open().await?.blob.write_at(offset, bytes, options).await
+        let file = self.open().await?;
+        let write = file.blob.write_at(offset, bytes, options);
+        if options.contains(WriteOptions::SYNC) { self.timed(write).await } else { write.await }
     }
 
     async fn resize(&self, length: u64) -> Result<(), Error> {
@@ -124,13 +148,13 @@ impl<S: Storage> Blob for File<S> {
     }
 
     async fn sync(&self) -> Result<(), Error> {
-        self.open().await?.blob.sync().await
+        self.timed(self.open().await?.blob.sync()).await
     }
 
     async fn start_sync(&self) -> Handle<()> {
-        match self {
-            Self::Open { blob, .. } => blob.start_sync().await,
-            Self::Closed { .. } => Handle::from_future(std::future::ready(self.sync().await)),
+        match &self.state {
+            State::Open { blob, .. } => blob.start_sync().await,
+            State::Closed { .. } => Handle::from_future(std::future::ready(self.sync().await)),
         }
     }
 }

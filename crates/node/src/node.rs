@@ -256,7 +256,12 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     host.spawn("proofs", Proofs { host: host.clone(), spec, peers, store }.run(chain));
 
     let consensus = Consensus {
-        proposer: Proposer { voter: voter.clone(), executor, me },
+        proposer: Proposer {
+            voter: voter.clone(),
+            executor,
+            oversight: node.oversight.clone(),
+            me,
+        },
         voter,
         peers: node.peers.clone(),
         freshness: freshness.clone(),

@@ -25,12 +25,12 @@ use commonware_runtime::{
 };
 use futures::{FutureExt, future::BoxFuture};
 use rand::{TryCryptoRng, TryRng};
+use tollway_core::leaders::Delay;
 
 use crate::{
-    Journal, Watch,
+    Host, Journal, Watch,
     few_files::{FewFiles, File},
     process::data_files,
-    watch::or_never,
 };
 
 /// `F` stands in for the runtime's own storage, unless it is `()`.
@@ -41,7 +41,7 @@ pub struct Reclocked<R, F = ()> {
     alarm: Option<Alarm>,
     folder: Option<Arc<Path>>,
     label: &'static str,
-    /// In the alarm's context and below it.
+    /// In the contexts that the alarm slows, and below them.
     pace: Option<Watch<Pace>>,
 }
 
@@ -71,10 +71,29 @@ impl Pace {
 
 #[derive(Clone)]
 struct Alarm {
-    /// Of the context whose sleep it ends, and whose clock it slows.
+    /// Of the context whose sleep it ends.
     label: &'static str,
+    /// Of those whose clocks it slows.
+    slowed: &'static [&'static str],
     pace: Watch<Pace>,
+    /// For a sleep that outlasts a change of pace.
+    host: Host,
     rings: Arc<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>,
+}
+
+impl Alarm {
+    /// Until the slowed clock shows `deadline`, or the alarm rings.
+    async fn sleep_until(self, deadline: SystemTime) {
+        loop {
+            let pace = self.pace.get();
+            let left = deadline.duration_since(pace.at(self.host.clock())).unwrap_or_default();
+            select! {
+                () = self.host.sleep(left * pace.stretch) => return,
+                () = (self.rings)() => return,
+                () = self.pace.until(|new| new.stretch != pace.stretch) => {},
+            }
+        }
+    }
 }
 
 impl<R> Reclocked<R> {
@@ -98,22 +117,30 @@ impl<R> Reclocked<R> {
 }
 
 impl<R: Supervisor> Reclocked<R, FewFiles<R>> {
-    /// For the engine and its journal, on the runtime's own clock.
-    pub fn with_few_files(runtime: R) -> Self {
-        let files = FewFiles::new(runtime.child("files"));
+    /// For the engine and its journal, on the runtime's own clock. `syncs` gets the time of each.
+    pub fn with_few_files(runtime: R, syncs: Watch<Delay>) -> Self {
+        let files = FewFiles::new(runtime.child("files"), syncs);
         Self { runtime, files, clock: None, alarm: None, folder: None, label: "", pace: None }
     }
 
-    /// In a child context with this `label`, `sleep_until` also returns when `rings` does, and time
-    /// passes at `pace`.
+    /// In a child context with this `label`, `sleep_until` also returns when `rings` does. In those
+    /// that are `slowed`, time passes at `pace`.
     pub fn with_alarm<Ring: Future<Output = ()> + Send + 'static>(
         self,
+        host: Host,
         label: &'static str,
+        slowed: &'static [&'static str],
         pace: Watch<Pace>,
         rings: impl Fn() -> Ring + Send + Sync + 'static,
     ) -> Self {
         Self {
-            alarm: Some(Alarm { label, pace, rings: Arc::new(move || rings().boxed()) }),
+            alarm: Some(Alarm {
+                label,
+                slowed,
+                pace,
+                host,
+                rings: Arc::new(move || rings().boxed()),
+            }),
             ..self
         }
     }
@@ -133,11 +160,12 @@ impl<R: Clock, F: Clone + Send + Sync + 'static> Clock for Reclocked<R, F> {
         &self,
         deadline: SystemTime,
     ) -> impl Future<Output = ()> + Send + 'static + use<R, F> {
-        let sleep = self.sleep(deadline.duration_since(self.current()).unwrap_or_default());
         let alarm = self.alarm.as_ref().filter(|alarm| alarm.label == self.label);
-        let ring = or_never(alarm.map(|alarm| (alarm.rings)()));
-        async {
-            select! { () = sleep => {}, () = ring => {} }
+        match alarm {
+            Some(alarm) => alarm.clone().sleep_until(deadline).left_future(),
+            None => self
+                .sleep(deadline.duration_since(self.current()).unwrap_or_default())
+                .right_future(),
         }
     }
 }
@@ -163,7 +191,7 @@ impl<R: Supervisor, F: Clone + Send + Sync + 'static> Supervisor for Reclocked<R
     }
 
     fn child(&self, label: &'static str) -> Self {
-        let alarm = self.alarm.as_ref().filter(|alarm| alarm.label == label);
+        let alarm = self.alarm.as_ref().filter(|alarm| alarm.slowed.contains(&label));
         Self {
             runtime: self.runtime.child(label),
             files: self.files.clone(),
@@ -276,7 +304,7 @@ impl<R: Storage> Storage for Reclocked<R> {
     }
 }
 
-impl<R: Storage> Storage for Reclocked<R, FewFiles<R>> {
+impl<R: Storage + Clock> Storage for Reclocked<R, FewFiles<R>> {
     type Blob = File<R>;
 
     async fn open_versioned(

@@ -577,6 +577,15 @@ impl Lanes {
         Some(self.heard.get(&validator)?.capacity.executed)
     }
 
+    /// How many of the other voters that have lately been heard have executed `height`, and how many
+    /// have not.
+    pub fn voters_past(&self, height: Height, now: SystemTime) -> (usize, usize) {
+        let voters = self.lately_heard(now).filter(|(_, heard)| heard.stance != Stance::Absent);
+        let (past, short): (Vec<_>, Vec<_>) =
+            voters.partition(|(_, heard)| heard.capacity.executed >= height);
+        (past.len(), short.len())
+    }
+
     /// When a validator last sent a frame, if it was then voting.
     pub fn voter_heard_at(&self, validator: PeerId, now: SystemTime) -> Option<SystemTime> {
         if validator == self.me {

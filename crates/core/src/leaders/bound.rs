@@ -10,7 +10,7 @@ use tollway_protocol::Rules;
 
 use super::limits::{
     ALLOWANCE, DELAY_SAMPLES, ROUND_TRIPS_ALLOWED, STRIKE_FACTOR, STRIKE_LASTS, STRIKES_FREE,
-    STRIKES_MAX, SYNCS_ALLOWED,
+    STRIKES_MAX, SYNC_MAX, SYNCS_ALLOWED, TWO_VIEWS_SYNCS,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -19,9 +19,19 @@ pub struct Delays {
     pub round_trip: Duration,
     /// How long this node takes to sync a vote.
     pub sync: Duration,
+    /// How long a sync takes on the slowest disk that a quorum needs.
+    pub quorum_sync: Duration,
+}
+
+impl Delays {
+    /// What the quorum's disks alone can make two views take.
+    pub(super) fn two_views(&self) -> Duration {
+        self.quorum_sync.min(SYNC_MAX) * TWO_VIEWS_SYNCS
+    }
 }
 
 pub(super) struct Bound {
+    interval: Duration,
     allowance: Duration,
     /// When the last strike will have been forgiven.
     forgiven_at: SystemTime,
@@ -31,10 +41,19 @@ impl Bound {
     pub fn new(rules: &Rules, now: SystemTime) -> Self {
         // With k = 0 the leader executes its block before sending it, and then the voters do.
         let execution = if rules.k == 0 { rules.block_interval() } else { Duration::ZERO };
-        Self { allowance: ALLOWANCE + execution, forgiven_at: now }
+        Self {
+            interval: rules.block_interval(),
+            allowance: ALLOWANCE + execution,
+            forgiven_at: now,
+        }
     }
 
     pub fn get(&self, delays: Delays, now: SystemTime) -> Duration {
+        self.for_frames(delays, now).max(delays.two_views().saturating_sub(self.interval))
+    }
+
+    /// No frame waits for a disk, so however slow the quorum's are, a dead leader is soon passed over.
+    pub fn for_frames(&self, delays: Delays, now: SystemTime) -> Duration {
         let growth = STRIKE_FACTOR.powi(self.strikes(now).saturating_sub(STRIKES_FREE) as i32);
         let delays = delays.round_trip * ROUND_TRIPS_ALLOWED + delays.sync * SYNCS_ALLOWED;
         (self.allowance + delays).mul_f64(growth)

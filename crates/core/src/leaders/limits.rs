@@ -17,6 +17,20 @@ pub const ROUND_TRIPS_ALLOWED: u32 = 3;
 /// the block and its commit.
 pub const SYNCS_ALLOWED: u32 = 7;
 
+/// Work can be owed for two views, and on a real disk a view takes up to 14 syncs, since the engine also
+/// makes a file for each and removes one. The allowance covers those only while disks are quick.
+pub const TWO_VIEWS_SYNCS: u32 = 32;
+
+/// A disk that is said to be slower than this counts as this slow. No transfer would outlive a view.
+pub const SYNC_MAX: Duration = Duration::from_secs(5);
+
+/// A slow disk that the quickest quorum does not need is first believed up to this, and then so many times more.
+pub const CREDENCE_FIRST: Duration = Duration::from_millis(250);
+pub const CREDENCE_FACTOR: u32 = 4;
+
+/// Every finalize vote waits for at least this many syncs after its notarization.
+pub const FINALIZING_SYNCS: u32 = 2;
+
 /// Each block may take the interval over this longer than the interval, so that rare delays are forgiven.
 pub const SLIP_DIVISOR: u32 = 20;
 
@@ -49,3 +63,11 @@ pub const STRETCH_MAX: u32 = 4;
 /// They halve after so many commits in a row, each within an interval and this delay of the last.
 pub const QUICK_COMMITS: u32 = 16;
 pub const QUICK_COMMIT_DELAY: Duration = Duration::from_millis(250);
+
+/// Once so many terms have ended without a finalization, and a whole round of leaders, terms get longer.
+/// They double after each further [`REST_DOUBLING_TERMS`], and so last about a twentieth of the outage so far.
+pub const TERMS_BEFORE_REST: u64 = 64;
+pub const REST_DOUBLING_TERMS: u64 = 16;
+
+/// A term then lasts about a year.
+pub const REST_DOUBLINGS_MAX: u64 = 24;

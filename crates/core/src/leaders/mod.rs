@@ -8,7 +8,7 @@
 //! |---|---|---|
 //! | Owe | A batch's clock starts when a quorum calls it ready, and again after a full, fair block | `lanes/owed` |
 //! | Beat | Lateness adds up from block to block, and so does dating blocks in the past | [`Watchdog::keep_beat`] |
-//! | Bound | An allowance, three round trips and seven syncs. Evictions raise it | `bound` |
+//! | Bound | An allowance, three round trips and seven syncs. Evictions raise it, and so do a quorum's slow disks | `bound` |
 //! | Excuse | A new leader has one bound once its block is due, and this node's own waits for execution do not count | [`Watchdog::deadline`] |
 //! | Complain | Past the deadline, or if the leader is silent, say so in every frame | [`Watchdog::review`] |
 //! | Evict | When a majority complains, vote to end the term, after any block that is under way | the same |
@@ -18,8 +18,10 @@
 //! and never what is valid. Every `now` is read from a clock that never jumps.
 
 mod bound;
+mod credence;
 pub mod limits;
 mod patience;
+mod rest;
 mod term;
 #[cfg(test)]
 mod tests;
@@ -39,7 +41,9 @@ use self::{
 };
 pub use self::{
     bound::{Delay, Delays},
+    credence::{Credence, Syncs},
     patience::Patience,
+    rest::Rest,
     term::{TERM_VIEWS, Term, TermLength, is_near},
 };
 use crate::{
@@ -182,7 +186,7 @@ impl Watchdog {
         self.waits.retain(|wait| wait.end > since);
         let deadline = self.deadline(since, bound, now);
         let heard_at = facts.leader_heard_at.unwrap_or(self.started_at).max(self.started_at);
-        let silent_at = heard_at + HEARTBEAT + bound;
+        let silent_at = heard_at + HEARTBEAT + self.bound.for_frames(facts.delays, now);
         let grievance = match facts.owed.lane {
             _ if now >= silent_at => Some(Grievance::Silent),
             _ if now < deadline => None,

@@ -2,14 +2,14 @@
 //!
 //! They are only a backstop, but if disks or links are so slow that no view fits in them, every term ends
 //! before its first commit, however far the bound has grown. So they grow while terms end and nothing
-//! commits, and shrink once commits are quick again.
+//! commits, and shrink once commits are quick again. Disks that are known to be slow lengthen them at once.
 
 use std::time::{Duration, SystemTime};
 
 use tollway_protocol::{Height, Rules};
 
 use super::{
-    Term,
+    Delays, Term,
     limits::{BARREN_TERMS, BARREN_TIME, QUICK_COMMIT_DELAY, QUICK_COMMITS, STRETCH_MAX},
 };
 
@@ -43,6 +43,11 @@ impl Patience {
             (self.stretch, self.since) = ((self.stretch * 2).min(STRETCH_MAX), (now, term));
         }
         self.stretch
+    }
+
+    /// The further factor by which a `timeout` outlasts two views on the quorum's disks.
+    pub fn for_disks(timeout: Duration, delays: Delays) -> u32 {
+        (delays.two_views().div_duration_f64(timeout).ceil() as u32).max(1)
     }
 }
 

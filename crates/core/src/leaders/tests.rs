@@ -7,8 +7,11 @@ use super::{
 const VALIDATORS: usize = 10;
 const MAJORITY: usize = 6;
 const INTERVAL_MS: u64 = 500;
-const DELAYS: Delays =
-    Delays { round_trip: Duration::from_millis(20), sync: Duration::from_millis(2) };
+const DELAYS: Delays = Delays {
+    round_trip: Duration::from_millis(20),
+    sync: Duration::from_millis(2),
+    quorum_sync: Duration::from_millis(2),
+};
 const BOUND_MS: u64 = ALLOWANCE.as_millis() as u64 + 3 * 20 + 7 * 2;
 const LANE: PeerId = PeerId(7);
 
@@ -305,4 +308,17 @@ fn one_or_two_slow_samples_do_not_move_a_delay_and_three_do() {
         delay.median().as_millis()
     });
     assert_eq!(medians, [10, 10, 10, 10, 10, 900]);
+}
+
+#[test]
+fn a_quorums_slow_disks_raise_the_bound_and_the_timeouts_but_excuse_no_silence() {
+    for (sync_ms, bound_ms, stretch) in [(20, BOUND_MS, 1), (100, 2700, 2), (60_000, 159_500, 80)] {
+        let delays = Delays { quorum_sync: Duration::from_millis(sync_ms), ..DELAYS };
+        let mut validator = Validator::new(3);
+        validator.is_leader_up = false;
+        validator.see(|facts| facts.delays = delays);
+        assert_eq!(validator.watchdog.bound(delays, at(0)), Duration::from_millis(bound_ms));
+        assert_eq!(Patience::for_disks(Duration::from_secs(2), delays), stretch);
+        assert_eq!(validator.complains_at(), Some((250 + BOUND_MS, Silent)));
+    }
 }

@@ -21,6 +21,8 @@ pub struct Progress {
     pub committed: Height,
     /// What its status says.
     pub is_voting: bool,
+    /// How long its disk has lately taken to sync a vote.
+    pub sync_ms: u16,
 }
 
 /// The height above which this validator has voted to finalize nothing.
@@ -146,6 +148,29 @@ impl Lease {
         self.answers(now).filter(|answer| answer.is_voting).count()
     }
 
+    /// By validator: how long its disk takes to sync, if it has lately answered that it is voting.
+    pub fn syncs(&self, now: SystemTime) -> Vec<Option<Duration>> {
+        let sync = |(asked, answer): (SystemTime, Progress)| {
+            let counts = answer.is_voting && now < asked + self.period;
+            counts.then(|| Duration::from_millis(answer.sync_ms.into()))
+        };
+        self.latest.iter().map(|latest| latest.and_then(sync)).collect()
+    }
+
+    /// Whether a quorum has answered questions of the last `span`, even too late for the lease.
+    pub fn is_answered(&self, span: Duration, now: SystemTime) -> bool {
+        let answered = self.latest.iter().flatten().filter(|(asked, _)| now < *asked + span);
+        answered.count() >= self.quorum
+    }
+
+    /// How long a sync takes on the slowest disk of the quickest quorum of voters, if there is one. While
+    /// the honest validators vote, liars cannot make it longer than one of those takes.
+    pub fn quorum_sync(&self, now: SystemTime) -> Option<Duration> {
+        let mut syncs = Vec::from_iter(self.syncs(now).into_iter().flatten());
+        syncs.sort_unstable();
+        syncs.get(self.quorum - 1).copied()
+    }
+
     /// The committed heights in the answers that count, ascending.
     fn heights(&self, now: SystemTime) -> Vec<Height> {
         let mut heights: Vec<_> = self.answers(now).map(|answer| answer.committed).collect();
@@ -162,6 +187,31 @@ impl Lease {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const VOTER: Progress =
+        Progress { voted: Height(0), committed: Height(0), is_voting: true, sync_ms: 0 };
+
+    #[test]
+    fn a_slow_disk_counts_only_if_every_quorum_of_voters_has_one() {
+        // How long each validator says that it takes to sync, if it is voting.
+        for (case, said, expected) in [
+            ("all slow", [Some(700), Some(900), Some(800), Some(600)], Some(800)),
+            (
+                "a liar, or one that is not needed",
+                [Some(1), Some(u16::MAX), Some(2), Some(3)],
+                Some(3),
+            ),
+            ("one that is needed", [Some(1), Some(900), None, Some(3)], Some(900)),
+            ("no quorum", [Some(1), Some(900), None, None], None),
+        ] {
+            let (mut lease, now) = (Lease::new(&Rules::default(), 3, 1), SystemTime::UNIX_EPOCH);
+            for (validator, said) in (0..).map(PeerId).zip(said) {
+                let (is_voting, sync_ms) = (said.is_some(), said.unwrap_or(0));
+                lease.record(validator, now, Progress { is_voting, sync_ms, ..VOTER });
+            }
+            assert_eq!(lease.quorum_sync(now), expected.map(Duration::from_millis), "{case}");
+        }
+    }
 
     #[test]
     fn the_lease_is_held_while_a_quorum_has_answered_questions_of_the_last_period() {
@@ -183,8 +233,7 @@ mod tests {
         for (case, heard, expected) in cases {
             let mut lease = Lease::new(&Rules { k: 0, ..Rules::default() }, 3, 1);
             for &(validator, ms, height) in heard {
-                let answer =
-                    Progress { voted: Height(HIGH), committed: Height(height), is_voting: true };
+                let answer = Progress { voted: Height(HIGH), committed: Height(height), ..VOTER };
                 lease.record(PeerId(validator), at(ms), answer);
             }
             assert_eq!(lease.quorum_height(at(2000)), expected.map(Height), "{case}");
@@ -197,7 +246,7 @@ mod tests {
     fn f_liars_cannot_make_a_validator_think_that_it_is_left_behind() {
         let (mut lease, now) = (Lease::new(&Rules::default(), 3, 1), SystemTime::UNIX_EPOCH);
         for (validator, height, proven) in [(0, u64::MAX, 0), (1, 7, 7), (2, 9, 9), (3, 8, 9)] {
-            let answer = Progress { voted: Height(0), committed: Height(height), is_voting: true };
+            let answer = Progress { committed: Height(height), ..VOTER };
             lease.record(PeerId(validator), now, answer);
             assert_eq!(lease.proven_height(now), Height(proven));
         }
@@ -219,11 +268,7 @@ mod tests {
         for (case, heights, bound, is_tight) in cases {
             let mut round = ReadRound::new(3, 1);
             for &voted in heights {
-                round.record(Progress {
-                    voted: Height(voted),
-                    committed: Height(0),
-                    is_voting: true,
-                });
+                round.record(Progress { voted: Height(voted), ..VOTER });
             }
             assert_eq!((round.bound(), round.is_tight()), (bound.map(Height), is_tight), "{case}");
         }

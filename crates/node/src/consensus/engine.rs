@@ -41,6 +41,9 @@ use crate::{
 /// end the term.
 const VOTER_LABEL: &str = "voter";
 
+/// The tasks whose timeouts are stretched. The batcher gives up on a leader that has not voted for a while.
+const SLOWED_LABELS: &[&str] = &[VOTER_LABEL, "batcher"];
+
 #[derive(Clone)]
 pub struct Consensus {
     pub voter: Voter,
@@ -66,7 +69,7 @@ impl Consensus {
         // The engine insists that its timeouts differ. The stall timeout, in `elector`, is the longest.
         let (view_timeout, step) = (view_timeout(spec.rules()), Duration::from_millis(1));
         self.oversight.note_view(floor.as_ref().map_or(0, |floor| floor.view().get()) + 1);
-        self.voter.standing.note_active();
+        self.voter.standing.note_started();
         host.spawn("watchdog", self.clone().watch_leaders());
         let filter = VoteFilter::new(self.peers.clone());
         let config = Config {
@@ -104,8 +107,10 @@ impl Consensus {
         let (storage, sent) = (context.child("last_vote"), votes.0.last_sent.clone());
         host.spawn("last_vote", Journal::keep_last_vote(storage, host.clone(), sent));
         let oversight = self.oversight.clone();
-        let context = Reclocked::with_few_files(context).with_alarm(
+        let context = Reclocked::with_few_files(context, self.freshness.sync.clone()).with_alarm(
+            host.clone(),
             VOTER_LABEL,
+            SLOWED_LABELS,
             oversight.pace.clone(),
             move || oversight.clone().alarm(),
         );
@@ -206,6 +211,10 @@ impl Reporter for Consensus {
         }
         let view = activity.view().get();
         let next_view = match &activity {
+            Activity::Notarization(_) => {
+                oversight.credence.update(|credence| credence.note_notarized(view, host.clock()));
+                return Feedback::Ok;
+            }
             Activity::Certification(_) => {
                 oversight.note_synced(host.clock());
                 view + 1
@@ -216,6 +225,7 @@ impl Reporter for Consensus {
             }
             Activity::Finalization(finalization) => {
                 finalized.learn(finalization);
+                oversight.credence.update(|credence| credence.note_finalized(view, host.clock()));
                 view + 1
             }
             _ => return Feedback::Ok,

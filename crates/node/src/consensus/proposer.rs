@@ -9,16 +9,17 @@ use tollway_core::{
     voter::{Ballot, Proposal, may_repeat_in},
 };
 use tollway_ledger::Reserve;
-use tollway_protocol::{Block, Hash};
+use tollway_protocol::{Block, Hash, Height};
 
-use super::Voter;
-use crate::{Priority, executor::Executor, p2p::PeerId};
+use super::{Oversight, Voter};
+use crate::{Priority, executor::Executor, limits, p2p::PeerId};
 
 #[derive(Clone)]
 pub struct Proposer {
     /// A proposal is also its leader's vote.
     pub voter: Voter,
     pub executor: Executor,
+    pub oversight: Oversight,
     pub me: PeerId,
 }
 
@@ -41,6 +42,12 @@ impl Proposer {
             metrics.event("turn_given_up");
             return None;
         };
+        if chain.snapshot().ordered().is_some_and(|top| turn.awaits_batches(top, standing.now())) {
+            metrics.event("batches_awaited");
+            // The other half of the bound is for the block itself.
+            host.timeout(self.oversight.bound() / 2, self.await_batches(turn.parent_height()))
+                .await;
+        }
         host.sleep(turn.delay(standing.now())).await;
         let (reserve, parent) = chain
             .find(|chain| Some((chain.reserve(parent)?, chain.get(parent)?.valid.block.clone())))
@@ -63,6 +70,24 @@ impl Proposer {
         let hash = deriver.decide(&mut deriver.ballot(view).await, verdict).await.ok()?;
         metrics.stages.observe("propose", host.since(started));
         Some(hash)
+    }
+
+    /// Returns once the batches that gateways write when they commit `parent` have had time to get ready.
+    async fn await_batches(&self, parent: Height) {
+        let Voter { host, spec, chain, lanes, .. } = &self.voter;
+        let until = async |holds: &(dyn Fn(usize, usize) -> bool + Sync)| loop {
+            let (past, short) = lanes.read(|lanes, now| lanes.voters_past(parent, now));
+            if holds(past, short) {
+                return;
+            }
+            host.sleep(limits::COMMIT_POLL).await;
+        };
+        let started = host.clock();
+        chain.until(|chain| chain.ordered().is_some_and(|top| top.height >= parent)).await;
+        until(&|past, _| past + 1 >= spec.quorum()).await;
+        // Otherwise the last gateway to commit would miss every block. A liar can only double the wait.
+        host.timeout(host.since(started), until(&|_, short| short == 0)).await;
+        host.sleep(limits::REWRITE_TIME).await;
     }
 
     /// With k = 0 a block carries its own root, so it is executed before anyone hears of it.

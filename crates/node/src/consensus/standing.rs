@@ -2,7 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
-use tollway_core::{clock::SteadyClock, voter::Hindrance};
+use futures::future::join;
+use tollway_core::{clock::SteadyClock, sync::limits::UNHEARD_AFTER, voter::Hindrance};
 use tollway_protocol::Timestamp;
 
 use super::view_timeout;
@@ -14,14 +15,16 @@ pub struct Standing {
     chain: ChainHandle,
     freshness: Freshness,
     clock: Watch<SteadyClock>,
-    /// When the engine started, or was last told to vote for a block.
+    /// When the engine started, and when it was last told to vote for a block.
+    started_at: Watch<SystemTime>,
     active_at: Watch<SystemTime>,
 }
 
 impl Standing {
     pub fn new(host: Host, chain: ChainHandle, freshness: Freshness) -> Self {
         let clock = Watch::new(SteadyClock::new(host.now(), host.clock()));
-        Self { active_at: Watch::new(host.clock()), host, chain, freshness, clock }
+        let [started_at, active_at] = [host.clock(); 2].map(Watch::new);
+        Self { started_at, active_at, host, chain, freshness, clock }
     }
 
     pub fn now(&self) -> Timestamp {
@@ -45,20 +48,33 @@ impl Standing {
 
     /// Returns once a vote for a block may be cast. A validator casts none while it says that it is not voting.
     pub async fn vouch(&self) {
-        while self.hindrance().is_some() {
-            self.host.sleep(limits::FETCH_RETRY).await;
+        loop {
+            if self.is_unheard() {
+                // After a pause or a cut, the lease's next round would hold the vote up for longer.
+                join(self.freshness.bound(), self.host.sleep(limits::FETCH_RETRY)).await;
+            } else if self.hindrance().is_some() {
+                self.host.sleep(limits::FETCH_RETRY).await;
+            } else {
+                return self.active_at.set(self.host.clock());
+            }
         }
-        self.note_active();
     }
 
-    pub fn note_active(&self) {
+    pub fn note_started(&self) {
+        self.started_at.set(self.host.clock());
         self.active_at.set(self.host.clock());
     }
 
-    /// No quorum answers it, and it has had no block to vote for. Answers alone would not show that, since
-    /// over a slow link they can come too late for the lease while its votes still count.
+    /// It may well hear the others, and have blocks to vote for.
+    fn is_unheard(&self) -> bool {
+        !self.freshness.is_heard() && self.host.since(self.started_at.get()) > UNHEARD_AFTER
+    }
+
+    /// It is not heard, or it has neither the lease nor a block to vote for. The lease alone would not show
+    /// that, since over a slow link answers can come too late for it while votes still count.
     pub fn is_cut_off(&self) -> bool {
         let idle_max = view_timeout(self.chain.snapshot().rules()) * limits::IDLE_VIEWS_MAX;
-        self.freshness.quorum_height().is_none() && self.host.since(self.active_at.get()) > idle_max
+        let is_idle = self.host.since(self.active_at.get()) > idle_max;
+        self.is_unheard() || (is_idle && self.freshness.quorum_height().is_none())
     }
 }

@@ -6,11 +6,11 @@ use commonware_macros::select;
 use tollway_core::{
     chain::{Chain, Entry},
     lanes::{Event, Stance},
-    leaders::{Cause, Delay, Delays, Ending, Facts, Patience, Term, Watchdog},
+    leaders::{Cause, Credence, Delay, Delays, Ending, Facts, Patience, Rest, Term, Watchdog},
     proposer::first_block_wait,
 };
 
-use super::Consensus;
+use super::{Consensus, view_timeout};
 use crate::{Leaders, Watch, reclocked::Pace};
 
 /// What passes between the engine and the watchdog.
@@ -19,6 +19,7 @@ pub struct Oversight {
     alarm: Watch<Alarm>,
     /// When the engine was last told that a block is saved, and how long its vote then takes to sync.
     syncing: Watch<(Option<SystemTime>, Delay)>,
+    pub credence: Watch<Credence>,
     /// Of the engine's timeouts.
     pub pace: Watch<Pace>,
     pub report: Watch<Report>,
@@ -70,6 +71,11 @@ impl Oversight {
         self.alarm.update(|alarm| alarm.rung_in = alarm.view);
     }
 
+    /// How late this validator lets a leader be.
+    pub fn bound(&self) -> Duration {
+        self.report.read(|report| report.bound.unwrap_or_default())
+    }
+
     fn view(&self) -> u64 {
         self.alarm.read(|alarm| alarm.view)
     }
@@ -82,11 +88,17 @@ impl Consensus {
         let validators = spec.validators().len();
         let mut watchdog = Watchdog::new(spec.rules(), validators, oversight.view(), host.clock());
         let mut patience = Patience::new(spec.rules(), oversight.view(), host.clock());
+        let timeout = view_timeout(spec.rules());
+        let mut rest = Rest::new(timeout, validators, host.clock());
         let (mut stance, stances) = (Stance::Absent, lanes.stance_changes());
         loop {
             let (chain, seen) = (voter.chain.snapshot(), stances.get());
             let (facts, now) = (self.facts(&leaders, &chain), host.clock());
-            let stretch = patience.review(facts.view, facts.committed_height, now);
+            let stretch = patience.review(facts.view, facts.committed_height, now)
+                * Patience::for_disks(timeout, facts.delays);
+            let (term, finalized) = (Term::of(facts.view), Term::of(voter.finalized.view()));
+            let resting = rest.review(term, finalized, &self.freshness.voting(), now);
+            let stretch = stretch.max(resting.unwrap_or(1));
             oversight.pace.update(|pace| pace.stretch(stretch, now));
             let decision = watchdog.review(&facts, now);
             if std::mem::replace(&mut stance, decision.stance) != stance {
@@ -96,7 +108,7 @@ impl Consensus {
                     voter.metrics.event("complained");
                 }
             }
-            let evicted = decision.evicts.then_some(Term::of(facts.view));
+            let evicted = (decision.evicts && resting.is_none()).then_some(term);
             if oversight.alarm.read(|alarm| alarm.evicted != evicted) {
                 oversight.alarm.update(|alarm| alarm.evicted = evicted);
             }
@@ -126,7 +138,11 @@ impl Consensus {
         let wait = inherited.map(|it| first_block_wait(chain.rules(), it.header(), now));
         let committed_age = ordered.map(|header| now.since(header.time)).unwrap_or_default();
         let sync = oversight.syncing.read(|(_, delay)| delay.median());
-        let delays = Delays { round_trip: freshness.round_trip(), sync };
+        let (syncs, faults) = (freshness.syncs(leaders.of(view)), voter.spec.faults());
+        let quorum_sync = oversight
+            .credence
+            .update(|credence| credence.review(syncs, term, faults, voter.host.clock()));
+        let delays = Delays { round_trip: freshness.round_trip(), sync, quorum_sync };
         voter.lanes.read(|lanes, now| Facts {
             view,
             committed_view,

@@ -92,7 +92,12 @@ fn responses() {
             evidence: vec![bytes.clone()],
             ..VoteReport::default()
         }),
-        Response::Progress(Progress { voted: Height(9), committed: Height(8), is_voting: true }),
+        Response::Progress(Progress {
+            voted: Height(9),
+            committed: Height(8),
+            is_voting: true,
+            sync_ms: 7,
+        }),
         Response::Compared(Box::new(finality.clone())),
         Response::Kept(vec![(Height(3), Height(9))]),
         Response::Archive(Archive {

@@ -8,6 +8,11 @@ use std::{num::NonZeroUsize, time::Duration};
 /// leader is evicted far sooner, by `tollway_core::leaders`.
 pub const VIEW_GRACE: Duration = Duration::from_millis(1500);
 
+/// A leader that waits for expired batches to be written again looks this often at who has committed, and
+/// then allows this long for their batches to be sent, checked and called ready.
+pub const COMMIT_POLL: Duration = Duration::from_millis(20);
+pub const REWRITE_TIME: Duration = Duration::from_millis(300);
+
 /// How often a validator repeats its vote to give up a view.
 pub const NULLIFY_RETRY: Duration = Duration::from_secs(1);
 

@@ -6,17 +6,17 @@ use commonware_macros::select;
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use tokio::sync::oneshot;
 use tollway_core::chain::Chain;
-use tollway_core::leaders::Delay;
+use tollway_core::leaders::{Delay, Syncs};
 use tollway_core::sync::{
     Lease, Progress, ReadRound, VotedHeight,
-    limits::{QUORUM_TIMEOUT, READ_GAP_A_VALIDATOR},
+    limits::{QUORUM_TIMEOUT, READ_GAP_A_VALIDATOR, UNHEARD_AFTER},
 };
 use tollway_protocol::{ChainSpec, Height};
 
 use crate::{
     Host, Watch,
     chain::ChainHandle,
-    p2p::{Peers, Request, Response},
+    p2p::{PeerId, Peers, Request, Response},
 };
 
 #[derive(Clone)]
@@ -29,6 +29,8 @@ pub struct Freshness {
     pub voted: Watch<VotedHeight>,
     /// What this node's status lately said.
     pub is_voting: Watch<bool>,
+    /// How long this node's disk takes to sync a vote.
+    pub sync: Watch<Delay>,
     lease: Watch<Lease>,
     /// How long a quorum takes to answer.
     round_trip: Watch<Delay>,
@@ -47,14 +49,15 @@ impl Freshness {
     ) -> Self {
         let lease = Watch::new(Lease::new(spec.rules(), spec.quorum(), spec.faults()));
         let (committed, voted, reads) = (Arc::new(committed), Watch::default(), Watch::default());
-        let (is_voting, round_trip) = Default::default();
-        Self { host, peers, spec, committed, voted, is_voting, lease, round_trip, reads }
+        let (is_voting, sync, round_trip) = Default::default();
+        Self { host, peers, spec, committed, voted, is_voting, sync, lease, round_trip, reads }
     }
 
     /// This validator's own answer. It has none until it has joined.
     pub fn answer(&self) -> Option<Progress> {
         let (voted, committed) = (self.voted.get().get()?, (self.committed)()?);
-        Some(Progress { voted, committed, is_voting: self.is_voting.get() })
+        let sync_ms = self.sync.read(Delay::median).as_millis().try_into().unwrap_or(u16::MAX);
+        Some(Progress { voted, committed, is_voting: self.is_voting.get(), sync_ms })
     }
 
     /// A height whose state, or any later one, is fresh for a read that began before this call.
@@ -84,6 +87,31 @@ impl Freshness {
     pub fn voters(&self) -> usize {
         let now = self.host.clock();
         self.lease.read(|lease| lease.voters(now))
+    }
+
+    /// Whether each validator has lately answered that it is voting.
+    pub fn voting(&self) -> Vec<bool> {
+        let now = self.host.clock();
+        self.lease.read(|lease| lease.syncs(now).iter().map(Option::is_some).collect())
+    }
+
+    /// Whether a quorum has lately shown that it hears this node, however slow the links.
+    pub fn is_heard(&self) -> bool {
+        let now = self.host.clock();
+        self.lease.read(|lease| lease.is_answered(lease.period().max(UNHEARD_AFTER), now))
+    }
+
+    /// What the voters say of their disks. Without a quorum of them, this node goes by its own.
+    pub fn syncs(&self, leader: PeerId) -> Syncs {
+        let (now, own) = (self.host.clock(), self.sync.read(Delay::median));
+        self.lease.read(|lease| {
+            let Some(quorum) = lease.quorum_sync(now) else {
+                return Syncs { quorum: own, slowest: own };
+            };
+            let mut syncs = lease.syncs(now);
+            syncs.remove(leader.index());
+            Syncs { quorum, slowest: syncs.into_iter().flatten().max().unwrap_or_default() }
+        })
     }
 
     /// How long a quorum has lately taken to answer.
@@ -119,7 +147,7 @@ impl Freshness {
             if peer == peers.me() {
                 return Some((peer, self.answer()?));
             }
-            match peers.ask(peer, Request::Progress, period).await? {
+            match peers.ask(peer, Request::Progress, period.max(UNHEARD_AFTER)).await? {
                 Response::Progress(answer) => Some((peer, answer)),
                 _ => None,
             }
@@ -130,7 +158,8 @@ impl Freshness {
             .inspect(|&(peer, answer)| {
                 lease.update(|lease| lease.record(peer, asked_at, answer));
                 answered += 1;
-                if answered == spec.quorum() {
+                // A round that a pause or a cut held up says nothing of the links.
+                if answered == spec.quorum() && host.since(asked_at) < period {
                     self.round_trip.update(|delay| delay.record(host.since(asked_at)));
                 }
             });
@@ -148,7 +177,7 @@ impl Freshness {
             Some(bound) => reads.into_iter().for_each(|read| _ = read.send(bound)),
             None => drop(reads),
         }
-        // Later answers still count for the lease.
+        // Later answers still count for the lease, or at least show that this node is heard.
         answers.count().await;
     }
 }
@@ -158,10 +187,7 @@ mod tests {
     use futures::future::join_all;
 
     use super::*;
-    use crate::{
-        p2p::PeerId,
-        testbed::{ME, Testbed},
-    };
+    use crate::testbed::{ME, Testbed};
 
     /// A validator's height, and how many milliseconds it takes to name it.
     type Says = Option<(u64, u64)>;
@@ -180,6 +206,7 @@ mod tests {
                     voted,
                     committed: voted.minus(1),
                     is_voting: true,
+                    sync_ms: 0,
                 }))
             }
         });

@@ -223,7 +223,7 @@ impl Journal {
             page_cache: Self::page_cache(),
             write_buffer: JOURNAL_BUFFER_BYTES,
         };
-        let storage = Reclocked::with_few_files(context.child("votes"));
+        let storage = Reclocked::with_few_files(context.child("votes"), Watch::default());
         let log = variable::Journal::<_, Artifact>::init(storage, config).await?;
         let mut replay = log.replay(0, 0, JOURNAL_BUFFER_BYTES, ReadOptions::default()).await?;
         let mut artifacts = Vec::new();

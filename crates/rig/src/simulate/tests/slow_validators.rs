@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
+use tollway_core::leaders::Term;
 use tollway_protocol::Rules;
 
 use super::{
-    calm_network,
+    Plan, calm_network,
     scene::{Said, Scene},
 };
-use crate::simulate::wires::{Obstacle, Traffic};
+use crate::{
+    lies::Lie,
+    simulate::wires::{Obstacle, Traffic},
+};
 
 fn seconds(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
@@ -90,8 +94,7 @@ fn a_validator_that_is_cut_off_does_not_say_that_it_votes() {
 }
 
 #[test]
-#[should_panic(expected = "a validator that nobody hears says so")]
-fn known_bug_a_validator_that_is_not_heard_says_that_it_votes() {
+fn a_validator_that_is_not_heard_does_not_say_that_it_votes() {
     Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
         let [.., mute] = scene.by_turn();
         let (from, to, delay) = ([mute].into(), (0..4).collect(), Duration::ZERO..=Duration::ZERO);
@@ -100,13 +103,15 @@ fn known_bug_a_validator_that_is_not_heard_says_that_it_votes() {
         world.wires.obstruct(0, obstacle);
         let says_so = scene.within(seconds(20), || !scene.status(mute).voting).await;
         assert!(says_so, "a validator that nobody hears says so");
+        assert_eq!(scene.status(mute).activity, "out of touch with a quorum");
+        assert!(!scene.within(seconds(5), || scene.status(mute).voting).await);
+        world.wires.clear(0);
+        assert!(scene.within(seconds(2), || scene.status(mute).voting).await);
     });
 }
 
-/// `journal/bug-slow-disks-outlast-every-view.md` has the two limits that such disks meet.
 #[test]
-#[should_panic(expected = "payments go on however slow the disks")]
-fn known_bug_payments_stop_while_every_sync_takes_a_second() {
+fn payments_go_on_while_every_sync_takes_a_second() {
     Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
         world.machines.iter().for_each(|it| it.ailments.lock().sync_delay = seconds(1));
         world.sleep(seconds(60)).await;
@@ -116,4 +121,54 @@ fn known_bug_payments_stop_while_every_sync_takes_a_second() {
             world.sleep(world.interval()).await;
         }
     });
+}
+
+/// A view then outlasts a batch's lifetime, and the bound that the quick validators would allow by themselves.
+#[test]
+fn every_gateway_is_served_and_the_leader_stays_while_a_quorum_needs_a_disk_that_takes_seconds() {
+    for (sync_ms, slow_disks) in [(1000, 1), (3000, 1), (3000, 4)] {
+        Scene::play(calm_network(1, Rules::default()), async |scene @ Scene(world)| {
+            let [leader, next, crashed, slow] = scene.by_turn();
+            for &machine in &[slow, leader, next, crashed][..slow_disks] {
+                world.machines[machine].ailments.lock().sync_delay = Duration::from_millis(sync_ms);
+            }
+            if slow_disks == 1 {
+                world.machines[crashed].stop(world, true);
+            }
+            let (case, first) = (format!("{slow_disks} at {sync_ms} ms"), scene.height(leader));
+            assert!(
+                scene.within(seconds(120), || scene.height(leader) > first + 2).await,
+                "{case}"
+            );
+            let term = Term::of(world.record.lock().view);
+            for gateway in [leader, next, slow] {
+                let (fare, deadline) = (scene.fare(), world.elapsed() + seconds(60));
+                while scene.submit(gateway, fare).await != Said::Certified {
+                    assert!(world.elapsed() < deadline, "{case}: node {gateway} is not served");
+                    world.sleep(world.interval()).await;
+                }
+            }
+            assert_eq!(Term::of(world.record.lock().view), term, "{case}");
+        });
+    }
+}
+
+/// The liar says that it votes and that its disk is quick, so no quorum seems to need the slow one.
+#[test]
+#[should_panic(expected = "is not served")]
+fn known_bug_payments_stop_while_a_liar_withholds_its_votes_and_an_honest_disk_is_very_slow() {
+    for lie in [Lie::NoVotes, Lie::NoFinalize] {
+        let plan = Plan { liars: [3].into(), lies: vec![lie], ..calm_network(0, Rules::default()) };
+        Scene::play(plan, async |scene @ Scene(world)| {
+            world.machines[2].ailments.lock().sync_delay = seconds(2);
+            world.sleep(seconds(120)).await;
+            for gateway in 0..2 {
+                let (fare, deadline) = (scene.fare(), world.elapsed() + seconds(50));
+                while scene.submit(gateway, fare).await != Said::Certified {
+                    assert!(world.elapsed() < deadline, "{lie}: node {gateway} is not served");
+                    world.sleep(world.interval()).await;
+                }
+            }
+        });
+    }
 }

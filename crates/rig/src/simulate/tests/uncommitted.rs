@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tollway_core::leaders::Term;
 use tollway_node::Journal;
 use tollway_protocol::{Height, Rules};
 
@@ -71,20 +72,30 @@ fn validators_that_restart_just_as_a_repeated_block_commits_go_on() {
     });
 }
 
-/// The engine forgets a view only at a finalization. `journal/bug-uncommitted-blocks-pile-up.md` has the rate.
+/// The engine forgets a view only at a finalization, so terms have to get longer. Without that, each span
+/// would add over a hundred files.
 #[test]
-#[should_panic(expected = "the vote journal stops growing")]
-fn known_bug_the_engine_keeps_every_view_for_as_long_as_nothing_commits() {
+fn the_vote_journal_levels_off_while_nothing_commits_and_a_return_ends_the_wait_at_once() {
     let (liars, lies) = ([LIAR].into(), vec![Lie::NoFinalize]);
     let plan = Plan { liars, lies, ..calm_network(3, Rules::default()) };
     Scene::play(plan, async |scene @ Scene(world)| {
         assert!(scene.pays_within(RECOVERY_MAX, 0).await);
-        world.machines[2].stop(world, true);
+        let image = world.machines[2].stop(world, true);
         let disk = &world.machines[0].process().unwrap().disk;
         let views = || disk.lock().scan(Journal::PARTITION).unwrap().len();
         world.sleep(OUTAGE).await;
-        let before = views();
-        world.sleep(OUTAGE).await;
-        assert_eq!(views(), before, "the vote journal stops growing");
+        for added_max in [55, 40, 25, 16] {
+            let before = views();
+            world.sleep(OUTAGE).await;
+            assert!(views() <= before + added_max, "{before} files, and then {}", views());
+        }
+
+        // At the start of a term, which would now last longer than a recovery may.
+        let term = || Term::of(world.record.lock().view);
+        let last = term();
+        assert!(scene.within(OUTAGE, || term() > last).await);
+        world.sleep(Duration::from_secs(3)).await;
+        world.machines[2].start(world, image);
+        assert!(scene.pays_within(RECOVERY_MAX, 0).await);
     });
 }
