@@ -48,7 +48,7 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
         let host = Host::new(context.child("host"), workers);
         let read = async {
             let folder_of = |partition: &str| data_files::read_only(data.join(partition));
-            let store = Store::open_read_only(folder_of, host.clone(), spec.clone()).await;
+            let (store, top) = Store::open_read_only(folder_of, host.clone(), spec.clone()).await;
             let snapshots =
                 Snapshots::open_read_only(folder_of, host.clone(), spec.clone(), keys.clone()).await;
             let start = match snapshots.load().await {
@@ -58,7 +58,8 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
                 }
                 None => (genesis(&folder, &spec, keys)?, None),
             };
-            let last = replay(&host, spec, &store, start, through).await?;
+            let mut last = replay(&host, spec, &store, start, through).await?;
+            last.committed_height = last.committed_height.max(top);
             if let Some(height) = snapshots.highest_passed_over().filter(|&it| it > last.settled_height) {
                 bail!(
                     "the snapshot of block {height} is damaged or cannot be read, and the rest only \

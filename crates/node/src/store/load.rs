@@ -135,6 +135,18 @@ impl Log {
         }
     }
 
+    /// Salvage drops a commit of which anything is damaged, as if a crash had torn it. A node learns of
+    /// it again from its peers. A command that has only this log must go by whatever is left of it.
+    pub(super) async fn highest_commit(&self, leftovers: &Leftovers) -> Result<Height, OpenError> {
+        let mut top = self.state.lock().index.top();
+        for Segment { name, file, length, .. } in &leftovers.unsealed {
+            let bytes = file.read(0, *length as usize, Cache::Bypass).await;
+            let bytes = bytes.map_err(|_| OpenError::Unreadable(self.files.path(*name)))?;
+            top = top.max(segment::highest_commit(*name, &bytes));
+        }
+        Ok(top)
+    }
+
     /// Seals the torn segments, so that the next start need not scan them.
     pub(super) async fn finish_loading(&self, leftovers: Leftovers) -> Result<(), DiskError> {
         for name in leftovers.empty {

@@ -176,20 +176,23 @@ impl Store {
     }
 
     /// For a command that only looks. Unlike a node, it cannot wait for a failed read to succeed.
+    ///
+    /// Also returns the highest height that the log shows to be committed, whether or not it has the block.
     pub async fn open_read_only(
         folder_of: impl Fn(&str) -> Box<dyn Disk>,
         host: Host,
         spec: Arc<ChainSpec>,
-    ) -> Self {
+    ) -> (Self, Height) {
         let load = async {
             let Unstarted { store, leftovers, .. } =
                 Self::try_load(folder_of(PARTITION), Sizes::REAL, host.clone(), spec).await?;
             store.log.check_one_chain(&leftovers).await?;
             let unread = store.log.state.lock().unread.first().copied();
-            match unread {
-                Some(name) => Err(OpenError::Unreadable(store.log.files.path(name))),
-                None => Ok(store),
+            if let Some(name) = unread {
+                return Err(OpenError::Unreadable(store.log.files.path(name)));
             }
+            let top = store.log.highest_commit(&leftovers).await?;
+            Ok((store, top))
         };
         or_stop(&host, load).await
     }

@@ -19,6 +19,10 @@ pub enum OpenError {
     TwoChains { lower: String, upper: String, height: Height },
     #[error("{0} cannot be read. Try again, or move it aside to do without its blocks")]
     Unreadable(String),
+    #[error(
+        "its label, blocks/6c6162656c, cannot be read: {0}. Move it aside to have it written again"
+    )]
+    UnreadableLabel(DiskError),
     #[error("its label is missing or damaged, and its files are of another network or data format")]
     Unlabelled,
     #[error(transparent)]
@@ -59,11 +63,11 @@ pub async fn check_label(disk: &dyn Disk, network: Hash) -> Result<bool, OpenErr
     }
     let wanted = Label { version: FORMAT_VERSION, network }.to_bytes().len();
     let bytes = match disk.open(LABEL_NAME).await {
-        Ok((file, length)) => file.read(0, wanted.min(length as usize), Cache::Keep).await?,
+        Ok((file, length)) => file.read(0, wanted.min(length as usize), Cache::Keep).await,
         Err(error) if disk::is_damage(&error) => return Ok(false),
-        Err(error) => return Err(error.into()),
+        Err(error) => Err(error),
     };
-    match Label::from_bytes(&bytes) {
+    match Label::from_bytes(&bytes.map_err(OpenError::UnreadableLabel)?) {
         Some(label) if label.version != FORMAT_VERSION => Err(OpenError::Version(label.version)),
         Some(label) if label.network != network => Err(OpenError::Network(label.network)),
         label => Ok(label.is_some()),

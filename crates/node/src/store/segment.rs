@@ -6,9 +6,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollway_protocol::{Hash, decode, encode};
+use tollway_protocol::{Hash, Height, decode, encode};
 
-use super::record::{self, Address, Append, Change, Contents, Edit, FRAME_BYTES, Kind, Raw};
+use super::record::{
+    self, Address, Append, Change, Commit, Contents, Edit, FRAME_BYTES, Kind, Raw,
+};
 use crate::disk::{Cache, DiskError, File};
 
 const SEAL_BYTES: u32 = (FRAME_BYTES + size_of::<Address>()) as u32;
@@ -104,4 +106,19 @@ pub fn salvage(name: SegmentName, bytes: &[u8]) -> Vec<Edit> {
     };
     let edits = records.values().filter(|found| found.kind == Kind::Edit as u8);
     edits.filter_map(|found| decode(found.body).ok()).filter(is_true).collect()
+}
+
+/// The highest commit of which `bytes`, a whole segment, has either the record or the edit.
+pub fn highest_commit(name: SegmentName, bytes: &[u8]) -> Height {
+    let heights = record::scan(name, bytes).filter_map(|found| {
+        if found.kind == Kind::Commit as u8 {
+            Some(decode::<Commit>(found.body).ok()?.header.height)
+        } else if found.kind == Kind::Edit as u8 {
+            let edit = decode::<Edit>(found.body).ok()?;
+            matches!(edit.change, Change::Committed { .. }).then_some(edit.height)
+        } else {
+            None
+        }
+    });
+    heights.max().unwrap_or_default()
 }

@@ -328,6 +328,11 @@ impl Index {
         self.committed(last).map(|committed| committed.time).or(self.pages.time_of_last(last))
     }
 
+    /// The highest commit.
+    pub fn top(&self) -> Height {
+        self.top
+    }
+
     pub fn is_closed(&self, height: Height) -> bool {
         self.pages.is_closed(height)
     }

@@ -17,7 +17,10 @@ use super::{
 };
 use crate::{
     disk::{self, Cache, Disk, DiskError, File, Io},
-    store::{PARTITION, Store, open::LABEL_NAME},
+    store::{
+        PARTITION, Store,
+        open::{LABEL_NAME, check_label},
+    },
 };
 
 async fn holds_all(store: &Store, blocks: &[Arc<Block>]) -> bool {
@@ -81,6 +84,37 @@ fn a_file_that_cannot_be_read_at_the_start_is_not_pruned_and_is_used_once_it_can
         fails.set(false);
         store.settle().await;
         assert!(holds_all(&store, &blocks).await, "its blocks are not back");
+    });
+}
+
+/// An export would otherwise leave the last block out, and say that there is none.
+#[test]
+fn no_flipped_bit_hides_the_last_commit_from_a_command_that_only_looks() {
+    let sound = image(&chain(3, 2, 1), 0);
+    let last = sound.iter().rposition(|(name, bytes)| name != LABEL_NAME && !bytes.is_empty());
+    let last = last.unwrap();
+    for at in (0..sound[last].1.len()).step_by(13) {
+        let mut image = sound.clone();
+        image[last].1[at] ^= 1;
+        Machine::new().boot(async |context| {
+            restore(&context, &image).await;
+            let disk = |_: &str| disk::partition(context.child("store"), PARTITION);
+            let (_, top) = Store::open_read_only(disk, host(&context), spec()).await;
+            assert_eq!(top, Height(3), "with byte {at} damaged");
+        });
+    }
+}
+
+#[test]
+fn a_label_that_cannot_be_read_is_named() {
+    let image = image(&chain(1, 1, 1), 0);
+    Machine::new().boot(async |context| {
+        restore(&context, &image).await;
+        let disk = disk::partition(context.child("store"), PARTITION);
+        let (name, fails) = (LABEL_NAME.into(), crate::Watch::new(true));
+        let disk = Failing { disk, name, error: DiskError::ReadFailed, fails };
+        let error = check_label(&disk, spec().id()).await.unwrap_err().to_string();
+        assert!(error.contains(&format!("{PARTITION}/{}", hex::encode(LABEL_NAME))), "{error}");
     });
 }
 
