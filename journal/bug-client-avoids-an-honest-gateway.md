@@ -19,6 +19,6 @@ Sending trials with hedged transfers was tried, and dropped: it gave a censor th
 It was not traced. An earlier trace shows such a case: a node that lags refuses everyone, and goes on draining the long queue that it took from the first client. That is about 1,500 transfers, so it can break the bound only
 where fewer than about 7,500 are ordered in 10 s.
 
-**Cost.** In a full network a liar that certifies late is used again sooner, and one that certifies a request drop by drop can keep the rest for half of their life.
+**Cost.** In a full network a liar that certifies late is used again sooner, and one that [keeps the usual pace](bug-dripping-gateway.md) can keep the rest of a request for half of their life.
 
 **Tests.** `in_a_full_network_a_node_with_a_long_queue_keeps_its_share_of_the_requests` and `in_a_full_network_a_queue_that_is_draining_is_not_copied_to_other_nodes`, in `crates/client/tests/scripted/hedging.rs`.

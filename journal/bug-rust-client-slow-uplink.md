@@ -8,6 +8,11 @@ Found by an independent tester. It broke C6 and P6.
 
 **Fix.** Requests of 256 rows or more wait for a window: four that are unanswered, or as many as were answered in the last 2.5 s. One at a silent node leaves the window once a later one is answered, or after 5 s.
 
-**Cost.** A sudden backlog on a fast link takes a round trip for each doubling beyond 4,096 transfers. That was not measured on a real network. Below about 0.75 Mbit/s the window is still too wide.
+Four full requests were still too many below about 0.75 Mbit/s. The window is now counted in rows, and while it is narrow its requests are cut to as few as 256. A lone request still leaves whole.
 
-**Tests.** `crates/client/tests/scripted/uplink.rs`.
+**Cost.** A sudden backlog on a fast link takes a round trip for each doubling beyond 1,024 transfers. That was not measured on a real network.
+
+**Open.** Below about 0.2 Mbit/s even four requests of 256 take over 5 s, more follow them, and a backlog of most of a lifetime can expire. Shorter requests would move that bound, at a round trip more
+for every sudden backlog each time that they are halved. That was not tried. The Python client goes down to 64 rows.
+
+**Tests.** `crates/client/tests/scripted/uplink.rs`. What is open is `known_bug_a_backlog_crosses_a_link_that_is_too_slow_for_the_least_window`.

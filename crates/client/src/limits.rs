@@ -8,12 +8,12 @@ pub const REQUEST_ROWS_MAX: usize = tollway_protocol::limits::BATCH_TRANSFERS_MA
 /// A request of this many rows is an upload, and waits its turn for the link. A smaller one never does.
 pub const UPLOAD_ROWS_MIN: usize = 256;
 
-/// So many uploads may be unanswered, or as many as were answered within [`UPLOAD_MEMORY`].
+/// So many uploads may be unanswered, or as many rows as were answered within [`UPLOAD_MEMORY`].
 pub const UPLOADS_MIN: usize = 4;
 pub const UPLOAD_MEMORY: Duration = Duration::from_millis(2500);
 
 /// After this long an upload no longer counts, in case all that are under way went to silent nodes.
-/// The least window of full requests takes as long at 0.75 Mbit/s.
+/// The least window takes as long at 0.19 Mbit/s.
 pub const UPLOAD_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Submissions, and answers, that wait for the submitter's task.
@@ -74,6 +74,11 @@ pub const QUEUE_FULL_INTERVALS: u32 = 2;
 
 /// How long a gateway's word about its queue counts.
 pub const QUEUE_MEMORY_INTERVALS: u32 = 8;
+
+/// In a full network honest gateways serve a client about alike. One is taken to be this many times
+/// slower than the median at most, over about so many intervals.
+pub const PACE_SPREAD_MAX: f32 = 10.0;
+pub const PACE_MEMORY_INTERVALS: u32 = 8;
 
 /// The pause after a refusal, which doubles each time.
 pub const BACKOFF_INTERVALS: RangeInclusive<f32> = 0.25..=4.0;

@@ -14,8 +14,8 @@ use rand::{Rng, seq::SliceRandom};
 use super::{RequestId, request::Purpose};
 use crate::{
     limits::{
-        PENALTY_ROUNDS, PENALTY_TIME_MAX, QUEUE_FULL_INTERVALS, QUEUE_MEMORY_INTERVALS,
-        QUEUE_WAIT_MAX_INTERVALS, SLACK_MEMORY, TICK,
+        PACE_MEMORY_INTERVALS, PACE_SPREAD_MAX, PENALTY_ROUNDS, PENALTY_TIME_MAX,
+        QUEUE_FULL_INTERVALS, QUEUE_MEMORY_INTERVALS, QUEUE_WAIT_MAX_INTERVALS, SLACK_MEMORY, TICK,
     },
     timing::Timing,
 };
@@ -46,6 +46,8 @@ struct Gateway {
     /// How long it last said that a transfer waits in its queue, and when it said so.
     queue_wait: Duration,
     stated_at: Duration,
+    /// How many transfers it has lately certified. Older ones count less and less.
+    pace: f32,
 }
 
 pub(super) struct Gateways {
@@ -55,6 +57,8 @@ pub(super) struct Gateways {
     round: Vec<usize>,
     /// The median of the gateways' `queue_wait`, at the last tick.
     queue_wait: Duration,
+    /// The median of their `pace`, at the last tick.
+    pace: u32,
     /// What has been added to the least slack, and when it last grew.
     extra_slack: Duration,
     widened_at: Duration,
@@ -81,6 +85,7 @@ impl Gateways {
             gateways: vec![Gateway::default(); count],
             round,
             queue_wait: Duration::ZERO,
+            pace: 0,
             extra_slack: Duration::ZERO,
             widened_at: Duration::ZERO,
         }
@@ -97,6 +102,9 @@ impl Gateways {
             gateway.queue_wait = Duration::ZERO;
         }
         self.queue_wait = self.median(|gateway| gateway.queue_wait);
+        let kept = 1.0 - TICK.div_duration_f32(self.timing.interval * PACE_MEMORY_INTERVALS);
+        self.gateways.iter_mut().for_each(|gateway| gateway.pace *= kept);
+        self.pace = self.median(|gateway| gateway.pace as u32);
         self.extra_slack -= self.extra_slack.mul_f32(TICK.div_duration_f32(SLACK_MEMORY));
     }
 
@@ -154,6 +162,12 @@ impl Gateways {
         self.gateways.iter().filter(is_full).count() > self.gateways.len() / 2
     }
 
+    /// Whether it certifies nearly as much as is usual. Without that, one certificate in each block would
+    /// pass for a queue that is draining, and let a liar keep all the rest.
+    pub fn keeps_pace(&self, node: usize) -> bool {
+        self.gateways[node].pace * PACE_SPREAD_MAX >= self.pace as f32
+    }
+
     /// The longest that an honest gateway's queue is taken to hold a transfer. No single gateway's
     /// word counts, or a liar would say that its queue is long and then take its time.
     pub fn queue_patience(&self) -> Duration {
@@ -191,6 +205,10 @@ impl Gateways {
         if gateway.health == Health::Down {
             gateway.health = Health::Untried;
         }
+    }
+
+    pub fn on_certified(&mut self, node: usize, transfers: usize) {
+        self.gateways[node].pace += transfers as f32;
     }
 
     pub fn on_certified_in_time(&mut self, node: usize) {

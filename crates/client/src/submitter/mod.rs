@@ -143,6 +143,7 @@ impl<T: Ticket> Submitter<T> {
             }
             Answer::Certified { rows, positions, certificate } => {
                 self.backlog.on_certified(rows.len());
+                self.gateways.on_certified(request.node, rows.len());
                 request.served_at = Some(now.elapsed);
                 // In a full network honest queues differ by seconds, and to avoid one loses a share.
                 if !request.is_late || self.gateways.is_network_full() {
@@ -258,7 +259,12 @@ impl<T: Ticket> Submitter<T> {
             self.tick(now);
         }
         while let Some(Waiting { keys, purpose, .. }) = self.uploads.pop(now.elapsed) {
+            let first = RequestId(self.last_request.0 + 1);
             self.dispatch(now, &keys, purpose);
+            // Even those that came out short, or splitting an upload would get it past the window.
+            for (&id, request) in self.requests.range(first..) {
+                self.uploads.on_sent(id, request.size, now.elapsed);
+            }
         }
     }
 
@@ -293,7 +299,10 @@ impl<T: Ticket> Submitter<T> {
         for id in Vec::from_iter(self.requests.keys().copied()) {
             // They come oldest first.
             let request = &self.requests[&id];
-            if is_network_full && request.is_being_served(now.elapsed, self.timing) {
+            if is_network_full
+                && request.is_being_served(now.elapsed, self.timing)
+                && self.gateways.keeps_pace(request.node)
+            {
                 draining.insert(request.node);
             }
             self.check(

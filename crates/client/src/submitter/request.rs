@@ -63,7 +63,7 @@ pub(super) struct Evidence {
     pub slack: Duration,
     pub queue_patience: Duration,
     pub oldest_in_backlog: Option<Timestamp>,
-    /// The network is full, and the request's node is serving it or an older one.
+    /// The network is full, and the request's node is serving it or an older one, at about the usual pace.
     pub is_draining: bool,
 }
 

@@ -2,7 +2,8 @@
 //!
 //! Requests share the client's link. If a backlog left all at once over a slow one, none would
 //! arrive before its node gave up on it. The window is as wide as the link has lately carried, so
-//! on a fast one it doubles with each round trip.
+//! on a fast one it doubles with each round trip. A narrow window is filled with several short requests,
+//! so that one silent node cannot shut it.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -10,7 +11,9 @@ use std::{
 };
 
 use super::{RequestId, pending::Key, request::Purpose};
-use crate::limits::{UPLOAD_MEMORY, UPLOAD_PATIENCE, UPLOADS_MIN};
+use crate::limits::{
+    REQUEST_ROWS_MAX, UPLOAD_MEMORY, UPLOAD_PATIENCE, UPLOAD_ROWS_MIN, UPLOADS_MIN,
+};
 
 #[derive(Default)]
 pub(super) struct Uploads {
@@ -18,8 +21,8 @@ pub(super) struct Uploads {
     waiting: VecDeque<Waiting>,
     /// Each with its number of rows, and when it left.
     under_way: BTreeMap<RequestId, (usize, Duration)>,
-    /// When each of the latest was answered.
-    arrivals: VecDeque<Duration>,
+    /// When each of the latest was answered, and its number of rows.
+    arrivals: VecDeque<(Duration, usize)>,
 }
 
 pub(super) struct Waiting {
@@ -36,10 +39,20 @@ impl Uploads {
 
     /// The next that may leave.
     pub fn pop(&mut self, now: Duration) -> Option<Waiting> {
-        while self.arrivals.pop_front_if(|at| now >= *at + UPLOAD_MEMORY).is_some() {}
+        while self.arrivals.pop_front_if(|(at, _)| now >= *at + UPLOAD_MEMORY).is_some() {}
         self.under_way.retain(|_, (_, sent_at)| now < *sent_at + UPLOAD_PATIENCE);
-        let has_room = self.under_way.len() < UPLOADS_MIN.max(self.arrivals.len());
-        self.waiting.pop_front_if(|_| has_room)
+        let is_alone = self.under_way.is_empty() && self.waiting.len() == 1;
+        let next = self.waiting.front_mut()?;
+        let window: usize = self.arrivals.iter().map(|(_, rows)| rows).sum();
+        let taken: usize = self.under_way.values().map(|(rows, _)| rows).sum();
+        if self.under_way.len() >= UPLOADS_MIN && taken >= window {
+            return None;
+        }
+        let rows = (window / UPLOADS_MIN).clamp(UPLOAD_ROWS_MIN, REQUEST_ROWS_MAX);
+        if is_alone || next.keys.len() <= rows {
+            return self.waiting.pop_front();
+        }
+        Some(Waiting { keys: next.keys.drain(..rows).collect(), ..*next })
     }
 
     /// One that may wait no longer, since a transfer in it is owed its outcome.
@@ -56,7 +69,7 @@ impl Uploads {
     pub fn on_arrived(&mut self, id: RequestId, now: Duration) {
         let Some((rows, _)) = self.under_way.remove(&id) else { return };
         self.under_way.retain(|&other, &mut (size, _)| other > id || size > rows);
-        self.arrivals.push_back(now);
+        self.arrivals.push_back((now, rows));
     }
 
     pub fn on_ended(&mut self, id: RequestId) {

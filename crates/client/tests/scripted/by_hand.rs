@@ -66,6 +66,11 @@ impl ByHand {
         self.submitter.actions().filter_map(sent).collect()
     }
 
+    pub fn state_queue(&mut self, id: RequestId, wait_ms: u64) {
+        let wait = Progress::QueueWait(Duration::from_millis(wait_ms));
+        self.submitter.on_progress(self.now(), id, wait);
+    }
+
     pub fn accept(&mut self, id: RequestId) {
         self.submitter.on_answer(self.now(), id, Answer::Refused(Vec::new()));
     }

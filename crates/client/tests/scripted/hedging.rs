@@ -109,6 +109,33 @@ fn in_a_full_network_a_queue_that_is_draining_is_not_copied_to_other_nodes() {
     assert_eq!(queued.fares.len(), 200, "nobody listened for the rest");
 }
 
+/// The first node certifies one fare in each block, and the others have queues and certify hundreds.
+#[test]
+fn in_a_full_network_a_node_that_only_drips_certificates_does_not_keep_a_request() {
+    let mut client = ByHand::new(0);
+    client.hand_over(Kind::Submit, 0..200, MINUTE_MS);
+    let dripped = client.step().remove(0);
+    client.accept(dripped.id);
+    let (mut next_block, mut next_fare, mut passed_on) = (Vec::new(), 200, 0);
+    while passed_on < 150 {
+        assert!(client.ms < 6000, "only {passed_on} fares have left the first node");
+        if client.ms.is_multiple_of(500) {
+            client.certify(dripped.id, client.ms as u32 / 500);
+            next_block.drain(..).for_each(|(id, row)| client.certify(id, row));
+        }
+        client.hand_over(Kind::Submit, next_fare..next_fare + 20, MINUTE_MS);
+        next_fare += 20;
+        for Sent { id, node, fares } in client.step() {
+            client.state_queue(id, 1000);
+            client.accept(id);
+            if node != dripped.node {
+                passed_on += fares.iter().filter(|&&fare| fare < 200).count();
+                next_block.extend((0..fares.len() as u32).map(|row| (id, row)));
+            }
+        }
+    }
+}
+
 /// When the funded fares of a batch of 20 have all reached a second node, if the first drops them.
 fn passed_on_at_ms(life_ms: u64, is_funded: fn(u32) -> bool) -> u64 {
     let mut client = ByHand::new(0);

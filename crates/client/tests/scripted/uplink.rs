@@ -12,12 +12,15 @@ const RECEIVE_MS: u64 = 10_000;
 
 /// When the last fare is certified, if the requests under way share a link of so many rows a second.
 /// A silent node's requests take none of it.
-fn done_at_ms(rows_per_second: f64, silent: Option<usize>) -> u64 {
+fn done_at_ms(fares: u32, rows_per_second: f64, silent: Option<usize>) -> u64 {
     let (mut client, mut next_block) = (ByHand::new(0), Vec::new());
     let mut on_link: Vec<(Sent, f64, u64)> = Vec::new();
-    client.hand_over(Kind::Submit, 0..FARES, 30_000);
+    client.hand_over(Kind::Submit, 0..fares, 30_000);
     while !client.submitter.is_idle() {
-        assert!(client.ms < 30_000, "fares expire");
+        assert!(
+            client.ms < 30_000,
+            "fares expire at {rows_per_second} a second, with {silent:?} silent"
+        );
         let now_ms = client.ms;
         let heard = client.step().into_iter().filter(|sent| Some(sent.node) != silent);
         on_link.extend(heard.map(|sent| (sent, 0.0, now_ms)));
@@ -45,13 +48,31 @@ fn done_at_ms(rows_per_second: f64, silent: Option<usize>) -> u64 {
 #[test]
 fn a_backlog_crosses_a_slow_link_nearly_as_fast_as_the_link_allows() {
     for silent in [None, Some(0)] {
-        let ms = done_at_ms(1100.0, silent);
+        let ms = done_at_ms(FARES, 1100.0, silent);
         assert!(ms <= 23_000, "{ms} ms with {silent:?} silent");
     }
 }
 
+/// From a fifth to a half of a megabit, each with 18 s of fares.
+#[test]
+fn a_backlog_crosses_a_link_that_cannot_carry_four_full_requests_before_nodes_give_up() {
+    for rows_per_second in [220, 280, 550] {
+        for silent in [None, Some(0)] {
+            let ms = done_at_ms(18 * rows_per_second, rows_per_second.into(), silent);
+            assert!(ms <= 25_000, "{ms} ms at {rows_per_second} a second, with {silent:?} silent");
+        }
+    }
+}
+
+/// An eighth of a megabit: `journal/bug-rust-client-slow-uplink.md`.
+#[test]
+#[should_panic(expected = "fares expire at 140 a second")]
+fn known_bug_a_backlog_crosses_a_link_that_is_too_slow_for_the_least_window() {
+    done_at_ms(18 * 140, 140.0, None);
+}
+
 #[test]
 fn on_a_fast_link_a_backlog_makes_the_next_block_and_a_silent_node_holds_up_only_its_own_part() {
-    assert_eq!(done_at_ms(1e6, None), 500);
-    assert!(done_at_ms(1e6, Some(0)) <= 2000);
+    assert_eq!(done_at_ms(FARES, 1e6, None), 500);
+    assert!(done_at_ms(FARES, 1e6, Some(0)) <= 2000);
 }
