@@ -14,6 +14,9 @@ unlinked was taken for gone.
 An independent tester broke the first version, which only asked the followers and gave up. If a follower's outage had filled every validator's disk, none could serve it
 without writing, and none could prune without it. Now such a validator announces its last finalization and serves its blocks to followers until it has room.
 
-**Tests.** `validators_with_full_disks_hand_their_blocks_to_the_follower_and_then_go_on`,
+Another tester broke that with a follower whose own disk had died. Its replacement needed a snapshot, which such a validator did not serve, and would not fetch old blocks before
+validators had said where the chain is. Now they serve their snapshots and headers too, and a follower fills its gaps once it has reached the latest finalization that it knows.
+
+**Tests.** `validators_with_full_disks_hand_their_blocks_to_the_follower_and_then_go_on`, `…_to_a_new_follower`, `…_to_a_follower_from_an_old_backup`,
 `a_log_can_be_pruned_on_a_disk_that_takes_no_write`, `a_file_that_a_full_disk_left_without_its_header_does_not_stop_the_loading`,
 `stray_names_and_a_damaged_header_cost_a_node_no_block` and `a_file_that_is_still_there_was_not_removed`.

@@ -110,7 +110,8 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         let (store, snapshots, retention) = (&log.store, &snapshots, &retention);
         let disk =
             FullDisk { host: &host, spec: &spec, peers: &peers, store, snapshots, retention };
-        disk.make_room(setup.room_wanted_bytes).await;
+        let folder = |name| disk::partition(context.child("full_disk"), name);
+        disk.make_room(setup.room_wanted_bytes, folder).await;
     }
     let store = log.start().await;
     if let Some(choice) = setup.choice {

@@ -2,7 +2,7 @@
 //!
 //! A validator may be full of blocks that it keeps for a follower which was away, and every other
 //! validator with it. The follower can then get them nowhere else. So until there is room, the validator
-//! does nothing but hand them over.
+//! does nothing but hand them over, with the snapshot and the headers that a new follower needs first.
 
 use std::sync::Arc;
 
@@ -13,9 +13,15 @@ use commonware_macros::select;
 use futures::StreamExt;
 use tollway_protocol::{ChainSpec, Finality, Height, VoteScheme, decode};
 
-use super::{Retention, Snapshots, serve};
+use super::{
+    Retention, Snapshots,
+    lineage::{self, Lineage},
+    serve,
+};
 use crate::{
-    Host, limits,
+    Host,
+    disk::Disk,
+    limits,
     p2p::{Channel, Inbox, Numbered, Peers, Request, Response, To},
     store::Store,
 };
@@ -31,11 +37,12 @@ pub struct FullDisk<'a> {
 
 impl FullDisk<'_> {
     /// Returns once so many bytes are freed, or all that can be.
-    pub async fn make_room(&self, bytes: u64) {
+    pub async fn make_room(&self, bytes: u64, folder: impl Fn(&'static str) -> Box<dyn Disk>) {
+        let headers = folder(lineage::PARTITION);
         let mut requests = self.peers.take_inbox(Channel::Requests);
         select! {
             () = self.prune_until(self.store.bytes().saturating_sub(bytes)) => {},
-            () = self.serve_followers(&mut requests) => {},
+            () = self.serve_followers(&mut requests, headers) => {},
         }
         self.peers.return_inbox(Channel::Requests, requests);
     }
@@ -73,15 +80,26 @@ impl FullDisk<'_> {
     }
 
     /// Followers are not rationed: the operator lists them, and the node has nothing else to do.
-    async fn serve_followers(&self, requests: &mut Inbox) {
+    async fn serve_followers(&self, requests: &mut Inbox, headers: Box<dyn Disk>) {
+        let Self { host, spec, peers, store, .. } = *self;
+        // Opening a file that is not there would write it.
+        let lineage = match headers.names().await {
+            Ok(names) if !names.is_empty() => {
+                Some(Lineage::open(host, spec, peers, store, headers).await)
+            }
+            _ => None,
+        };
         while let Some((peer, bytes)) = requests.next().await {
             let Ok(Numbered { number, body }) = decode(&bytes) else { continue };
-            let answer = if self.peers.is_validator(peer) { None } else { self.answer(body).await };
-            self.peers.respond(peer, number, answer.unwrap_or(Response::Nothing));
+            let answer = match peers.is_validator(peer) {
+                true => None,
+                false => self.answer(body, lineage.as_ref()).await,
+            };
+            peers.respond(peer, number, answer.unwrap_or(Response::Nothing));
         }
     }
 
-    async fn answer(&self, request: Request) -> Option<Response> {
+    async fn answer(&self, request: Request, lineage: Option<&Lineage>) -> Option<Response> {
         let store = self.store;
         let _hold = store.hold(request.height().unwrap_or(Height(u64::MAX))).await;
         match request {
@@ -92,6 +110,8 @@ impl FullDisk<'_> {
                 store.batches(block, &wanted).await.map(Response::Batches)
             }
             Request::Headers { top, count } => Some(serve::headers(store, top, count).await),
+            Request::Ancestors { top, count } => Some(lineage?.serve(top, count).await),
+            Request::Snapshot(request) => Some(self.snapshots.serve(request).await),
             Request::Kept { from } => Some(serve::kept(store, from)),
             _ => None,
         }

@@ -3,6 +3,7 @@
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
+use commonware_consensus::Viewable;
 use futures::{
     StreamExt,
     future::{join, join_all},
@@ -65,10 +66,10 @@ impl Upkeep {
     ///
     /// It never gives a gap up, since a node that has the blocks may come back at any time.
     pub async fn backfill(self) {
-        let BlockSource { host, spec, peers, chain, .. } = &self.source;
+        let BlockSource { host, spec, peers, .. } = &self.source;
         let mut was_whole = true;
         loop {
-            chain.until(Chain::is_current).await;
+            self.until_caught_up().await;
             let knows_floor = self.retention.ask_what_is_held(peers, spec).await;
             let gaps = self.retention.gaps();
             match (std::mem::replace(&mut was_whole, gaps.is_empty()), gaps.first()) {
@@ -88,6 +89,18 @@ impl Upkeep {
             self.refill.update(|refill| refill.record(round));
             host.sleep(limits::BACKFILL_PAUSE).await;
         }
+    }
+
+    /// For a follower it is enough to have reached the latest finalization that it knows. Validators
+    /// with full disks do not say where the chain is until it has their old blocks.
+    async fn until_caught_up(&self) {
+        let BlockSource { peers, chain, conflicts, .. } = &self.source;
+        let is_follower = !peers.is_validator(peers.me());
+        let has_latest = |chain: &Chain| {
+            let latest = conflicts.finalized.read(|latest| Some(latest.as_ref()?.view().get()));
+            latest.is_some() && chain.ordered_view() >= latest && !conflicts.is_halted()
+        };
+        chain.until(|chain| chain.is_current() || (is_follower && has_latest(chain))).await;
     }
 
     /// Tries once to fill each of the gaps, of which there is at least one.

@@ -62,16 +62,27 @@ impl Lineage {
         store: &Store,
         disk: Box<dyn Disk>,
     ) -> Self {
-        let this = Self {
+        let this = Self::open(host, spec, peers, store, disk).await;
+        host.spawn("lineage", this.clone().run());
+        this
+    }
+
+    /// It can serve what the file has, and adds nothing to it.
+    pub async fn open(
+        host: &Host,
+        spec: &Arc<ChainSpec>,
+        peers: &Peers,
+        store: &Store,
+        disk: Box<dyn Disk>,
+    ) -> Self {
+        Self {
             host: host.clone(),
             spec: spec.clone(),
             peers: peers.clone(),
             store: store.clone(),
             file: HeaderFile::open(host, spec, &*disk).await,
             state: Watch::default(),
-        };
-        host.spawn("lineage", this.clone().run());
-        this
+        }
     }
 
     /// The header of this node's chain at `height`, whether or not its block is kept.

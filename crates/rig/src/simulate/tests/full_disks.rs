@@ -6,10 +6,33 @@ use commonware_runtime::{Runner, deterministic};
 use tollway_protocol::{Height, Rules};
 
 use super::calm_network;
-use crate::simulate::{Plan, start_time, world::World};
+use crate::simulate::{Plan, machine::Machine, start_time, world::World};
+
+/// What the follower comes back with.
+#[derive(Clone, Copy, PartialEq)]
+enum Disk {
+    Own,
+    /// A copy from before the blocks that the validators have pruned.
+    Backup,
+    Empty,
+}
 
 #[test]
 fn validators_with_full_disks_hand_their_blocks_to_the_follower_and_then_go_on() {
+    go_on_after(Disk::Own);
+}
+
+#[test]
+fn validators_with_full_disks_hand_their_blocks_to_a_follower_from_an_old_backup() {
+    go_on_after(Disk::Backup);
+}
+
+#[test]
+fn validators_with_full_disks_hand_their_blocks_to_a_new_follower() {
+    go_on_after(Disk::Empty);
+}
+
+fn go_on_after(disk: Disk) {
     let rules = Rules { lifetime_max_ms: 4000, ..Rules::default() };
     let (retention, snapshot_interval) = (Some(Duration::ZERO), 4);
     let plan = Plan { has_follower: true, retention, snapshot_interval, ..calm_network(0, rules) };
@@ -22,11 +45,26 @@ fn validators_with_full_disks_hand_their_blocks_to_the_follower_and_then_go_on()
         world.spawn(world.wires.clone().deliver());
         world.machines.iter().for_each(|machine| machine.launch(&world));
         pass(4).await;
-        let follower_disk = follower.stop(&world, true);
+        let mut follower_disk = follower.stop(&world, true);
         world.start_payments();
+        if disk != Disk::Own {
+            let backed_up = validators[0].gateway().unwrap().status().ordered_height;
+            follower.start(&world, follower_disk.clone());
+            pass(40).await;
+            drop(follower.stop(&world, true));
+            for machine in validators {
+                let earliest = machine.gateway().unwrap().status().earliest_height;
+                assert!(earliest > Some(backed_up.plus(1)), "they keep blocks from {earliest:?}");
+            }
+        }
+        if disk == Disk::Empty {
+            follower_disk = Default::default();
+        }
         pass(35).await;
 
-        let top = validators[0].gateway().unwrap().status().ordered_height;
+        let status = |machine: &Machine| machine.gateway().unwrap().status();
+        let top = status(&validators[0]).ordered_height;
+        let kept_from = validators.iter().filter_map(|it| status(it).earliest_height).min();
         for machine in validators {
             *machine.room_wanted_bytes.lock() = u64::MAX;
             machine.start(&world, machine.stop(&world, true));
@@ -41,7 +79,9 @@ fn validators_with_full_disks_hand_their_blocks_to_the_follower_and_then_go_on()
             let status = machine.gateway().expect("the follower has the blocks").status();
             assert!(status.ordered_height > top && status.earliest_height > Some(Height(1)));
         }
-        assert_eq!(follower.gateway().unwrap().status().gaps, []);
+        let gaps = status(follower).gaps;
+        assert!(gaps.iter().all(|gap| Some(gap.last_height) < kept_from), "it lacks {gaps:?}");
+        assert!(disk != Disk::Own || gaps.is_empty(), "it lacks {gaps:?}");
         world.machines.iter().for_each(|machine| drop(machine.stop(&world, false)));
     });
 }
