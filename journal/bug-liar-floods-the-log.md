@@ -10,4 +10,4 @@ Found by an outside reviewer. It broke S1.
 
 **Cost.** During a flood, other lines of the same statement are lost with it. `tollway_events_total` is not rationed.
 
-**Test.** `a_statement_that_runs_without_end_writes_little_and_silences_no_other`.
+**Test.** `a_statement_that_runs_without_end_writes_little_and_silences_no_other`, on the subscribers that a node installs, in both formats. It fails if the bound is taken out.

@@ -9,9 +9,19 @@ Found by an outside reviewer. It broke P6 and R5.
 **Fix.** `api.proxies` lists the operator's proxies, and the one header that they write. Each client behind them is then a caller of its own, in the queue and in every quota, and expiries are never compared
 between callers. If such a client has to give way, only its requests are closed. Their streams end only once every byte has left: a tester showed that a finished one could not be freed, which shut the gateway to all. The setting is off by default, since whoever is listed can claim any address.
 
-A flow of their own for transfers near their expiry was considered, and not built. It would halve the turns of an honest backlog's oldest transfers after an outage, and a hostile neighbour could fill both flows.
-So **clients behind a proxy that is not listed are still one caller.**
+Behind a proxy that is not listed, two more things now apply.
 
-**Cost.** A new, optional setting.
+- A client that it names in either header takes turns as a connection of the proxy's address. Nothing is trusted by that: whoever writes the header could as well open connections.
+- If it names nobody, a rider's transfer with over 20 intervals to live gets a flow apart from riders' that have under 10 (`core/mempool/overtaken.rs`). It joins that if it found room behind them,
+  or was refused there and comes again. A flow for all long lives would have halved the turns of an honest backlog's oldest, but a client that drains a backlog offers only its oldest again.
 
-**Tests.** `clients_have_shares_of_their_own_only_behind_a_listed_proxy`, `answers_that_a_proxys_client_leaves_unread_are_dropped_when_it_gives_way`, `the_client_is_the_last_hop_that_is_no_proxy_in_the_header_that_was_chosen`.
+Shares by paying account would not have helped: the busy client paid from 19,900 accounts, each as rarely as the till's. For the same reason **no gateway can tell a hostile client with many funded accounts
+from as many clients, on a connection that names nobody.** One that fills both flows, and pays the fees, still takes most of that connection's share.
+
+With nothing listed and no header, all 40 fares of the first case were ordered, within 2.6 s.
+
+**Cost.** A new, optional setting. A client that writes these headers can take a larger part of its own address's share without opening connections, and two of a proxy's clients share their turns once in 65,536.
+A backlog whose oldest are about to expire can be passed by one queue's depth of its newest. A gateway remembers up to 65,536 refused transfers.
+
+**Tests.** `clients_have_shares_of_their_own_only_behind_a_listed_proxy`, `answers_that_a_proxys_client_leaves_unread_are_dropped_when_it_gives_way`, `the_client_is_the_last_hop_that_is_no_proxy_in_the_header_that_was_chosen`,
+`clients_that_an_unlisted_proxy_names_take_turns_as_connections_of_its_address`, `short_lives_do_not_hold_up_another_clients_fares_on_the_same_connection`.

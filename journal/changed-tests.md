@@ -256,3 +256,4 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `test_a_balance_is_what_is_proved_and_no_older_than_asked`, `test_an_account_is_unknown_by_a_proved_state…`, and the scripted nodes in Rust | f + 1 nodes proved account 0 | One node gives a proof of freshness. The assertions are the same | [The clients ask for that now](bug-stale-balance-called-verified.md) | Not yet checked. |
 | Every `join` in `crates/cli/tests/operating`, and the two in `blackbox/commands.py` | Most gave no cards | Each gives the validators' cards. Nothing else changed | [`join` needs them](bug-genesis-takes-an-account.md) | Not yet checked. |
 | `test_no_number_of_unsigned_refusals_makes_it_safe_to_sign_again` | One delivery of 2 s had to end as `Unknown` with the code | The delivery is repeated while it ends with no refusal heard. Any other outcome fails as before | It failed once on a machine with a load of 400, most likely because no answer came in 2 s. The message was not kept | Not yet checked. |
+| `a_turn_is_not_kept_by_a_request_that_is_waiting_for_its_connection` | Expected to fail. An unpolled request waited in `Turns::take`, and another had to get the turn at once | It waits in `Turns::finish`, and another gets the turn within a simulated second | Requests can no longer take a turn themselves, so `take` is gone. The other tests of turns call `take_for` | Not yet checked. |

@@ -1,10 +1,14 @@
 //! A queue for clients' work, in which addresses take turns, and then an address's connections.
 //!
 //! A caller waits for one round of the others, however much those have asked for.
+//!
+//! A request runs only in its connection's turns at the cores, which can be seconds apart. If it were
+//! handed a turn here, that would lie idle for as long. So its work is started without it.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use parking_lot::Mutex;
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use tollway_core::Caller;
 
@@ -19,12 +23,15 @@ tokio::task_local! {
 pub struct Turns(Arc<Mutex<Queue>>);
 
 struct Queue {
-    /// Nobody waits unless this is 0.
     free: usize,
+    /// Whether some call is handing out the free turns. Otherwise nobody waits unless there are none.
+    is_granting: bool,
     /// By address, port and ticket.
-    waiting: Rotation<Rotation<BTreeMap<u64, oneshot::Sender<()>>>>,
+    waiting: Rotation<Rotation<BTreeMap<u64, Grant>>>,
     tickets: u64,
 }
+
+type Grant = Box<dyn FnOnce(Turn) + Send>;
 
 /// Members in the order of their turns. One that joins goes last, or a stream of newcomers could
 /// keep the others waiting.
@@ -36,8 +43,12 @@ struct Rotation<V> {
     order: BTreeMap<u64, u64>,
 }
 
-/// A turn, or a place in the queue for one. Either is given up when this is dropped.
-pub struct Turn {
+/// Passed on when it is dropped.
+pub struct Turn(Turns);
+
+/// A place in the queue, which is given up when this is dropped.
+#[must_use]
+pub struct Place {
     turns: Turns,
     caller: Caller,
     ticket: u64,
@@ -45,54 +56,95 @@ pub struct Turn {
 
 impl Turns {
     pub fn new(at_once: usize) -> Self {
-        Self(Arc::new(Mutex::new(Queue {
-            free: at_once,
-            waiting: Rotation::default(),
-            tickets: 0,
-        })))
+        let queue =
+            Queue { free: at_once, is_granting: false, waiting: Rotation::default(), tickets: 0 };
+        Self(Arc::new(Mutex::new(queue)))
     }
 
-    /// Waits for a turn of [`CALLER`]. Work that goes on if its client hangs up must own the turn.
-    pub async fn take(&self) -> Turn {
-        self.take_for(CALLER.try_get().unwrap_or_default()).await
+    /// Runs `work` in a turn of [`CALLER`], as a task of its own. Once begun it keeps its turn to the
+    /// end, even if its client hangs up. Its result may wait long to be taken, so that must be small
+    /// or charged to a quota. `None` if the node is stopping.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        spawn: impl FnOnce(BoxFuture<'static, ()>) + Send + 'static,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Option<T> {
+        let (done, result) = oneshot::channel();
+        let work = CALLER.scope(current_caller(), work).boxed();
+        let _place = self.when_due(move |turn| {
+            spawn(Box::pin(async move {
+                let _ = done.send(work.await);
+                drop(turn);
+            }))
+        });
+        result.await.ok()
     }
 
-    /// For work that cannot be called off, such as a read of the disk. It is a task of its own, which
-    /// keeps its turn to the end even if its client hangs up. `None` if the node is stopping.
+    /// [`Self::run`] among the node's own tasks, for work that mostly waits, such as a read of the disk.
     pub async fn finish<T: Send + 'static>(
         &self,
         host: &Host,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Option<T> {
-        let (turn, (done, result)) = (self.take().await, oneshot::channel());
-        host.spawn("client_read", async move {
-            let _ = done.send(work.await);
-            drop(turn);
-        });
-        result.await.ok()
+        let host = host.clone();
+        self.run(move |task| host.spawn("client_read", task), work).await
     }
 
+    /// Gives `grant` a turn of [`CALLER`], on whichever thread frees one.
+    pub fn when_due(&self, grant: impl FnOnce(Turn) + Send + 'static) -> Place {
+        self.join(current_caller(), Box::new(grant))
+    }
+
+    /// Only for a task that runs as soon as it is woken, which a request does not.
     pub async fn take_for(&self, caller: Caller) -> Turn {
-        let (turn, granted) = {
-            let mut queue = self.0.lock();
-            queue.tickets += 1;
-            let turn = Turn { turns: self.clone(), caller, ticket: queue.tickets };
-            if queue.free > 0 {
-                queue.free -= 1;
-                return turn;
-            }
-            let (grant, granted) = oneshot::channel();
-            let address = queue.waiting.join(caller.source.0);
-            address.join(caller.port.into()).insert(turn.ticket, grant);
-            (turn, granted)
-        };
-        granted.await.expect("a place is left only with its turn, or by dropping this");
-        turn
+        if self.0.lock().take_unwanted() {
+            return Turn(self.clone());
+        }
+        let (grant, granted) = oneshot::channel();
+        let _place = self.join(caller, Box::new(move |turn| drop(grant.send(turn))));
+        granted.await.expect("a place is left only with its turn, or by dropping this")
+    }
+
+    fn join(&self, caller: Caller, grant: Grant) -> Place {
+        let mut queue = self.0.lock();
+        queue.tickets += 1;
+        let ticket = queue.tickets;
+        queue.waiting.join(caller.source.0).join(caller.port.into()).insert(ticket, grant);
+        self.grant_free_turns(queue);
+        Place { turns: self.clone(), caller, ticket }
+    }
+
+    /// A grant may drop its turn at once. This loop then passes it on, or the stack would grow with
+    /// the queue.
+    fn grant_free_turns(&self, mut queue: MutexGuard<'_, Queue>) {
+        if std::mem::replace(&mut queue.is_granting, true) {
+            return;
+        }
+        while queue.free > 0
+            && let Some(grant) = queue.next()
+        {
+            queue.free -= 1;
+            MutexGuard::unlocked(&mut queue, || grant(Turn(self.clone())));
+        }
+        queue.is_granting = false;
     }
 }
 
+fn current_caller() -> Caller {
+    CALLER.try_get().unwrap_or_default()
+}
+
 impl Queue {
-    fn remove(&mut self, source: u64, port: u64, ticket: u64) -> Option<oneshot::Sender<()>> {
+    /// Takes a free turn if nobody waits for it.
+    fn take_unwanted(&mut self) -> bool {
+        let is_unwanted = self.free > 0 && self.waiting.members.is_empty();
+        if is_unwanted {
+            self.free -= 1;
+        }
+        is_unwanted
+    }
+
+    fn remove(&mut self, source: u64, port: u64, ticket: u64) -> Option<Grant> {
         let address = self.waiting.get(source)?;
         let connection = address.get(port)?;
         let grant = connection.remove(&ticket);
@@ -105,7 +157,7 @@ impl Queue {
         grant
     }
 
-    fn next(&mut self) -> Option<oneshot::Sender<()>> {
+    fn next(&mut self) -> Option<Grant> {
         let (source, address) = self.waiting.rotate()?;
         let (port, connection) = address.rotate()?;
         let ticket = *connection.keys().next()?;
@@ -147,15 +199,18 @@ impl<V: Default> Rotation<V> {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        let mut queue = self.turns.0.lock();
-        if queue.remove(self.caller.source.0, self.caller.port.into(), self.ticket).is_some() {
-            return;
-        }
-        match queue.next() {
-            // If it has just stopped waiting, its own drop passes the turn on.
-            Some(grant) => _ = grant.send(()),
-            None => queue.free += 1,
-        }
+        let mut queue = self.0.0.lock();
+        queue.free += 1;
+        self.0.grant_free_turns(queue);
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let Caller { source, port } = self.caller;
+        let grant = self.turns.0.lock().remove(source.0, port.into(), self.ticket);
+        // Only now that the lock is free, since it may own anything.
+        drop(grant);
     }
 }
 
@@ -163,7 +218,7 @@ impl Drop for Turn {
 mod tests {
     use std::time::Duration;
 
-    use futures::{FutureExt, executor::block_on, future::join_all};
+    use futures::{executor::block_on, future::join_all};
     use tollway_core::Source;
 
     use super::*;
@@ -175,7 +230,7 @@ mod tests {
             let (turns, start, second) = (Turns::new(1), host.clock(), Duration::from_secs(1));
             let read = turns.finish(&host, host.sleep(10 * second));
             assert_eq!(host.timeout(second, read).await, None);
-            turns.take().await;
+            turns.take_for(Caller::default()).await;
             assert!(host.since(start) >= 10 * second);
         });
     }
@@ -183,7 +238,7 @@ mod tests {
     #[test]
     fn addresses_take_turns_and_then_their_connections() {
         let (turns, served) = (Turns::new(1), Mutex::new(Vec::new()));
-        let first = block_on(turns.take());
+        let first = block_on(turns.take_for(Caller::default()));
         let ask = async |(source, port)| {
             let _turn = turns.take_for(Caller { source: Source(source), port }).await;
             served.lock().push((source, port));
@@ -201,7 +256,7 @@ mod tests {
             let turns = Turns::new(1);
             let take =
                 |source, port| turns.take_for(Caller { source: Source(source), port }).boxed();
-            let first = block_on(turns.take());
+            let first = block_on(turns.take_for(Caller::default()));
             let [mut waiting, mut newcomer] = [take(source, port), take(1, 2)];
             assert!((&mut waiting).now_or_never().is_none());
             assert!((&mut newcomer).now_or_never().is_none());
@@ -212,22 +267,36 @@ mod tests {
 
     /// A request is not polled while its connection waits for a turn at the cores.
     #[test]
-    #[should_panic(expected = "the turn is idle")]
-    fn known_bug_a_turn_is_not_kept_by_a_request_that_is_waiting_for_its_connection() {
+    fn a_turn_is_not_kept_by_a_request_that_is_waiting_for_its_connection() {
+        Testbed::run(4, 3, async |Testbed { host, .. }| {
+            let turns = Turns::new(1);
+            let first = turns.take_for(Caller::default()).await;
+            let mut not_polled = turns.finish(&host, async {}).boxed();
+            assert!((&mut not_polled).now_or_never().is_none());
+            drop(first);
+            let other = turns.take_for(Caller { source: Source(2), port: 0 });
+            assert!(
+                host.timeout(Duration::from_secs(1), other).await.is_some(),
+                "the turn is idle"
+            );
+        });
+    }
+
+    #[test]
+    fn a_long_queue_of_grants_that_drop_their_turns_does_not_overflow_the_stack() {
         let turns = Turns::new(1);
-        let first = block_on(turns.take());
-        let mut not_polled = turns.take().boxed();
-        assert!((&mut not_polled).now_or_never().is_none());
+        let first = block_on(turns.take_for(Caller::default()));
+        let _places: Vec<_> = (0..100_000).map(|_| turns.when_due(drop)).collect();
         drop(first);
-        let other = turns.take_for(Caller { source: Source(2), port: 0 });
-        assert!(other.now_or_never().is_some(), "the turn is idle");
+        assert_eq!(turns.0.lock().free, 1);
     }
 
     #[test]
     fn no_turn_is_lost_or_gained_when_a_caller_stops_waiting() {
         let turns = Turns::new(1);
-        let first = block_on(turns.take());
-        let [mut early, mut late] = [turns.take().boxed(), turns.take().boxed()];
+        let first = block_on(turns.take_for(Caller::default()));
+        let [mut early, mut late] =
+            [turns.take_for(Caller::default()).boxed(), turns.take_for(Caller::default()).boxed()];
         assert!((&mut early).now_or_never().is_none() && (&mut late).now_or_never().is_none());
         drop(early);
         assert!((&mut late).now_or_never().is_none());

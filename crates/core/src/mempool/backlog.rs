@@ -10,6 +10,7 @@ use super::{
     BlockTimes,
     lane::Outgoing,
     limits::{HOT_TRANSFERS_MIN, QUEUE_BLOCKS, QUEUED_TRANSFERS_MAX, REPEATS_MAX},
+    overtaken::{Overtaken, is_far_behind},
     pending::{Entry, Key, Pending, Stage, key_of},
     queue::{FairQueue, Flow, Flows},
     review::Overdue,
@@ -36,6 +37,10 @@ impl Class {
     }
 }
 
+fn is_forwarded(caller: Caller) -> bool {
+    caller.source == Source::FORWARDERS || caller.source.is_guest()
+}
+
 /// A caller's submission of a transfer that was already pending for another.
 #[derive(Clone, Copy)]
 struct Repeat {
@@ -59,6 +64,7 @@ pub(super) struct Backlog<R> {
     /// The transfers that each sender has lately offered, halved after each block. Refused ones count
     /// too, or a busy sender could never get out from behind a backlog of riders.
     offers: HashMap<AccountId, u32>,
+    overtaken: Overtaken,
     /// How many transfers the last block ordered for other gateways.
     pub ordered_elsewhere: u64,
     pub accepted: u64,
@@ -77,6 +83,7 @@ impl<R> Backlog<R> {
             repeats: FairQueue::new(2 * REPEATS_MAX),
             parked: Vec::new(),
             offers: HashMap::default(),
+            overtaken: Overtaken::default(),
             ordered_elsewhere: 0,
             accepted: 0,
             accepted_before_block: 0,
@@ -113,6 +120,62 @@ impl<R> Backlog<R> {
     pub fn flow(&self, caller: Caller, sender: AccountId) -> Flow {
         let is_hot = self.offers.get(&sender).is_some_and(|&offers| offers >= HOT_TRANSFERS_MIN);
         Flow::new(caller, is_hot.then_some(sender))
+    }
+
+    /// The flow for a transfer that a client offers.
+    pub fn flow_of_offer(
+        &self,
+        caller: Caller,
+        signed: &SignedTransfer,
+        load: &Load,
+        now: Timestamp,
+    ) -> Flow {
+        if self.overtaken.contains(key_of(signed)) && self.is_overtaken(caller, signed, load, now) {
+            return Flow::overtaken(caller);
+        }
+        self.flow(caller, signed.transfer.from)
+    }
+
+    /// Call it for each transfer that is refused for want of room.
+    pub fn note_refusal(
+        &mut self,
+        caller: Caller,
+        signed: &SignedTransfer,
+        load: &Load,
+        now: Timestamp,
+    ) {
+        if self.is_overtaken(caller, signed, load, now) {
+            self.overtaken.insert(key_of(signed));
+        }
+    }
+
+    /// Call it for each transfer that has joined `flow`. One that is overtaken there joins the other flow
+    /// too. Its first place stays taken, so a backlog is passed by no more than its flow has room for.
+    pub fn note_acceptance(
+        &mut self,
+        (caller, flow): (Caller, Flow),
+        signed: &SignedTransfer,
+        load: &Load,
+        now: Timestamp,
+    ) {
+        if flow != Flow::overtaken(caller) && self.is_overtaken(caller, signed, load, now) {
+            self.push(Flow::overtaken(caller), caller, signed);
+        }
+    }
+
+    fn is_overtaken(
+        &self,
+        caller: Caller,
+        signed: &SignedTransfer,
+        load: &Load,
+        now: Timestamp,
+    ) -> bool {
+        let (riders, transfer) = (Flow::new(caller, None), &signed.transfer);
+        let first = self.queue(Class::of(caller)).first_expiry(riders);
+        first.is_some_and(|first| {
+            is_far_behind(transfer.expires_at, first, load.limits.interval, now)
+        }) && !is_forwarded(caller)
+            && self.flow(caller, transfer.from) == riders
     }
 
     /// The entry's serial must be [`Self::accepted`].
@@ -189,8 +252,7 @@ impl<R> Backlog<R> {
 
     fn push(&mut self, flow: Flow, caller: Caller, signed: &SignedTransfer) {
         // A forwarder has shared its turns among its clients. By expiry, its backlog would pass them again.
-        let is_forwarded = caller.source == Source::FORWARDERS || caller.source.is_guest();
-        let order = if is_forwarded { Timestamp(0) } else { signed.transfer.expires_at };
+        let order = if is_forwarded(caller) { Timestamp(0) } else { signed.transfer.expires_at };
         let item = (key_of(signed), caller);
         self.queues[Class::of(caller) as usize].push(flow, order, 1, item);
     }

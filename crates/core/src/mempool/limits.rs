@@ -19,6 +19,13 @@ pub const EXPIRY_STEP_MS: u64 = 128;
 /// A sender is hot, and has a flow of its own, once it has lately offered this many transfers.
 pub const HOT_TRANSFERS_MIN: u32 = 8;
 
+/// A transfer with fewer intervals than this to live is about to expire. Behind a flood of ones with
+/// more, a fare is the oldest for long enough to be offered a few times.
+pub const SHORT_LIFE_INTERVALS: u32 = 10;
+
+/// Transfers that are remembered for having been refused behind such short ones.
+pub const OVERTAKEN_TRANSFERS_MAX: usize = 1 << 16;
+
 /// The depth of the queue for signature checks.
 pub const UNVERIFIED_TRANSFERS_MAX: u64 = 1 << 15;
 

@@ -26,6 +26,7 @@ mod lane;
 mod lifetime;
 pub mod limits;
 mod outlet;
+mod overtaken;
 mod pending;
 mod queue;
 mod review;
@@ -131,10 +132,11 @@ impl<R: Clone> Mempool<R> {
             }
             let Transfer { from, expires_at, .. } = signed.transfer;
             self.backlog.count_offer(from);
-            let flow = self.backlog.flow(*caller, from);
+            let flow = self.backlog.flow_of_offer(*caller, &signed, load, now);
             let ahead = ahead.entry(flow).or_insert(unverified);
             let judged = match &tip {
                 _ if !self.backlog.queue(class).has_room(flow, expires_at, *ahead, depth) => {
+                    self.backlog.note_refusal(*caller, &signed, load, now);
                     Err(Code::Overloaded)
                 }
                 Some(tip) => self.judge_new(tip, &signed, now, true),
@@ -180,8 +182,8 @@ impl<R: Clone> Mempool<R> {
                     verdict.repeat(row, signed, outcome);
                     continue;
                 }
-                let Transfer { from, expires_at, .. } = signed.transfer;
-                let flow = self.backlog.flow(*caller, from);
+                let expires_at = signed.transfer.expires_at;
+                let flow = self.backlog.flow_of_offer(*caller, &signed, load, now);
                 let has_room = self.backlog.queue(class).has_room(flow, expires_at, 0, depth);
                 let judged = (self.judge_new(tip, &signed, now, is_same_tip))
                     .and(times.check_margin(expires_at))
@@ -202,6 +204,7 @@ impl<R: Clone> Mempool<R> {
                     stage: Stage::Queued,
                 };
                 self.backlog.insert(flow, entry);
+                self.backlog.note_acceptance((*caller, flow), &signed, load, now);
             }
         }
         submissions

@@ -1,8 +1,9 @@
 //! A bounded deficit round robin over a tree of flows.
 //!
 //! Addresses take turns. Within an address its connections do. Within a connection the riders
-//! alternate with the hot senders, who take turns in their half. Within a flow the earliest expiry
-//! goes first. Room in the queue is divided in the same way, and nothing in it is ever evicted.
+//! alternate with the hot senders, who take turns in their half, and with any riders that are
+//! `overtaken`. Within a flow the earliest expiry goes first.
+//! Room in the queue is divided in the same way, and nothing in it is ever evicted.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -21,6 +22,11 @@ impl Flow {
     pub fn new(Caller { source, port }: Caller, hot_sender: Option<AccountId>) -> Self {
         let sender = hot_sender.map_or(0, |sender| sender.0.into());
         Self([source.0, port.into(), hot_sender.is_some().into(), sender])
+    }
+
+    /// A connection's riders that others of it have overtaken.
+    pub fn overtaken(Caller { source, port }: Caller) -> Self {
+        Self([source.0, port.into(), 2, 0])
     }
 }
 
@@ -63,6 +69,12 @@ impl<T> FairQueue<T> {
     /// The transfers of all flows at an address.
     pub fn address_size(&self, source: Source) -> u64 {
         self.root.children.get(&source.0).map_or(0, |address| address.size)
+    }
+
+    /// About when the transfer that a flow will send next expires.
+    pub fn first_expiry(&self, flow: Flow) -> Option<Timestamp> {
+        let node = flow.0.iter().try_fold(&self.root, |node, key| node.children.get(key))?;
+        node.steps.keys().next().map(|step| Timestamp(step * EXPIRY_STEP_MS))
     }
 
     /// How many addresses would take turns if this one had something queued.

@@ -65,6 +65,12 @@ pub const PAYER_FAVOUR: Duration = Duration::from_secs(120);
 
 pub const CONNECTIONS_MAX: usize = 16_384;
 
+/// At that bound, an address with up to so many, and up to such a part of all, counts as no larger than
+/// one with a single connection, if that is old.
+pub const FEW_CONNECTIONS_MAX: usize = 64;
+pub const FEW_CONNECTIONS_ONE_IN: usize = 16;
+pub const OLD_CONNECTION: Duration = Duration::from_secs(2);
+
 /// At that bound, one in so many may be waiting for its first turn. So a connection has about this
 /// many turns before it is the oldest.
 pub const NEWCOMERS_ONE_IN: usize = 16;
@@ -85,12 +91,24 @@ pub const CONNECTION_TURNS: usize = 16;
 /// How long one turn is. No read and no request is begun after it.
 pub const CONNECTION_TURN: Duration = Duration::from_millis(1);
 
+/// A connection that has paid for time has longer turns, in a second queue of the same size. One that
+/// is alone there gets a fifth of a thread beside any number of strangers, and they keep a fifth too.
+pub const PAID_TURN: Duration = Duration::from_millis(4);
+
+/// The time that one new transfer pays for, which is more than a request for it alone takes, and the
+/// most that a connection can save up.
+pub const PAID_TIME_A_TRANSFER: Duration = Duration::from_millis(1);
+pub const PAID_TIME_MAX: Duration = Duration::from_secs(1);
+
 /// One read of a socket, which can hold 1,500 requests.
 pub const SOCKET_READ_BYTES_MAX: usize = 16 << 10;
 
 /// While writes to a socket wait, so many must leave for each byte that is read. The shortest request
 /// then costs its client more than the head of its answer.
 pub const WRITTEN_BYTES_A_READ_BYTE: usize = 32;
+
+/// What can be saved up so. It must be more than one record of TLS, which is of no use until it is whole.
+pub const READ_CREDIT_BYTES_MAX: usize = 20 << 10;
 
 /// The pause after a connection could not be accepted, most likely for want of descriptors.
 pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -112,9 +130,12 @@ pub const OPEN_REQUEST_BYTES: usize = 4 << 10;
 /// What a connection is charged there for each block of trailers, which is the most that one decodes to.
 pub const TRAILERS_BYTES: usize = 3 * HEAD_BYTES_MAX as usize;
 
-/// And for each entry that may keep a buffer in its table of recent headers, of as many as that can have.
+/// And at most for each entry that may keep a buffer in its table of recent headers, of as many as that can have.
 pub const TABLE_ENTRY_BYTES: usize = 4 * HEAD_BYTES_MAX as usize;
 pub const TABLE_ENTRIES_MAX: usize = 128;
+
+/// HTTP/2 decompresses headers into buffers of this size, unless one is too long for that.
+pub const DECOMPRESSION_BUFFER_BYTES: usize = 4 << 10;
 
 /// Refusals that found no room in that bound, and wait on one connection. One more closes it.
 pub const UNCHARGED_REFUSALS_MAX: usize = 16;

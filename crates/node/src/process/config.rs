@@ -58,7 +58,7 @@ pub struct Api {
     /// concerns it.
     pub tls: Option<TlsFiles>,
     /// Off by default. With it, each client behind a proxy has its own share of the gateway. Without
-    /// it they have one between them, and a busy one once made every till wait 26 s. It is off because
+    /// it they take turns in one address's share, and one can use up its limits for all. It is off because
     /// whoever is listed can claim any address. Turn it on if clients come through an HTTP proxy that
     /// you run. See `journal/bug-shared-connection.md`.
     pub proxies: Option<Proxies>,

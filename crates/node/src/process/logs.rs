@@ -11,8 +11,10 @@ use std::{
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde_json::json;
-use tracing::{Event, Level, Subscriber, callsite::Identifier};
-use tracing_subscriber::{EnvFilter, Layer, layer::Context, prelude::*};
+use tracing::{Dispatch, Event, Level, Subscriber, callsite::Identifier};
+use tracing_subscriber::{
+    EnvFilter, Layer, fmt::writer::BoxMakeWriter, layer::Context, prelude::*,
+};
 
 use crate::limits::{LOG_BURST_LINES, LOG_LINE_GAP};
 
@@ -28,16 +30,26 @@ const FAILED: i32 = 1;
 /// `TOLLWAY_LOG` chooses what is logged, and `TOLLWAY_LOG_FORMAT` is `text` or `json`.
 pub fn start() {
     let filter = EnvFilter::try_from_env("TOLLWAY_LOG").unwrap_or_else(|_| DEFAULT_FILTER.into());
-    let logs = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(stderr)
-        .with_ansi(stderr().is_terminal())
-        .log_internal_errors(false);
+    let has_colours = stderr().is_terminal();
+    let format = if is_json() { Format::Json } else { Format::Text { has_colours } };
     // A program that embeds the node may have set up logs of its own, and those stay.
-    drop(match is_json() {
-        true => logs.json().flatten_event(true).finish().with(Rations::default()).try_init(),
-        false => logs.finish().with(Rations::default()).try_init(),
-    });
+    drop(subscriber(filter, format, BoxMakeWriter::new(stderr)).try_init());
+}
+
+enum Format {
+    Json,
+    Text { has_colours: bool },
+}
+
+fn subscriber(filter: EnvFilter, format: Format, writer: BoxMakeWriter) -> Dispatch {
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
+    let logs = logs.log_internal_errors(false);
+    match format {
+        Format::Json => logs.json().flatten_event(true).finish().with(Rations::default()).into(),
+        Format::Text { has_colours } => {
+            logs.with_ansi(has_colours).finish().with(Rations::default()).into()
+        }
+    }
 }
 
 fn is_json() -> bool {
@@ -134,16 +146,20 @@ mod tests {
 
     #[test]
     fn a_statement_that_runs_without_end_writes_little_and_silences_no_other() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        let logs = tracing_subscriber::fmt().with_writer(Arc::new(file.reopen().unwrap()));
-        let began = Instant::now();
-        tracing::subscriber::with_default(logs.finish().with(Rations::default()), || {
-            (0..100_000).for_each(|_| tracing::warn!("a peer's offence"));
-            tracing::warn!("something else");
-        });
-        let later = began.elapsed().div_duration_f64(LOG_LINE_GAP) as usize;
-        let (text, burst) = (fs::read_to_string(file.path()).unwrap(), LOG_BURST_LINES as usize);
-        assert!((burst..=burst + later).contains(&text.matches("offence").count()));
-        assert!(text.contains("something else"));
+        for format in [Format::Json, Format::Text { has_colours: false }] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            let writer = BoxMakeWriter::new(Arc::new(file.reopen().unwrap()));
+            let logs = subscriber(DEFAULT_FILTER.into(), format, writer);
+            let began = Instant::now();
+            tracing::dispatcher::with_default(&logs, || {
+                (0..100_000).for_each(|_| tracing::warn!("a peer's offence"));
+                tracing::warn!("something else");
+            });
+            let later = began.elapsed().div_duration_f64(LOG_LINE_GAP) as usize;
+            let (text, burst) =
+                (fs::read_to_string(file.path()).unwrap(), LOG_BURST_LINES as usize);
+            assert!((burst..=burst + later).contains(&text.matches("offence").count()));
+            assert!(text.contains("something else"));
+        }
     }
 }

@@ -34,8 +34,8 @@ pub enum Notice {
 pub struct Events {
     /// In a submission: how long the accepted rows are expected to wait in the gateway's queue.
     pub queue_wait: Option<Duration>,
-    /// In a submission: whether any row was accepted that was not pending already.
-    pub has_new_transfer: bool,
+    /// In a submission: how many rows were accepted that were not pending already.
+    pub new_transfers: usize,
     lookup: Arc<Lookup>,
     ready: VecDeque<Event>,
     /// Rows that were found in the ledger. Their certificates are made only once `ready` is empty.
@@ -64,7 +64,7 @@ impl Events {
         Self {
             deadline: lookup.node.host.clock() + wait,
             queue_wait: None,
-            has_new_transfer: false,
+            new_transfers: 0,
             lookup,
             ready: VecDeque::new(),
             located: VecDeque::new(),

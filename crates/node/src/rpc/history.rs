@@ -47,10 +47,19 @@ impl History {
     }
 
     pub async fn block(&self, height: Height) -> Result<Arc<Block>, Rejection> {
+        self.of_block(height, |block| block).await
+    }
+
+    /// Only `part` is kept for the request, which may have to wait long for its next turn.
+    async fn of_block<T: Send + 'static>(
+        &self,
+        height: Height,
+        part: fn(Arc<Block>) -> T,
+    ) -> Result<T, Rejection> {
         if let Some(block) = self.node.store.cached_block_at(height) {
-            return Ok(block);
+            return Ok(part(block));
         }
-        let read = self.read(async move |node| node.store.block_at(height).await);
+        let read = self.read(async move |node| node.store.block_at(height).await.map(part));
         read.await.ok_or_else(|| self.why_missing(height))
     }
 
@@ -96,7 +105,7 @@ impl History {
             }
             None => {
                 // Every opening succeeds, so counting them from the block's base gives the number.
-                let base = self.block(height).await?.header().carried;
+                let base = self.of_block(height, |block| block.header().carried).await?;
                 let mut accounts = base.accounts;
                 for later in base.height.next().0..=height.0 {
                     accounts += self.openings(Height(later)).await?.len() as u32;
@@ -107,28 +116,34 @@ impl History {
     }
 
     async fn openings(&self, height: Height) -> Result<Vec<u32>, Rejection> {
-        let block = self.block(height).await?;
-        let transfers = (0..).zip(block.transfers());
-        let openings = transfers.filter(|(_, signed)| matches!(signed.transfer.to, Payee::New(_)));
-        Ok(openings.map(|(index, _)| index).collect())
+        let openings = |block: Arc<Block>| {
+            let transfers = (0..).zip(block.transfers());
+            let openings = transfers.filter(|(_, it)| matches!(it.transfer.to, Payee::New(_)));
+            openings.map(|(index, _)| index).collect()
+        };
+        self.of_block(height, openings).await
     }
 
-    /// The entries of block `height` that hold the transfers at `indexes`, which ascend.
-    pub async fn excerpts(
+    /// What `extract` makes of the entries of block `height` that hold the transfers at `indexes`, which
+    /// ascend. The entries themselves are too large to keep until the request's next turn.
+    pub async fn excerpts<T: Send + 'static>(
         &self,
         height: Height,
         indexes: &[u32],
-    ) -> Result<Vec<Excerpt>, Rejection> {
+        extract: impl FnOnce(Vec<Excerpt>) -> T + Send + 'static,
+    ) -> Result<T, Rejection> {
         let Some(Commit { block, finality }) = self.in_memory(height).await else {
             let indexes = indexes.to_vec();
-            let read = self.read(async move |node| read_excerpts(&node, height, &indexes).await);
+            let read =
+                self.read(async move |node| read_excerpts(&node, height, &indexes, extract).await);
             return read.await.ok_or_else(|| self.why_missing(height));
         };
         let excerpt = |number: u32| {
             let blank = block.prove(finality.clone(), number as usize, Vec::new());
             Excerpt::new(block.batches()[number as usize].clone(), blank)
         };
-        Ok(entries_holding(&block.compact().entries, indexes).into_iter().map(excerpt).collect())
+        let numbers = entries_holding(&block.compact().entries, indexes);
+        Ok(extract(numbers.into_iter().map(excerpt).collect()))
     }
 
     /// What the store says of each transfer, or `None` where that may yet change.
@@ -177,7 +192,12 @@ impl History {
     }
 }
 
-async fn read_excerpts(node: &Node, height: Height, indexes: &[u32]) -> Option<Vec<Excerpt>> {
+async fn read_excerpts<T: Send + 'static>(
+    node: &Node,
+    height: Height,
+    indexes: &[u32],
+    extract: impl FnOnce(Vec<Excerpt>) -> T + Send + 'static,
+) -> Option<T> {
     let _hold = node.store.hold(height).await;
     let finality = node.store.finality(height).await?;
     let hash = finality.header.hash();
@@ -199,7 +219,7 @@ async fn read_excerpts(node: &Node, height: Height, indexes: &[u32]) -> Option<V
             };
             Some(Excerpt::new(Arc::new(batch), blank))
         };
-        numbers.into_iter().zip(batches).map(excerpt).collect()
+        numbers.into_iter().zip(batches).map(excerpt).collect::<Option<_>>().map(extract)
     };
     node.host.compute(Priority::Intake, assemble).await
 }

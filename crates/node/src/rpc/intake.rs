@@ -84,7 +84,7 @@ impl Intake {
 
         let mut events = Events::new(self.lookup.clone(), inbox, wait);
         events.queue_wait = Some(queue_wait);
-        events.has_new_transfer = refused.len() + repeated.len() < transfers.len();
+        events.new_transfers = transfers.len() - refused.len() - repeated.len();
         if !repeated.is_empty() {
             match self.watched.take(holder, repeated.len()) {
                 Ok(permit) => events.watch(repeated, permit),

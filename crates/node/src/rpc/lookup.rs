@@ -13,7 +13,7 @@ use tollway_protocol::{
     stream::{Event, Refusal, Row},
 };
 
-use super::{History, ReadLimiter, Rejections, tips};
+use super::{History, ReadLimiter, Rejections, history::Excerpt, tips};
 use crate::{Node, limits::CERTIFIED_AT_ONCE_MAX, store::Search};
 
 /// A transfer, and its row in the request.
@@ -121,8 +121,7 @@ impl Lookup {
 
     /// Reads the block, and decides each row by the transfer that has its sender and id there.
     pub async fn certify(&self, Located { height, candidates }: &Located) -> Outcome {
-        let mut findings = Findings::default();
-        self.compare(*height, candidates, &mut findings).await;
+        let findings = self.compare(*height, candidates).await;
         self.certificates.inc_by(findings.certified.len() as u64);
         self.conclude(findings).await
     }
@@ -160,44 +159,19 @@ impl Lookup {
         }
     }
 
-    async fn compare(&self, height: Height, candidates: &[Candidate], findings: &mut Findings) {
+    async fn compare(&self, height: Height, candidates: &[Candidate]) -> Findings {
         let indexes: Vec<u32> = candidates.iter().map(|it| it.index).collect();
-        let excerpts = match self.history.excerpts(height, &indexes).await {
-            Ok(excerpts) => excerpts,
+        let owned = candidates.to_vec();
+        let compare = move |excerpts| Findings::of_candidates(&owned, excerpts);
+        match self.history.excerpts(height, &indexes, compare).await {
+            Ok(findings) => findings,
             Err(missing) if missing.code == Code::Pruned => {
-                return candidates.iter().for_each(|it| findings.refuse(it.asked, Code::Pruned));
+                let mut findings = Findings::default();
+                candidates.iter().for_each(|it| findings.refuse(it.asked, Code::Pruned));
+                findings
             }
-            Err(_) => Vec::new(),
-        };
-        let mut candidates = candidates.iter().copied().peekable();
-        for excerpt in excerpts {
-            let (mut rows, mut slots) = (Vec::new(), Vec::new());
-            while let Some((slot, found)) = candidates.peek().and_then(|it| excerpt.at(it.index)) {
-                let Candidate { asked: asked @ (row, signed), has_expired, .. } =
-                    candidates.next().expect("just seen");
-                if *found == signed && slots.last() == Some(&slot) {
-                    // A proof names a slot once, and the request has these bytes twice.
-                    let inclusion = Box::new(excerpt.prove(vec![slot]));
-                    findings.certified.push(Event::Certified { rows: vec![row], inclusion });
-                } else if *found == signed {
-                    rows.push(row);
-                    slots.push(slot);
-                } else if found.transfer == signed.transfer || found.signature == signed.signature {
-                    // The payment was made, and this is a wrong copy of it or another signature
-                    // of its fields. Calling it absent would invite a second payment.
-                    findings.refuse(asked, Code::Duplicate);
-                } else if has_expired {
-                    findings.absent.push(asked);
-                } else {
-                    findings.unordered.push(asked);
-                }
-            }
-            if !rows.is_empty() {
-                let inclusion = Box::new(excerpt.prove(slots));
-                findings.certified.push(Event::Certified { rows, inclusion });
-            }
+            Err(_) => Findings::of_candidates(candidates, Vec::new()),
         }
-        findings.unreadable.extend(candidates.map(|it| it.asked));
     }
 
     /// Bytes that their sender never signed for this network may be a payment that another has made, or
@@ -257,6 +231,40 @@ fn has_sender(state: &State, (_, signed): &Asked) -> bool {
 }
 
 impl Findings {
+    fn of_candidates(candidates: &[Candidate], excerpts: Vec<Excerpt>) -> Self {
+        let mut findings = Self::default();
+        let mut candidates = candidates.iter().copied().peekable();
+        for excerpt in excerpts {
+            let (mut rows, mut slots) = (Vec::new(), Vec::new());
+            while let Some((slot, found)) = candidates.peek().and_then(|it| excerpt.at(it.index)) {
+                let Candidate { asked: asked @ (row, signed), has_expired, .. } =
+                    candidates.next().expect("just seen");
+                if *found == signed && slots.last() == Some(&slot) {
+                    // A proof names a slot once, and the request has these bytes twice.
+                    let inclusion = Box::new(excerpt.prove(vec![slot]));
+                    findings.certified.push(Event::Certified { rows: vec![row], inclusion });
+                } else if *found == signed {
+                    rows.push(row);
+                    slots.push(slot);
+                } else if found.transfer == signed.transfer || found.signature == signed.signature {
+                    // The payment was made, and this is a wrong copy of it or another signature
+                    // of its fields. Calling it absent would invite a second payment.
+                    findings.refuse(asked, Code::Duplicate);
+                } else if has_expired {
+                    findings.absent.push(asked);
+                } else {
+                    findings.unordered.push(asked);
+                }
+            }
+            if !rows.is_empty() {
+                let inclusion = Box::new(excerpt.prove(slots));
+                findings.certified.push(Event::Certified { rows, inclusion });
+            }
+        }
+        findings.unreadable.extend(candidates.map(|it| it.asked));
+        findings
+    }
+
     fn locate(&mut self, Position { height, index }: Position, asked: Asked, has_expired: bool) {
         self.candidates.entry(height).or_default().push(Candidate { index, asked, has_expired });
     }

@@ -15,13 +15,13 @@ impl ReadLimiter {
     }
 
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let turn = self.turns.take().await;
-        // The work holds the turn, since it goes on if its client hangs up.
-        let work = move || {
-            let _held_until_the_end = turn;
-            work()
-        };
-        self.host.compute(Priority::Background, work).await
+        let host = self.host.clone();
+        let work = async move { host.compute(Priority::Background, work).await };
+        match self.turns.finish(&self.host, work).await {
+            Some(result) => result,
+            // The node is stopping.
+            None => std::future::pending().await,
+        }
     }
 }
 

@@ -76,7 +76,8 @@ async fn report_ordered(
     let Position { height, index } = position;
     // The live ids and the store may be one block ahead of the tip.
     tips::wait_for(node, |tip| tip.ordered.height >= height).await?;
-    let excerpt = history.excerpts(height, &[index]).await?.pop().ok_or(Code::NotReady)?;
+    let excerpt =
+        history.excerpts(height, &[index], |mut all| all.pop()).await?.ok_or(Code::NotReady)?;
     let (slot, &signed) = excerpt.at(index).ok_or(Code::NotReady)?;
     let certificate = Certificate { transfers: vec![signed], inclusion: excerpt.prove(vec![slot]) };
     let mut report = TransferReport {

@@ -13,7 +13,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use commonware_macros::select;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{
@@ -91,16 +90,10 @@ impl Queries {
             place
         };
         scopeguard::defer! { self.waiting.lock().queries.remove(&place); }
-        let take_turn = async {
-            let _ = self.due.send((place, self.turns.take().await));
-            std::future::pending().await
-        };
-        let answers = select! {
-            answers = answered => answers.ok(),
-            never = take_turn => never,
-        };
+        let due = self.due.clone();
+        let _waiting = self.turns.when_due(move |turn| drop(due.send((place, turn))));
         // The node is stopping, and no answer is better than a wrong one.
-        let Some(answers) = answers else { return std::future::pending().await };
+        let Ok(answers) = answered.await else { return std::future::pending().await };
         answers
     }
 

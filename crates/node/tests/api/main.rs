@@ -5,6 +5,9 @@
 mod bad_input;
 mod commits;
 mod connections;
+#[path = "../../src/fuzz/edits.rs"]
+mod edits;
+mod fuzz;
 mod payments;
 mod reads;
 mod served;

@@ -1,25 +1,34 @@
 //! Clients that take what they can of a node, and give nothing back.
 
 use std::{
-    net::{Ipv4Addr, SocketAddr},
+    net::{Ipv4Addr, SocketAddr, TcpListener},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
+    time::Duration,
 };
 
-use axum::routing::get;
-use futures::{FutureExt, future::select_all};
+use axum::{Extension, Json, Router, routing::get};
+use futures::{
+    FutureExt,
+    future::{select_all, try_join_all},
+};
+use parking_lot::Mutex;
 use reqwest::{Client, Response};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
+    sync::oneshot::Sender,
 };
 use tollway_node::{
-    limits::{LOOKED_UP_TRANSFERS_MAX, STREAMS_MAX},
-    rpc::http::{ForwardingHeader, Proxies, Resources, Server},
+    limits::{LOOKED_UP_TRANSFERS_MAX, RECEIVE_TIMEOUT, STREAMS_MAX},
+    rpc::{
+        Holder,
+        http::{ForwardingHeader, Proxies, Resources, Server},
+    },
 };
-use tollway_protocol::limits::SUBMISSION_TRANSFERS_MAX;
+use tollway_protocol::{encode, limits::SUBMISSION_TRANSFERS_MAX, stream::Submission};
 
 use crate::served::{AMPLE, Served, eventually, listen, serve, unsigned};
 
@@ -46,7 +55,7 @@ async fn connect(from: Ipv4Addr, to: SocketAddr) -> TcpStream {
     socket.connect(to).await.unwrap()
 }
 
-fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+pub fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     let length = (payload.len() as u32).to_be_bytes();
     [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
 }
@@ -146,10 +155,10 @@ fn listen_and_count(served: &Served) -> (SocketAddr, Arc<AtomicUsize>) {
         (Server::new(served.gateway.clone(), AMPLE), Arc::new(AtomicUsize::new(0)));
     let counter = count.clone();
     let counted = async move || {
-        std::thread::sleep(std::time::Duration::from_micros(100));
+        std::thread::sleep(Duration::from_micros(100));
         [("etag", format!("{:0>200}", counter.fetch_add(1, Ordering::Relaxed)))]
     };
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (address, router) = (listener.local_addr().unwrap(), server.router());
     let router = router.route("/long", get(async || vec![0_u8; LONG_BYTES]));
     tokio::spawn(server.serve(router.route("/counted", get(counted)), listener));
@@ -174,6 +183,58 @@ fn a_request_does_not_wait_for_another_addresses_backlog() {
         let status = http2_client(stranger(2)).get(format!("http://{address}/v1/status"));
         assert!(status.send().await.unwrap().status().is_success());
         assert!(answered.load(Ordering::Relaxed) < CONNECTIONS * EACH / 2);
+    });
+}
+
+/// Serves until the sender is dropped. With one thread, the order in which tasks run does not depend
+/// on the machine.
+fn serve_on_one_thread(server: Server, router: Router, listener: TcpListener) -> Sender<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (stop, stopped) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || {
+        runtime.spawn(server.serve(router, listener));
+        runtime.block_on(stopped)
+    });
+    stop
+}
+
+/// Each request here is longer than a turn, so requests count turns.
+#[test]
+fn a_connection_that_pays_does_not_wait_for_a_round_of_all_strangers() {
+    const STRANGERS: u8 = 200;
+    const REQUESTS: usize = 8;
+    serve(async |served| {
+        let order = Arc::new(Mutex::new(Vec::new()));
+        let work = |is_payers| {
+            let order = order.clone();
+            get(async move || {
+                std::thread::sleep(Duration::from_millis(5));
+                order.lock().push(is_payers);
+            })
+        };
+        let server = Server::new(served.gateway.clone(), AMPLE);
+        let router = server.router().route("/payer", work(true)).route("/stranger", work(false));
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, client) = (listener.local_addr().unwrap(), http2_client(stranger(0)));
+        let _stop = serve_on_one_thread(server, router, listener);
+        let served = Served { address, client, ..served };
+        let fares: Vec<_> = (0..1000).map(|_| served.sign(unsigned(1, 2, 5))).collect();
+        for some in fares.chunks(250) {
+            served.submit(some).await;
+        }
+
+        for number in 1..=STRANGERS {
+            let mut socket = connect(stranger(number), address).await;
+            socket.write_all(&requests(HEAD, "/stranger", 100)).await.unwrap();
+            tokio::spawn(async move { until_closed(&mut socket).await });
+        }
+        eventually(async || (order.lock().len() > 2 * usize::from(STRANGERS)).then_some(())).await;
+        try_join_all((0..REQUESTS).map(|_| served.get("/payer").send())).await.unwrap();
+        let order = order.lock();
+        let mut between: Vec<_> = order.split(|&is_payers| is_payers).map(<[_]>::len).collect();
+        between.sort_unstable();
+        let usual = between[REQUESTS / 2];
+        assert!(usual < usize::from(STRANGERS) / 4, "it waits for {usual} strangers");
     });
 }
 
@@ -247,14 +308,8 @@ fn connections_that_come_faster_than_they_are_served_do_not_displace_one_that_is
             socket.write_all(b"GET /nowhere HTTP/1.1\r\n\r\n").await.unwrap();
             sockets.push(socket);
         }
-        // With one thread, the order in which tasks run does not depend on the machine.
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let (_stop, stopped) = tokio::sync::oneshot::channel::<()>();
-        std::thread::spawn(move || {
-            let router = server.router();
-            runtime.spawn(server.serve(router, listener));
-            runtime.block_on(stopped)
-        });
+        let router = server.router();
+        let _stop = serve_on_one_thread(server, router, listener);
         assert!(sockets[0].read(&mut [0]).await.is_ok_and(|length| length > 0));
     });
 }
@@ -338,6 +393,28 @@ fn clients_have_shares_of_their_own_only_behind_a_listed_proxy() {
 }
 
 #[test]
+fn clients_that_an_unlisted_proxy_names_take_turns_as_connections_of_its_address() {
+    serve(async |served| {
+        let server = Server::new(served.gateway.clone(), AMPLE);
+        let who = async |Extension(Holder { caller, .. })| Json((caller.source.0, caller.port));
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, router) = (listener.local_addr().unwrap(), server.router());
+        tokio::spawn(server.serve(router.route("/who", get(who)), listener));
+        let served = Served { address, client: http2_client(stranger(1)), ..served };
+        let caller = async |name, value| -> (u64, u16) {
+            served.get("/who").header(name, value).send().await.unwrap().json().await.unwrap()
+        };
+        let (source, _) = caller("accept", "*/*").await;
+        let till = caller("x-forwarded-for", "10.0.0.1").await;
+        assert_eq!(till.0, source);
+        assert_eq!(caller("x-forwarded-for", "6.6.6.6, 10.0.0.1").await, till);
+        assert_ne!(caller("x-forwarded-for", "10.0.0.2").await, till);
+        let [one, other] = ["for=10.0.0.1", "for=10.0.0.2"].map(|it| caller("forwarded", it));
+        assert_ne!(one.await, other.await);
+    });
+}
+
+#[test]
 fn answers_that_a_proxys_client_leaves_unread_are_dropped_when_it_gives_way() {
     serve(async |served| {
         let header = ForwardingHeader::XForwardedFor;
@@ -381,6 +458,84 @@ fn a_request_is_read_while_a_long_answer_leaves_slowly_on_its_connection() {
             read += socket.read(&mut [0; 4096]).await.unwrap();
             assert!(read < LONG_BYTES / 2, "the request waits for the long answer");
         }
+    });
+}
+
+/// A connection on which a long answer has backed up, and which has then sent the head of a look-up.
+async fn behind_long_answer(served: &Served) -> TcpStream {
+    let mut socket = connect(stranger(1), listen_and_count(served).0).await;
+    let mut bytes = requests(GET, "/long", 1);
+    bytes.extend(frame(4, 0, 0, &[0, 4, 0x40, 0, 0, 0]));
+    bytes.extend(frame(8, 0, 0, &[0x40, 0, 0, 0]));
+    socket.write_all(&bytes).await.unwrap();
+    read_answers(&mut socket, 1 << 20).await;
+    let head = b"\x83\x86\x04\x1a/v1/certificates?wait_ms=0\x0f\x10\x18application/octet-stream";
+    // The node's own window counts only once its settings are acknowledged.
+    socket.write_all(&[frame(4, 1, 0, &[]), frame(1, 4, 3, head)].concat()).await.unwrap();
+    socket
+}
+
+/// Sends the body of that look-up.
+fn body_frames(body: &[u8]) -> Vec<u8> {
+    let frames = body.chunks(1 << 14).flat_map(|part| frame(0, 0, 3, part));
+    frames.chain(frame(0, 1, 3, &[])).collect()
+}
+
+/// Reads about so many bytes, or until the look-up is answered, and then gives that answer's head.
+async fn read_answers(socket: &mut (impl AsyncRead + Unpin), bytes: usize) -> Option<Vec<u8>> {
+    let mut read = 0;
+    while read < bytes {
+        let mut head = [0; 9];
+        socket.read_exact(&mut head).await.unwrap();
+        let mut payload = vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize];
+        read += socket.read_exact(&mut payload).await.unwrap();
+        if (head[3], head[8]) == (1, 3) {
+            return Some(payload);
+        }
+    }
+    None
+}
+
+/// How HTTP/2 encodes the status 400.
+const BAD_REQUEST: u8 = 0x8c;
+
+#[test]
+fn a_body_is_not_read_at_the_pace_of_a_long_answer_on_its_connection() {
+    serve(async |served| {
+        let (mut reader, mut writer) = behind_long_answer(&served).await.into_split();
+        // Junk is answered as soon as all of it is there.
+        let frames = body_frames(&vec![0; 900_000]);
+        let (mut unsent, mut read) = (&frames[..], 0);
+        while read_answers(&mut reader, 1 << 16).await.is_none() {
+            read += 1 << 16;
+            assert!(read < LONG_BYTES / 2, "the body waits for the long answer");
+            while !unsent.is_empty()
+                && let Some(written) = writer.write(unsent).now_or_never()
+            {
+                unsent = &unsent[written.unwrap()..];
+            }
+            // The answer stays backed up only if it is read slowly.
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    });
+}
+
+#[test]
+fn a_body_is_not_called_slow_for_time_in_which_the_node_was_not_reading() {
+    serve(async |served| {
+        let mut socket = behind_long_answer(&served).await;
+        // Frames of no known kind use up whatever the node would read meanwhile.
+        let mut bytes = frame(0x77, 0, 0, &[0; 1 << 14]).repeat(4);
+        let transfers = vec![served.sign(unsigned(1, 2, 5))];
+        bytes.extend(body_frames(&encode(&Submission { network: served.spec.id(), transfers })));
+        let ((mut reader, mut writer), pause) = (socket.split(), RECEIVE_TIMEOUT * 11 / 10);
+        let read_late = async {
+            read_answers(&mut reader, 1 << 18).await;
+            tokio::time::sleep(pause).await;
+            read_answers(&mut reader, usize::MAX).await
+        };
+        let (_, head) = tokio::join!(writer.write_all(&bytes), read_late);
+        assert_ne!(head.unwrap()[0], BAD_REQUEST);
     });
 }
 

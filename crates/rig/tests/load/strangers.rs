@@ -52,6 +52,36 @@ async fn a_flood_of_requests_to_half_of_the_validators_does_not_stop_the_chain()
     until_ten_more_blocks(&site.network, 3).await
 }
 
+/// How long a process's threads have run, in hundredths of a second: those that serve clients, and
+/// those that run its other tasks, such as votes.
+fn ticks(process_id: u32) -> [u64; 2] {
+    let process = procfs::process::Process::new(process_id as i32).unwrap();
+    let threads: Vec<_> = process.tasks().unwrap().flatten().flat_map(|it| it.stat()).collect();
+    ["clients", "tokio"].map(|name| {
+        threads.iter().filter(|it| it.comm.starts_with(name)).map(|it| it.utime + it.stime).sum()
+    })
+}
+
+/// Whether a flood stops the chain depends on the machine. Where its work is done does not.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_flood_of_requests_is_not_served_on_the_threads_that_carry_votes() -> Result<()> {
+    let setup = Setup { validators: 1, ..Setup::default() };
+    let Site { network, .. } = &Site::launch(&setup, &Funding::uniform(100, 1000)).await;
+    let process_id = network.process(0)?.id();
+    let (before, mut floods) = (ticks(process_id), JoinSet::new());
+    for _ in 0..4 {
+        floods.spawn(flood(api_address(network, 0)));
+    }
+    let used = || [0, 1].map(|kind| ticks(process_id)[kind].saturating_sub(before[kind]));
+    network.until("the flood is served", async || used().iter().sum::<u64>() >= 200).await?;
+    let [clients, votes] = used();
+    assert!(
+        votes < clients,
+        "the threads of votes ran for {votes} ticks, and clients' for {clients}"
+    );
+    until_ten_more_blocks(network, 0).await
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn idle_connections_leave_a_node_the_files_that_it_needs() -> Result<()> {
     const FILES: usize = 400;

@@ -249,3 +249,50 @@ fn a_backlog_drains_in_order_from_full_blocks_while_a_till_waits_under_two_inter
     assert!(10 * worst_ms <= 11 * in_order_ms);
     assert!(till_worst_ms < 2 * BLOCK_MS);
 }
+
+/// On one connection, a busy client offers three times what blocks take, from ever new riders.
+/// A till offers each of its fares once in an interval until it is accepted, just after the busy client
+/// if `is_queue_full`. Returns their longest wait in blocks.
+fn wait_behind_short_lives(busy_life_ms: u64, is_queue_full: bool) -> u64 {
+    const BUDGET: u64 = 40;
+    let mut network = Network::new(1);
+    network.budget = BUDGET;
+    let (mut riders, mut fares, mut longest) = (100.., BTreeMap::new(), 0);
+    for block in 0.. {
+        if (5..15).contains(&block) {
+            fares.insert(AccountId(block as u32), (block, network.payment(block as u32, 0, 2)));
+        }
+        for step in 0..STEPS_A_BLOCK {
+            let expires_at = Timestamp(network.now.0 + busy_life_ms);
+            let sign = |rider| {
+                network.node.sign(Transfer { expires_at, ..network.payment(rider, 0, 2).transfer })
+            };
+            let busy = riders.by_ref().take((3 * BUDGET / STEPS_A_BLOCK) as usize).map(sign);
+            let mut rows: Vec<_> = busy.collect();
+            if step == STEPS_A_BLOCK / 2 {
+                let unaccepted = fares.values().map(|&(_, fare)| fare);
+                let pending = &network.gateways[0].backlog.pending;
+                let place = if is_queue_full { rows.len() } else { 0 };
+                rows.splice(place..place, unaccepted.filter(|fare| !pending.holds(fare)));
+            }
+            network.offer(0, TILL, &rows);
+            network.step();
+        }
+        for signed in network.lead().transfers() {
+            fares.remove(&signed.transfer.from);
+        }
+        longest = fares.values().map(|(since, _)| block - since).fold(longest, u64::max);
+        if longest > 20 || block >= 15 && fares.is_empty() {
+            break;
+        }
+    }
+    longest
+}
+
+#[test]
+fn short_lives_do_not_hold_up_another_clients_fares_on_the_same_connection() {
+    for life_ms in [1400, 2000, 4000] {
+        let waits = [true, false].map(|is_full| wait_behind_short_lives(life_ms, is_full));
+        assert!(waits.iter().all(|&wait| wait <= 4), "{waits:?} blocks behind {life_ms} ms");
+    }
+}

@@ -4,7 +4,7 @@ use std::{convert::Infallible, sync::Arc};
 
 use axum::{
     Extension, Json,
-    body::Body,
+    body::{Body, HttpBody},
     extract::State,
     http::{
         HeaderMap,
@@ -13,6 +13,8 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures::stream::iter;
+use serde::Serialize;
+use tokio::runtime::Handle;
 use tollway_protocol::{
     AccountId, Code, Height,
     api::{
@@ -65,14 +67,36 @@ pub(super) async fn transfers(
         let block = api.gateway.block_contents(height).await?;
         return Ok(([(CONTENT_TYPE, stream::CONTENT_TYPE)], binary(block, permit)).into_response());
     }
-    let _turn = api.quotas.pages.take().await;
-    let block = api.gateway.block_contents(height).await?;
-    let limit = limit.unwrap_or(PAGE_TRANSFERS_MAX).clamp(1, PAGE_TRANSFERS_MAX);
-    let all = block.iter().flat_map(|block| block.transfers());
-    let transfers = all.skip(start as usize).take(limit as usize).map(|&t| t.into()).collect();
-    let total = block.as_ref().map_or(0, |block| block.header().transfers);
-    let next = start.checked_add(limit).filter(|&next| next < total);
-    Ok(Json(BlockTransfers { height, start, transfers, next }).into_response())
+    let gateway = api.gateway.clone();
+    let make = async move {
+        let block = gateway.block_contents(height).await?;
+        let limit = limit.unwrap_or(PAGE_TRANSFERS_MAX).clamp(1, PAGE_TRANSFERS_MAX);
+        let all = block.iter().flat_map(|block| block.transfers());
+        let transfers = all.skip(start as usize).take(limit as usize).map(|&t| t.into()).collect();
+        let total = block.as_ref().map_or(0, |block| block.header().transfers);
+        let next = start.checked_add(limit).filter(|&next| next < total);
+        Ok(BlockTransfers { height, start, transfers, next })
+    };
+    page(api, holder, make).await
+}
+
+/// Makes a page in one of the turns for that, and writes it as JSON.
+async fn page<T: Serialize + Send + 'static>(
+    api: Api,
+    holder: Holder,
+    make: impl Future<Output = Result<T, Rejection>> + Send + 'static,
+) -> Result<Response, Rejection> {
+    let (turns, clients_runtime) = (api.quotas.pages.clone(), Handle::current());
+    let stopping = api.gateway.rejections.retry(Code::NotReady);
+    let work = async move {
+        let page = make.await?;
+        // Megabytes of JSON would hold up other clients' sockets.
+        let answer = api.gateway.limiter.compute(move || Json(page).into_response()).await;
+        let size = answer.body().size_hint().lower() as usize;
+        Ok((answer, api.take(&api.quotas.unsent_bytes, &holder, size)?))
+    };
+    let made = turns.run(move |task| drop(clients_runtime.spawn(task)), work).await;
+    made.unwrap_or(Err(stopping)).map(|(answer, _charged_until_taken)| answer)
 }
 
 /// Encodes a few entries at a time, as the client takes them. A piece for each entry could be tiny
@@ -108,11 +132,8 @@ pub(super) async fn feed(
 ) -> Result<Response, Rejection> {
     let _waiting = api.take(&api.quotas.waiting_requests, &holder, 1)?;
     api.gateway.await_execution(query.height).await?;
-    let _turn = api.quotas.pages.take().await;
-    let page = api.gateway.feed(query).await?;
-    // Megabytes of JSON would hold up other clients' sockets.
-    let write = move || Json(page).into_response();
-    Ok(api.gateway.limiter.compute(write).await)
+    let gateway = api.gateway.clone();
+    page(api, holder, async move { gateway.feed(query).await }).await
 }
 
 /// An account's statement, a page at a time

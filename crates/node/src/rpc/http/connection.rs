@@ -27,9 +27,11 @@ use tokio::{
 
 use super::{
     Api, Proxies, Tls,
+    allowance::Allowance,
     frames::Metered,
+    quota::Quotas,
     requests::Requests,
-    socket::{Socket, TurnEnd},
+    socket::{Socket, Throttle},
 };
 use crate::{
     limits::{
@@ -85,15 +87,15 @@ impl Connection {
         #[cfg(target_os = "linux")]
         let _ = socket2::SockRef::from(&socket)
             .set_tcp_notsent_lowat(crate::limits::SOCKET_UNSENT_BYTES_MAX);
-        let end = TurnEnd::new();
+        let (allowance, throttle) = (Allowance::default(), Throttle::default());
+        let socket = Socket::new(socket, allowance.clone(), throttle.clone());
         let work = async {
             match tls {
                 Some(Tls(acceptor)) => {
-                    let socket = Socket::new(socket, end.clone());
                     let socket = timeout(RECEIVE_TIMEOUT, acceptor.accept(socket)).await??;
-                    self.serve_requests(socket, &end).await;
+                    self.serve_requests(socket, &allowance, &throttle).await;
                 }
-                None => self.serve_requests(Socket::new(socket, end.clone()), &end).await,
+                None => self.serve_requests(socket, &allowance, &throttle).await,
             }
             Ok(())
         };
@@ -101,13 +103,16 @@ impl Connection {
         let mut work = pin!(unconstrained(work));
         let mut until_first_turn = Some(newcomer);
         loop {
-            let turn = self.api.quotas.sockets.take_for(self.holder.caller).await;
+            let Quotas { sockets, paid_sockets, .. } = &*self.api.quotas;
+            let turns = if allowance.has_paid_time() { paid_sockets } else { sockets };
+            let turn = turns.take_for(self.holder.caller).await;
             // The runtime serves tasks in order of waking. Only if turns are held in its queue do
             // they run out, and decide the order.
             requeue().await;
             drop(until_first_turn.take());
-            end.begin_turn();
-            if let Poll::Ready(result) = futures::poll!(&mut work) {
+            let one_turn =
+                poll_fn(|context| Poll::Ready(allowance.in_turn(|| work.poll_unpin(context))));
+            if let Poll::Ready(result) = one_turn.await {
                 return result;
             }
             drop(turn);
@@ -118,14 +123,17 @@ impl Connection {
     async fn serve_requests(
         &self,
         socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-        end: &TurnEnd,
+        allowance: &Allowance,
+        throttle: &Throttle,
     ) {
         let permit = self.api.quotas.open_requests.nothing(&self.holder);
-        let socket = Metered::new(socket, permit, self.holder.closer.clone());
+        let socket = Metered::new(socket, permit, self.holder.closer.clone(), throttle.clone());
         let requests = Requests::new(self.api.clone(), self.router.clone(), &self.holder);
         let (started, to_run) = unbounded();
         let streams = Streams { started, closer: Arc::default() };
-        let service = service_fn(|request: Request<Incoming>| {
+        let service = service_fn(|mut request: Request<Incoming>| {
+            request.extensions_mut().insert(throttle.clone());
+            request.extensions_mut().insert(allowance.clone());
             let client = self.client_behind_proxy(&request, &streams);
             requests.answer(request, client).map(Ok::<_, Infallible>)
         });
@@ -133,7 +141,7 @@ impl Connection {
         let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), service));
         let mut running = pin!(to_run.for_each_concurrent(None, async |(mut stream, closer)| {
             let stream = poll_fn(|context| {
-                std::task::ready!(end.poll_time_left(context));
+                std::task::ready!(allowance.poll_time_left(context));
                 stream.poll_unpin(context)
             });
             match closer {

@@ -1,9 +1,11 @@
 //! What HTTP/2 keeps for a connection and never shows to a request. It is counted from the frames.
 //!
 //! - Trailers are decoded and kept until their stream ends, even if nobody will read them.
-//! - A path or an authority in the table of recent headers keeps the whole buffer that it came in.
+//! - A path or an authority in the table of recent headers keeps the whole buffer that it came in,
+//!   or that it was decompressed into.
 
 use std::{
+    collections::VecDeque,
     io::{self, IoSlice},
     pin::Pin,
     task::{Context, Poll, ready},
@@ -11,13 +13,15 @@ use std::{
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use super::socket::Throttle;
 use crate::{
-    limits::{TABLE_ENTRIES_MAX, TABLE_ENTRY_BYTES, TRAILERS_BYTES},
+    limits::{DECOMPRESSION_BUFFER_BYTES, TABLE_ENTRIES_MAX, TABLE_ENTRY_BYTES, TRAILERS_BYTES},
     rpc::quota::{Closer, Permit},
 };
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const FRAME_HEAD_BYTES: usize = 9;
+const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const CONTINUATION: u8 = 9;
 const PADDED: u8 = 0x08;
@@ -30,6 +34,7 @@ pub struct Metered<S> {
     frames: Frames,
     permit: Permit,
     closer: Option<Closer>,
+    throttle: Throttle,
 }
 
 #[derive(Default)]
@@ -43,10 +48,29 @@ struct Frames {
     before_block: usize,
     block: usize,
     after_block: usize,
+    body: usize,
     last_stream: u32,
     trailers: usize,
     fields: Fields,
-    table_entries: usize,
+    table: Table,
+}
+
+/// The buffers that the table of recent headers may keep.
+///
+/// Entries that came close together keep the same buffer. So each is charged for what was put in
+/// buffers of its kind since the entry before it, and the first, which every client has, for nothing.
+#[derive(Default)]
+struct Table {
+    /// The charges of the latest entries, oldest first.
+    entries: VecDeque<usize>,
+    bytes: usize,
+    /// After a frame that HTTP/2 may skip or decode in parts, which entries it has dropped is unknown.
+    is_uncertain: bool,
+    /// Where the last plain entry was among the bytes read.
+    plain_at: Option<usize>,
+    /// The bytes of compressed strings since the last compressed entry, and the longest ever.
+    compressed_since: Option<usize>,
+    longest_compressed: usize,
 }
 
 /// How far a block of headers has been read (RFC 7541).
@@ -57,22 +81,29 @@ struct Fields {
     string_bytes: usize,
     /// The strings that this field has yet to begin.
     strings: u8,
+    is_compressed: bool,
+    /// Whether this field joins the table, and may keep a buffer there.
+    is_entry: bool,
 }
 
 impl Frames {
-    /// One entry is free, since every client has an authority.
     fn bytes_held(&self) -> usize {
-        let entries = self.table_entries.min(TABLE_ENTRIES_MAX).saturating_sub(1);
-        // A buffer is at most twice as long as what was read into it.
-        (entries * TABLE_ENTRY_BYTES).min(2 * self.bytes) + self.trailers * TRAILERS_BYTES
+        self.table.bytes + self.trailers * TRAILERS_BYTES
     }
 
-    fn read(&mut self, mut bytes: &[u8]) {
+    /// Returns how many of them are of requests' bodies.
+    fn read(&mut self, mut bytes: &[u8]) -> usize {
+        let mut of_bodies = 0;
         while !self.is_http1 && !bytes.is_empty() {
+            let is_body = self.body > 0;
             let taken = self.take(bytes);
+            if is_body {
+                of_bodies += taken;
+            }
             self.bytes += taken;
             bytes = &bytes[taken..];
         }
+        of_bodies
     }
 
     /// Returns how many it took, which is at least one.
@@ -91,11 +122,14 @@ impl Frames {
             return up_to(&mut self.before_block);
         } else if self.block > 0 {
             let taken = up_to(&mut self.block);
-            let entries = bytes[..taken].iter().filter(|&&byte| self.fields.begins_entry(byte));
-            self.table_entries += entries.count();
+            for (position, &byte) in (self.bytes..).zip(&bytes[..taken]) {
+                self.fields.take(byte, position, &mut self.table);
+            }
             return taken;
         } else if self.after_block > 0 {
             return up_to(&mut self.after_block);
+        } else if self.body > 0 {
+            return up_to(&mut self.body);
         } else {
             self.head.push(bytes[0]);
             if let Ok(head) = self.head[..].try_into() {
@@ -124,16 +158,18 @@ impl Frames {
                 let padding_length = if self.has_padding_length { 1 } else { 0 };
                 self.block = length.saturating_sub(padding_length + self.before_block);
                 self.fields = Fields::default();
+                self.table.is_uncertain |= flags & PRIORITY != 0;
             }
-            CONTINUATION => self.block = length,
+            CONTINUATION => (self.block, self.table.is_uncertain) = (length, true),
+            DATA => self.body = length,
             _ => self.after_block = length,
         }
     }
 }
 
 impl Fields {
-    /// Takes a byte, and returns whether it begins a field that joins the table and may keep a buffer.
-    fn begins_entry(&mut self, byte: u8) -> bool {
+    /// `position` is the byte's among all that were read.
+    fn take(&mut self, byte: u8, position: usize, table: &mut Table) {
         let low_bits = usize::from(byte & 0x7f);
         if let Some((shift, is_length)) = self.integer {
             if is_length {
@@ -141,11 +177,20 @@ impl Fields {
             }
             self.integer = (byte >= 0x80).then_some((shift.min(21) + 7, is_length));
         } else if self.string_bytes > 0 {
+            if self.is_compressed {
+                table.count_compressed_byte(self.string_bytes);
+            }
             self.string_bytes -= 1;
         } else if self.strings > 0 {
             self.strings -= 1;
             self.string_bytes = low_bits;
             self.integer = (low_bits == 0x7f).then_some((0, true));
+            self.is_compressed = byte >= 0x80;
+            match (self.is_entry && self.strings == 0, self.is_compressed) {
+                (true, true) => table.add_compressed(),
+                (true, false) => table.add_plain(position),
+                (false, _) => {}
+            }
         } else {
             let (mask, has_value) = match byte {
                 0x80.. => (0x7f, false),
@@ -159,15 +204,49 @@ impl Fields {
                 self.strings = if index == 0 { 2 } else { 1 };
             }
             // These indexes name ordinary headers, whose values are copied.
-            return mask == 0x3f && !(15..=61).contains(&index);
+            self.is_entry = mask == 0x3f && !(15..=61).contains(&index);
         }
-        false
+    }
+}
+
+impl Table {
+    /// A buffer is at most twice as long as what was read into it.
+    fn add_plain(&mut self, position: usize) {
+        let since = position - self.plain_at.replace(position).unwrap_or(position);
+        self.add(2 * since);
+    }
+
+    /// Twice a string's length is set aside for it, and as much may be left unused before that.
+    fn add_compressed(&mut self) {
+        let buffer = DECOMPRESSION_BUFFER_BYTES.max(4 * self.longest_compressed);
+        let since = self.compressed_since.replace(0).unwrap_or(0);
+        self.add(buffer.min(4 * since));
+    }
+
+    fn count_compressed_byte(&mut self, left_of_string: usize) {
+        self.longest_compressed = self.longest_compressed.max(left_of_string);
+        if let Some(since) = &mut self.compressed_since {
+            *since += 1;
+        }
+    }
+
+    fn add(&mut self, bytes: usize) {
+        let bytes = bytes.min(TABLE_ENTRY_BYTES);
+        self.entries.push_back(bytes);
+        self.bytes += bytes;
+        if self.entries.len() > TABLE_ENTRIES_MAX
+            && let Some(oldest) = self.entries.pop_front()
+            && !self.is_uncertain
+        {
+            self.bytes -= oldest;
+        }
+        self.bytes = self.bytes.min(TABLE_ENTRIES_MAX * TABLE_ENTRY_BYTES);
     }
 }
 
 impl<S> Metered<S> {
-    pub fn new(socket: S, permit: Permit, closer: Option<Closer>) -> Self {
-        Self { socket, frames: Frames::default(), permit, closer }
+    pub fn new(socket: S, permit: Permit, closer: Option<Closer>, throttle: Throttle) -> Self {
+        Self { socket, frames: Frames::default(), permit, closer, throttle }
     }
 }
 
@@ -177,11 +256,11 @@ impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let (Self { socket, frames, permit, closer }, before) =
+        let (Self { socket, frames, permit, closer, throttle }, before) =
             (self.get_mut(), buffer.filled().len());
         ready!(Pin::new(socket).poll_read(context, buffer))?;
-        frames.read(&buffer.filled()[before..]);
-        if let Err(limit) = permit.grow(frames.bytes_held() - permit.size())
+        throttle.refund(frames.read(&buffer.filled()[before..]));
+        if let Err(limit) = permit.grow(frames.bytes_held().saturating_sub(permit.size()))
             && let Some(closer) = closer
         {
             closer.close(limit);
@@ -229,10 +308,9 @@ mod tests {
         [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
     }
 
-    /// Each path came in a buffer of a few bytes: `journal/bug-honest-http2-clients-meet-the-bounds.md`.
+    /// Each path came in a buffer of a few bytes.
     #[test]
-    #[should_panic(expected = "an honest client is charged megabytes")]
-    fn known_bug_a_connection_is_charged_only_for_what_its_table_can_keep() {
+    fn a_connection_is_charged_only_for_what_its_table_can_keep() {
         let mut frames = Frames::default();
         frames.read(PREFACE);
         for stream in (1..256).step_by(2) {
@@ -242,6 +320,34 @@ mod tests {
             frames.read(&frame(0, 0, 255, &[0; 1 << 14]));
         }
         assert!(frames.bytes_held() < 1 << 20, "an honest client is charged megabytes");
+    }
+
+    /// What is charged after so many rounds of these frames, each a kind, its flags and its payload.
+    fn charge(rounds: usize, round: &[(u8, u8, &[u8])]) -> usize {
+        let mut frames = Frames::default();
+        frames.read(PREFACE);
+        for (stream, &(kind, flags, payload)) in (1..).step_by(2).zip(&round.repeat(rounds)) {
+            frames.read(&frame(kind, flags, stream, payload));
+        }
+        frames.bytes_held()
+    }
+
+    #[test]
+    fn a_path_is_charged_for_the_buffer_of_its_kind_until_later_ones_have_replaced_it() {
+        let (plain, compressed) = (&b"\x44\x02/a"[..], &b"\x44\x82ab"[..]);
+        let body = (DATA, 0, &[0; 1 << 14][..]);
+        assert!(charge(1000, &[(HEADERS, 4, compressed), body]) < 1 << 12);
+        assert!(charge(1000, &[(HEADERS, 4, plain), body]) > TABLE_ENTRIES_MAX << 14);
+        let long = [compressed, b"\x00\x01a\xff\x99\x74", &[b'x'; 15_000]].concat();
+        assert!(charge(1000, &[(HEADERS, 4, &long)]) > TABLE_ENTRIES_MAX * 30_000);
+
+        // HTTP/2 skips a block whose stream depends on itself, so the paths in that replace none.
+        let many = plain.repeat(TABLE_ENTRIES_MAX);
+        let skipped = [&[0; PRIORITY_BYTES], &many[..]].concat();
+        assert!(charge(100, &[body, (HEADERS, 4, plain), (HEADERS, 4, &many)]) < 1 << 12);
+        assert!(
+            charge(100, &[body, (HEADERS, 4, plain), (HEADERS, PRIORITY, &skipped)]) > 99 << 14
+        );
     }
 
     /// `D` is also the first byte of a path that joins the table.
@@ -259,8 +365,8 @@ mod tests {
             let bytes = [start, &frames.concat()].concat();
             for length in 1..=bytes.len() {
                 let mut frames = Frames::default();
-                bytes.chunks(length).for_each(|chunk| frames.read(chunk));
-                assert_eq!((frames.table_entries, frames.trailers), expected);
+                bytes.chunks(length).for_each(|chunk| _ = frames.read(chunk));
+                assert_eq!((frames.table.entries.len(), frames.trailers), expected);
             }
         }
     }

@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_macros, reason = "never simulated")]
 
+mod allowance;
 mod answer;
 mod blocks;
 mod connection;

@@ -1,8 +1,9 @@
-//! Who is asking, when a request comes through a proxy that the operator has listed.
+//! Who is asking, when a request comes through a proxy.
 
 use std::net::{IpAddr, SocketAddr};
 
 use axum::http::HeaderMap;
+use commonware_cryptography::Crc32;
 use serde::Deserialize;
 use tollway_core::Caller;
 
@@ -27,6 +28,12 @@ impl ForwardingHeader {
             Self::Forwarded => "forwarded",
             Self::XForwardedFor => "x-forwarded-for",
         }
+    }
+
+    /// The header's elements, the last first.
+    fn elements(self, headers: &HeaderMap) -> impl Iterator<Item = &[u8]> {
+        let lines = headers.get_all(self.name()).into_iter().rev();
+        lines.flat_map(|line| line.as_bytes().rsplit(|&byte| byte == b','))
     }
 
     /// The address in one of the header's elements, with its port if it has one.
@@ -55,12 +62,21 @@ impl Proxies {
     /// Each proxy adds the address that it was called from. So the last that is not a proxy's is the
     /// client's, and whatever stands before that is the client's own claim.
     pub(super) fn client(&self, headers: &HeaderMap, proxy_port: u16) -> Option<Caller> {
-        let lines = headers.get_all(self.header.name()).into_iter().rev();
-        let elements = lines.flat_map(|line| line.as_bytes().rsplit(|&byte| byte == b','));
-        let mut hops = elements.map_while(|element| self.header.parse(element));
+        let mut hops =
+            self.header.elements(headers).map_while(|element| self.header.parse(element));
         let (address, port) = hops.find(|(address, _)| !self.lists(*address))?;
         Some(SocketAddr::new(address, port.unwrap_or(proxy_port)).into())
     }
+}
+
+/// Anyone can write these headers, so a client that an unlisted proxy names stays at the proxy's
+/// address. It only takes turns there as a connection of its own, which anyone can have anyway.
+pub(super) fn unlisted_client(headers: &HeaderMap, connection: Caller) -> Caller {
+    let last_hops = [ForwardingHeader::Forwarded, ForwardingHeader::XForwardedFor]
+        .map(|header| header.elements(headers).next().unwrap_or_default().trim_ascii());
+    let name = last_hops.concat();
+    // The checksum of no name is 0.
+    Caller { port: connection.port ^ Crc32::checksum(&name) as u16, ..connection }
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! Limits on all that requests can make the node hold, from their connections to their unsent answers.
 
-use std::{convert::Infallible, time::Duration};
+use std::convert::Infallible;
 
 use axum::{
     body::{Body, Bytes, HttpBody, to_bytes},
@@ -17,8 +17,8 @@ use crate::{
     limits::{
         BODIES_BYTES_MAX, CLIENT_FILES_PERCENT, CONNECTION_TURNS, CONNECTIONS_MAX, DOWNLOAD_GRACE,
         DOWNLOADS_MAX, LOOKED_UP_TRANSFERS_MAX, MEMORY_FOR_FULL_BOUNDS, MEMORY_FOR_LEAST_BOUNDS,
-        NEWCOMERS_ONE_IN, OPEN_REQUESTS_BYTES_MAX, PAGES_MAX, READS_MAX, UNSENT_BYTES_MAX,
-        WAITING_REQUESTS_MAX, WAITING_TRANSFERS_MAX,
+        NEWCOMERS_ONE_IN, OLD_CONNECTION, OPEN_REQUESTS_BYTES_MAX, PAGES_MAX, READS_MAX,
+        UNSENT_BYTES_MAX, WAITING_REQUESTS_MAX, WAITING_TRANSFERS_MAX,
     },
     rpc::{
         Holder, Rejection,
@@ -39,21 +39,18 @@ pub struct Quotas {
     pub looked_up_transfers: Quota,
     pub downloads: Quota,
     reads: Quota,
-    unsent_bytes: Quota,
+    pub unsent_bytes: Quota,
     pub pages: Turns,
     pub sockets: Turns,
+    /// For connections that have paid for time, so that no number of strangers can dilute their turns.
+    pub paid_sockets: Turns,
 }
 
 impl Quotas {
     pub fn new(resources: Resources) -> Self {
         let scaled = |limit, most| Quota::new(limit, resources.scale(most));
         Self {
-            // With a grace, whoever renewed its connections within it could keep all others out.
-            connections: Quota::with_grace(
-                Limit::Connections,
-                resources.connections(),
-                Duration::ZERO,
-            ),
+            connections: Quota::of_connections(resources.connections(), OLD_CONNECTION),
             newcomers: Quota::new(
                 Limit::Connections,
                 resources.connections().div_ceil(NEWCOMERS_ONE_IN).max(2),
@@ -68,6 +65,7 @@ impl Quotas {
             unsent_bytes: scaled(Limit::UnsentBytes, UNSENT_BYTES_MAX),
             pages: Turns::new(PAGES_MAX),
             sockets: Turns::new(CONNECTION_TURNS),
+            paid_sockets: Turns::new(CONNECTION_TURNS),
         }
     }
 }

@@ -24,7 +24,7 @@ use tokio::{sync::mpsc, time::Instant};
 use tollway_core::{Caller, Limit};
 use tower_service::Service;
 
-use super::{Api, quota::charged};
+use super::{Api, proxies::unlisted_client, quota::charged};
 use crate::{
     limits::{OPEN_REQUEST_BYTES, UNCHARGED_REFUSALS_MAX},
     rpc::{Holder, quota::Permit},
@@ -79,16 +79,18 @@ impl Requests {
         self.open.lock().began.values().next().copied()
     }
 
-    /// `client` is who sent it, if that was through a proxy.
+    /// `client` is who sent it, if that was through a listed proxy.
     pub fn answer(
         &self,
         request: Request<Incoming>,
         client: Option<Holder>,
     ) -> impl Future<Output = Response<Answer>> + Send + use<> {
+        let caller = unlisted_client(request.headers(), self.holder.caller);
+        let own = Holder { caller, ..self.holder.clone() };
         let (mut request, size) = trim(request);
         let entry = Arc::new(self.enter(size, client.as_ref()));
         let is_closed_alone = client.is_some() && request.version() == Version::HTTP_2;
-        let holder = client.unwrap_or_else(|| self.holder.clone());
+        let holder = client.unwrap_or(own);
         let (caller, api, mut router) = (holder.caller, self.api.clone(), self.router.clone());
         request.extensions_mut().insert(holder);
         CALLER.scope(caller, async move {
@@ -152,6 +154,7 @@ fn trim(request: Request<Incoming>) -> (Request<Incoming>, usize) {
     let mut size = OPEN_REQUEST_BYTES + head.method.as_str().len() + path.len();
     *request.uri_mut() = path.parse().unwrap_or_default();
     (*request.method_mut(), *request.version_mut()) = (head.method, head.version);
+    *request.extensions_mut() = head.extensions;
     for name in [ACCEPT, CONTENT_TYPE] {
         if let Some(value) = head.headers.get(&name)
             && let Ok(value) = HeaderValue::from_bytes(value.as_bytes())

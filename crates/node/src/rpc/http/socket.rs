@@ -8,7 +8,7 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
@@ -17,43 +17,53 @@ use tokio::{
     net::TcpStream,
 };
 
-use crate::limits::{CONNECTION_TURN, SOCKET_READ_BYTES_MAX, WRITTEN_BYTES_A_READ_BYTE};
+use super::allowance::Allowance;
+use crate::limits::{READ_CREDIT_BYTES_MAX, SOCKET_READ_BYTES_MAX, WRITTEN_BYTES_A_READ_BYTE};
 
-/// When the connection's current turn ends.
-#[derive(Clone)]
-pub struct TurnEnd(Arc<Mutex<Instant>>);
+/// How far a socket may be read while its client's answers back up.
+#[derive(Clone, Default)]
+pub struct Throttle(Arc<Mutex<Backup>>);
 
-impl TurnEnd {
-    pub fn new() -> Self {
-        Self(Arc::new(Mutex::new(Instant::now())))
+#[derive(Default)]
+struct Backup {
+    /// From a write that had to wait until all has been written.
+    is_backed_up: bool,
+    /// When that last ended.
+    cleared_at: Option<Instant>,
+    /// What may be read meanwhile. Writes earn it, so that a fare need not wait for a slow download.
+    credit: usize,
+}
+
+impl Throttle {
+    /// For bytes of bodies, which cause no answer and are charged to a quota.
+    pub fn refund(&self, bytes: usize) {
+        self.0.lock().earn(bytes);
     }
 
-    pub fn begin_turn(&self) {
-        *self.0.lock() = Instant::now() + CONNECTION_TURN;
+    /// Whether it may have kept the socket from being read in the last `period`.
+    pub fn has_applied_within(&self, period: Duration) -> bool {
+        let backup = self.0.lock();
+        backup.is_backed_up || backup.cleared_at.is_some_and(|it| it.elapsed() < period)
     }
+}
 
-    /// Once the turn is over, asks for another.
-    pub fn poll_time_left(&self, context: &Context<'_>) -> Poll<()> {
-        if Instant::now() < *self.0.lock() {
-            return Poll::Ready(());
+impl Backup {
+    fn earn(&mut self, bytes: usize) {
+        if self.is_backed_up {
+            self.credit = (self.credit + bytes).min(READ_CREDIT_BYTES_MAX);
         }
-        context.waker().wake_by_ref();
-        Poll::Pending
     }
 }
 
 pub struct Socket {
     stream: TcpStream,
-    end: TurnEnd,
-    /// From a write that had to wait until all has been written.
-    is_backed_up: bool,
-    /// What may be read meanwhile. Writes earn it, so that a fare need not wait for a slow download.
-    credit: usize,
+    allowance: Allowance,
+    throttle: Throttle,
 }
 
 impl Socket {
-    pub fn new(stream: TcpStream, end: TurnEnd) -> Self {
-        Self { stream, end, is_backed_up: false, credit: 0 }
+    pub fn new(stream: TcpStream, allowance: Allowance, throttle: Throttle) -> Self {
+        Self { stream, allowance, throttle }
     }
 }
 
@@ -63,19 +73,20 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let allowed = if self.is_backed_up { self.credit } else { SOCKET_READ_BYTES_MAX };
+        let Backup { is_backed_up, credit, .. } = *self.throttle.0.lock();
+        let allowed = if is_backed_up { credit } else { SOCKET_READ_BYTES_MAX };
         if allowed == 0 {
             // The write or the flush that ends this wakes the task.
             return Poll::Pending;
         }
         ready!(self.stream.poll_read_ready(context))?;
-        ready!(self.end.poll_time_left(context));
-        let length = buffer.remaining().min(allowed);
+        ready!(self.allowance.poll_time_left(context));
+        let length = buffer.remaining().min(allowed).min(SOCKET_READ_BYTES_MAX);
         let mut part = ReadBuf::new(buffer.initialize_unfilled_to(length));
         ready!(Pin::new(&mut self.stream).poll_read(context, &mut part))?;
         let read = part.filled().len();
         buffer.advance(read);
-        self.credit = self.credit.saturating_sub(read);
+        self.throttle.0.lock().credit = credit.saturating_sub(read);
         Poll::Ready(Ok(()))
     }
 }
@@ -95,14 +106,14 @@ impl AsyncWrite for Socket {
         parts: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write_vectored(context, parts);
+        let mut backup = self.throttle.0.lock();
         if let Poll::Ready(Ok(length)) = written
-            && self.is_backed_up
+            && backup.is_backed_up
         {
-            self.credit =
-                (self.credit + length / WRITTEN_BYTES_A_READ_BYTE).min(SOCKET_READ_BYTES_MAX);
+            backup.earn(length / WRITTEN_BYTES_A_READ_BYTE);
             context.waker().wake_by_ref();
         }
-        self.is_backed_up |= written.is_pending();
+        backup.is_backed_up |= written.is_pending();
         written
     }
 
@@ -112,9 +123,12 @@ impl AsyncWrite for Socket {
 
     /// Each layer above flushes only once it has written all that it has.
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        if std::mem::take(&mut self.is_backed_up) {
+        let mut backup = self.throttle.0.lock();
+        if std::mem::take(&mut backup.is_backed_up) {
+            backup.cleared_at = Some(Instant::now());
             context.waker().wake_by_ref();
         }
+        drop(backup);
         Pin::new(&mut self.stream).poll_flush(context)
     }
 

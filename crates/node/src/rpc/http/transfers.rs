@@ -1,6 +1,6 @@
 //! Submitting transfers and asking after them, in JSON or in the binary form.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use axum::{
     body::{Body, HttpBody},
@@ -9,6 +9,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures::StreamExt;
+use tokio::time::timeout;
 use tollway_protocol::{
     Code, SignedTransfer,
     api::{Answer, Submission, WAIT_DEFAULT_MS, WAIT_MAX_MS, Wait},
@@ -18,8 +19,11 @@ use tollway_protocol::{
 };
 
 use super::{
-    Api, Parameters, answer,
+    Api, Parameters,
+    allowance::Allowance,
+    answer,
     problem::{Problems, malformed},
+    socket::Throttle,
 };
 use crate::{
     limits::{JSON_BYTES_MAX, JSON_ROW_BYTES, PAYER_FAVOUR, RECEIVE_TIMEOUT},
@@ -55,12 +59,14 @@ pub(super) async fn submit(
         }
     };
     let rows = announced_rows(&request);
+    let allowance: Allowance = request.extensions().get().cloned().unwrap_or_default();
     let posted = Posted::from_request(request, &api).await.inspect_err(|it| count(it, rows))?;
     let reply = posted.reply(&api, &api.quotas.submitted_transfers);
     let reply = reply.inspect_err(|it| count(it, posted.transfers.len()))?;
     let events = api.gateway.submit(posted.holder.clone(), posted.transfers, posted.wait).await?;
     // A stranger can open connections for nothing, as fast as they are closed. This one pays a fee.
-    if events.has_new_transfer {
+    if events.new_transfers > 0 {
+        allowance.pay(events.new_transfers);
         api.quotas.connections.favour(&posted.holder, PAYER_FAVOUR);
     }
     Ok(reply.send(&api.gateway, events))
@@ -116,8 +122,8 @@ impl FromRequest<Api> for Posted {
         let is_binary = is_binary(&head.headers);
 
         let limit = if is_binary { BINARY_BYTES_MAX } else { JSON_BYTES_MAX };
-        let bytes = tokio::time::timeout(RECEIVE_TIMEOUT, receive(api, &holder, body, limit)).await;
-        let bytes = bytes.map_err(|_| malformed("the body came too slowly"))??;
+        let throttle = head.extensions.remove().unwrap_or_default();
+        let bytes = in_time(receive(api, &holder, body, limit), throttle).await??;
         let stream::Submission { network, transfers } = parse(&bytes, is_binary)?;
         let ours = api.gateway.node.spec.id();
         if network != ours {
@@ -138,6 +144,21 @@ fn is_binary(headers: &HeaderMap) -> bool {
 fn announced_rows(request: &Request) -> usize {
     let row_bytes = if is_binary(request.headers()) { TRANSFER_BYTES_MAX } else { JSON_ROW_BYTES };
     (request.body().size_hint().lower() as usize / row_bytes).clamp(1, SUBMISSION_TRANSFERS_MAX)
+}
+
+/// A client is not blamed for time in which the node may not have been reading.
+async fn in_time<T>(
+    receiving: impl Future<Output = T>,
+    throttle: Throttle,
+) -> Result<T, Rejection> {
+    let mut receiving = pin!(receiving);
+    loop {
+        match timeout(RECEIVE_TIMEOUT, &mut receiving).await {
+            Ok(received) => return Ok(received),
+            Err(_) if throttle.has_applied_within(RECEIVE_TIMEOUT) => {}
+            Err(_) => return Err(malformed("the body came too slowly")),
+        }
+    }
 }
 
 /// Memory is charged as bytes arrive, so that announcing a large body reserves nothing.

@@ -20,7 +20,7 @@ use tollway_core::{Caller, Limit};
 use self::ranking::Ranking;
 use crate::{
     Watch,
-    limits::{HOLDING_GRACE, OVERDRAFT_ONE_IN},
+    limits::{FEW_CONNECTIONS_MAX, FEW_CONNECTIONS_ONE_IN, HOLDING_GRACE, OVERDRAFT_ONE_IN},
 };
 
 #[derive(Clone)]
@@ -37,6 +37,19 @@ struct Usage {
     addresses: Ranking<Ranking<Option<Closer>>>,
     /// The source of each favoured connection. All have one unit, so the largest is the oldest.
     favoured: Ranking<u64>,
+    /// Only in the quota of connections.
+    ages: Option<Ages>,
+}
+
+/// An address with a few connections may be a router with a till at each. Were the largest address
+/// always to give way, those would close one another while any number of idle single ones stayed.
+struct Ages {
+    /// The source of each connection. All have one unit, so the largest is the oldest.
+    connections: Ranking<u64>,
+    /// While no address has more than this many, the oldest connection gives way, whoever has it.
+    few: usize,
+    /// If it is at least so old. Otherwise a few addresses could close new ones as fast as they come.
+    old: Duration,
 }
 
 /// Whom a permit is charged to.
@@ -101,8 +114,17 @@ impl Quota {
 
     pub fn with_grace(limit: Limit, size: usize, grace: Duration) -> Self {
         let (addresses, favoured) = Default::default();
-        let usage = Usage { limit, size, grace, free: size, closing: 0, addresses, favoured };
+        let usage =
+            Usage { limit, size, grace, free: size, closing: 0, addresses, favoured, ages: None };
         Self(Arc::new(Mutex::new(usage)))
+    }
+
+    /// With a grace, whoever renewed its connections within it could keep all others out.
+    pub fn of_connections(size: usize, old: Duration) -> Self {
+        let quota = Self::with_grace(Limit::Connections, size, Duration::ZERO);
+        let few = FEW_CONNECTIONS_MAX.min(size / FEW_CONNECTIONS_ONE_IN);
+        quota.0.lock().ages = Some(Ages { connections: Ranking::default(), few, old });
+        quota
     }
 
     /// Never waits: a queue of requests would be one more thing to bound.
@@ -146,6 +168,9 @@ impl Usage {
         if let Some(connections) = self.addresses.favour(source, ahead) {
             connections.favour(number, ahead);
         }
+        if let Some(ages) = &mut self.ages {
+            ages.connections.favour(number, ahead);
+        }
     }
 
     fn has_room(&self, holder: &Holder, more: usize) -> bool {
@@ -160,6 +185,12 @@ impl Usage {
             return false;
         }
         if self.has_room(holder, more) {
+            return true;
+        }
+        if let Some((other, closer)) = self.oldest_of_equals(holder) {
+            if self.free < more {
+                self.close(other, &closer);
+            }
             return true;
         }
         while let Some(other) = self.addresses.giving_way_to(source, more, self.grace)
@@ -181,6 +212,18 @@ impl Usage {
         true
     }
 
+    /// The connection that gives way to `holder` by [`Ages`], and its source.
+    fn oldest_of_equals(&self, holder: &Holder) -> Option<(u64, Closer)> {
+        let Ages { connections, few, old } = self.ages.as_ref()?;
+        let most = self.addresses.size(self.addresses.largest()?);
+        if most > *few || self.addresses.size(holder.caller.source.0) >= *few {
+            return None;
+        }
+        let oldest = connections.giving_way_to(holder.number(), 1, *old)?;
+        let source = *connections.get(oldest)?;
+        Some((source, self.closer(source, oldest)?))
+    }
+
     fn closer(&self, source: u64, number: u64) -> Option<Closer> {
         self.addresses.get(source)?.get(number)?.clone()
     }
@@ -198,6 +241,10 @@ impl Usage {
 
     fn charge(&mut self, holder: &Holder, size: usize) {
         self.free -= size;
+        if let Some(Ages { connections, .. }) = &mut self.ages {
+            let source = holder.caller.source.0;
+            connections.change(holder.number(), |held, at| (*held, *at) = (*held + size, source));
+        }
         self.addresses.change(holder.caller.source.0, |held, connections| {
             *held += size;
             connections.change(holder.number(), |held, closer| {
@@ -209,6 +256,9 @@ impl Usage {
 
     fn release(&mut self, source: u64, number: u64, size: usize) {
         self.free += size;
+        if let Some(Ages { connections, .. }) = &mut self.ages {
+            connections.change(number, |held, _| *held -= size);
+        }
         self.addresses.change(source, |held, connections| {
             *held -= size;
             connections.change(number, |held, _| *held -= size);

@@ -85,3 +85,33 @@ fn idle_payers_do_not_leave_each_newcomer_to_be_closed_by_the_next() {
     let newcomers = Vec::from_iter((200..216).map(connect));
     assert!(!newcomers.iter().any(is_closed));
 }
+
+/// Fills a quota with single connections. Then 16 come from one address, and others between them.
+/// Returns how many of the 16 are left, and of the single ones after 100 more from that address.
+fn router_at_the_bound(old: Duration) -> [usize; 2] {
+    let quota = Quota::of_connections(256, old);
+    let mut open = Vec::new();
+    let mut connect = |source| {
+        open.retain(|(holder, _): &(Holder, Permit)| !is_closed(holder));
+        let holder = connection(source);
+        open.push((holder.clone(), quota.take(&holder, 1).unwrap()));
+        holder
+    };
+    let left = |holders: &[Holder]| holders.iter().filter(|it| !is_closed(it)).count();
+    let mut singles = Vec::from_iter((1..=256).map(&mut connect));
+    let mut tills = Vec::new();
+    for source in 300..316 {
+        tills.push(connect(0));
+        singles.push(connect(source));
+    }
+    let tills = left(&tills);
+    (0..100).for_each(|_| _ = connect(0));
+    [tills, left(&singles)]
+}
+
+#[test]
+fn tills_behind_one_router_displace_a_few_old_connections_and_not_one_another() {
+    assert_eq!(router_at_the_bound(Duration::ZERO), [16, 240]);
+    let [tills, singles] = router_at_the_bound(Duration::MAX);
+    assert!(tills <= 1 && singles >= 255, "new connections gave way to a larger address");
+}

@@ -103,13 +103,9 @@ impl Statements {
         let reach = reach(self.caught_up_at.get(), current_height(gateway), interval);
         let extent =
             Extent { floor: gateway.node.retention.floor().max(self.forgotten.get()), reach };
-        let turn = gateway.history.reads.take().await;
-        let read = move || {
-            let _held_until_the_end = turn;
-            index.read(account, query, extent)
-        };
-        let read = spawn_blocking(read).await;
-        match read.map_err(|_| not_ready())? {
+        let read = async move { spawn_blocking(move || index.read(account, query, extent)).await };
+        let read = gateway.history.reads.finish(&gateway.node.host, read).await;
+        match read.and_then(Result::ok).ok_or_else(not_ready)? {
             Ok(Ok(statement)) => Ok(statement),
             Ok(Err(Hole::Unknown)) => Err(not_ready()),
             Ok(Err(Hole::Filling(run))) => {
