@@ -273,9 +273,23 @@ fn a_neighbour_whose_connections_are_all_new_keeps_nobody_out() {
 
 #[test]
 fn a_connection_that_has_paid_outlasts_any_number_that_have_not() {
+    payer_outlasts_others(None, http2_client(stranger(1)));
+}
+
+#[test]
+fn a_listed_proxys_connection_outlasts_others_once_one_of_its_clients_has_paid() {
+    let header = ForwardingHeader::XForwardedFor;
+    let names = [(header.name().parse().unwrap(), "10.0.0.1".parse().unwrap())];
+    let builder = Client::builder().no_proxy().http2_prior_knowledge();
+    let builder = builder.local_address(Some(stranger(1).into()));
+    let proxy = builder.default_headers(names.into_iter().collect()).build().unwrap();
+    payer_outlasts_others(Some(Proxies { addresses: vec![stranger(1).into()], header }), proxy);
+}
+
+fn payer_outlasts_others(proxies: Option<Proxies>, client: Client) {
     serve(async |served| {
-        let address = listen(Server::new(served.gateway.clone(), SCARCE));
-        let served = Served { address, client: http2_client(stranger(1)), ..served };
+        let address = listen(Server::new(served.gateway.clone(), SCARCE).with_proxies(proxies));
+        let served = Served { address, client, ..served };
         served.pay(served.sign(unsigned(1, 2, 5))).await;
         let never_sent = [served.sign(unsigned(3, 4, 5))];
         let request = served.post_binary("/v1/certificates?wait_ms=120000", &never_sent);

@@ -38,6 +38,10 @@ pub struct Requests {
     open: Arc<Mutex<Open>>,
 }
 
+/// The connection that a request came on, which is not its [`Holder`] if it is a proxy's.
+#[derive(Clone, Default)]
+pub struct Carrier(pub Holder);
+
 struct Open {
     /// By the requests' numbers.
     began: BTreeMap<u64, Instant>,
@@ -93,6 +97,7 @@ impl Requests {
         let holder = client.unwrap_or(own);
         let (caller, api, mut router) = (holder.caller, self.api.clone(), self.router.clone());
         request.extensions_mut().insert(holder);
+        request.extensions_mut().insert(Carrier(self.holder.clone()));
         CALLER.scope(caller, async move {
             let Ok(response) = match entry.charge {
                 Charge::Refused | Charge::Client(None) => {

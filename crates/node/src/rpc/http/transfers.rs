@@ -23,6 +23,7 @@ use super::{
     allowance::Allowance,
     answer,
     problem::{Problems, malformed},
+    requests::Carrier,
     socket::Throttle,
 };
 use crate::{
@@ -59,6 +60,7 @@ pub(super) async fn submit(
         }
     };
     let rows = announced_rows(&request);
+    let Carrier(connection) = request.extensions().get().cloned().unwrap_or_default();
     let allowance: Allowance = request.extensions().get().cloned().unwrap_or_default();
     let posted = Posted::from_request(request, &api).await.inspect_err(|it| count(it, rows))?;
     let reply = posted.reply(&api, &api.quotas.submitted_transfers);
@@ -67,7 +69,7 @@ pub(super) async fn submit(
     // A stranger can open connections for nothing, as fast as they are closed. This one pays a fee.
     if events.new_transfers > 0 {
         allowance.pay(events.new_transfers);
-        api.quotas.connections.favour(&posted.holder, PAYER_FAVOUR);
+        api.quotas.connections.favour(&connection, PAYER_FAVOUR);
     }
     Ok(reply.send(&api.gateway, events))
 }
