@@ -22,18 +22,19 @@ On real processes, with the default rules:
 |---|---|---|
 | 400 ms on all four | 5.7 s | 4 of 4 |
 | 500 ms, 1 s and 3 s on one, with another down | 5.4, 9.4 and 27 s | 4 of 4 each |
-| 600 ms and 1.2 s on one, with a liar that casts no votes | 3 to 30 s | 5 of 5 each |
+| 600 ms on one, with a liar that casts no votes | 6 s | 5 of 5 |
 | 1 s on all four | 13 s | 5 of 5 |
 | 2 s on all four | 27 s | 2 of 4. The others expired unpaid |
 
 A transfer has to outlive the wait for the next cut. `pay` signs for 15 s, the clients for 30 s, and genesis allows 60 s by default. Syncs of over 5 s are not allowed for.
 
-**Open,** for a very slow honest disk together with a liar. One that votes for all but finalizing lets views run ahead of the slow validator, which must then finalize each in turn. With syncs of 600 ms blocks committed late,
-and no payment was certified. With a liar that casts no votes, payments can still take over 50 s. `known_bug_payments_stop_while_a_liar_withholds_its_votes_and_an_honest_disk_is_very_slow` shows it.
+**Open,** for a very slow honest disk together with a liar that casts every vote but the one to finalize. Views then run ahead of the slow validator, which has to finalize each in turn, and batches expire meanwhile.
+Leaders now wait for commits from their third block on, which lets it gain slowly: with syncs of 600 ms, on real processes, payments stopped for four minutes and then went on.
+`known_bug_payments_stop_while_a_liar_never_finalizes_and_an_honest_disk_is_very_slow` shows it.
 
 **Cost.** The answer between peers has two more bytes, so all nodes need the new program. Nothing changes while a quorum syncs in under about 20 ms. Beyond that a leader that stalls on purpose keeps its term
 for up to 32 syncs. A dead one is passed over as soon as before. If over f whole terms fail for another reason while a liar claims a slow disk, its ally can hold one term up for 8 s, or after more such rounds for up to 160 s.
 
-**Tests.** In simulation: `payments_go_on_while_every_sync_takes_a_second` (once `known_bug_payments_stop_while_every_sync_takes_a_second`), `payments_go_on_while_every_quorum_has_a_very_slow_disk` and
-`every_gateway_is_served_and_the_leader_stays_while_a_quorum_needs_a_disk_that_takes_seconds`. The simulated disk makes
+**Tests.** In simulation: `payments_go_on_while_every_sync_takes_a_second` (once `known_bug_payments_stop_while_every_sync_takes_a_second`), `payments_go_on_while_every_quorum_has_a_very_slow_disk`,
+`payments_go_on_while_a_liar_casts_no_votes_and_an_honest_disk_is_very_slow` and `every_gateway_is_served_and_the_leader_stays_while_a_quorum_needs_a_disk_that_takes_seconds`. The simulated disk makes
 fewer syncs in a view than a real one. Tables are in `core/leaders` and `core/sync/freshness.rs`.

@@ -51,12 +51,16 @@ impl Turn {
     ///
     /// A batch is born at the time of the last `committed` block, and a cut is made before its parent
     /// commits. So once views take seconds, every batch has expired by the first cut that could name it.
-    /// One that is born of the parent itself never has. Only this term's blocks count: an outage before it
-    /// says nothing of its pace, and a parent from before it may commit only with this block.
+    /// One that is born of the parent itself never has.
     pub fn awaits_batches(&self, committed: &Header, now: Timestamp) -> bool {
-        let is_own = |header: &&Header| Term::of(header.view) == Term::of(self.view);
-        let oldest = [committed, &self.parent].into_iter().find(is_own);
-        oldest.is_some_and(|header| now >= header.time.plus(self.rules.batch_lifetime()))
+        let last = match self.view - Term::of(self.view).first_view() {
+            // The parent may commit only with this block.
+            0 => return false,
+            // An outage before this term says nothing of its pace.
+            1 => &self.parent,
+            _ => committed,
+        };
+        now >= last.time.plus(self.rules.batch_lifetime())
     }
 
     pub fn parent_height(&self) -> Height {

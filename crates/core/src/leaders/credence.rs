@@ -46,7 +46,10 @@ impl Credence {
         self.since = None;
         if let Some((_, at)) = self.notarized.iter().find(|(notarized, _)| *notarized == view) {
             let took = now.duration_since(*at).unwrap_or_default();
-            self.believed = self.believed.min(took / FINALIZING_SYNCS);
+            // Only a belief that failed terms have earned follows this, or liars could use any busy moment.
+            let borne_out = (took / FINALIZING_SYNCS).min(SYNC_MAX);
+            let lasts = self.believed.min(borne_out) >= CREDENCE_FIRST;
+            self.believed = if lasts { borne_out } else { Duration::ZERO };
         }
     }
 
@@ -83,7 +86,9 @@ mod tests {
             let believed = credence.review(syncs, Term(term), faults, at(seconds));
             assert_eq!(believed, ms(expected_ms), "{case}");
         }
-        for (view, took_ms, expected_ms) in [(19_001, 2700, 900), (19_002, 10, 5)] {
+        for (view, took_ms, expected_ms) in
+            [(1, 1000, 500), (2, 2700, 900), (3, 10, 2), (4, 2700, 2)]
+        {
             credence.note_notarized(view, at(70));
             credence.note_finalized(view, at(70) + ms(took_ms));
             assert_eq!(credence.review(syncs, Term(20), faults, at(80)), ms(expected_ms));

@@ -154,21 +154,29 @@ fn every_gateway_is_served_and_the_leader_stays_while_a_quorum_needs_a_disk_that
 }
 
 /// The liar says that it votes and that its disk is quick, so no quorum seems to need the slow one.
+fn pay_with_a_liar_and_a_very_slow_disk(lie: Lie) {
+    let plan = Plan { liars: [3].into(), lies: vec![lie], ..calm_network(0, Rules::default()) };
+    Scene::play(plan, async |scene @ Scene(world)| {
+        world.machines[2].ailments.lock().sync_delay = seconds(2);
+        world.sleep(seconds(120)).await;
+        for gateway in 0..2 {
+            let (fare, deadline) = (scene.fare(), world.elapsed() + seconds(50));
+            while scene.submit(gateway, fare).await != Said::Certified {
+                assert!(world.elapsed() < deadline, "node {gateway} is not served");
+                world.sleep(world.interval()).await;
+            }
+        }
+    });
+}
+
+#[test]
+fn payments_go_on_while_a_liar_casts_no_votes_and_an_honest_disk_is_very_slow() {
+    pay_with_a_liar_and_a_very_slow_disk(Lie::NoVotes);
+}
+
+/// Views run ahead of the slow validator, which then has to finalize each in turn.
 #[test]
 #[should_panic(expected = "is not served")]
-fn known_bug_payments_stop_while_a_liar_withholds_its_votes_and_an_honest_disk_is_very_slow() {
-    for lie in [Lie::NoVotes, Lie::NoFinalize] {
-        let plan = Plan { liars: [3].into(), lies: vec![lie], ..calm_network(0, Rules::default()) };
-        Scene::play(plan, async |scene @ Scene(world)| {
-            world.machines[2].ailments.lock().sync_delay = seconds(2);
-            world.sleep(seconds(120)).await;
-            for gateway in 0..2 {
-                let (fare, deadline) = (scene.fare(), world.elapsed() + seconds(50));
-                while scene.submit(gateway, fare).await != Said::Certified {
-                    assert!(world.elapsed() < deadline, "{lie}: node {gateway} is not served");
-                    world.sleep(world.interval()).await;
-                }
-            }
-        });
-    }
+fn known_bug_payments_stop_while_a_liar_never_finalizes_and_an_honest_disk_is_very_slow() {
+    pay_with_a_liar_and_a_very_slow_disk(Lie::NoFinalize);
 }
