@@ -11,6 +11,9 @@ A first fix took the highest proof of all but f of the listed nodes, and after 5
 ([the format](../docs/wire.md#freshness)). A balance must be no older than that block's carried state. No count of URLs is left: the other reads that end on nodes' word, `pruned` and a missing statement, take every listed node, and
 claim nothing about the ledger. `Client::transfer` gives a receipt only with its proof.
 
+An independent tester broke this for Python, whose library refuses some signatures that nodes accept. One validator that signed so spoiled every honest node's proof, and the client had no balance.
+It now checks by the same rules as the nodes. `signatures` in the vectors tests that.
+
 Asking f + 1 validators directly was rejected, since a client that lists only followers, or one node, could then read no balance. Going by a block's time was rejected, since it would trust the client's clock.
 
 **Cost.** A new request, `GET /v1/freshness`, and a new question between peers. `Client::latest_block` gives a header. A balance takes two requests to one node, where it took one to every node, and it no longer waits for those that are down.

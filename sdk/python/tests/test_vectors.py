@@ -27,6 +27,7 @@ from tollway import (
 )
 from tollway.freshness import FreshnessProof
 from tollway.header import Header
+from tollway.keys import is_signed
 from tollway.lane import LaneTip, SignedBatchHeader
 from tollway.merkle import root_from
 from tollway.stream import Absent, AnswerReader, Refusal, submission
@@ -107,6 +108,13 @@ def test_balance_proofs_get_the_same_verdict(case: Any) -> None:
         return {"balance": str(balance), "height": height}
 
     expect(case, verify)
+
+
+@cases("signatures")
+def test_signatures_that_only_a_liar_would_make_get_the_same_verdict(case: Any) -> None:
+    key, signature = bytes.fromhex(case["public_key"]), bytes.fromhex(case["encoding"])
+    namespace, message = case["namespace"].encode(), case["message"].encode()
+    assert is_signed(key, namespace, message, signature) == bool(case["result"])
 
 
 @cases("freshness")

@@ -73,6 +73,7 @@ fn vectors() -> Value {
         "certificates": certificates(&chain, &rows),
         "absences": absences(&chain, &rows),
         "balances": balances(&chain),
+        "signatures": signatures(),
         "freshness": freshness(&chain),
         "receipts": receipts(&chain),
         "lanes": lanes(&chain),
@@ -238,6 +239,75 @@ fn balances(chain: &Chain) -> Value {
             result.map(|(balance, height)| json!({ "balance": balance, "height": height }));
         let mut case = case(name, Hex(proof), result);
         case["account"] = account.into();
+        case
+    };
+    cases.into_iter().map(case).collect()
+}
+
+/// Ed25519 libraries differ on these, and every client must give the verdict that nodes do.
+fn signatures() -> Value {
+    let cases = [
+        (
+            "R has a part of small order",
+            "ef4f62f8479733ad879cfaced3c89a9c39dd4fc795ef2efa1c3eafe4d729a081",
+            "1c354c4c7a6de4bcb4fd275f391333dd9bf17d38b41332753f60cf56d5ef4fcc\
+             271ab27a88d3095f6833818fb8a3c8c80397caeddda0596068263285360c240c",
+        ),
+        (
+            "R is of small order",
+            "ef4f62f8479733ad879cfaced3c89a9c39dd4fc795ef2efa1c3eafe4d729a081",
+            "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a\
+             2d16f124564dbd551354175d6da330ab0f421fdbd18e73a71c412c9f8e5b330e",
+        ),
+        (
+            "R has a y that is not reduced",
+            "ef4f62f8479733ad879cfaced3c89a9c39dd4fc795ef2efa1c3eafe4d729a081",
+            "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f\
+             36c5c653c7f15ee9730acca0e76a32a4b9e5563585b8a1ac0096c37460909007",
+        ),
+        (
+            "R has a negative zero x",
+            "ef4f62f8479733ad879cfaced3c89a9c39dd4fc795ef2efa1c3eafe4d729a081",
+            "0100000000000000000000000000000000000000000000000000000000000080\
+             671c673dbabb9d3401a4ad5cd091f20bd9359f87d07ace19bf6fda453e428e0b",
+        ),
+        (
+            "R has an unreduced y of zero",
+            "ef4f62f8479733ad879cfaced3c89a9c39dd4fc795ef2efa1c3eafe4d729a081",
+            "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f\
+             4fc27d8dc1a7e1b441d89071622884b1e070f3e5bcdfb5de261941a476ba710f",
+        ),
+        (
+            "the key has a part of small order",
+            "40a4cf5c611d737a2f1c6fcca84d9cabfed80987f186a5a6c57e629bff1af27f",
+            "1d84c09c915b1e355f4130b3950f6754270b37696f36f1b6ca5d4a9b4cf48860\
+             ffa9e271d387b75600b52c042158d08245a9f90180b099f2a0162b1f49a3d507",
+        ),
+        (
+            "false: another S",
+            "ef4f62f8479733ad879cfaced3c89a9c39dd4fc795ef2efa1c3eafe4d729a081",
+            "1c354c4c7a6de4bcb4fd275f391333dd9bf17d38b41332753f60cf56d5ef4fcc\
+             281ab27a88d3095f6833818fb8a3c8c80397caeddda0596068263285360c240c",
+        ),
+        (
+            "false: S is not reduced",
+            "ef4f62f8479733ad879cfaced3c89a9c39dd4fc795ef2efa1c3eafe4d729a081",
+            "1c354c4c7a6de4bcb4fd275f391333dd9bf17d38b41332753f60cf56d5ef4fcc\
+             14eea7d7a2361cb73ed07832979da7dd0397caeddda0596068263285360c241c",
+        ),
+        (
+            "false: R is no point",
+            "ef4f62f8479733ad879cfaced3c89a9c39dd4fc795ef2efa1c3eafe4d729a081",
+            "0200000000000000000000000000000000000000000000000000000000000000\
+             d2eb89202ef054d94768e5b1b263525bd8458d7a332858c892273b1476ef6e03",
+        ),
+    ];
+    let case = |(name, key, signature): (&str, &str, &str)| {
+        let (key, signature): (PublicKey, _) = (key.parse().unwrap(), signature.parse().unwrap());
+        let holds = key.verify(b"test", b"message", &signature);
+        let mut case = case(name, signature, holds.then_some(true));
+        case["public_key"] = json!(key);
+        (case["namespace"], case["message"]) = ("test".into(), "message".into());
         case
     };
     cases.into_iter().map(case).collect()
