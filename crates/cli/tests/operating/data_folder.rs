@@ -150,3 +150,23 @@ async fn damaged_first_balances_stop_only_a_node_without_a_snapshot_which_says_w
     network.start(0).unwrap();
     network.wait_for(0, |status| status.voting).await.unwrap();
 }
+
+/// Nothing in the log tells this from another network's: `journal/bug-overwritten-block-log.md`.
+#[tokio::test]
+#[should_panic(expected = "the node stops, and says to move its data aside")]
+async fn known_bug_a_node_whose_block_log_is_all_overwritten_starts() {
+    let root = tempdir().unwrap();
+    let (mut network, _) = stopped_network(root.path()).await;
+    for (path, bytes) in files(&network.data_path(0).join("blocks")) {
+        fs::write(path, vec![0; bytes.len()]).unwrap();
+    }
+    network.start(0).unwrap();
+    eventually("the node answers or ends", async || {
+        let has_ended = network.process(0).unwrap().exit().unwrap().is_some();
+        (has_ended || network.probe(0).status().await.is_ok()).then_some(())
+    })
+    .await;
+    let log = fs::read_to_string(network.log_path(0)).unwrap();
+    assert!(!log.contains("move data aside"), "the node stops, and says to move its data aside");
+    assert!(network.process(0).unwrap().exit().unwrap().is_none(), "{log}");
+}

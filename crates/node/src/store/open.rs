@@ -23,7 +23,10 @@ pub enum OpenError {
         "its label, blocks/6c6162656c, cannot be read: {0}. Move it aside to have it written again"
     )]
     UnreadableLabel(DiskError),
-    #[error("its label is missing or damaged, and its files are of another network or data format")]
+    #[error(
+        "its label is missing or damaged, and its files are of another network or data format, or all \
+         damaged. If this folder is the node's own, move data aside and start it again, to fetch everything"
+    )]
     Unlabelled,
     #[error(transparent)]
     Disk(#[from] DiskError),
