@@ -15,8 +15,11 @@ bound by their number instead: an independent tester measured about 160 a second
 happens meanwhile, the chain stands still for 2 s and four block intervals before it joins. The rest is computed.
 
 A liar that offered blocks which only it had, and then did not supply them, held a vote back for 90 s. Each try at a gap that failed waited 8 s for any silent peer, and the tries ran one after
-another. Now twelve take their first step at once, and only those that got something go on. So an empty round takes about 8 s for each twelve, and there are three. To prolong the wait further a liar has
-to hand over true history that nobody else has, which is what the wait is for.
+another. Now twelve take their first step at once, and only those that got something go on. The tester's run then took 66 s.
+
+**Open,** as to the rest of that wait. Every fetch that fails still waits 4 s for a peer that is down or withholds its answer, twice for each try, and it takes three empty rounds to give a gap up. A limit on the
+whole wait would let a liar make the validator vote while one honest peer still has the last copy. A shorter wait for silent peers would change every fetch, and was not tried. No promise is broken, since
+the validator votes as soon as the chain needs it. `known_bug_a_round_that_brings_nothing_does_not_wait_for_a_peer_that_is_down` is expected to fail.
 
 **Tests.** `a_wiped_validator_says_that_it_votes_only_once_its_history_is_back`. The two exceptions are in `a_wiped_validator_votes_before_its_history_is_back_if_the_chain_needs_it`
 and `a_gap_that_nobody_can_fill_keeps_no_validator_from_voting`. The liar is in `a_liar_that_offers_every_gap_and_supplies_nothing_costs_a_round_only_one_failed_try`.

@@ -371,6 +371,25 @@ mod tests {
         });
     }
 
+    /// A refill has three such rounds, and tries that fail before them: `journal/bug-rolling-wipe.md`.
+    #[test]
+    #[should_panic(expected = "it waited for the peer that is down")]
+    fn known_bug_a_round_that_brings_nothing_does_not_wait_for_a_peer_that_is_down() {
+        Testbed::run(4, 3, async |bed| {
+            let peers = bed.peers(|peer, request| match (peer, request) {
+                (PeerId(1), _) => ready(None),
+                (_, Request::Kept { .. }) => ready(Some(Response::Kept(Vec::new()))),
+                _ => ready(Some(Response::Nothing)),
+            });
+            let upkeep = upkeep(&bed, &bed.headers(10, 0)[10..], peers).await;
+            bed.host.sleep(2 * limits::PEER_SILENCE).await;
+            let began = bed.host.clock();
+            assert_eq!(upkeep.fill(&upkeep.retention.gaps()).await, FillRound::Empty);
+            let took = bed.host.since(began);
+            assert!(took < limits::FETCH_TIMEOUT, "it waited for the peer that is down");
+        });
+    }
+
     type Runs<'a> = &'a [(u64, u64)];
 
     fn runs(runs: Runs) -> Vec<Run> {
