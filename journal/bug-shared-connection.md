@@ -16,7 +16,8 @@ Behind a proxy that is not listed, two more things now apply.
   or was refused there and comes again. A flow for all long lives would have halved the turns of an honest backlog's oldest, but a client that drains a backlog offers only its oldest again.
 
 Shares by paying account would not have helped: the busy client paid from 19,900 accounts, each as rarely as the till's. For the same reason **no gateway can tell a hostile client with many funded accounts
-from as many clients, on a connection that names nobody.** One that fills both flows, and pays the fees, still takes most of that connection's share.
+from as many clients, on a connection that names nobody.** One that fills both flows, and pays the fees, still takes most of that connection's share. That part is **Open.**
+`known_bug_a_hostile_client_with_many_accounts_holds_up_no_fare_on_a_connection_that_names_nobody` shows it.
 
 With nothing listed and no header, all 40 fares of the first case were ordered, within 2.6 s.
 

@@ -253,7 +253,7 @@ fn a_backlog_drains_in_order_from_full_blocks_while_a_till_waits_under_two_inter
 /// On one connection, a busy client offers three times what blocks take, from ever new riders.
 /// A till offers each of its fares once in an interval until it is accepted, just after the busy client
 /// if `is_queue_full`. Returns their longest wait in blocks.
-fn wait_behind_short_lives(busy_life_ms: u64, is_queue_full: bool) -> u64 {
+fn wait_behind_short_lives(lives_ms: &[u64], is_queue_full: bool) -> u64 {
     const BUDGET: u64 = 40;
     let mut network = Network::new(1);
     network.budget = BUDGET;
@@ -263,8 +263,9 @@ fn wait_behind_short_lives(busy_life_ms: u64, is_queue_full: bool) -> u64 {
             fares.insert(AccountId(block as u32), (block, network.payment(block as u32, 0, 2)));
         }
         for step in 0..STEPS_A_BLOCK {
-            let expires_at = Timestamp(network.now.0 + busy_life_ms);
             let sign = |rider| {
+                let expires_at =
+                    Timestamp(network.now.0 + lives_ms[rider as usize % lives_ms.len()]);
                 network.node.sign(Transfer { expires_at, ..network.payment(rider, 0, 2).transfer })
             };
             let busy = riders.by_ref().take((3 * BUDGET / STEPS_A_BLOCK) as usize).map(sign);
@@ -275,6 +276,11 @@ fn wait_behind_short_lives(busy_life_ms: u64, is_queue_full: bool) -> u64 {
                 let place = if is_queue_full { rows.len() } else { 0 };
                 rows.splice(place..place, unaccepted.filter(|fare| !pending.holds(fare)));
             }
+            network.offer(0, TILL, &rows);
+            // The first kind is sent once, and any other insists.
+            rows.retain(|it| {
+                it.transfer.from.0 >= 100 && it.transfer.expires_at.0 > network.now.0 + lives_ms[0]
+            });
             network.offer(0, TILL, &rows);
             network.step();
         }
@@ -292,7 +298,16 @@ fn wait_behind_short_lives(busy_life_ms: u64, is_queue_full: bool) -> u64 {
 #[test]
 fn short_lives_do_not_hold_up_another_clients_fares_on_the_same_connection() {
     for life_ms in [1400, 2000, 4000] {
-        let waits = [true, false].map(|is_full| wait_behind_short_lives(life_ms, is_full));
+        let waits = [true, false].map(|is_full| wait_behind_short_lives(&[life_ms], is_full));
         assert!(waits.iter().all(|&wait| wait <= 4), "{waits:?} blocks behind {life_ms} ms");
     }
+}
+
+/// The gateway cannot tell that client from many: `journal/bug-shared-connection.md`.
+#[test]
+#[should_panic(expected = "a neighbour has filled both flows")]
+fn known_bug_a_hostile_client_with_many_accounts_holds_up_no_fare_on_a_connection_that_names_nobody()
+ {
+    let wait = wait_behind_short_lives(&[1400, 11_000], true);
+    assert!(wait <= 4, "a neighbour has filled both flows");
 }
