@@ -246,7 +246,7 @@ So that each can be searched for. The verdicts are those of the rows under [term
 | `the_lease_is_held_while_a_quorum_has_answered_questions_of_the_last_term` | It now ends in `period`, since a term is a leader's. It had no row |
 
 Three larger searches of the fence's model came with terms, and are ignored like the 11 before them because they take minutes: `with_terms_of_four_views`, `with_terms_on_an_old_disk_that_restarts_twice`
-and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of open bugs. None of the 14 has been run since the model gained late starters.
+and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of open bugs. All 14 have passed since the model gained late starters, with the same numbers of states as before: none of them has a late starter.
 
 ## When the clients' last wrong answers were fixed
 

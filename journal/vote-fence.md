@@ -100,7 +100,7 @@ only in who is who are merged. Numbering reporters as they come took the largest
 
 **Searches that found nothing.** One run each, in the dev profile. The larger ones had two threads on a busy machine,
 and the most memory seen in use was 3.7 GB. Depth is that of the breadth-first search. A term has one view unless the row says
-otherwise, and the larger searches of that kind were last run before the rule had terms. The first two terms are blank, so the routine
+otherwise. The first two terms are blank, so the routine
 searches reach only two to five views with blocks.
 
 | Validators, and what happens | Routine: views, states | Larger: views, states, depth, time |
