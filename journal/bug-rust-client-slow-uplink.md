@@ -13,6 +13,6 @@ Four full requests were still too many below about 0.75 Mbit/s. The window is no
 **Cost.** A sudden backlog on a fast link takes a round trip for each doubling beyond 1,024 transfers. That was not measured on a real network.
 
 **Open.** Below about 0.2 Mbit/s even four requests of 256 take over 5 s, more follow them, and a backlog of most of a lifetime can expire. Shorter requests would move that bound, at a round trip more
-for every sudden backlog each time that they are halved. That was not tried. The Python client goes down to 64 rows.
+for every sudden backlog each time that they are halved. That was not tried. The Python client begins with 256 rows in all.
 
 **Tests.** `crates/client/tests/scripted/uplink.rs`. What is open is `known_bug_a_backlog_crosses_a_link_that_is_too_slow_for_the_least_window`.

@@ -257,3 +257,7 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | Every `join` in `crates/cli/tests/operating`, and the two in `blackbox/commands.py` | Most gave no cards | Each gives the validators' cards. Nothing else changed | [`join` needs them](bug-genesis-takes-an-account.md) | Not yet checked. |
 | `test_no_number_of_unsigned_refusals_makes_it_safe_to_sign_again` | One delivery of 2 s had to end as `Unknown` with the code | The delivery is repeated while it ends with no refusal heard. Any other outcome fails as before | It failed once on a machine with a load of 400, most likely because no answer came in 2 s. The message was not kept | Not yet checked. |
 | `a_turn_is_not_kept_by_a_request_that_is_waiting_for_its_connection` | Expected to fail. An unpolled request waited in `Turns::take`, and another had to get the turn at once | It waits in `Turns::finish`, and another gets the turn within a simulated second | Requests can no longer take a turn themselves, so `take` is gone. The other tests of turns call `take_for` | Not yet checked. |
+| Python: `test_the_rows_sent_at_once_follow_how_fast_they_arrive` | The window settles at 1/3 to 1 s of the link, and three round trips | At 3 to 6 s, whatever the round trip | It pinned the old window's aim. [The new one](bug-python-slow-uplink.md) aims at 5 s of a node's 10, and `test_links.py` checks that fares are paid | Not yet checked. |
+| Python: `test_a_backlog_does_not_all_go_on_a_link_that_has_yet_to_carry_anything` | Exactly the oldest 1,024 rows leave | Some leave, at most 256, and they are the oldest | The first window is narrower, and is cut into unequal requests | Not yet checked. |
+| Python: `test_calls_share_requests_once_all_are_in_use` | The scripted nodes never gave a verdict | They accept each request at once, as real ones do. The assertion is the same | Without verdicts the narrower first window holds the calls back | Not yet checked. |
+| Python: the model in `test_uplink.py`, and `nodes_that_say` in `test_liars.py` | The first used the old window's methods. The second raised if a client hung up before it had sent a request | The new methods, with the same cases and bounds. The server closes such a connection | The second failed `test_an_old_balance_is_no_answer_even_if_only_the_liar_answers` by chance on a busy machine | Not yet checked. |

@@ -56,7 +56,11 @@ async def nodes_that_say(
     async def serve(
         body: bytes | None, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        await reader.readuntil(b"\r\n\r\n")
+        try:
+            await reader.readuntil(b"\r\n\r\n")
+        except (asyncio.IncompleteReadError, ConnectionResetError):
+            # A client that gives up just after it has connected sends nothing.
+            return writer.close()
         if asked is not None:
             asked.append(time.monotonic())
         if body is not None:

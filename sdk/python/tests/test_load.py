@@ -8,7 +8,6 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import replace
-from typing import Any
 
 import httpx
 import pytest
@@ -34,13 +33,22 @@ def fare(expires_at: int) -> SignedTransfer:
 
 
 def script(
-    monkeypatch: pytest.MonkeyPatch, answer: Callable[[Node, list[int], Hear], Awaitable[None]]
+    monkeypatch: pytest.MonkeyPatch,
+    answer: Callable[[Node, list[int], Hear], Awaitable[None]],
+    accepts_at_once: bool = False,
 ) -> None:
     """Every submission goes to `answer`, with its rows' expiries."""
 
     async def post(
-        node: Node, _path: str, rows: Sequence[SignedTransfer], _wait: float, hear: Hear, *_: Any
+        node: Node,
+        _path: str,
+        rows: Sequence[SignedTransfer],
+        _wait: float,
+        hear: Hear,
+        on_verdict: Callable[[], None],
     ) -> None:
+        if accepts_at_once:
+            on_verdict()
         await answer(node, [signed.transfer.expires_at for signed in rows], hear)
 
     monkeypatch.setattr(Node, "post", post)
@@ -91,7 +99,7 @@ async def test_calls_share_requests_once_all_are_in_use(monkeypatch: pytest.Monk
         for _ in range(20):
             await asyncio.sleep(0)
 
-    script(monkeypatch, answer)
+    script(monkeypatch, answer, accepts_at_once=True)
     async with Client(SPEC, URLS[:4]) as client:
         calls = []
         for at in range(1000):
@@ -244,7 +252,8 @@ async def test_a_backlog_does_not_all_go_on_a_link_that_has_yet_to_carry_anythin
         for _ in range(50):
             await asyncio.sleep(0)
         call.cancel()
-    assert on_the_link == list(range(1, limits.REQUEST_ROWS_MAX + 1))
+    assert 0 < len(on_the_link) <= 256
+    assert on_the_link == list(range(1, len(on_the_link) + 1))
 
 
 @pytest.mark.parametrize("round_trip", [0.01, 0.6, 1.1])
@@ -257,17 +266,17 @@ def test_the_rows_sent_at_once_follow_how_fast_they_arrive(
     def send(rows_a_second: int) -> float:
         """Returns for how long the link was busy."""
         nonlocal now
-        requests, left_at = [], now
+        uploads = []
         while rows := uplink.room(now):
-            requests.append(rows)
-            uplink.begin(len(requests), rows)
-        now += sum(requests) / rows_a_second + round_trip
-        for number, rows in enumerate(requests, start=1):
-            uplink.arrived(number, node, left_at, rows)
-        return sum(requests) / rows_a_second
+            uploads.append(uplink.begin(rows))
+        busy = sum(upload.rows for upload in uploads) / rows_a_second
+        now += busy + round_trip
+        for upload in uploads:
+            uplink.answered(upload, node)
+        return busy
 
     for rate in (300, 20_000, 300):
-        assert 1 / 3 < [send(rate) for _ in range(12)][-1] <= 1 + 3 * (round_trip - 0.01)
+        assert 3 < [send(rate) for _ in range(12)][-1] <= 6
 
 
 async def test_what_has_expired_waits_for_what_can_still_be_paid(

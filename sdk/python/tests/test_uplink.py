@@ -7,7 +7,7 @@ import pytest
 from test_vectors import SPEC
 
 from tollway.node import Node
-from tollway.uplink import Uplink
+from tollway.uplink import Uplink, Upload
 
 STEP = 0.01
 
@@ -23,8 +23,8 @@ class Link:
         self.backlog = self.requests = 0
         self.uplink = Uplink()
         self.nodes = [Node(SPEC, httpx.AsyncBaseTransport(), str(name)) for name in range(4)]
-        #: By number: when it left and its rows, the rows still to send, and when it is answered.
-        self.sent: dict[int, tuple[float, int]] = {}
+        #: By number: the upload, the rows still to send, and when it is answered.
+        self.sent: dict[int, Upload] = {}
         self.unsent: dict[int, float] = {}
         self.answered_at: dict[int, float] = {}
         monkeypatch.setattr(time, "monotonic", lambda: self.now)
@@ -32,22 +32,21 @@ class Link:
     def step(self) -> None:
         while self.backlog and (rows := min(self.uplink.room(self.now), self.backlog)):
             self.backlog, self.requests = self.backlog - rows, self.requests + 1
-            self.sent[self.requests], self.unsent[self.requests] = (self.now, rows), rows
-            self.uplink.begin(self.requests, rows)
+            self.sent[self.requests], self.unsent[self.requests] = self.uplink.begin(rows), rows
         self.now += STEP
         share = self.rows_a_second * STEP / max(len(self.unsent), 1)
-        for number, (left_at, rows) in list(self.sent.items()):
+        for number, upload in list(self.sent.items()):
             if number not in self.unsent:
                 if self.now >= self.answered_at[number]:
                     del self.sent[number]
-                    self.uplink.arrived(number, self.nodes[number % 4], left_at, rows)
+                    self.uplink.answered(upload, self.nodes[number % 4])
             elif self.unsent[number] <= share:
                 del self.unsent[number]
                 self.answered_at[number] = self.now + self.round_trip
-            elif self.now >= left_at + RECEIVE_TIMEOUT:
+            elif self.now >= upload.left_at + RECEIVE_TIMEOUT:
                 del self.sent[number], self.unsent[number]
-                self.uplink.forget(number)
-                self.backlog += rows
+                self.uplink.end(upload)
+                self.backlog += upload.rows
             else:
                 self.unsent[number] -= share
 

@@ -14,7 +14,7 @@ from .node import Node
 from .outcome import Certified
 from .pending import Pending
 from .stream import Answer, Refusal
-from .uplink import Uplink
+from .uplink import Uplink, Upload
 
 #: A fee that is too low is said before an expiry, which only a look-up then shows.
 _REASONS_TO_LOOK_UP = (Code.DUPLICATE, Code.EXPIRED, Code.FEE_LIMIT_TOO_LOW)
@@ -84,9 +84,9 @@ class Delivery:
     async def _oversee(self, visit: "_Visit") -> None:
         request = asyncio.create_task(visit.run())
         try:
-            # A node that says it is full earns more time.
+            # The deadline moves as other requests arrive, and if the node says that it is full.
             while not request.done() and (seconds := visit.deadline() - time.monotonic()) > 0:
-                await asyncio.wait([request], timeout=seconds)
+                await asyncio.wait([request], timeout=min(seconds, self.endpoints.interval))
             self._under_way -= 1
             visit.end(is_late=not request.done())
             self.wake()
@@ -118,7 +118,10 @@ class _Visit:
         self._held = set(errands)
         self._is_answered = self._is_broken = self._has_arrived = False
         self._left_at = time.monotonic()
-        self._upload_time = delivery.uplink.begin(self, len(errands))
+        #: What is on the link now, and the time that was allowed for what has arrived.
+        self._upload: Upload | None = delivery.uplink.begin(len(errands))
+        self._upload_time = 0.0
+        self._certified_rows = 0
         #: When transfers go again, by their failures and hint, so that they stay together.
         self._retries: dict[tuple[int, float], float] = {}
 
@@ -126,7 +129,8 @@ class _Visit:
         patience = self._delivery.gateways.patience(self._node, self.errands[0].stalls)
         # A look-up may rightly take all the time that the node was given.
         waiting = 0 if self._delivery.submits else self._look_up_wait()
-        return self._left_at + self._upload_time + patience + waiting
+        uploading = self._delivery.uplink.time_allowed(self._upload) if self._upload else 0
+        return self._left_at + self._upload_time + uploading + patience + waiting
 
     async def run(self) -> None:
         errands = self.errands
@@ -134,7 +138,7 @@ class _Visit:
             if self._delivery.submits:
                 errands = await self._ask("transfers", errands, limits.SUBMISSION_WAIT)
                 if errands:
-                    self._delivery.uplink.begin(self, len(errands))
+                    self._upload = self._delivery.uplink.begin(len(errands))
             if errands:
                 await self._ask("certificates", errands, self._look_up_wait())
         except TollwayError:
@@ -142,7 +146,7 @@ class _Visit:
             self._is_broken = True
 
     def end(self, is_late: bool) -> None:
-        self._delivery.uplink.forget(self)
+        self._delivery.uplink.certified(self._left_at, self._certified_rows)
         self._answered()
         if is_late and any(errand.is_open for errand in self._held):
             self._delivery.endpoints.avoid(self._node)
@@ -178,6 +182,10 @@ class _Visit:
                 raise
             for row in range(len(errands)):
                 hear(row, Refusal(refusal.code, refusal.retry_after))
+        finally:
+            if self._upload:
+                self._delivery.uplink.end(self._upload)
+                self._upload = None
         return referred
 
     def _add(self, errand: Errand, answer: Answer, is_look_up: bool) -> bool:
@@ -185,6 +193,7 @@ class _Visit:
         has_helped = errand.pending.hear(self._node, answer, nodes, is_look_up)
         if isinstance(answer, Certified):
             self._delivery.gateways.certified(self._node)
+            self._certified_rows += 1
         if was_open and errand.pending.outcome:
             errand.call.left -= 1
             if not errand.call.left:
@@ -210,17 +219,17 @@ class _Visit:
             self._delivery.queue(errand, not_before)
 
     def _arrived(self) -> None:
-        if self._has_arrived:
-            return self._delivery.uplink.forget(self)
-        self._has_arrived = True
-        self._delivery.uplink.arrived(self, self._node, self._left_at, len(self.errands))
-        self._answered()
+        if self._upload:
+            self._delivery.uplink.answered(self._upload, self._node)
+            self._upload_time += self._delivery.uplink.time_allowed(self._upload)
+            self._upload, self._has_arrived = None, True
+            self._answered()
+            self._delivery.wake()
 
     def _answered(self) -> None:
         if not self._is_answered:
             self._is_answered = True
             self._delivery.gateways.answered(self._node, self._has_arrived)
-            self._delivery.wake()
 
     def _look_up_wait(self) -> float:
         return self._delivery.endpoints.interval * limits.HEDGE_DELAY_INTERVALS

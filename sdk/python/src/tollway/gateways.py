@@ -18,8 +18,9 @@ class _Standing:
     refusals: int = 0
     #: Requests of which it has not yet said whether it takes them.
     unanswered: int = 0
-    #: Whether it took its last request, and has not lately been full.
-    has_spare_room: bool = False
+    #: Whether it took its last request, and has not lately been full. It is assumed at first, or a
+    #: liar that answers unread would get every request while the others' are still on the link.
+    has_spare_room: bool = True
 
 
 class Gateways:
@@ -27,21 +28,30 @@ class Gateways:
         self._endpoints = endpoints
         self._standings = {node: _Standing() for node in endpoints.nodes}
         self._hedge_delay = endpoints.interval * limits.HEDGE_DELAY_INTERVALS
-        self._next = 0
+        #: The node that has waited longest for a request is first. So none gets two turns for
+        #: another's one by refusing transfers, which then pass over the nodes behind it.
+        self._line = list(endpoints.nodes)
 
     def pick(self, tried: set[Node]) -> Node | None:
         """The next in turn that has room, by preference one that is not in `tried`."""
-        nodes, is_avoided, now = self._endpoints.nodes, self._endpoints.is_avoided, time.monotonic()
-        line = [node for node in nodes[self._next :] + nodes[: self._next] if self._has_room(node)]
+        is_avoided, now = self._endpoints.is_avoided, time.monotonic()
+        line = [node for node in self._line if self._has_room(node)]
         # While a sound node is merely full, waiting for it is quicker than trying a bad one.
         if any(
             now - standing.certified_at < 2 * self._hedge_delay and not is_avoided(node)
             for node, standing in self._standings.items()
         ):
             line = [node for node in line if not is_avoided(node)]
-        node = min(line, key=lambda node: (node in tried, is_avoided(node)), default=None)
+
+        def rank(node: Node) -> tuple[bool, bool, bool]:
+            # On a slow link each turn takes seconds, so a transfer cannot afford many bad nodes.
+            is_unproven = now - self._standings[node].certified_at > limits.PROVEN_FOR
+            return node in tried, is_avoided(node), bool(tried) and is_unproven
+
+        node = min(line, key=rank, default=None)
         if node:
-            self._next = nodes.index(node) + 1
+            self._line.remove(node)
+            self._line.append(node)
             self._standings[node].unanswered += 1
         return node
 

@@ -15,20 +15,18 @@ REQUEST_ROWS_MAX = 1024
 #: Submissions that one client waits for, and look-ups likewise. As many more may be late.
 REQUESTS_UNDER_WAY_MAX = 64
 
-#: The client sends as many rows at once as nodes acknowledge in this time, and at least so many.
-UPLOAD_TIME = 1.0
-UPLOAD_ROWS_MIN = 64
+#: The window is the rows that arrived in this time, and so many more. The slowest link, of
+#: 0.1 Mbit/s, carries both within the 10 s that a node allows for a body.
+UPLOAD_TIME = 5.0
+WINDOW_ROWS_MIN = 256
 
-#: That time grows by so many round trips, since a new connection with TLS takes three.
-UPLOAD_ROUND_TRIPS = 3
-ROUND_TRIP_MAX = 1.5
+#: A request takes one part in so many of the room that is left, so that a silent node cannot fill
+#: the window, and at least one part in so many of the whole window.
+ROOM_PARTS = 3
+WINDOW_PARTS_MAX = 10
 
-#: The round trips are measured again once no request has been quick for so many of those times:
-#: while the window is at its narrowest, and otherwise.
-ROUND_TRIP_DOUBTED_AFTER = 3, 15
-
-#: A request so short takes no time on any link, and so measures the round trip.
-PROBE_ROWS = 4
+#: How long a request in a full window may take to arrive, before that counts against its node.
+UPLOAD_TIME_MAX = 8.0
 
 #: Reads whose latest request is under a block interval old.
 READS_STARTING_MAX = 32
@@ -67,3 +65,6 @@ HINT_FOLLOWED_INTERVALS = 2
 
 #: How long a node that failed is passed over.
 AVOIDED_FOR = 10.0
+
+#: For so long after it brought a certificate, a node is preferred for a transfer's further turns.
+PROVEN_FOR = 10.0

@@ -1,103 +1,100 @@
-"""How many transfers to put on the link at once.
+"""How many transfers to put on the link at once, and how long they may take to arrive.
 
 Requests that share a slow link all arrive late, and nodes give up on a body that is slow to come.
+So the client keeps as many rows on the link as it has carried in the last `UPLOAD_TIME`, and a few
+more. That is never much more than it can carry in that time again, and on a link with room to spare
+it grows with every round trip. No estimate of the round trip goes into it, and nothing older.
 """
 
-import math
 import statistics
 import time
+from collections import deque
 from dataclasses import dataclass
 
 from . import limits
 from .node import Node
 
 
-@dataclass(slots=True)
-class _Upload:
-    left_at: float
+@dataclass(eq=False, slots=True)
+class Upload:
+    """A request's body."""
+
     rows: int
-    #: The rows of other requests that have arrived since it left.
-    overtaken_by: int = 0
+    left_at: float
+    #: When it was known to have crossed the link.
+    arrived_at: float | None = None
 
 
 class Uplink:
     def __init__(self) -> None:
-        self._window = limits.REQUEST_ROWS_MAX
-        self._narrowed_at = self._filled_at = -math.inf
-        #: The requests that have had no verdict.
-        self._uploads: dict[object, _Upload] = {}
-        #: Each node's quickest verdict on a short request, and their median. That is distance.
-        self._quickest: dict[Node, float] = {}
-        self._round_trip = 0.0
-        #: The nodes that have been slow once, when it was not known how far away they are.
-        self._doubted: set[Node] = set()
-        #: When any verdict was last quick, or the distances were last forgotten.
-        self._quick_at = time.monotonic()
+        self._under_way: list[Upload] = []
+        #: When the latest uploads left and arrived, and their rows. Enough to fill every request.
+        self._arrivals = deque[tuple[float, float, int]](maxlen=2 * limits.REQUESTS_UNDER_WAY_MAX)
+        #: How long each node's latest verdict took.
+        self._verdict_times: dict[Node, float] = {}
 
     def room(self, now: float) -> int:
         """The rows that the next request may have."""
-        self._drop_overdue(now)
-        room = self._window - self._rows_under_way()
-        # Waiting for more room keeps requests from growing ever shorter.
-        is_enough = room >= min(self._window // 2, limits.REQUEST_ROWS_MAX)
-        return min(room, limits.REQUEST_ROWS_MAX) if is_enough else 0
+        window = self._window(now)
+        # Requests share a link evenly, so many short ones would starve a long one.
+        least = min(window // limits.WINDOW_PARTS_MAX, limits.REQUEST_ROWS_MAX)
+        room = window - sum(max(upload.rows, least) for upload in self._counted(now))
+        if room < least:
+            return 0
+        # Requests of one size would end together, and leave the link idle for a round trip.
+        return min(max(room // limits.ROOM_PARTS, least), limits.REQUEST_ROWS_MAX)
 
-    def begin(self, request: object, rows: int) -> float:
-        """Returns how long it may take to arrive."""
-        self._uploads[request] = _Upload(time.monotonic(), rows)
-        share = self._rows_under_way() / self._window
-        if share > 1 / 2:
-            self._filled_at = time.monotonic()
-        return self._round_trip + self._allowance() * min(share, 1)
+    def begin(self, rows: int) -> Upload:
+        """Call `end` for it, whether or not it arrives."""
+        upload = Upload(rows, time.monotonic())
+        self._under_way.append(upload)
+        return upload
 
-    def arrived(self, request: object, node: Node, left_at: float, rows: int) -> None:
+    def answered(self, upload: Upload, node: Node) -> None:
+        """The node has said which of the rows it refuses."""
+        self._verdict_times[node] = time.monotonic() - upload.left_at
+        self._arrive(upload)
+
+    def certified(self, left_at: float, rows: int) -> None:
+        """So many rows of one request have certificates, which no node can give unread.
+
+        The link has then had time for every earlier request that was no larger. If such a one has
+        no verdict, its node is silent, and must not keep the window shut.
+        """
+        for upload in list(self._under_way):
+            if upload.left_at <= left_at and upload.rows <= rows:
+                self._arrive(upload)
+
+    def end(self, upload: Upload) -> None:
+        if upload in self._under_way:
+            self._under_way.remove(upload)
+
+    def time_allowed(self, upload: Upload) -> float:
+        """How much of the request's time is the link's, and does not count against its node."""
+        if upload.arrived_at is not None:
+            return upload.arrived_at - upload.left_at
         now = time.monotonic()
-        self._uploads.pop(request, None)
-        for upload in self._uploads.values():
-            upload.overtaken_by += rows
-        took = now - left_at
-        if rows <= limits.PROBE_ROWS:
-            self._quickest[node] = min(took, self._quickest.get(node, limits.ROUND_TRIP_MAX))
-            self._round_trip = statistics.median(self._quickest.values())
-            self._window = max(self._window, limits.UPLOAD_ROWS_MIN)
-        if took < self._allowance() / 2:
-            self._quick_at = now
-            # A flow that leaves the window empty shows nothing of what the link can carry.
-            if self._filled_at >= left_at:
-                most = limits.REQUEST_ROWS_MAX * limits.REQUESTS_UNDER_WAY_MAX
-                self._window = min(self._window + rows, most)
-        elif node not in self._quickest and node not in self._doubted:
-            # Only a short request can tell a long round trip from a slow link.
-            self._doubted.add(node)
-            self._window, self._narrowed_at = limits.PROBE_ROWS, now
-        elif took > self._allowance() and left_at > self._narrowed_at:
-            self._window, self._narrowed_at = max(self._window // 2, limits.UPLOAD_ROWS_MIN), now
-        elif now - self._quick_at > self._trust_in_round_trip():
-            # The route may have changed, and the window would then never widen again.
-            self._quickest, self._doubted, self._quick_at = {}, set(), now
+        usual = statistics.median(self._verdict_times.values() or [0])
+        share = sum(other.rows for other in self._counted(now)) / self._window(now)
+        return min(usual + share * limits.UPLOAD_TIME_MAX, limits.UPLOAD_TIME_MAX)
 
-    def forget(self, request: object) -> None:
-        """For a request that has ended, whether or not it arrived."""
-        self._drop_overdue(time.monotonic())
-        self._uploads.pop(request, None)
+    def _arrive(self, upload: Upload) -> None:
+        if upload.arrived_at is None:
+            self.end(upload)
+            upload.arrived_at = time.monotonic()
+            self._arrivals.append((upload.left_at, upload.arrived_at, upload.rows))
 
-    def _drop_overdue(self, now: float) -> None:
-        """A silent node must not keep the link, so its request counts only for a while."""
-        for request, upload in list(self._uploads.items()):
-            if now - upload.left_at >= self._allowance():
-                del self._uploads[request]
-                # It may still be crossing a slow link, unless as much has arrived in the meantime.
-                carried = max(upload.overtaken_by, limits.UPLOAD_ROWS_MIN)
-                if carried < min(upload.rows, self._window):
-                    self._window, self._narrowed_at = carried, now
+    def _window(self, now: float) -> int:
+        since, carried = now - limits.UPLOAD_TIME, 0.0
+        for left_at, arrived_at, rows in self._arrivals:
+            if left_at >= since:
+                carried += rows
+            elif arrived_at > since:
+                # Part of it was carried earlier. Counting it all could double the window.
+                carried += rows * (arrived_at - since) / (arrived_at - left_at)
+        return limits.WINDOW_ROWS_MIN + int(carried)
 
-    def _trust_in_round_trip(self) -> float:
-        """For how long no request need be quick. A slow link keeps a wide window so for good."""
-        is_narrowest = self._window <= limits.UPLOAD_ROWS_MIN
-        return self._allowance() * limits.ROUND_TRIP_DOUBTED_AFTER[0 if is_narrowest else 1]
-
-    def _rows_under_way(self) -> int:
-        return sum(upload.rows for upload in self._uploads.values())
-
-    def _allowance(self) -> float:
-        return limits.UPLOAD_TIME + limits.UPLOAD_ROUND_TRIPS * self._round_trip
+    def _counted(self, now: float) -> list[Upload]:
+        # If every node is silent nothing overtakes a request, so it counts only for a while.
+        since = now - limits.UPLOAD_TIME_MAX
+        return [upload for upload in self._under_way if upload.left_at > since]

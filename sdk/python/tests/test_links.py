@@ -1,0 +1,162 @@
+"""Funded fares are paid within their life, over links of every speed and length."""
+
+import asyncio
+import random
+import time
+from collections.abc import Callable, Coroutine, Iterator
+from dataclasses import replace
+from itertools import product
+from typing import Any
+
+import httpx
+import pytest
+from link import PAID, Conduct, Link, VirtualLoop
+from test_liars import TRANSFERS
+from test_vectors import VECTORS
+
+from tollway import ChainSpec, Client
+from tollway.node import Node
+
+LIFE = 30
+GENESIS = VECTORS["genesis"]
+SPEC = ChainSpec(GENESIS | {"rules": GENESIS["rules"] | {"block_interval_ms": 500}})
+URLS = [f"http://127.0.0.1:{port}" for port in range(1, 101)]
+
+
+class FaresExpiredError(AssertionError):
+    pass
+
+
+class Payer:
+    """One client on a modelled link. Each of its fares must be certified."""
+
+    def __init__(self, link: Link, nodes: int) -> None:
+        self.link = link
+        self.client = Client(SPEC, URLS[:nodes])
+
+    async def pay(self, count: float, after: float = 0) -> None:
+        await asyncio.sleep(after)
+        expires_at = int((time.time() + LIFE) * 1000)
+        transfer = replace(
+            TRANSFERS[0].transfer, sender=1, payee=2, amount=1, expires_at=expires_at
+        )
+        outcomes = await self.client.deliver(
+            [replace(TRANSFERS[0], transfer=transfer)] * int(count), LIFE + 5
+        )
+        if unpaid := sum(outcome is not PAID for outcome in outcomes):
+            raise FaresExpiredError(f"{unpaid} of {len(outcomes)}")
+
+    async def flow(self, per_second: float, seconds: int, period: float) -> None:
+        calls = (self.pay(per_second * period, n * period) for n in range(int(seconds / period)))
+        await asyncio.gather(*calls)
+
+
+Story = Callable[[Payer], Coroutine[None, None, Any]]
+Run = Callable[[Link, int, Story], None]
+
+
+@pytest.fixture
+def run(monkeypatch: pytest.MonkeyPatch) -> Iterator[Run]:
+    loop = VirtualLoop()
+    monkeypatch.setattr(time, "monotonic", loop.time)
+    monkeypatch.setattr(time, "time", loop.time)
+    # The real one loads the system's certificates, which takes longer than a test.
+    monkeypatch.setattr(httpx, "AsyncHTTPTransport", lambda **_: httpx.AsyncBaseTransport())
+
+    def run(link: Link, nodes: int, story: Story) -> None:
+        def post(node: Node, _path: str, rows: Any, _wait: float, *listeners: Any) -> Any:
+            return link.post(node, rows, *listeners)
+
+        async def main() -> None:
+            payer = Payer(link, nodes)
+            async with payer.client:
+                await story(payer)
+
+        monkeypatch.setattr(Node, "post", post)
+        with asyncio.Runner(loop_factory=lambda: loop) as runner:
+            runner.run(main())
+
+    state = random.getstate()
+    random.seed(0)
+    yield run
+    random.setstate(state)
+
+
+async def new(_payer: Payer) -> None:
+    pass
+
+
+async def after_a_light_flow(payer: Payer) -> None:
+    await payer.flow(min(payer.link.rows_per_second / 2, 200), 60, 0.5)
+
+
+async def after_a_shorter_route(payer: Payer) -> None:
+    round_trip, payer.link.round_trip = payer.link.round_trip, 0.001
+    await payer.flow(1, 8, 1)
+    payer.link.round_trip = round_trip
+
+
+async def after_a_faster_link(payer: Payer) -> None:
+    mbit, payer.link.mbit = payer.link.mbit, 100
+    await payer.pay(4000)
+    payer.link.mbit = mbit
+    await asyncio.sleep(5)
+
+
+PASTS = [new, after_a_light_flow, after_a_shorter_route, after_a_faster_link]
+
+
+def backlog_after(past: Story) -> Story:
+    async def story(payer: Payer) -> None:
+        await past(payer)
+        # Connecting, and widening the window, take some round trips of the fares' life.
+        await payer.pay(payer.link.rows_per_second * (25 - 12 * payer.link.round_trip))
+
+    return story
+
+
+@pytest.mark.parametrize("past", PASTS)
+@pytest.mark.parametrize(("round_trip", "nodes"), [*product([0.01, 0.6], [1, 4, 31]), (1.1, 4)])
+@pytest.mark.parametrize("mbit", [0.1, 0.25, 1])
+def test_a_backlog_that_the_link_can_carry_is_paid(
+    run: Run, mbit: float, round_trip: float, nodes: int, past: Story
+) -> None:
+    run(Link(mbit, round_trip, {}), nodes, backlog_after(past))
+
+
+@pytest.mark.xfail(strict=True, raises=FaresExpiredError)
+def test_known_bug_a_backlog_is_paid_though_every_request_takes_seconds_to_connect(
+    run: Run,
+) -> None:
+    run(Link(1, 1.1, {}), 31, backlog_after(new))
+
+
+@pytest.mark.parametrize("past", [new, after_a_light_flow])
+@pytest.mark.parametrize("conduct", [each for each in Conduct if each != Conduct.HONEST])
+@pytest.mark.parametrize("nodes", [4, 31])
+@pytest.mark.parametrize("round_trip", [0.01, 0.6])
+@pytest.mark.parametrize("mbit", [0.1, 0.5, 100])
+def test_a_backlog_is_paid_though_f_nodes_are_slow_or_lie(
+    run: Run, mbit: float, round_trip: float, nodes: int, conduct: Conduct, past: Story
+) -> None:
+    async def story(payer: Payer) -> None:
+        await past(payer)
+        payer.link.conducts = dict.fromkeys(URLS[: (nodes - 1) // 3], conduct)
+        # What is sent to a liar takes the link too.
+        await payer.pay(min(payer.link.rows_per_second * 10, 5000))
+
+    run(Link(mbit, round_trip, {}), nodes, story)
+
+
+@pytest.mark.parametrize("past", [new, after_a_shorter_route])
+@pytest.mark.parametrize("period", [0.05, 1, 10])
+@pytest.mark.parametrize("round_trip", [0.01, 0.6, 1.1, 1.5])
+@pytest.mark.parametrize(("mbit", "per_second"), [(0.1, 80), (100, 400)])
+def test_a_steady_flow_is_paid(
+    run: Run, mbit: float, per_second: int, round_trip: float, period: float, past: Story
+) -> None:
+    async def story(payer: Payer) -> None:
+        await past(payer)
+        await payer.flow(per_second, 60, period)
+
+    run(Link(mbit, round_trip, {}), 4, story)
