@@ -12,5 +12,7 @@ bulk client if all the clients' transfers fit in the blocks, or its own fit in i
 
 **Cost.** That of long terms, which [their entry](leaders.md) records.
 
-**Tests.** `slow_leaders_starve_no_client_of_a_half_full_network`, in simulation, with `slow-quorum`, `slow-proposal` and `just-in-time`. It was written after the fix, and was not run without it.
+**Tests.** `slow_leaders_starve_no_client_whose_rate_the_network_carries`, in simulation, with `slow-quorum`, `slow-proposal` and `just-in-time`. As `slow_leaders_starve_no_client_of_a_half_full_network` its
+`slow-quorum` case passed with terms of one view too, since two liars of seven leave enough for half of the load. That case now fills four fifths of each block. With terms of one view,
+which is the planted bug `rotating-leaders`, it then breaks P6 after about 35 s, with or without evictions. The other two cases were not seen to fail.
 `a_row_that_was_signed_again_and_then_certified_still_counts_as_expired` covers the count.

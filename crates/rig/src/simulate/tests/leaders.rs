@@ -136,17 +136,22 @@ fn blocks_that_are_notarized_and_not_finalized_hold_the_chain_up_an_interval_lon
     }
 }
 
-/// P6 is owed to the bulk client, so the checker fails the run if one of its fares expires. When leaders
-/// took turns block by block, these liars left the chain under half of its capacity.
+/// P6 is owed to the bulk client, so the checker fails the run if one of its fares expires. If leaders took
+/// turns block by block, two `slow-quorum` liars would leave the chain a little over half of its capacity.
 #[test]
-fn slow_leaders_starve_no_client_of_a_half_full_network() {
+fn slow_leaders_starve_no_client_whose_rate_the_network_carries() {
     let (block_transfers_max, lifetime_max_ms) = (1024, 12_000);
     let rules = Rules { block_transfers_max, lifetime_max_ms, ..Rules::default() };
-    let client = Bulk { address: 0, senders: 200, rate: block_transfers_max / 2 };
-    let overload = Overload { during: LIES_FROM..Duration::from_secs(65), clients: vec![client] };
-    assert_eq!(overload.is_carried(&rules), [true]);
-    for lies in [vec![SlowQuorum], vec![SlowProposal, FalseComplaints], vec![JustInTime]] {
-        let overload = Some(overload.clone());
+    let cases = [
+        (vec![SlowQuorum], 820),
+        (vec![SlowProposal, FalseComplaints], 512),
+        (vec![JustInTime], 512),
+    ];
+    for (lies, rate) in cases {
+        let clients = vec![Bulk { address: 0, senders: 200, rate }];
+        let overload = Overload { during: LIES_FROM..Duration::from_secs(65), clients };
+        assert_eq!(overload.is_carried(&rules), [true]);
+        let overload = Some(overload);
         let plan = Plan { rules, overload, wait_max: None, ..plan(lies[0], 0) };
         Attacked::by(Plan { liars: plan.leaders().take(LIARS).collect(), lies, ..plan });
     }
