@@ -22,14 +22,15 @@ impl Pools {
             let name = move |number| format!("{name}-{number}");
             rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(name)
         };
-        let background =
-            rayon("background").start_handler(|_| give_way(BACKGROUND_NICENESS)).build()?;
+        let give_way = giving_way(BACKGROUND_NICENESS);
+        let background = rayon("background").start_handler(move |_| give_way()).build()?;
         #[cfg(target_os = "linux")]
         if let Err(error) = take_short_turns() {
             tracing::warn!(%error, "could not ask for short turns on the cores");
         }
         let mut intake = futures::executor::ThreadPool::builder();
-        intake.pool_size(threads).name_prefix("intake-").after_start(|_| give_way(0));
+        let give_way = giving_way(0);
+        intake.pool_size(threads).name_prefix("intake-").after_start(move |_| give_way());
         let intake = intake.create()?;
         Ok(Self { threads, vote: rayon("vote").build()?, intake, background })
     }
@@ -47,14 +48,18 @@ impl Pools {
     }
 }
 
-/// Drops any priority above the ordinary, and then adds `niceness`.
-pub(crate) fn give_way(niceness: i32) {
-    let lower = |own: i32| rustix::process::setpriority_process(None, own.max(0) + niceness);
-    // Only Linux gives each thread a niceness of its own.
-    if cfg!(target_os = "linux")
-        && let Err(error) = rustix::process::getpriority_process(None).and_then(lower)
-    {
-        tracing::warn!(%error, "could not lower a thread's priority");
+/// What a new thread calls to drop any priority above the ordinary, and add `niceness`. It counts from
+/// this thread's, so one that is started by a thread that has given way does not give way twice.
+pub(crate) fn giving_way(niceness: i32) -> impl Fn() + Send + Sync {
+    let own = rustix::process::getpriority_process(None);
+    let lower = move |own: i32| rustix::process::setpriority_process(None, own.max(0) + niceness);
+    move || {
+        // Only Linux gives each thread a niceness of its own.
+        if cfg!(target_os = "linux")
+            && let Err(error) = own.and_then(lower)
+        {
+            tracing::warn!(%error, "could not lower a thread's priority");
+        }
     }
 }
 

@@ -62,8 +62,8 @@ pub const SOCKET_THREADS_MAX: usize = 8;
 /// Of a node's cores, one in so many may be serving clients' sockets.
 pub const CLIENT_CORES_ONE_IN: usize = 2;
 
-/// How much the background pool yields. Against a busy thread of another pool it gets a quarter of
-/// a core, so a flood of submissions slows execution without stopping it.
+/// How much the background pool and the clients' threads yield. Against a busy thread of another pool
+/// each gets a quarter of a core, so a flood of submissions slows execution without stopping it.
 pub const BACKGROUND_NICENESS: i32 = 5;
 
 /// The time slice that every other thread asks for. The kernel's own is up to 3 ms.

@@ -161,12 +161,15 @@ fn run_until_stopped(
 }
 
 /// Clients have threads of their own, or each vote would wait behind all of their requests.
+///
+/// They have no more priority than execution. Otherwise on full cores the requests of a backlog would slow
+/// execution, the budget would fall, and the backlog would never clear.
 fn clients_runtime(threads: usize) -> std::io::Result<tokio::runtime::Runtime> {
     let threads = threads.div_ceil(limits::CLIENT_CORES_ONE_IN).min(limits::SOCKET_THREADS_MAX);
     tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads)
         .thread_name("clients")
-        .on_thread_start(|| crate::pools::give_way(0))
+        .on_thread_start(crate::pools::giving_way(limits::BACKGROUND_NICENESS))
         .enable_all()
         .build()
 }
@@ -208,4 +211,26 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
         choice: config.choice,
         spec,
     })
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+    use crate::{Priority, pools::Pools};
+
+    fn niceness() -> i32 {
+        rustix::process::getpriority_process(None).unwrap()
+    }
+
+    #[test]
+    fn serving_clients_goes_no_further_ahead_on_the_cores_than_execution_does() {
+        let (pools, (send, executing)) = (Pools::start(1).unwrap(), mpsc::channel());
+        pools.run(Priority::Background, move || send.send(niceness()).unwrap());
+        let clients = clients_runtime(1).unwrap();
+        let serve = async { [niceness(), tokio::task::spawn_blocking(niceness).await.unwrap()] };
+        let serving = clients.block_on(clients.spawn(serve)).unwrap();
+        assert_eq!(serving, [executing.recv().unwrap(); 2]);
+    }
 }
