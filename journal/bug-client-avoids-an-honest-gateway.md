@@ -15,10 +15,18 @@ was a fifth of all that it counted.
  The test keeps its bound, and counts from three blocks after the backlog has built up.
 Sending trials with hedged transfers was tried, and dropped: it gave a censor the oldest ones again.
 
-**What is left.** On 4 cores that were shared with builds, where the test asks for 12, it failed 1 run of 13, against 3 of 8 while queues that were draining were still copied. In that run one client got more, and the others alike less.
-It was not traced. An earlier trace shows such a case: a node that lags refuses everyone, and goes on draining the long queue that it took from the first client. That is about 1,500 transfers, so it can break the bound only
-where fewer than about 7,500 are ordered in 10 s.
+**The first client's head start.** On 4 cores that were shared with builds the test still failed 1 run of 13, with one client ahead and the others alike behind. Metrics showed why. The supposed budget was 978 where blocks then held about 250, and
+each idle gateway queued up to two such budgets, 4,000 to 6,000 in all, for whoever came first. When the budget fell, later clients had room for about a dozen each. They ran dry between their requests, or were refused by
+a node that lagged, and their turns went to the old queue. Two things now bound that:
+
+- Until a node has executed a block that tells its speed, it queues only two equal parts, unless genesis caps the budget.
+- While a queue holds over twice its depth, callers share half of what it holds, up to four times the depth.
+
+A node that refuses everyone still drains what it took, as R5 demands, so a first client can keep that much of a lead.
 
 **Cost.** In a full network a liar that certifies late is used again sooner, and one that [keeps the usual pace](bug-dripping-gateway.md) can keep the rest of a request for half of their life.
+A node that has just started refuses more of a first burst, until a block of up to 512 transfers is executed. After the budget falls, a bulk client can wait eight blocks in a queue where it waited two.
 
 **Tests.** `in_a_full_network_a_node_with_a_long_queue_keeps_its_share_of_the_requests` and `in_a_full_network_a_queue_that_is_draining_is_not_copied_to_other_nodes`, in `crates/client/tests/scripted/hedging.rs`.
+For the head start, `clients_that_refill_their_flows_every_fourth_block_keep_up_with_one_that_queued_deeply`, `a_guessed_budget_gives_the_first_client_little_to_keep_at_a_gateway_that_then_refuses_all`
+and `a_budget_is_a_guess_until_a_large_block_is_executed_however_quickly`.

@@ -1,18 +1,18 @@
-# After an outage, older fares can wait while newer ones pass
+# After an outage, older fares waited at one gateway while newer ones passed
 
 Found by an outside reviewer. It broke P6.
 
-**Open.**
-
-**How it showed.** In traces after an outage, two gateways held 58,000 of the oldest fares and were served about 2,500 a block, while others ordered newer ones. With five nodes on one core that was over 90% full, one run in four
-did not recover from an outage, and 31,523 fares expired. No cause was found for that but want of capacity, and it has no test of its own.
-
-The outside check's `starved`, which fills one core likewise, kept P6 at c475940. On a busy machine it has since starved none, 4% and 40% with only the change to long terms, and half with all the fixes.
-Those cost some CPU, so they may have made it worse. The two were not compared on a quiet machine.
+**How it showed.** In traces after an outage, two gateways held 58,000 of the oldest fares and were served about 2,500 a block, while others ordered newer ones.
+What happened [on full cores](bug-backlog-slows-its-own-draining.md) had other causes.
 
 **Cause.** After an empty block a gateway takes two whole budgets, as a burst needs. Once the others have filled up too it is served only its equal part, and it forwards nothing, since no lane has room.
 
-**What was tried.** Nothing was built. A shallower queue would break the handling of bursts. A cut by age would go by expiries or births, which an attacker chooses. Handing accepted transfers back would break R5.
-The Rust client moves a transfer that is overtaken to another gateway, which helps only those who use it.
+**Fix.** A gateway accepts only what it can carry in that case too. Beyond two equal parts, a transfer must have its turn within half of its remaining life if each block takes only an equal part from the lane.
+The rest is refused as `overloaded`, and its client takes it to another gateway, where it is the oldest and goes first. A cut by age would go by expiries or births, which an attacker chooses, and handing accepted transfers back would break R5.
 
-**Test.** `known_bug_a_backlog_that_one_gateway_took_outlives_the_newer_fares_of_the_others`.
+**Cost.** An idle gateway takes a smaller burst of short-lived transfers. By arithmetic, fares with the default 30 s to live may fill 29 equal parts, so nothing changes for them with up to 14 validators.
+Among 100, one gateway takes 0.3 blocks at once where it took two. Not measured on real processes.
+
+**What is left.** Shares are kept by each gateway. While every lane is full, a client that knows only one gets only its share of that lane. And a budget that falls can still leave a queue too deep.
+
+**Test.** `no_gateway_takes_a_backlog_that_would_expire_there_while_the_others_order_newer_fares`, which was `known_bug_a_backlog_that_one_gateway_took_outlives_the_newer_fares_of_the_others`.

@@ -261,3 +261,5 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | Python: `test_a_backlog_does_not_all_go_on_a_link_that_has_yet_to_carry_anything` | Exactly the oldest 1,024 rows leave | Some leave, at most 256, and they are the oldest | The first window is narrower, and is cut into unequal requests | Not yet checked. |
 | Python: `test_calls_share_requests_once_all_are_in_use` | The scripted nodes never gave a verdict | They accept each request at once, as real ones do. The assertion is the same | Without verdicts the narrower first window holds the calls back | Not yet checked. |
 | Python: the model in `test_uplink.py`, and `nodes_that_say` in `test_liars.py` | The first used the old window's methods. The second raised if a client hung up before it had sent a request | The new methods, with the same cases and bounds. The server closes such a connection | The second failed `test_an_old_balance_is_no_answer_even_if_only_the_liar_answers` by chance on a busy machine | Not yet checked. |
+| `slow_leaders_starve_no_client_of_a_half_full_network`, now `slow_leaders_starve_no_client_whose_rate_the_network_carries` | 512 transfers a block under `slow-quorum` | 820. The other lies, the lives and the verdicts are the same | At 512 it [passed without the fix](bug-slow-leaders-starve-fares.md) | Not yet checked. |
+| `known_bug_a_backlog_that_one_gateway_took_outlives_the_newer_fares_of_the_others`, now `no_gateway_takes_a_backlog_that_would_expire_there_while_the_others_order_newer_fares` | One gateway had to accept all 800 old fares, and none might expire | What it refuses as `overloaded` is offered to the next gateway, after that one's flood. None may expire, and all 800 must be ordered. The lives and the floods are the same | [The fix](bug-older-fares-wait.md) is that the gateway does not accept what it may be unable to carry. Without it none is refused, and the test fails as before | Not yet checked. |

@@ -49,6 +49,8 @@ pub struct Pace {
     speeds: VecDeque<f64>,
     /// Of the latest checks that were worth timing, in signatures a second on one thread.
     check_speeds: VecDeque<f64>,
+    /// Whether any block has been large enough to show that the supposed speed is too high.
+    is_tried: bool,
 }
 
 impl Default for Pace {
@@ -60,21 +62,22 @@ impl Default for Pace {
 impl Pace {
     /// For a node that executes on this many threads.
     pub fn on(threads: usize) -> Self {
-        Self { threads: threads.max(1), speeds: VecDeque::new(), check_speeds: VecDeque::new() }
+        let (speeds, check_speeds) = Default::default();
+        Self { threads: threads.max(1), speeds, check_speeds, is_tried: false }
     }
 
     /// Notes that executing a block of this many transfers took this long by the wall clock.
     pub fn record(&mut self, rules: &Rules, transfers: u32, took: Duration) {
+        let is_large = transfers >= self.least_budget(rules).div_ceil(2);
+        self.is_tried |= is_large;
         // A clock that stood still or was set back has measured nothing.
         if took.is_zero() {
             return;
         }
         let speed = f64::from(transfers) / took.as_secs_f64();
         // Fixed costs make a small block look slow, but never fast: it can raise the estimate.
-        let is_large =
-            transfers >= self.least_budget(rules).div_ceil(2) && took >= PACE_DURATION_MIN;
         let is_faster = median(&self.speeds).is_some_and(|known| speed > known);
-        if is_large || is_faster {
+        if (is_large && took >= PACE_DURATION_MIN) || is_faster {
             self.speeds.push_front(speed);
             self.speeds.truncate(PACE_SAMPLES);
         }
@@ -104,6 +107,11 @@ impl Pace {
         let load = if rules.k >= 3 { LOAD_WITH_SLACK } else { LOAD };
         let budget = (load * capacity - REPAYMENT * excess).min(self.checkable(rules)) as u32;
         budget.max(self.least_budget(rules)).min(rules.block_transfers_max)
+    }
+
+    /// Whether the budget rests only on the supposed speed. On crowded cores that is several times too high.
+    pub fn is_guess(&self, rules: &Rules) -> bool {
+        !self.is_tried && self.budget(rules, 0) < rules.block_transfers_max
     }
 
     /// With a light burn it is signatures that fill the cores. Queues sized by execution alone would

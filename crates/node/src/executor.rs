@@ -34,6 +34,10 @@ impl Executor {
         self.pace.lock().budget(&self.rules, backlog)
     }
 
+    pub fn is_budget_a_guess(&self) -> bool {
+        self.pace.lock().is_guess(&self.rules)
+    }
+
     /// Notes that this thread has been checking so many signatures since `started`.
     pub fn record_check(&self, signatures: usize, started: SystemTime) {
         self.pace.lock().record_check(signatures, self.host.since(started));

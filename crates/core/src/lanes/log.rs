@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
+    time::SystemTime,
 };
 
 use tollway_protocol::{
@@ -36,6 +37,7 @@ pub struct Slot {
     pub tip: LaneTip,
     /// Who sent it, and so is to blame if it is not what its gateway signed.
     pub from: PeerId,
+    pub arrived_at: SystemTime,
     pub stage: Stage,
 }
 
@@ -52,8 +54,8 @@ pub enum Stage {
 }
 
 impl Slot {
-    pub fn new(batch: LaneBatch, from: PeerId, stage: Stage) -> Self {
-        Self { tip: batch.signed.header.tip(), batch, from, stage }
+    pub fn new(batch: LaneBatch, from: PeerId, arrived_at: SystemTime, stage: Stage) -> Self {
+        Self { tip: batch.signed.header.tip(), batch, from, arrived_at, stage }
     }
 
     pub fn birth(&self) -> Timestamp {
@@ -97,6 +99,11 @@ impl Log {
     /// In all slots.
     pub fn transfers(&self) -> u64 {
         self.transfers
+    }
+
+    /// When the first batch that is not committed arrived.
+    pub fn waiting_since(&self) -> Option<SystemTime> {
+        self.slots.front().map(|slot| slot.arrived_at)
     }
 
     pub fn hash_at(&self, number: u64) -> Option<Hash> {

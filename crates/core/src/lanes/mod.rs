@@ -79,6 +79,8 @@ pub enum Event {
     BlockDue(Duration),
     /// The size of block that this node can execute has changed.
     Budget(u32),
+    /// Whether this node has yet to execute a block that tells its speed.
+    BudgetIsGuess(bool),
     /// `None` if this node's lane cannot be written, or it is taking no more transfers.
     Queued(Option<Queued>),
     /// What this node thinks of the leader has changed.
@@ -148,6 +150,7 @@ pub struct Lanes {
     executed: Height,
     accounts: u32,
     own_budget: u32,
+    is_budget_a_guess: bool,
     queued: Option<Queued>,
     stance: Stance,
     expectation: Expectation,
@@ -238,6 +241,7 @@ impl Lanes {
             executed: Height::GENESIS,
             accounts: 0,
             own_budget: 0,
+            is_budget_a_guess: false,
             queued: None,
             stance: Stance::Absent,
             expectation: Expectation::new(now),
@@ -258,6 +262,7 @@ impl Lanes {
             Event::Tip(Some(tip)) => self.follow(tip, now),
             Event::Tip(None) => self.is_current = false,
             Event::BlockDue(delay) => self.next_block_at = now + delay.min(self.limits.interval),
+            Event::BudgetIsGuess(is_guess) => self.is_budget_a_guess = is_guess,
             Event::Budget(budget) => {
                 self.own_budget = budget;
                 self.expectation.note_budget(budget);
@@ -265,7 +270,7 @@ impl Lanes {
             Event::Stance(stance) => (self.stance, self.frame_at) = (stance, now),
             Event::Queued(queued) => self.queued = queued,
             Event::Written(batch, checked) => {
-                self.receive(Slot::new(batch.clone(), self.me, Stage::Checked(checked)), now);
+                self.receive(Slot::new(batch.clone(), self.me, now, Stage::Checked(checked)), now);
                 self.send_frame(Some(batch), now);
             }
             Event::Frame(from, frame) if self.is_current => self.on_frame(from, frame, now),
@@ -317,7 +322,7 @@ impl Lanes {
             self.actions.push(Action::StanceChanged);
         }
         if let Some(batch) = batch.filter(|_| !self.lanes[from.index()].is_closed_at(self.time)) {
-            self.receive(Slot::new(batch, from, Stage::Unchecked), now);
+            self.receive(Slot::new(batch, from, now, Stage::Unchecked), now);
         }
         let (mut mismatches, mut is_lacking) = (0, false);
         for ((id, lane), claim) in (0..).map(PeerId).zip(&mut self.lanes).zip(claims) {
@@ -515,13 +520,22 @@ impl Lanes {
         Load {
             limits: self.limits,
             budget: self.budget(now),
+            is_budget_a_guess: self.is_budget_a_guess,
             own,
             others: all - own,
             time: self.time,
             intervals: elapsed.div_duration_f64(self.limits.interval),
+            usual_wait: self.usual_wait(now),
             next_frame_in: self.frame_at.duration_since(now).unwrap_or_default(),
             is_closed: lane.is_some_and(|lane| lane.is_closed_at(self.time)),
         }
+    }
+
+    fn usual_wait(&self, now: SystemTime) -> Duration {
+        let wait = |lane: &Lane| now.duration_since(lane.log.waiting_since()?).ok();
+        let mut waits =
+            Vec::from_iter(self.lanes.iter().map(|lane| wait(lane).unwrap_or_default()));
+        *waits.select_nth_unstable((self.lanes.len() - 1) / 2).1
     }
 
     /// The size of block that the validators can keep up with, by those that have lately been heard.

@@ -22,12 +22,16 @@ pub struct Load {
     pub limits: LaneLimits,
     /// What a block can take.
     pub budget: u64,
+    /// Whether this node has yet to execute a block that tells its speed.
+    pub is_budget_a_guess: bool,
     /// What waits in this node's lane, and in all the others.
     pub own: u64,
     pub others: u64,
     /// The time of the last committed block, and the block intervals since then.
     pub time: Timestamp,
     pub intervals: f64,
+    /// Most lanes have a batch that has waited this long for a block. Liars are too few to set it.
+    pub usual_wait: Duration,
     /// The time until this node's next frame, for which a batch that is not full waits.
     pub next_frame_in: Duration,
     /// Whether this node's lane has been proved to fork.

@@ -233,7 +233,7 @@ impl Lanes {
     ) -> bool {
         let mut given = 0;
         for batch in batches {
-            let slot = Slot::new(batch, from, Stage::Unchecked);
+            let slot = Slot::new(batch, from, now, Stage::Unchecked);
             let (tip, length) = (slot.tip, slot.batch.length());
             let log = &self.lanes[lane.index()].log;
             if log.passes_through(tip) {

@@ -9,7 +9,10 @@ use tollway_protocol::{AccountId, Amount, Code, SignedTransfer, Timestamp};
 use super::{
     BlockTimes,
     lane::Outgoing,
-    limits::{HOT_TRANSFERS_MIN, QUEUE_BLOCKS, QUEUED_TRANSFERS_MAX, REPEATS_MAX},
+    limits::{
+        HOT_TRANSFERS_MIN, OVERFULL_DEPTHS_MAX, QUEUE_BLOCKS, QUEUED_LIFE_DIVISOR,
+        QUEUED_TRANSFERS_MAX, REPEATS_MAX,
+    },
     overtaken::{Overtaken, is_far_behind},
     pending::{Entry, Key, Pending, Stage, key_of},
     queue::{FairQueue, Flow, Flows},
@@ -102,13 +105,40 @@ impl<R> Backlog<R> {
     /// How many transfers may wait, which is two blocks' worth. For clients a block's worth is what
     /// other gateways leave of one, or an equal part if that is more. The others are taken at their rate
     /// in the last block, head start included.
+    ///
+    /// A budget that is a guess may be far too high, and whoever came first would keep the deep queue.
     pub fn depth(&self, class: Class, load: &Load) -> u64 {
         let others = self.ordered_elsewhere as f64 * (1.0 + HEAD_START_INTERVALS);
         let left = match class {
-            Class::Client => load.budget.saturating_sub(load.others.max(others as u64)),
-            Class::Guest => 0,
+            Class::Client if !load.is_budget_a_guess => {
+                load.budget.saturating_sub(load.others.max(others as u64))
+            }
+            Class::Client | Class::Guest => 0,
         };
         QUEUE_BLOCKS * left.max(load.equal_part())
+    }
+
+    /// Whether the flow's queue admits a transfer, after `extra` more of that flow.
+    ///
+    /// The room that other gateways leave can go at any moment, as it does after an outage, and nothing
+    /// accepted is handed back. So a transfer must also have its turn in time with only an equal part of
+    /// each block. If it would not, its client can still take it to a gateway where it is the oldest.
+    pub fn has_room(
+        &self,
+        (class, flow): (Class, Flow),
+        expires_at: Timestamp,
+        extra: u64,
+        load: &Load,
+    ) -> bool {
+        let wait = expires_at.since(load.time).saturating_sub(load.age()) / QUEUED_LIFE_DIVISOR;
+        let blocks = (wait.div_duration_f64(load.limits.interval) as u64).max(QUEUE_BLOCKS);
+        let (queue, depth) = (self.queue(class), self.depth(class, load));
+        // When the depth falls, those who came first keep what they have queued. With far less room than
+        // that, later callers would run dry between their requests, and leave their turns to the first.
+        let depth = (queue.size() / 2).clamp(depth, OVERFULL_DEPTHS_MAX * depth);
+        let in_time = blocks.saturating_mul(load.equal_part());
+        queue.has_room(flow, expires_at, extra, depth)
+            && (depth <= in_time || queue.is_served_within(flow, expires_at, extra, in_time))
     }
 
     pub fn count_offer(&mut self, sender: AccountId) {

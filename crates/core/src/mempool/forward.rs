@@ -43,7 +43,7 @@ struct Handover {
     /// The last batch of that lane when they were handed over.
     after: u64,
     at: Timestamp,
-    /// The transfers that no review has found in that lane, and those that the last one found ready.
+    /// The transfers that no review has found in that lane, and those that one found ready.
     awaited: Vec<Key>,
     ready: Vec<Key>,
 }
@@ -132,8 +132,8 @@ impl Forwarder {
         });
     }
 
-    /// The transfers to take back: those that are overdue and not ready, and those that were ready at
-    /// the last review and have missed a block since. `ready_batches` gives a lane's, after a number.
+    /// The transfers to take back: those that are overdue, and either are not ready or were so at an
+    /// earlier review and have missed a block since. `ready_batches` gives a lane's, after a number.
     pub fn review(
         &mut self,
         is_overdue: impl Fn(Timestamp) -> bool,
@@ -154,11 +154,13 @@ impl Forwarder {
         let mut failed = Vec::new();
         self.handovers.retain_mut(|handover| {
             let is_ready = |key: &mut Key| in_lanes.contains(&(handover.to, *key));
-            let ready = handover.awaited.extract_if(.., is_ready).collect();
-            let mut lost = std::mem::replace(&mut handover.ready, ready);
+            let mut ready = handover.awaited.extract_if(.., is_ready).collect();
+            let mut lost = Vec::new();
             if is_overdue(handover.at) {
+                lost.append(&mut handover.ready);
                 lost.append(&mut handover.awaited);
             }
+            handover.ready.append(&mut ready);
             if !lost.is_empty() {
                 *self.losses.entry(handover.to).or_default() += lost.len() as u64;
             }

@@ -6,6 +6,13 @@ use std::time::Duration;
 /// block, so with less the lane would run dry.
 pub const QUEUE_BLOCKS: u64 = 2;
 
+/// While a queue holds far more than its depth, callers share up to so many times that depth.
+pub const OVERFULL_DEPTHS_MAX: u64 = 4;
+
+/// A transfer may have to spend its remaining life over this in the queue, if all lanes fill up. The rest
+/// is for older transfers that arrive after it, and for late blocks.
+pub const QUEUED_LIFE_DIVISOR: u32 = 2;
+
 /// The transfers in one queue, however many flows there are.
 pub const QUEUED_TRANSFERS_MAX: u64 = 1 << 19;
 

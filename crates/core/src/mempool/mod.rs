@@ -123,7 +123,6 @@ impl<R: Clone> Mempool<R> {
             }
         }
         let (tip, class) = (self.tip.clone(), Class::of(*caller));
-        let depth = self.backlog.depth(class, load);
         let (unverified, mut ahead) = (self.checks.unverified(*caller), HashMap::default());
         undecided.retain(|&Candidate { row, signed, .. }| {
             if let Some(outcome) = self.backlog.repeat(*caller, *handed_at, &signed) {
@@ -135,7 +134,7 @@ impl<R: Clone> Mempool<R> {
             let flow = self.backlog.flow_of_offer(*caller, &signed, load, now);
             let ahead = ahead.entry(flow).or_insert(unverified);
             let judged = match &tip {
-                _ if !self.backlog.queue(class).has_room(flow, expires_at, *ahead, depth) => {
+                _ if !self.backlog.has_room((class, flow), expires_at, *ahead, load) => {
                     self.backlog.note_refusal(*caller, &signed, load, now);
                     Err(Code::Overloaded)
                 }
@@ -176,7 +175,6 @@ impl<R: Clone> Mempool<R> {
             };
             verdict.bases.extend((!is_same_tip).then(|| tip.reserve.base().clone()));
             let (times, class) = (BlockTimes::at(tip, now), Class::of(*caller));
-            let depth = self.backlog.depth(class, load);
             for Candidate { row, signed, debit } in undecided.drain(..) {
                 if let Some(outcome) = self.backlog.repeat(*caller, *handed_at, &signed) {
                     verdict.repeat(row, signed, outcome);
@@ -184,7 +182,7 @@ impl<R: Clone> Mempool<R> {
                 }
                 let expires_at = signed.transfer.expires_at;
                 let flow = self.backlog.flow_of_offer(*caller, &signed, load, now);
-                let has_room = self.backlog.queue(class).has_room(flow, expires_at, 0, depth);
+                let has_room = self.backlog.has_room((class, flow), expires_at, 0, load);
                 let judged = (self.judge_new(tip, &signed, now, is_same_tip))
                     .and(times.check_margin(expires_at))
                     .and(has_room.then_some(()).ok_or(Code::Overloaded));

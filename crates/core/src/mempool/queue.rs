@@ -56,6 +56,15 @@ struct Node<T> {
     steps: BTreeMap<u64, (u64, VecDeque<(u64, T)>)>,
 }
 
+/// Where a new transfer would stand in its flow.
+struct Place {
+    /// The flow's equal part of some whole.
+    share: u64,
+    /// The flow's transfers that would be served before it, and after it.
+    earlier: u64,
+    later: u64,
+}
+
 impl<T> FairQueue<T> {
     pub fn new(capacity: u64) -> Self {
         Self { root: Node::new(), capacity }
@@ -112,17 +121,37 @@ impl<T> FairQueue<T> {
         if self.address_size(Source(flow.0[0])) >= self.capacity.saturating_sub(root.size) {
             return false;
         }
-        let (mut node, mut share) = (root, depth);
+        let Place { share, earlier, later } = self.place(flow, expires_at, depth);
+        extra + earlier + later / 4 < share
+    }
+
+    /// Whether a transfer, after `extra` more of its flow, would be among the next `count` to be served.
+    pub fn is_served_within(
+        &self,
+        flow: Flow,
+        expires_at: Timestamp,
+        extra: u64,
+        count: u64,
+    ) -> bool {
+        if self.root.size + extra < count {
+            return true;
+        }
+        let Place { share, earlier, .. } = self.place(flow, expires_at, count);
+        extra + earlier < share
+    }
+
+    fn place(&self, flow: Flow, expires_at: Timestamp, whole: u64) -> Place {
+        let (mut node, mut share) = (&self.root, whole);
         for key in flow.0 {
             let child = node.children.get(&key);
             let parts = node.children.len() as u64 + u64::from(child.is_none());
             share = share.div_ceil(parts);
-            let Some(child) = child else { return extra < share };
+            let Some(child) = child else { return Place { share, earlier: 0, later: 0 } };
             node = child;
         }
         let later = node.steps.range(expires_at.0 / EXPIRY_STEP_MS + 1..);
         let later: u64 = later.map(|(_, (size, _))| size).sum();
-        extra + (node.size - later) + later / 4 < share
+        Place { share, earlier: node.size - later, later }
     }
 
     /// Adds an item that stands for `size` transfers, whether or not there is room.

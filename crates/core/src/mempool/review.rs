@@ -2,8 +2,13 @@
 //!
 //! There is one *review* for each committed block: half an interval after the block's time, or when it
 //! commits if that is later. What was handed over before that block's time is then overdue. So a slow
-//! chain slows the retries too, and a stalled one has none. Forwarder and receiver keep the same
-//! schedule, so that an honest receiver does not write what its forwarder is sending again.
+//! chain slows the retries too, and a stalled one has none.
+//!
+//! If blocks have fallen behind most lanes, only what was handed over well before those lanes' oldest
+//! batches is overdue. A copy would wait as long in any other lane, and take a place that a backlog needs.
+//!
+//! Forwarder and receiver keep the same schedule, so that an honest receiver does not write what its
+//! forwarder is sending again.
 
 use std::time::Duration;
 
@@ -31,9 +36,12 @@ impl Reviews {
             return None;
         }
         // A fast clock makes every block seem old. What has outlived a review is overdue regardless.
-        let overdue = Overdue(now.minus(load.age()).max(self.held_at));
+        let cut_at = now.minus(load.age()).max(self.held_at);
         *self = Self { block_time, held_at: now };
-        Some(overdue)
+        let reached = now.minus(load.usual_wait);
+        let transit = load.limits.interval.mul_f64(REVIEW_INTERVALS);
+        let is_behind = cut_at.since(reached) > transit;
+        Some(Overdue(if is_behind { reached.minus(transit) } else { cut_at }))
     }
 
     /// How long until the review of the block of this time, unless it has been held.

@@ -176,3 +176,11 @@ fn small_checks_undo_an_estimate_that_was_made_during_a_stall() {
     (0..100).for_each(|_| pace.record_check(100, Duration::from_millis(4)));
     assert!(pace.budget(&rules, 0) > 10 * stalled);
 }
+
+#[test]
+fn a_budget_is_a_guess_until_a_large_block_is_executed_however_quickly() {
+    let rules = Rules { block_transfers_max: u32::MAX, ..Rules::default() };
+    let paces = [pace(&[]), pace(&[(10, 50)]), pace(&[(5000, 50)]), pace(&[(5000, 0)])];
+    assert_eq!(paces.map(|pace| pace.is_guess(&rules)), [true, true, false, false]);
+    assert!(!pace(&[]).is_guess(&Rules { block_transfers_max: 1024, ..rules }), "genesis caps it");
+}

@@ -75,6 +75,7 @@ impl Lanes {
                 self.apply(Event::BlockDue(due.since(host.now())));
             }
             self.apply(Event::Budget(executor.budget()));
+            self.apply(Event::BudgetIsGuess(executor.is_budget_a_guess()));
         }
     }
 

@@ -63,8 +63,18 @@ fn a_lane_has_room_for_what_all_are_short_of_the_allowance_or_it_of_its_equal_pa
         (100_000, 1.0, 60, 0, 900),
     ] {
         let (time, next_frame_in) = (Timestamp(0), Duration::ZERO);
-        let load =
-            Load { limits, budget, own, others, time, intervals, next_frame_in, is_closed: false };
+        let load = Load {
+            limits,
+            budget,
+            is_budget_a_guess: false,
+            own,
+            others,
+            time,
+            intervals,
+            usual_wait: Duration::ZERO,
+            next_frame_in,
+            is_closed: false,
+        };
         assert_eq!(load.room(), room, "{load:?}");
     }
 }

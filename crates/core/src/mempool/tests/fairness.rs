@@ -311,3 +311,48 @@ fn known_bug_a_hostile_client_with_many_accounts_holds_up_no_fare_on_a_connectio
     let wait = wait_behind_short_lives(&[1400, 11_000], true);
     assert!(wait <= 4, "a neighbour has filled both flows");
 }
+
+/// What each of four bulk clients gets of 20 blocks. The first came alone, while the budget was four times
+/// too high. `is_served` says in which blocks each gateway takes requests.
+fn shares_after_a_head_start(
+    is_budget_a_guess: bool,
+    is_served: impl Fn(usize, u32) -> bool,
+) -> [usize; 4] {
+    let mut network = Network::new(4);
+    (network.budget, network.is_budget_a_guess) = (320, is_budget_a_guess);
+    let mut ids = 0..;
+    let mut offer = |network: &mut Network, gateway, client: u32, count| {
+        let (first, id) = (1000 * (client + 1), ids.next().unwrap());
+        let fares = Vec::from_iter((first..first + count).map(|from| network.payment(from, id, 2)));
+        network.offer(gateway, Caller { port: client as u16, ..TILL }, &fares);
+    };
+    (0..4).for_each(|gateway| offer(&mut network, gateway, 0, 640));
+    (network.budget, network.is_budget_a_guess) = (80, false);
+    let mut shares = [0; 4];
+    for block in 0..20 {
+        for gateway in (0..4).filter(|&gateway| is_served(gateway, block)) {
+            (0..4).for_each(|client| offer(&mut network, gateway, client, 50));
+        }
+        let block = network.run();
+        block.transfers().for_each(|it| shares[it.transfer.from.0 as usize / 1000 - 1] += 1);
+    }
+    shares
+}
+
+#[track_caller]
+fn assert_fair(shares: [usize; 4]) {
+    let equal_share = shares.iter().sum::<usize>() / shares.len();
+    assert!(shares.iter().all(|&share| 10 * share >= 8 * equal_share), "{shares:?}");
+}
+
+/// On crowded cores requests are slow, and a gateway that lags refuses them all for a while.
+#[test]
+fn clients_that_refill_their_flows_every_fourth_block_keep_up_with_one_that_queued_deeply() {
+    assert_fair(shares_after_a_head_start(false, |_, block| block % 4 == 0));
+}
+
+/// That gateway serves only what it took from the first client.
+#[test]
+fn a_guessed_budget_gives_the_first_client_little_to_keep_at_a_gateway_that_then_refuses_all() {
+    assert_fair(shares_after_a_head_start(true, |gateway, _| gateway > 0));
+}

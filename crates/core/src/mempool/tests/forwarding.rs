@@ -388,19 +388,57 @@ fn copies_that_a_validator_forwards_to_every_lane_leave_room_for_a_busy_gateway(
     assert!(ordered[4..].iter().sum::<usize>() >= 12 * 160, "{ordered:?}");
 }
 
-/// An idle gateway takes two whole blocks' worth, as a burst needs. If the others fill up a moment later,
-/// as they do after an outage, it is served only its equal part.
+/// An idle gateway could take two whole blocks' worth, as a burst needs. If the others fill up a moment
+/// later, as they do after an outage, it is served only its equal part. The client takes what one gateway
+/// refuses to the next.
 #[test]
-#[should_panic(expected = "older fares expired while newer ones were ordered")]
-fn known_bug_a_backlog_that_one_gateway_took_outlives_the_newer_fares_of_the_others() {
+fn no_gateway_takes_a_backlog_that_would_expire_there_while_the_others_order_newer_fares() {
     let mut network = Network::new(10);
     network.budget = 400;
     let old = network.fares(1000..1800).into_iter().map(|signed| network.expiring(signed, 10));
-    let old = Vec::from_iter(old);
-    assert_eq!(network.offer(0, TILL, &old), []);
+    let (mut refused, mut ordered) = (Vec::from_iter(old), 0);
+    let offer = |network: &mut Network, gateway, rows: &[SignedTransfer]| {
+        let refusals = network.offer(gateway, TILL, rows);
+        assert!(refusals.iter().all(|&(_, code)| code == Code::Overloaded), "{refusals:?}");
+        Vec::from_iter(refusals.into_iter().map(|(row, _)| rows[row as usize]))
+    };
+    refused = offer(&mut network, 0, &refused);
     for block in 0..12 {
-        (1..10).for_each(|gateway| network.flood(gateway, TILL, 10 * block + gateway as u32));
-        network.run();
+        for gateway in 1..10 {
+            network.flood(gateway, TILL, 10 * block + gateway as u32);
+            refused = offer(&mut network, gateway, &refused);
+        }
+        ordered += network.run().transfers().filter(|it| it.transfer.from.0 >= 1000).count();
     }
     assert!(network.released.is_empty(), "older fares expired while newer ones were ordered");
+    assert_eq!(ordered, 800);
+}
+
+/// When the cores are full, batches take so long to be checked that each misses a block or two.
+#[test]
+fn while_every_lane_is_slow_a_forwarder_sends_no_copies_and_still_takes_back_what_was_dropped() {
+    for dropping in [vec![], vec![2]] {
+        let mut network = Network::new(4);
+        (network.budget, network.dropping) = (400, dropping);
+        let (follower, mut riders, mut ordered) = (network.follower(), 10.., 0);
+        // How many batches each lane had, one and two blocks ago.
+        let mut old = [vec![0; 4], vec![0; 4]];
+        for block in 0..20 {
+            for _ in 0..STEPS_A_BLOCK {
+                for gateway in (0..=follower).filter(|&it| it < follower || block < 12) {
+                    let fare = network.payment(riders.next().unwrap(), 0, 2);
+                    assert_eq!(network.offer(gateway, TILL, &[fare]), []);
+                }
+                network.step();
+            }
+            let [newer, older] = old;
+            ordered += network.commit(&older, &[]).header().transfers as usize;
+            let left = newer.iter().zip(&older).map(|(had, taken)| had - taken).collect();
+            old = [network.lanes.iter().map(Vec::len).collect(), left];
+        }
+        let in_lanes = network.lanes.iter().flatten().map(|(_, batch)| batch.transfers().len());
+        let copies = network.spread - ordered - in_lanes.sum::<usize>();
+        let waiting = network.gateways[follower].counts().pending;
+        assert_eq!((copies, waiting), (0, 0), "dropping: {:?}", network.dropping);
+    }
 }

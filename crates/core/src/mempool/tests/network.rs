@@ -2,8 +2,9 @@
 
 use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
+use foldhash::HashMap;
 use tollway_protocol::{
-    AccountId, Amount, Batch, BatchHeader, Block, Code, Height, Payee, Rules, SignedTransfer,
+    AccountId, Amount, Batch, BatchHeader, Block, Code, Hash, Height, Payee, Rules, SignedTransfer,
     Timestamp, Transfer, stream::Row,
 };
 
@@ -41,8 +42,10 @@ pub struct Network {
     pub limits: LaneLimits,
     pub now: Timestamp,
     pub budget: u64,
+    pub is_budget_a_guess: bool,
     /// By validator: the batches that wait.
     pub lanes: Vec<Run>,
+    written_at: HashMap<Hash, Timestamp>,
     /// Validators that offer no room to forwarders.
     pub silent: Vec<usize>,
     /// Validators that ignore what is forwarded to them, and those whose lanes no block takes.
@@ -76,7 +79,9 @@ impl Network {
             limits: LaneLimits::new(&rules, validators),
             now: Timestamp(START.0 * BLOCK_MS),
             budget: 100_000,
+            is_budget_a_guess: false,
             lanes: vec![Vec::new(); validators],
+            written_at: HashMap::default(),
             silent: Vec::new(),
             dropping: Vec::new(),
             burying: Vec::new(),
@@ -138,13 +143,21 @@ impl Network {
         Load {
             limits: self.limits,
             budget: self.budget,
+            is_budget_a_guess: self.is_budget_a_guess,
             own: self.lanes.get(gateway).map_or(0, |run| length(run)),
             others,
             time,
             intervals: self.now.since(time).div_duration_f64(self.limits.interval),
+            usual_wait: self.usual_wait(),
             next_frame_in: Duration::from_millis(self.now.0.next_multiple_of(STEP_MS) - self.now.0),
             is_closed: false,
         }
+    }
+
+    fn usual_wait(&self) -> Duration {
+        let wait = |run: &Run| Some(self.now.since(*self.written_at.get(&run.first()?.0.root)?));
+        let mut waits = Vec::from_iter(self.lanes.iter().map(|run| wait(run).unwrap_or_default()));
+        *waits.select_nth_unstable((self.lanes.len() - 1) / 2).1
     }
 
     /// To the first gateway. Gives the submission back if that decides all of it.
@@ -222,6 +235,7 @@ impl Network {
             let batches = batching.run(&node.spec, &node.identities[gateway]);
             for OwnBatch { sent, batch, .. } in gateways[gateway].write(batches) {
                 self.spread += batch.transfers().len();
+                self.written_at.insert(sent.signed.header.root, now);
                 lanes[gateway].push((sent.signed.header, batch));
             }
         }
