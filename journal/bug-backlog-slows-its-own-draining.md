@@ -21,6 +21,7 @@ Dev builds, 4,500 offered a second, about 20 s each, with the threads' priority 
 | Level with it | 3,345; 3,841 |
 | Ahead, and execution at the ordinary priority too | 3,332, with commits taking 0.9 s where they took 0.45 |
 
+Release builds with both fixes then ordered 4,606 and 3,957, beside c475940 at 4,029 and the code without them at 2,928, two at a time on neighbouring cores.
 The second fix did not show in the rate. Its test counts 119 copies of 120 without it, and none with it.
 
 **Cost.** On full cores requests get a smaller part of them, also against other programs on the machine. While every lane is slow, a validator that drops or buries a forwarded transfer holds it up
