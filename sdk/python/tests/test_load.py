@@ -331,3 +331,20 @@ async def test_a_series_of_reads_waits_at_a_silent_node_only_once() -> None:
             await client._read("status", {}, dict, 30)
     # Taken in turn it would be ten. A busy machine may draw a few.
     assert asked <= 5
+
+
+async def test_what_is_about_to_expire_waits_for_what_a_node_would_accept(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    sent: list[int] = []
+
+    async def answer(_node: Node, rows: list[int], hear: Hear) -> None:
+        sent.extend(rows)
+        for row in range(len(rows)):
+            hear(row, PAID)
+
+    script(monkeypatch, answer)
+    monkeypatch.setattr(time, "time", lambda: 1000.0)
+    async with Client(SPEC, URLS[:1]) as client:
+        await client.deliver([fare(1_000_100), fare(1_030_000)])
+    assert sent == [1_030_000, 1_000_100]

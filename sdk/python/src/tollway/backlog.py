@@ -36,12 +36,14 @@ class Errand:
 
 
 class Backlog:
-    """Those whose pause is over leave in order of expiry, but the expired go last.
+    """Those whose pause is over leave in order of expiry, but the dying go last.
 
-    An expired one takes several requests to rule out, during which live ones would expire too.
+    Those have expired, or have under `life_min` seconds left, so that nodes would refuse them.
+    Each takes several requests to rule out, during which live ones would expire too.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, life_min: float) -> None:
+        self._life_min = life_min
         self._numbers = itertools.count()
         self._paused: list[tuple[float, int, Errand]] = []
         self._due: list[tuple[bool, int, int, Errand]] = []
@@ -55,10 +57,10 @@ class Backlog:
             expires_at = errand.pending.signed.transfer.expires_at
             heapq.heappush(self._due, (False, expires_at, number, errand))
         while self._due:
-            is_expired, expires_at, number, errand = self._due[0]
+            is_dying, expires_at, number, errand = self._due[0]
             if not errand.is_open:
                 heapq.heappop(self._due)
-            elif not is_expired and expires_at < time.time() * 1000:
+            elif not is_dying and expires_at < (time.time() + self._life_min) * 1000:
                 heapq.heapreplace(self._due, (True, expires_at, number, errand))
             else:
                 return errand

@@ -28,7 +28,7 @@ class Delivery:
         self.uplink = uplink
         self.gateways = Gateways(endpoints)
         self.submits = submits
-        self._backlog = Backlog()
+        self._backlog = Backlog(endpoints.interval * limits.BACKLOG_LIFE_MIN_INTERVALS)
         self._tasks: set[asyncio.Task[None]] = set()
         self._under_way = 0
         #: Requests that were too slow, oldest first. They may bring a proof yet.

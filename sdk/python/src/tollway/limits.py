@@ -28,6 +28,9 @@ WINDOW_PARTS_MAX = 10
 #: How long a request in a full window may take to arrive, before that counts against its node.
 UPLOAD_TIME_MAX = 8.0
 
+#: A transfer with less life than this goes last in the backlog.
+BACKLOG_LIFE_MIN_INTERVALS = 4
+
 #: Reads whose latest request is under a block interval old.
 READS_STARTING_MAX = 32
 
