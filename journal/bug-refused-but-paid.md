@@ -12,6 +12,7 @@ Nor does `fee_limit_too_low`, if a new genesis has raised the fee. And a validat
 A fee limit that is too low waits for f + 1 absences, which validators sign only for bytes that were signed for their network. Having validators sign `bad_signature` was rejected:
 it would be as true of another network's bytes. No node calls bytes expired whose signature it cannot check: it refuses them as `unknown_account`, and the clients end as `Unknown` with that reason.
 `tollway pay` and `fares.py` know which network they signed for, so they prove from a fresh block that the transfer expired before its sender existed.
+An independent tester then had a paid record called unpaid by damaging its sender. So a record now has its `signer`, and that verdict needs the signature to hold.
 
 **Cost.** A forgery has no certain outcome. It goes to every node, not f + 1, and takes the whole timeout if one is down. `pay` with the wrong key exits with 4, not 3.
 A low fee limit is known only after the expiry. The libraries have no certain outcome for a sender that does not exist, and take the whole timeout over it if a node is down.

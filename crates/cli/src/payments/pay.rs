@@ -13,8 +13,8 @@ use serde::Serialize;
 use tollway_client::{Client, Node, Outcome};
 use tollway_node::process::{read_json, secret_file};
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Code, Payee, Position, SecretKey, SignedTransfer, Timestamp,
-    Transfer,
+    AccountId, Amount, ChainSpec, Code, Payee, Position, PublicKey, SecretKey, SignedTransfer,
+    Timestamp, Transfer,
     api::{self, Hex},
 };
 
@@ -87,10 +87,10 @@ pub async fn pay(to: Payee, amount: Amount, options: Options) -> Result<Paid> {
             (file.clone(), Record::read_to_send(file, client.spec())?)
         }
         _ => {
-            let signed = sign(&client, to, amount, &options)?;
+            let (signed, signer) = sign(&client, to, amount, &options)?;
             let folder = options.connection.trust.dir.clone().unwrap_or_default().join("payments");
             let file = options.save.unwrap_or(folder.join(format!("{}.json", signed.transfer.id)));
-            let record = Record::create_or_read(&file, client.spec(), signed)?;
+            let record = Record::create_or_read(&file, client.spec(), signed, signer)?;
             (file, record)
         }
     };
@@ -128,7 +128,12 @@ pub fn verify(file: PathBuf, spec: &ChainSpec) -> Result<Paid> {
     Ok(Paid { transfer: record.signed().into(), position, opened: None, file })
 }
 
-fn sign(client: &Client, to: Payee, amount: Amount, options: &Options) -> Result<SignedTransfer> {
+fn sign(
+    client: &Client,
+    to: Payee,
+    amount: Amount,
+    options: &Options,
+) -> Result<(SignedTransfer, PublicKey)> {
     let key = match (&options.key, options.connection.trust.folder()) {
         (Some(file), _) => SecretKey::from_seed(secret_file::read(file)?),
         (None, folder) => {
@@ -143,7 +148,7 @@ fn sign(client: &Client, to: Payee, amount: Amount, options: &Options) -> Result
     let lifetime = LIFETIME.max(Duration::from_millis(intervals_ms));
     let expires_at = unsigned.expires_at.min(Timestamp::from(SystemTime::now()).plus(lifetime));
     unsigned.worst_case_debit(client.spec().rules()).context(Exit::Refused)?;
-    Ok(Transfer { expires_at, ..unsigned }.sign(client.spec(), &key))
+    Ok((Transfer { expires_at, ..unsigned }.sign(client.spec(), &key), key.public()))
 }
 
 /// Runs `errand` unless the record has its certificate already.
@@ -170,7 +175,8 @@ async fn finish(
                 return Err(anyhow!("it expired unpaid{why}").context(Exit::Refused));
             }
             Outcome::Unknown { last_refusal: Some(code @ Code::UnknownAccount), .. }
-                if expired_without_sender(client, &signed.transfer).await =>
+                if record.is_intact(client.spec())
+                    && expired_without_sender(client, &signed.transfer).await =>
             {
                 let why = because(Some(code));
                 return Err(anyhow!("it expired unpaid{why}").context(Exit::Refused));
@@ -195,8 +201,8 @@ async fn finish(
     Ok(Paid { transfer: signed.into(), position, opened: record.opened, file })
 }
 
-/// Validators sign no absence for an unknown sender, whose bytes may be another network's. A record
-/// is of this one, so a block proves as much if it is past the expiry, and its base lacks the sender.
+/// Validators sign no absence for an unknown sender, whose bytes may be another network's. For an
+/// intact record a block proves as much if it is past the expiry, and its base lacks the sender.
 async fn expired_without_sender(client: &Client, transfer: &Transfer) -> bool {
     let latest = client.latest_block(PROOF_TIME).await;
     latest.is_ok_and(|block| {

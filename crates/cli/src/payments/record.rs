@@ -16,7 +16,7 @@ use tollway_node::process::{
     read_json,
 };
 use tollway_protocol::{
-    AccountId, Certificate, ChainSpec, Hash, Position, SignedTransfer,
+    AccountId, Certificate, ChainSpec, Hash, Position, PublicKey, SignedTransfer,
     api::{self, Hex},
 };
 
@@ -30,6 +30,9 @@ const LOCK_PAUSE: Duration = Duration::from_millis(10);
 pub struct Record {
     network: Hash,
     transfer: api::Transfer,
+    /// The key that signed it. Where the sender does not exist, nothing else shows the file undamaged.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    signer: Option<PublicKey>,
     pub certificate: Option<Hex<Certificate>>,
     /// The account that it opened, from its verified receipt, which nodes may prune later.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -38,9 +41,15 @@ pub struct Record {
 
 impl Record {
     /// Saves `signed`, or reads what another run has saved first. Only that may be sent.
-    pub fn create_or_read(path: &Path, spec: &ChainSpec, signed: SignedTransfer) -> Result<Self> {
+    pub fn create_or_read(
+        path: &Path,
+        spec: &ChainSpec,
+        signed: SignedTransfer,
+        signer: PublicKey,
+    ) -> Result<Self> {
         let (network, transfer) = (spec.id(), signed.into());
-        let record = Self { network, transfer, certificate: None, opened: None };
+        let record =
+            Self { network, transfer, signer: Some(signer), certificate: None, opened: None };
         let create = || {
             durable::create_folder(durable::folder_of(path))?;
             record.draft(path)?.finish()
@@ -70,6 +79,11 @@ impl Record {
 
     pub fn signed(&self) -> SignedTransfer {
         self.transfer.into()
+    }
+
+    /// Whether these are surely the bytes that were signed for this network.
+    pub fn is_intact(&self, spec: &ChainSpec) -> bool {
+        self.signer.is_some_and(|signer| self.signed().is_signed_by(spec, &signer))
     }
 
     /// Saves what has been learnt, and returns where.

@@ -107,6 +107,11 @@ async fn a_payment_from_an_account_that_does_not_exist_is_proved_unpaid() {
     let pay = "pay --dir network --from 999 --to 2 --amount 1 --key rider.key --save fare.json";
     exit_with(root, pay, REFUSED, "expired unpaid (unknown_account");
     exit_with(root, "resolve --dir network fare.json", REFUSED, "expired unpaid (unknown_account");
+
+    // With a damaged sender it may be a payment that was made.
+    let record = fs::read_to_string(root.join("fare.json")).unwrap();
+    fs::write(root.join("fare.json"), record.replace("\"from\": 999", "\"from\": 998")).unwrap();
+    exit_with(root, "resolve --dir network fare.json", UNKNOWN, "unknown_account");
 }
 
 #[test]
