@@ -330,7 +330,7 @@ impl Store {
         self.log.state.lock().index.history()
     }
 
-    /// The lowest committed block of which the disk has anything, readable or not.
+    /// The lowest committed block that the disk has, readable or not.
     pub fn lowest(&self) -> Option<Height> {
         self.log.state.lock().index.lowest()
     }

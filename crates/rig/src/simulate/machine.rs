@@ -38,6 +38,8 @@ pub struct Machine {
     pub liar: Mutex<Weak<Liar>>,
     /// What a node that starts on it is told that its disk lacks.
     pub room_wanted_bytes: Mutex<u64>,
+    /// Whether it next starts without the plan's retention.
+    pub keeps_all: Mutex<bool>,
     running: Mutex<Option<Running>>,
 }
 
@@ -66,6 +68,7 @@ impl Machine {
             ailments: Arc::default(),
             liar: Mutex::default(),
             room_wanted_bytes: Mutex::default(),
+            keeps_all: Mutex::default(),
             running: Mutex::default(),
         }
     }
@@ -161,13 +164,14 @@ async fn run_node(
     let workers = Workers::Simulated(Arc::new(move |priority| process.compute_time(priority)));
     let process = context.process.clone();
     let host = Host::with_wall_clock(context.child("host"), workers, move || process.wall_clock());
+    let machine = &world.machines[context.process.machine];
     let setup = Setup {
         spec: world.spec.clone(),
         secret: ValidatorSecret::from_seed(world.seed.node_seed(peer.0)),
         genesis_keys: world.genesis_keys.clone().into(),
         genesis_balances: world.genesis_balances.clone(),
-        retention: world.plan.retention,
-        room_wanted_bytes: *world.machines[context.process.machine].room_wanted_bytes.lock(),
+        retention: world.plan.retention.filter(|_| !*machine.keeps_all.lock()),
+        room_wanted_bytes: *machine.room_wanted_bytes.lock(),
         first_height: tollway_protocol::Height(1),
         snapshot_interval: world.plan.snapshot_interval,
         may_begin: true,

@@ -420,7 +420,12 @@ async fn a_choice_keeps_the_history_that_only_the_other_chains_follower_has() ->
     nodes.network.kill(FOLLOWER);
     nodes.keeps(successor, &shared).await?;
     ensure!(nodes.network.probe(successor).block(choice.height).await?.hash == choice.hash);
-    nodes.has_paid(successor..successor + 1, 1).await?;
+    for node in VALIDATORS {
+        let is_open = async || nodes.status(node).await["lane_open"] == true;
+        nodes.network.until("the lane is open", is_open).await?;
+    }
+    nodes.pay(PAYEE, 1).await?;
+    nodes.has_paid(successor..successor + 1, 2).await?;
     nodes.end()
 }
 

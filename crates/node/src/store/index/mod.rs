@@ -258,10 +258,12 @@ impl Index {
         }
     }
 
-    /// The lowest committed block of which the disk has anything, readable or not.
+    /// The lowest committed block that the disk has, readable or not. A commit alone does not count: it
+    /// can outlast its pruned block, in the next segment.
     pub fn lowest(&self) -> Option<Height> {
-        let firsts = [&self.commits, &self.lost_commits].map(|commits| commits.keys().next());
-        firsts.into_iter().flatten().copied().chain(self.pages.lowest()).min()
+        let whole = self.whole.first().map(|run| Height(run.start));
+        let lost = self.lost_blocks.values().map(|block| block.height);
+        lost.chain(self.lost_commits.keys().next().copied()).chain(whole).min()
     }
 
     /// Brings `whole`, `bare` and `uncommitted` in line after a change to this height or block.

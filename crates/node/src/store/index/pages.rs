@@ -63,10 +63,6 @@ impl Pages {
         self.closed.range(..=height).next_back().is_some_and(|(_, page)| height <= page.last)
     }
 
-    pub fn lowest(&self) -> Option<Height> {
-        self.closed.keys().next().copied()
-    }
-
     /// The last height of the highest closed page that begins below `height`.
     pub fn last_below(&self, height: Height) -> Option<Height> {
         Some(self.closed.range(..height).next_back()?.1.last)

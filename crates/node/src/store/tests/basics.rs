@@ -224,6 +224,23 @@ fn pruning_frees_the_disk_and_spares_the_batches_that_a_later_block_shares() {
     });
 }
 
+/// Otherwise a validator would keep all later blocks until a follower had fetched that one from it.
+#[test]
+fn a_commit_that_outlasts_its_pruned_block_is_not_the_lowest_block() {
+    let (mut machine, blocks) = (Machine::new(), chain(3, 2, 100));
+    machine.run(async |store| store.put(blocks[0].clone()).await);
+    machine.run(async |store| {
+        store.commit(blocks[0].header(), None).await;
+        store.keep(&blocks[1..]).await;
+        assert_eq!(store.lowest(), Some(Height(1)));
+        store.prune(Height(2)).await;
+    });
+    machine.run(async |store| {
+        assert!(store.header(Height(1)).await.is_some() && !store.holds(&blocks[0]).await);
+        assert_eq!(store.lowest(), Some(Height(2)));
+    });
+}
+
 #[test]
 fn a_staged_batch_that_was_pruned_is_written_again_with_its_block() {
     let (mut machine, block) = (Machine::new(), chain(1, 20, 5).remove(0));

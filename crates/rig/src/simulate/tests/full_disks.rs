@@ -48,9 +48,16 @@ fn go_on_after(disk: Disk) {
         let mut follower_disk = follower.stop(&world, true);
         world.start_payments();
         if disk != Disk::Own {
+            *follower.keeps_all.lock() = true;
             let backed_up = validators[0].gateway().unwrap().status().ordered_height;
             follower.start(&world, follower_disk.clone());
-            pass(40).await;
+            pass(10).await;
+            // A restart ends a file of the log, and only whole files are gone for good.
+            for machine in validators {
+                machine.start(&world, machine.stop(&world, false));
+            }
+            // Blocks are kept from the older of two snapshots, and a quiet chain takes few.
+            pass(130).await;
             drop(follower.stop(&world, true));
             for machine in validators {
                 let earliest = machine.gateway().unwrap().status().earliest_height;
