@@ -21,6 +21,7 @@ A second tester did it with a backup made of hard links, so `join` now empties t
 That still left the original folder, once a copy had been joined with `--first-time` and had voted. A plain `join` in it marked the key, which signed twice in one run of three.
 No file can know what a copy has done, but the other validators can. So a marked validator now signs a random number, its *debut*, and has q - 1 others store that before it votes. A second folder
 signs another number, is shown the first, and loses its mark. That also covers a false `--first-time`, and any copy from before the first start.
+A tester got past it by giving the second folder a peer's `data/debuts`, so each file now names the node that keeps it (`a_folder_that_is_given_a_peers_debuts_does_not_pass_for_the_first`).
 
 **Cost.** A first start takes one more round trip, and every validator makes one empty file for each validator, in `data/debuts`. Every start sends each validator the new request `Debut`.
 A key that is copied before it joins, or kept for a new genesis, needs `--first-time`. A copy made between the first start and the first vote is [an old disk](bug-old-disk-signs-twice.md). Speed was not measured.

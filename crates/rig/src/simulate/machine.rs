@@ -109,7 +109,7 @@ impl Machine {
             // With two debuts, the second twin would be found out, and would sit out the first views.
             let identity = ValidatorSecret::from_seed(world.seed.node_seed(self.peer.0)).identity;
             let debut = Debut::sign(&world.spec, self.peer.0, &identity, 0);
-            files.push((Debut::PARTITION.into(), debut.name()));
+            files.push((Debut::PARTITION.into(), debut.name(self.peer.0)));
         }
         self.start(world, Image::with_empty_files(files));
     }

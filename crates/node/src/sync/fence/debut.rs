@@ -20,7 +20,7 @@ use crate::{
     p2p::{PeerId, Peers, Request, Response},
 };
 
-/// It is kept as an empty file, with this as its name.
+/// It is kept in the name of an empty file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Debut {
     validator: u16,
@@ -36,8 +36,10 @@ impl Debut {
         Self { validator, number, signature }
     }
 
-    pub fn name(&self) -> Vec<u8> {
-        encode(self)
+    /// The name that it has on the disk of the node numbered `keeper`. A folder that is given a peer's files
+    /// must not take the debut in them for one that it made.
+    pub fn name(&self, keeper: u16) -> Vec<u8> {
+        encode(&(keeper, self))
     }
 
     /// Without the signature, a liar could have a late starter taken for one that lost its votes.
@@ -72,7 +74,8 @@ impl Debuts {
             Ok(names) => names,
             Err(error) => stop(host, "read data/debuts", error).await,
         };
-        let found = names.iter().filter_map(|name| decode::<Debut>(name).ok());
+        let found = names.iter().filter_map(|name| decode::<(u16, Debut)>(name).ok());
+        let found = found.filter(|(keeper, _)| *keeper == peers.me().0).map(|(_, debut)| debut);
         let kept = found.filter(|debut| debut.is_genuine(spec)).map(|it| (it.validator, it));
         Self {
             host: host.clone(),
@@ -159,7 +162,7 @@ impl Debuts {
         if self.has_one_of(debut.validator) {
             return;
         }
-        match disk.open(&debut.name()).await {
+        match disk.open(&debut.name(self.peers.me().0)).await {
             Ok(_) => drop(self.kept.update(|kept| kept.insert(debut.validator, debut))),
             Err(error) => stop(&self.host, "write in data/debuts", error).await,
         }

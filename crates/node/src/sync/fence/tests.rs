@@ -312,6 +312,18 @@ fn a_node_keeps_each_validators_first_debut_through_a_restart_and_copies_those_t
 }
 
 #[test]
+fn a_folder_that_is_given_a_peers_debuts_does_not_pass_for_the_first() {
+    Testbed::run(4, 3, async |bed| {
+        let earlier = debut(&bed, 0, 7);
+        bed.context().open(Debut::PARTITION, &earlier.name(1)).await.unwrap();
+        let debuts = debuts_among(&bed, [Some(vec![earlier]), Some(vec![earlier]), None]).await;
+        debuts.make_own(&ValidatorSecret::from_seed([0; 32]).identity).await;
+        debuts.clone().exchange().await;
+        assert!(debuts.has_run_elsewhere().await);
+    });
+}
+
+#[test]
 fn a_lone_validator_needs_no_report() {
     Testbed::run(1, 3, async |bed| assert_eq!(bed.floor(Said::default()).await, Some(0)));
 }
