@@ -369,6 +369,15 @@ impl Node {
         self.may_begin.set(true);
     }
 
+    /// The header of this node's chain at `height`. If that is in a gap, it waits for peers to supply it.
+    pub(crate) async fn committed_header(&self, height: Height) -> Option<Header> {
+        let lineage = &self.finalized.conflicts.lineage;
+        if lineage.header(height).await.is_none() {
+            lineage.until_refilled().await;
+        }
+        lineage.header(height).await
+    }
+
     /// Waits until this node's tree holds a block whose hash `is_wanted`, committed or not.
     pub async fn find_header(&self, is_wanted: impl Fn(Hash) -> bool) -> Header {
         let find = |chain: &Chain| {

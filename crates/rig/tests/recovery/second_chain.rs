@@ -185,6 +185,31 @@ async fn a_follower_keeps_its_chain_when_validators_on_old_disks_went_another_wa
     nodes.end()
 }
 
+/// With no blocks it has nothing to halt for, and follows the other chain.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_lost_its_blocks_keeps_no_statements_of_another_chain() -> Result<()> {
+    let mut nodes = Nodes::begin("--followers 1 --snapshot-interval 1h").await?;
+    let copies = nodes.back_up_validators()?;
+    nodes.pay(PAYEE, 1).await?;
+    let path = format!("/v1/accounts/{PAYEE}/statement");
+    let lines = async |nodes: &Nodes| {
+        let statement = nodes.network.probe(FOLLOWER).json::<Value>(&path).await.ok()?;
+        Some(statement["lines"].as_array()?.len())
+    };
+    nodes.network.until("the payment is entered", async || lines(&nodes).await == Some(2)).await?;
+    nodes.network.terminate(FOLLOWER).await?;
+    fs::remove_dir_all(nodes.network.data_path(FOLLOWER).join("blocks"))?;
+    nodes.restore_validators(copies)?;
+    nodes.start_and_reach(0..FOLLOWER + 1, Height(1)).await?;
+    let has_answered = async || {
+        let lines = lines(&nodes).await;
+        assert_ne!(lines, Some(2), "it shows the other chain's payment");
+        lines.is_some()
+    };
+    nodes.network.until("it gives a statement", has_answered).await?;
+    nodes.end()
+}
+
 /// The two chains share their first blocks, so the proof of block 1 does not tell them apart.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_validator_knows_a_fork_whose_other_branch_has_pruned_every_height_they_share()

@@ -5,7 +5,7 @@ use std::{fs, io, ops::Bound, path::Path};
 use anyhow::{Context, Result, ensure};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, config::FilterPolicy};
 use tollway_protocol::{
-    AccountId, Height, Position, Timestamp,
+    AccountId, Hash, Height, Position, Timestamp,
     api::{Movement, STATEMENT_LINES_MAX, Statement, StatementLine, StatementQuery},
     decode, encode,
 };
@@ -22,6 +22,9 @@ const MARKS: AccountId = AccountId(u32::MAX);
 
 /// Too short to be a line's. It is in the same tree and write as the lines, and so never ahead of them.
 const COVERED_KEY: [u8; 4] = [0xff; 4];
+
+/// Nor is this a line's. It is written first, and so is never behind the lines.
+const NEWEST_KEY: [u8; 5] = [0xff; 5];
 
 /// No index sees this many writes. The database panics when it runs out of numbers for them.
 const WRITES_MAX: u64 = 1 << 62;
@@ -92,6 +95,19 @@ impl Index {
 
     pub fn covered(&self) -> Result<Covered> {
         Covered::decode(self.lines.get(COVERED_KEY)?.as_deref().unwrap_or_default())
+    }
+
+    /// A block that every covered one is, or is an ancestor of. It says whose chain the lines are.
+    pub fn newest_block(&self) -> Result<Option<(Height, Hash)>> {
+        Ok(self.lines.get(NEWEST_KEY)?.map(|bytes| decode(&bytes)).transpose()?)
+    }
+
+    /// Call it before the block's lines are written.
+    pub fn note_block(&self, height: Height, hash: Hash) -> Result<()> {
+        if self.newest_block()?.is_none_or(|(newest, _)| height > newest) {
+            self.lines.insert(NEWEST_KEY, encode(&(height, hash)))?;
+        }
+        Ok(())
     }
 
     /// Nothing is synced. What a power cut takes is written again from the blocks.

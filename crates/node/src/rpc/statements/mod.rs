@@ -15,11 +15,11 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::task::spawn_blocking;
 use tollway_protocol::{
-    AccountId, Amount, Code, Height, Payee, Position, Transfer,
+    AccountId, Amount, Code, Hash, Height, Payee, Position, Transfer,
     api::{Gap, Movement, Statement, StatementLine, StatementQuery},
 };
 
@@ -33,7 +33,7 @@ use super::{
     tips,
 };
 use crate::{
-    Watch,
+    Node, Watch,
     limits::{
         STATEMENT_FAILURE_MEMORY, STATEMENT_FAILURES_MAX, STATEMENT_LAG_MAX,
         STATEMENT_REBUILD_PAUSE,
@@ -130,6 +130,12 @@ impl Statements {
         let (node, folder) = (&gateway.node, folder.to_owned());
         let index = Arc::new(spawn_blocking(move || Index::open(&folder)).await??);
         let mut covered = index.covered()?;
+        match index.newest_block()? {
+            Some((height, hash)) => {
+                ensure!(is_own_block(node, height, hash).await, "they are of another chain");
+            }
+            None => ensure!(covered.top() == Height::GENESIS, "they do not name their chain"),
+        }
         self.index.set(Some(index.clone()));
         // A block that cannot be read is tried again only when no other is left. That happens to the
         // last k below a gap, since their receipts depend on headers in the gap.
@@ -168,11 +174,24 @@ impl Statements {
             if let Some(block) = read_block(gateway, height).await {
                 covered.insert(height);
                 let (index, covered) = (index.clone(), covered.clone());
-                spawn_blocking(move || index.write(height, lines(&block), &covered)).await??;
+                let write = move || {
+                    index.note_block(height, block.block.hash())?;
+                    index.write(height, lines(&block), &covered)
+                };
+                spawn_blocking(write).await??;
             }
         }
         anyhow::bail!("a read found damage")
     }
+}
+
+/// The node may have lost the blocks that the statements came from, and be about to follow another chain. So
+/// this waits until it has reached that height.
+async fn is_own_block(node: &Node, height: Height, hash: Hash) -> bool {
+    while node.store.history().is_none_or(|kept| *kept.end() < height) {
+        node.host.sleep(node.spec.rules().block_interval()).await;
+    }
+    node.committed_header(height).await.is_some_and(|header| header.hash() == hash)
 }
 
 /// The highest committed block, unless the node is halted, out of touch with a quorum or behind it.
