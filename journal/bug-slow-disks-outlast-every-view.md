@@ -28,6 +28,10 @@ On real processes, with the default rules:
 
 A transfer has to outlive the wait for the next cut. `pay` signs for 15 s, the clients for 30 s, and genesis allows 60 s by default. Syncs of over 5 s are not allowed for.
 
+**A bug that this fix caused.** A third tester found that with syncs of over 125 ms a leader could censor, or commit empty blocks, for its whole term: the bound was longer than a batch lives, and each
+batch that was written again had a new clock. On such disks a lane is now overdue once its owed batches have expired three times in a row under one leader. A lying gateway can use that to have an honest
+leader replaced, about every 15 s, and only on such disks. The test is `a_leader_that_censors_is_replaced_though_every_disk_is_slow`.
+
 **Open,** for a very slow honest disk together with a liar that casts every vote but the one to finalize. Views then run ahead of the slow validator, which has to finalize each in turn, and batches expire meanwhile.
 Leaders now wait for commits from their third block on, which lets it gain slowly: with syncs of 600 ms, on real processes, payments stopped for four minutes and then went on.
 `known_bug_payments_stop_while_a_liar_never_finalizes_and_an_honest_disk_is_very_slow` shows it.

@@ -19,6 +19,8 @@ pub struct Claims {
     pace: Bucket,
     /// Ascending: the numbers up to which a quorum has called batches ready, and since when.
     owed: VecDeque<(u64, SystemTime)>,
+    /// How many times in a row owed batches were dropped, since the present leader last served the lane.
+    pub lapses: u32,
 }
 
 /// What one validator holds of the lane, by the numbers of batches.
@@ -69,6 +71,7 @@ impl Claims {
             ready: 0,
             pace: Bucket::new(CATCH_UP_FACTOR * limits.rate(), limits.burst()),
             owed: VecDeque::new(),
+            lapses: 0,
         }
     }
 
@@ -104,6 +107,7 @@ impl Claims {
     /// The log has dropped its batches above `number`, so nothing is known of those that replace them.
     pub fn forget_above(&mut self, number: u64) {
         self.ready = self.ready.min(number);
+        self.lapses += u32::from(self.owed.back().is_some_and(|&(owed, _)| owed > number));
         self.owed.retain(|&(owed, _)| owed <= number);
         for holding in &mut self.by_validator {
             (holding.held, holding.ready) = (holding.held.min(number), holding.ready.min(number));
@@ -149,6 +153,7 @@ impl Claims {
 
     pub fn restart_clock(&mut self, now: SystemTime) {
         self.owed.iter_mut().for_each(|(_, since)| *since = now);
+        self.lapses = 0;
     }
 
     /// The last batch that this node may put in a cut: it is held here, and ready here or for so many

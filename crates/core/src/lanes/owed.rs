@@ -9,7 +9,10 @@ use std::time::SystemTime;
 use tollway_protocol::CompactBlock;
 
 use super::{Lanes, limits::OVERFULL_BUDGETS};
-use crate::{PeerId, leaders::Term};
+use crate::{
+    PeerId,
+    leaders::{Term, limits::LAPSES_MAX},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Owed {
@@ -19,6 +22,8 @@ pub struct Owed {
     pub lane: Option<PeerId>,
     /// The last term with a block that was far over the budget.
     pub overfilled_in: Term,
+    /// A lane whose owed batches have expired several times in a row, and the term in which they did.
+    pub passed_over: Option<(PeerId, Term)>,
 }
 
 /// What the next committed block is judged by.
@@ -29,11 +34,14 @@ pub(super) struct Expectation {
     /// The validators' budget then.
     budget: u64,
     overfilled_in: Term,
+    /// That of the last committed block.
+    term: Term,
 }
 
 impl Expectation {
     pub fn new(now: SystemTime) -> Self {
-        Self { committed_at: now, least_budget: 0, budget: 0, overfilled_in: Term::default() }
+        let term = Term::default();
+        Self { committed_at: now, least_budget: 0, budget: 0, overfilled_in: term, term }
     }
 
     pub fn note_budget(&mut self, budget: u32) {
@@ -43,14 +51,16 @@ impl Expectation {
 
 impl Lanes {
     pub fn owed(&self) -> Owed {
-        let Expectation { committed_at, overfilled_in, .. } = self.expectation;
+        let Expectation { committed_at, overfilled_in, term, .. } = self.expectation;
         let open =
-            (0..).map(PeerId).zip(&self.lanes).filter(|(_, lane)| !lane.is_closed_at(self.time));
-        let oldest = open.filter_map(|(id, lane)| Some((lane.claims.owed_since(&lane.log)?, id)));
-        match oldest.min().filter(|&(since, _)| since < committed_at) {
-            Some((since, lane)) => Owed { since, lane: Some(lane), overfilled_in },
-            None => Owed { since: committed_at, lane: None, overfilled_in },
-        }
+            || (0..).map(PeerId).zip(&self.lanes).filter(|(_, lane)| !lane.is_closed_at(self.time));
+        let oldest = open().filter_map(|(id, lane)| Some((lane.claims.owed_since(&lane.log)?, id)));
+        let (since, lane) = match oldest.min().filter(|&(since, _)| since < committed_at) {
+            Some((since, lane)) => (since, Some(lane)),
+            None => (committed_at, None),
+        };
+        let passed_over = open().find(|(_, lane)| lane.claims.lapses >= LAPSES_MAX);
+        Owed { since, lane, overfilled_in, passed_over: passed_over.map(|(id, _)| (id, term)) }
     }
 
     /// The most transfers that an honest leader puts in a block, or `None` if too few have been heard.
@@ -82,6 +92,12 @@ impl Lanes {
             let slots = lane.log.between(0, block.lane(number).number);
             slots.map(|slot| slot.batch.length()).sum::<u64>()
         }));
+        let term = Term::of(block.header.view);
+        for (lane, &taken) in self.lanes.iter_mut().zip(&taken) {
+            if taken > 0 || term != self.expectation.term {
+                lane.claims.lapses = 0;
+            }
+        }
         let (floor, batch) = (self.spec.rules().block_transfers_floor, self.limits.batch_length);
         // No leader that hears this node has a smaller budget, whatever others tell it.
         let full = u64::from(floor.min(self.expectation.least_budget));
@@ -98,11 +114,16 @@ impl Lanes {
         let most = OVERFULL_BUDGETS * budget.max(self.expectation.budget) as f64;
         let transfers = u64::from(block.header.transfers);
         let overfilled_in = if transfers > self.never_overfull() && transfers as f64 > most {
-            Term::of(block.header.view)
+            term
         } else {
             self.expectation.overfilled_in
         };
-        self.expectation =
-            Expectation { committed_at: now, least_budget: self.own_budget, budget, overfilled_in };
+        self.expectation = Expectation {
+            committed_at: now,
+            least_budget: self.own_budget,
+            budget,
+            overfilled_in,
+            term,
+        };
     }
 }

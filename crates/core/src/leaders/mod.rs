@@ -112,6 +112,7 @@ pub enum Cause {
 /// One validator's watch over whoever leads.
 pub struct Watchdog {
     interval: Duration,
+    batch_lifetime: Duration,
     majority: usize,
     started_at: SystemTime,
     bound: Bound,
@@ -167,6 +168,7 @@ impl Watchdog {
     pub fn new(rules: &Rules, validators: usize, view: u64, now: SystemTime) -> Self {
         Self {
             interval: rules.block_interval(),
+            batch_lifetime: rules.batch_lifetime(),
             majority: validators / 2 + 1,
             started_at: now,
             bound: Bound::new(rules, now),
@@ -189,7 +191,7 @@ impl Watchdog {
         let silent_at = heard_at + HEARTBEAT + self.bound.for_frames(facts.delays, now);
         let grievance = match facts.owed.lane {
             _ if now >= silent_at => Some(Grievance::Silent),
-            _ if now < deadline => None,
+            _ if now < deadline => self.passed_over(facts).map(Grievance::Overdue),
             Some(lane) if facts.owed.since == since => Some(Grievance::Overdue(lane)),
             _ => Some(Grievance::NoCommit),
         };
@@ -219,6 +221,14 @@ impl Watchdog {
             evicts: evict_at.is_some_and(|at| now >= at),
             review_at: review_at.unwrap_or(now + HEARTBEAT),
         }
+    }
+
+    /// On very slow disks a batch expires before its deadline, and the one that replaces it has a new clock.
+    /// Only then do expiries count, since a lying gateway can arrange them.
+    fn passed_over(&self, facts: &Facts) -> Option<PeerId> {
+        let (lane, term) = facts.owed.passed_over?;
+        let is_deadline_blind = facts.delays.two_views() >= self.batch_lifetime / 2;
+        (is_deadline_blind && term == self.tenure.term).then_some(lane)
     }
 
     /// When work that is owed `since` has to be committed.

@@ -38,7 +38,7 @@ impl Validator {
             committed_height: Height(10),
             committed_age: Duration::ZERO,
             first_block_wait: Duration::ZERO,
-            owed: Owed { since: at(0), lane: None, overfilled_in: Term(0) },
+            owed: Owed { since: at(0), lane: None, overfilled_in: Term(0), passed_over: None },
             leader_heard_at: Some(at(0)),
             complaints: 0,
             is_block_under_way: false,
@@ -320,5 +320,18 @@ fn a_quorums_slow_disks_raise_the_bound_and_the_timeouts_but_excuse_no_silence()
         assert_eq!(validator.watchdog.bound(delays, at(0)), Duration::from_millis(bound_ms));
         assert_eq!(Patience::for_disks(Duration::from_secs(2), delays), stretch);
         assert_eq!(validator.complains_at(), Some((250 + BOUND_MS, Silent)));
+    }
+}
+
+#[test]
+fn batches_that_keep_expiring_count_only_against_their_own_leader_and_on_slow_disks() {
+    for (sync_ms, term, complains) in [(200, 3, true), (200, 2, false), (2, 3, false)] {
+        let mut validator = Validator::new(3);
+        validator.see(|facts| {
+            facts.delays.quorum_sync = Duration::from_millis(sync_ms);
+            facts.owed.passed_over = Some((LANE, Term(term)));
+        });
+        let is_complaining = validator.decision.stance == Stance::Complaining(Term(3));
+        assert_eq!(is_complaining, complains, "syncs of {sync_ms} ms, in term {term}");
     }
 }

@@ -38,7 +38,8 @@ impl Upkeep {
     /// Acts after every `interval` of settled blocks, unless it is still busy with the last.
     pub async fn snapshot_and_prune(self, interval: u64) {
         let (mut updates, mut transfers) = (self.source.chain.subscribe(), 0);
-        let busy = Arc::new(Mutex::new(()));
+        // Apart, since pruning waits for followers that are down, and a snapshot is due only at some heights.
+        let [saving, pruning] = [(); 2].map(|()| Arc::new(Mutex::new(())));
         while let Some(update) = updates.recv().await {
             let Some(settled) = update.settled else { continue };
             transfers += u64::from(settled.transfers);
@@ -47,16 +48,18 @@ impl Upkeep {
             }
             let is_due =
                 is_snapshot_due(settled.state.summary(), interval, std::mem::take(&mut transfers));
-            let Ok(turn) = busy.clone().try_lock_owned() else { continue };
-            let upkeep = self.clone();
+            let turn = saving.clone().try_lock_owned().ok().filter(|_| is_due);
+            let (upkeep, pruning) = (self.clone(), pruning.clone());
             self.source.host.spawn("snapshot", async move {
-                let save = upkeep.snapshots.save(settled.state, settled.carrier);
-                if is_due && let Err(damage) = save.await {
+                if let Some(_turn) = turn
+                    && let Err(damage) = upkeep.snapshots.save(settled.state, settled.carrier).await
+                {
                     upkeep.source.chain.report_damage(damage);
                 }
-                let BlockSource { peers, spec, .. } = &upkeep.source;
-                upkeep.retention.prune(peers, spec, &upkeep.snapshots).await;
-                drop(turn);
+                if let Ok(_turn) = pruning.try_lock_owned() {
+                    let BlockSource { peers, spec, .. } = &upkeep.source;
+                    upkeep.retention.prune(peers, spec, &upkeep.snapshots).await;
+                }
             });
         }
     }

@@ -51,6 +51,11 @@ impl Image {
         self
     }
 
+    #[cfg(test)]
+    pub fn names(&self, partition: &str) -> impl Iterator<Item = &[u8]> {
+        self.0.keys().filter(move |path| path.0 == partition).map(|path| &path.1[..])
+    }
+
     /// Flips a bit in a few files, or cuts them short.
     pub fn corrupt(&mut self, rng: &mut ChaCha8Rng) {
         let mut files: Vec<_> = self.0.values_mut().filter(|file| !file.is_empty()).collect();

@@ -423,20 +423,8 @@ async fn after_a_choice_the_other_chain_is_reported_and_halts_only_the_node_that
 /// The validators have pruned the blocks that both chains share, and their follower is on the other.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_choice_keeps_the_history_that_only_the_other_chains_follower_has() -> Result<()> {
-    let mut nodes = Nodes::begin(&format!("--followers 2 {BRIEF}")).await?;
-    let (shared, successor) = (nodes.hashes(FOLLOWER).await?, FOLLOWER + 1);
-    nodes.wipe(successor..successor + 1)?;
-    nodes.prune_beyond(VALIDATORS, Height(1)).await?;
-    let copies = nodes.back_up_validators()?;
-    nodes.grow(FOLLOWER, 30).await?;
-    let top = nodes.height(FOLLOWER).await?;
-    nodes.network.kill(FOLLOWER);
-    nodes.restore_validators(copies)?;
-    nodes.start_and_reach(VALIDATORS, top).await?;
-    nodes.network.start(FOLLOWER)?;
-    let choice = nodes.choose_once_halted(1, VALIDATORS).await?;
-    nodes.configure(successor, choice)?;
-    nodes.network.start_all()?;
+    let (mut nodes, shared, choice) = choose_against_the_follower(false).await?;
+    let successor = FOLLOWER + 1;
     let is_whole = async || {
         let status = nodes.status(successor).await;
         status["ordered_height"].as_u64() > Some(choice.height.0) && status["gaps"] == json!([])
@@ -452,6 +440,45 @@ async fn a_choice_keeps_the_history_that_only_the_other_chains_follower_has() ->
     nodes.pay(PAYEE, 1).await?;
     nodes.has_paid(successor..successor + 1, 2).await?;
     nodes.end()
+}
+
+/// Nobody has the blocks just above the shared ones, and a gap is filled only from its top down.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the shared blocks are fetched")]
+async fn known_bug_a_choice_keeps_the_shared_history_though_the_chosen_chain_has_lost_its_beginning()
+ {
+    let (nodes, ..) = choose_against_the_follower(true).await.unwrap();
+    let successor = FOLLOWER + 1;
+    nodes.network.wait_for(successor, |status| status.executed_height.0 > 0).await.unwrap();
+    nodes.grow(successor, 150).await.unwrap();
+    let is_fetched = nodes.network.probe(successor).block(Height(1)).await.is_ok();
+    nodes.end().unwrap();
+    assert!(is_fetched, "the shared blocks are fetched");
+}
+
+/// Validators that prune go back to old disks, and their chain is chosen. As the guide says, the follower
+/// stays halted, and a new one is started. Returns the hashes of some blocks that only the former has.
+async fn choose_against_the_follower(prunes_past_fork: bool) -> Result<(Nodes, Vec<Hash>, Choice)> {
+    let mut nodes = Nodes::begin(&format!("--followers 2 {BRIEF}")).await?;
+    let (shared, successor) = (nodes.hashes(FOLLOWER).await?, FOLLOWER + 1);
+    nodes.wipe(successor..successor + 1)?;
+    nodes.prune_for_good().await?;
+    let copies = nodes.back_up_validators()?;
+    nodes.grow(FOLLOWER, 30).await?;
+    let top = nodes.height(FOLLOWER).await?;
+    nodes.network.kill(FOLLOWER);
+    nodes.restore_validators(copies)?;
+    nodes.start_and_reach(VALIDATORS, top).await?;
+    if prunes_past_fork {
+        nodes.network.start(successor)?;
+        nodes.prune_for_good().await?;
+        nodes.wipe(successor..successor + 1)?;
+    }
+    nodes.network.start(FOLLOWER)?;
+    let choice = nodes.choose_once_halted(1, VALIDATORS).await?;
+    nodes.configure(successor, choice)?;
+    nodes.network.start_all()?;
+    Ok((nodes, shared, choice))
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -677,6 +704,14 @@ impl Nodes {
             self.network.until("the validator prunes", has_pruned).await?;
         }
         Ok(())
+    }
+
+    /// Of all blocks so far. Only whole files stay pruned through a restart, and a restart ends a file.
+    async fn prune_for_good(&mut self) -> Result<()> {
+        let end = self.height(0).await?;
+        VALIDATORS.for_each(|node| self.network.kill(node));
+        self.start_and_reach(VALIDATORS, end).await?;
+        self.prune_beyond(VALIDATORS, end.plus(20)).await
     }
 
     /// Starts a node whose own chain ends below `beyond`, among those of a longer one.

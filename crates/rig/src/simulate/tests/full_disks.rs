@@ -5,7 +5,7 @@ use std::time::Duration;
 use commonware_runtime::{Runner, deterministic};
 use tollway_protocol::{Height, Rules};
 
-use super::calm_network;
+use super::{calm_network, scene::Scene};
 use crate::simulate::{Plan, machine::Machine, start_time, world::World};
 
 /// What the follower comes back with.
@@ -30,6 +30,29 @@ fn validators_with_full_disks_hand_their_blocks_to_a_follower_from_an_old_backup
 #[test]
 fn validators_with_full_disks_hand_their_blocks_to_a_new_follower() {
     go_on_after(Disk::Empty);
+}
+
+/// Pruning waits for the follower's answer, which takes longer than this network's time between snapshots.
+#[test]
+fn snapshots_are_saved_while_a_follower_is_down() {
+    let rules = Rules { block_interval_ms: 100, lifetime_max_ms: 4000, ..Rules::default() };
+    let (retention, snapshot_interval) = (Some(Duration::ZERO), 1);
+    let plan = Plan { has_follower: true, retention, snapshot_interval, ..calm_network(0, rules) };
+    Scene::play(plan, async |scene @ Scene(world)| {
+        world.machines[4].stop(world, false);
+        world.sleep(Duration::from_secs(40)).await;
+        for node in 0..4 {
+            let top = scene.height(node);
+            let disk = world.machines[node].stop(world, false);
+            let newest = disk
+                .names("snapshots")
+                .map(|name| u64::from_be_bytes(name.try_into().unwrap()))
+                .max();
+            assert!(newest > Some(top - 40), "node {node} saved {newest:?} of {top}");
+            world.machines[node].start(world, disk);
+            world.sleep(Duration::from_secs(8)).await;
+        }
+    });
 }
 
 fn go_on_after(disk: Disk) {

@@ -153,6 +153,36 @@ fn every_gateway_is_served_and_the_leader_stays_while_a_quorum_needs_a_disk_that
     }
 }
 
+/// Each batch that it leaves out expires before the leader's deadline.
+#[test]
+fn a_leader_that_censors_is_replaced_though_every_disk_is_slow() {
+    let leader_once_slow = async |scene @ Scene(world): &Scene| {
+        for machine in &world.machines {
+            machine.ailments.lock().sync_delay = Duration::from_millis(400);
+        }
+        world.sleep(seconds(30)).await;
+        scene.by_turn()[0]
+    };
+    let (honest, mut liar) = (calm_network(0, Rules::default()), 0);
+    Scene::play(honest.clone(), async |scene| liar = leader_once_slow(scene).await);
+    let (lies, lies_from) = (vec![Lie::Censor], Some(seconds(40)));
+    Scene::play(
+        Plan { liars: [liar].into(), lies, lies_from, ..honest },
+        async |scene @ Scene(world)| {
+            assert_eq!(leader_once_slow(scene).await, liar, "the liar has to lead");
+            world.sleep(seconds(15)).await;
+            assert_eq!(scene.by_turn()[0], liar, "an idle chain owes nothing");
+            let gateway = (liar + 1) % 4;
+            let (fare, deadline) = (scene.fare(), world.elapsed() + seconds(50));
+            while scene.submit(gateway, fare).await != Said::Certified {
+                assert!(world.elapsed() < deadline, "the fare was left out for good");
+                world.sleep(world.interval()).await;
+            }
+            assert_ne!(scene.by_turn()[0], liar);
+        },
+    );
+}
+
 /// The liar says that it votes and that its disk is quick, so no quorum seems to need the slow one.
 fn pay_with_a_liar_and_a_very_slow_disk(lie: Lie) {
     let plan = Plan { liars: [3].into(), lies: vec![lie], ..calm_network(0, Rules::default()) };
