@@ -17,6 +17,9 @@ is opened for each use (`node/few_files.rs`). On real processes, after 15 minute
 a liar that never finalizes beside a crashed one looks the same as an honest one that needs a new term beside a silent liar. So after 64 terms without a finalization, terms double in length with every 16 more (`core/leaders/rest.rs`).
 By that rule a day leaves about 230 terms of two files each, and a century under 1,000. When a validator begins to vote again, a round of terms has the usual length.
 
+An independent tester broke the return. A restarted validator used up its round of short terms while it ran through the old ones, so three honest voters waited 130 s after an outage of 45 minutes.
+Now only a term in which it spent some time counts (`the_terms_that_a_restarted_validator_runs_through_do_not_use_up_its_round`).
+
 That costs availability in one case. If such an outage ends with no validator coming back, say because a liar relents, each term that is still needed takes about a twentieth of the outage. Restarting any validator ends that wait.
 
 **Tests.** `a_long_failure_to_commit_piles_up_neither_blocks_nor_open_files` and `validators_that_restart_just_as_a_repeated_block_commits_go_on`, in simulation with the lie `no-finalize`.

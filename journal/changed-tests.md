@@ -233,6 +233,7 @@ Almost no test was run for this. "Which is new" marks a test that was written wi
 | `keep_loading`, in `blackbox/nemesis.py` | Each later spell of load was started 3 s before its first row | 12 s before. The rows' times are the same | On slow cores up to half of the spells were not ready in time, and did not run | Not yet checked. |
 | `known_bug_the_engine_keeps_every_view_for_as_long_as_nothing_commits` | Expected to fail: no file at all is added to the vote journal from 200 s to 400 s | `the_vote_journal_levels_off_while_nothing_commits…`: at most 55, 40, 25 and 16 in four such spans, where there were 112 in each, and payments go on within 20 s of a return. A table bounds a century at 1,000 terms | Terms cannot stop altogether, [or the chain might never go on](bug-uncommitted-blocks-pile-up.md) | Not yet checked. |
 | The `steady` runs of `blackbox/` | The seed picked the liars | They are the first leaders | An independent tester saw that they led at most 1 block of over 400, and wrote this change | Not yet checked. |
+| `a_return_brings_a_round_of_usual_terms_and_a_finalization_ends_the_rest`, which is new | Jumped from term to term with the clock standing still | Goes through every term, in the usual time. The same results are demanded | Terms that are only run through no longer count | Not yet checked. |
 
 ## Names that went
 

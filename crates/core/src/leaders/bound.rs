@@ -9,8 +9,8 @@ use std::{
 use tollway_protocol::Rules;
 
 use super::limits::{
-    ALLOWANCE, DELAY_SAMPLES, ROUND_TRIPS_ALLOWED, STRIKE_FACTOR, STRIKE_LASTS, STRIKES_FREE,
-    STRIKES_MAX, SYNC_MAX, SYNCS_ALLOWED, TWO_VIEWS_SYNCS,
+    ALLOWANCE, DELAY_SAMPLES, ROUND_TRIPS_ALLOWED, SILENT_SYNCS_MAX, STRIKE_FACTOR, STRIKE_LASTS,
+    STRIKES_FREE, STRIKES_MAX, SYNC_MAX, SYNCS_ALLOWED, TWO_VIEWS_SYNCS,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -49,14 +49,18 @@ impl Bound {
     }
 
     pub fn get(&self, delays: Delays, now: SystemTime) -> Duration {
-        self.for_frames(delays, now).max(delays.two_views().saturating_sub(self.interval))
+        let usual = self.allowing(delays.round_trip, delays.sync * SYNCS_ALLOWED, now);
+        usual.max(delays.two_views().saturating_sub(self.interval))
     }
 
-    /// No frame waits for a disk, so however slow the quorum's are, a dead leader is soon passed over.
+    /// No frame waits for a disk, so however slow the disks are or were, a dead leader is soon passed over.
     pub fn for_frames(&self, delays: Delays, now: SystemTime) -> Duration {
+        self.allowing(delays.round_trip, (delays.sync * SYNCS_ALLOWED).min(SILENT_SYNCS_MAX), now)
+    }
+
+    fn allowing(&self, round_trip: Duration, syncs: Duration, now: SystemTime) -> Duration {
         let growth = STRIKE_FACTOR.powi(self.strikes(now).saturating_sub(STRIKES_FREE) as i32);
-        let delays = delays.round_trip * ROUND_TRIPS_ALLOWED + delays.sync * SYNCS_ALLOWED;
-        (self.allowance + delays).mul_f64(growth)
+        (self.allowance + round_trip * ROUND_TRIPS_ALLOWED + syncs).mul_f64(growth)
     }
 
     pub fn strikes(&self, now: SystemTime) -> u32 {

@@ -73,5 +73,11 @@ pub const QUICK_COMMIT_DELAY: Duration = Duration::from_millis(250);
 pub const TERMS_BEFORE_REST: u64 = 64;
 pub const REST_DOUBLING_TERMS: u64 = 16;
 
+/// A term that a validator leaves within this part of the engine's timeout was only caught up with.
+pub const LIVED_TERM_DIVISOR: u32 = 8;
+
+/// The most that a validator's own syncs add to how long it lets a leader be silent.
+pub const SILENT_SYNCS_MAX: Duration = Duration::from_millis(1500);
+
 /// A term then lasts about a year.
 pub const REST_DOUBLINGS_MAX: u64 = 24;

@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 
 use super::{
     Term,
-    limits::{REST_DOUBLING_TERMS, REST_DOUBLINGS_MAX, TERMS_BEFORE_REST},
+    limits::{LIVED_TERM_DIVISOR, REST_DOUBLING_TERMS, REST_DOUBLINGS_MAX, TERMS_BEFORE_REST},
 };
 
 pub struct Rest {
@@ -21,6 +21,8 @@ pub struct Rest {
     voters: Vec<Voter>,
     /// The last term of the round that a validator's return brought.
     awake_through: Term,
+    /// The last term seen, and since when.
+    entered: (Term, SystemTime),
 }
 
 #[derive(Clone, Copy)]
@@ -33,7 +35,7 @@ struct Voter {
 impl Rest {
     pub fn new(timeout: Duration, validators: usize, now: SystemTime) -> Self {
         let voters = vec![Voter { is_voting: false, wakes_from: now }; validators];
-        Self { timeout, voters, awake_through: Term::default() }
+        Self { timeout, voters, awake_through: Term::default(), entered: (Term::default(), now) }
     }
 
     /// How many times its usual length the engine's timeout is in `term`, if this validator is resting. It
@@ -50,7 +52,11 @@ impl Rest {
         let doublings =
             barren.map(|terms| (1 + terms / REST_DOUBLING_TERMS).min(REST_DOUBLINGS_MAX));
         let stretch = doublings.map(|doublings| 1 << doublings);
+        self.pass_over_old_terms(term, now);
         for (voter, &is_voting) in self.voters.iter_mut().zip(voting) {
+            if stretch.is_none() {
+                voter.wakes_from = now;
+            }
             if is_voting && !voter.is_voting && now >= voter.wakes_from {
                 voter.wakes_from = now + self.timeout * stretch.unwrap_or(0);
                 self.awake_through = Term(term.0 + round);
@@ -58,6 +64,20 @@ impl Rest {
             voter.is_voting = is_voting;
         }
         stretch.filter(|_| term > self.awake_through)
+    }
+
+    /// A restarted engine runs through the terms since its last finalization, which must not use up the
+    /// round. So only a term in which this validator spent some time counts.
+    fn pass_over_old_terms(&mut self, term: Term, now: SystemTime) {
+        let (last, since) = self.entered;
+        if term <= last {
+            return;
+        }
+        if last <= self.awake_through {
+            let was_lived = now >= since + self.timeout / LIVED_TERM_DIVISOR;
+            self.awake_through.0 += term.0 - last.0 - u64::from(was_lived);
+        }
+        self.entered = (term, now);
     }
 }
 
@@ -85,9 +105,14 @@ mod tests {
 
     #[test]
     fn a_return_brings_a_round_of_usual_terms_and_a_finalization_ends_the_rest() {
-        let now = SystemTime::UNIX_EPOCH;
-        let mut rest = Rest::new(TIMEOUT, 4, now);
-        let mut review = |term, finalized, voting: [bool; 4]| {
+        let mut now = SystemTime::UNIX_EPOCH;
+        let (mut rest, mut term) = (Rest::new(TIMEOUT, 4, now), 9);
+        // Goes through each term up to this one, in the usual time.
+        let mut review = |until, finalized, voting: [bool; 4]| {
+            while term < until {
+                (term, now) = (term + 1, now + TIMEOUT);
+                rest.review(Term(term), Term(finalized), &voting, now);
+            }
             rest.review(Term(term), Term(finalized), &voting, now)
         };
         let stretches = [10, 73, 74, 90, 202].map(|term| review(term, 10, ONE_DOWN));
@@ -95,5 +120,21 @@ mod tests {
         let stretches = [202, 206, 207].map(|term| review(term, 10, [true; 4]));
         assert_eq!(stretches, [None, None, Some(512)]);
         assert_eq!(review(207, 207, [true; 4]), None);
+    }
+
+    #[test]
+    fn the_terms_that_a_restarted_validator_runs_through_do_not_use_up_its_round() {
+        let mut now = SystemTime::UNIX_EPOCH;
+        let mut rest = Rest::new(TIMEOUT, 4, now);
+        let mut review = |term, after| {
+            now += after;
+            rest.review(Term(term), Term(4), &ONE_DOWN, now)
+        };
+        assert_eq!([review(4, Duration::ZERO), review(5, TIMEOUT)], [None; 2]);
+        for term in (6..=150).step_by(2) {
+            assert_eq!(review(term, Duration::from_millis(5)), None, "in term {term}");
+        }
+        let stretches = [151, 152, 153, 154].map(|term| review(term, TIMEOUT));
+        assert_eq!(stretches, [None, None, None, Some(64)]);
     }
 }

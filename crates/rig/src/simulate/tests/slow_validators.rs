@@ -110,6 +110,19 @@ fn a_validator_that_is_not_heard_does_not_say_that_it_votes() {
     });
 }
 
+/// Only being left behind shows a hung disk, and that needs the others to commit.
+#[test]
+#[should_panic(expected = "a validator whose disk hangs says so")]
+fn known_bug_a_validator_whose_disk_hangs_does_not_say_that_it_votes_though_the_quorum_needs_it() {
+    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+        let [.., crashed, hung] = scene.by_turn();
+        world.machines[crashed].stop(world, true);
+        world.machines[hung].ailments.lock().sync_delay = seconds(3600);
+        let says_so = scene.within(seconds(50), || !scene.status(hung).voting).await;
+        assert!(says_so, "a validator whose disk hangs says so");
+    });
+}
+
 #[test]
 fn payments_go_on_while_every_sync_takes_a_second() {
     Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
