@@ -11,7 +11,7 @@ between callers. If such a client has to give way, only its requests are closed.
 
 Behind a proxy that is not listed, two more things now apply.
 
-- A client that it names in either header takes turns as a connection of the proxy's address. Nothing is trusted by that: whoever writes the header could as well open connections.
+- A client that it names in either header takes turns as a connection of the proxy's address. Anyone can write the header, so [one connection has at most 32 such shares](bug-invented-names-take-an-address-share.md).
 - If it names nobody, a rider's transfer with over 20 intervals to live gets a flow apart from riders' that have under 10 (`core/mempool/overtaken.rs`). It joins that if it found room behind them,
   or was refused there and comes again. A flow for all long lives would have halved the turns of an honest backlog's oldest, but a client that drains a backlog offers only its oldest again.
 
@@ -21,7 +21,7 @@ from as many clients, on a connection that names nobody.** One that fills both f
 
 With nothing listed and no header, all 40 fares of the first case were ordered, within 2.6 s.
 
-**Cost.** A new, optional setting. A client that writes these headers can take a larger part of its own address's share without opening connections, and two of a proxy's clients share their turns once in 65,536.
+**Cost.** A new, optional setting. A client that writes these headers can take a larger part of its own address's share without opening connections, and two of a proxy's clients share their turns once in 32.
 A backlog whose oldest are about to expire can be passed by one queue's depth of its newest. A gateway remembers up to 65,536 refused transfers.
 
 **Tests.** `clients_have_shares_of_their_own_only_behind_a_listed_proxy`, `answers_that_a_proxys_client_leaves_unread_are_dropped_when_it_gives_way`, `the_client_is_the_last_hop_that_is_no_proxy_in_the_header_that_was_chosen`,

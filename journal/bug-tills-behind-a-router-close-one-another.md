@@ -6,9 +6,10 @@ Found by an independent tester. It broke P6 and C6.
 
 **Cause.** Only an address that held twice as much gave way. So the router's second connection closed its first, however new, and every idle one stayed.
 
-**Fix.** While no address has more than a few connections, which is a sixteenth of the bound and at most 64, the oldest connection gives way, whoever has it. It must be 2 s old, and those that have paid still go last.
+**Fix.** While no address has more than a few connections, which is a sixteenth of the bound and at most 64, the connection that has been idle for longest gives way, whoever has it. It must have had no open request for 2 s, and those that have paid still go last.
 
-**Cost.** A stranger with enough addresses to fill the bound at a few each, which is 256 on a large node and 16 on a small one, can have any connection closed that is over 2 s old and has not paid. That took thousands before.
+**Cost.** A stranger with enough addresses to fill the bound at a few each, which is 256 on a large node and 16 on a small one, can have any connection closed that has been idle for 2 s and has not paid. That took thousands before.
+At first a connection was dated from its start, [which ended requests in progress](bug-few-addresses-end-slow-requests.md).
 Beyond its few, an address's connections still close one another at a full node.
 
 **Test.** `tills_behind_one_router_displace_a_few_old_connections_and_not_one_another`, in `crates/node/src/rpc/quota/tests.rs`.

@@ -25,6 +25,11 @@ impl Source {
     /// Or this one, if blocks have lately refused much of what they forwarded.
     pub(crate) const COPIERS: Self = Self(u64::MAX - 2);
 
+    /// One that no client has: it is a multicast address.
+    pub fn internal(number: u32) -> Self {
+        Self(0xff << 56 | u64::from(number))
+    }
+
     pub(crate) fn is_guest(self) -> bool {
         matches!(self, Self::GUESTS | Self::COPIERS)
     }

@@ -5,12 +5,18 @@
 //! A request runs only in its connection's turns at the cores, which can be seconds apart. If it were
 //! handed a turn here, that would lie idle for as long. So its work is started without it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+};
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
-use tollway_core::Caller;
+use tollway_core::{Caller, Source};
 
 use crate::Host;
 
@@ -70,7 +76,7 @@ impl Turns {
         work: impl Future<Output = T> + Send + 'static,
     ) -> Option<T> {
         let (done, result) = oneshot::channel();
-        let work = CALLER.scope(current_caller(), work).boxed();
+        let work = CALLER.scope(caller_apart(), work).boxed();
         let _place = self.when_due(move |turn| {
             spawn(Box::pin(async move {
                 let _ = done.send(work.await);
@@ -128,6 +134,13 @@ impl Turns {
         }
         queue.is_granting = false;
     }
+}
+
+/// Work that holds a turn waits in any other queue as an address of its own. Behind the rest of its
+/// client's requests, it would keep that turn from everyone for as long as the client liked.
+fn caller_apart() -> Caller {
+    static NEXT: AtomicU32 = AtomicU32::new(0);
+    Caller { source: Source::internal(NEXT.fetch_add(1, Ordering::Relaxed)), port: 0 }
 }
 
 fn current_caller() -> Caller {
@@ -219,7 +232,6 @@ mod tests {
     use std::time::Duration;
 
     use futures::{executor::block_on, future::join_all};
-    use tollway_core::Source;
 
     use super::*;
     use crate::testbed::Testbed;
@@ -279,6 +291,25 @@ mod tests {
                 host.timeout(Duration::from_secs(1), other).await.is_some(),
                 "the turn is idle"
             );
+        });
+    }
+
+    #[test]
+    fn work_that_holds_a_turn_does_not_wait_behind_its_callers_backlog_in_another_queue() {
+        Testbed::run(4, 3, async |Testbed { host, .. }| {
+            let (pages, cores, second) = (Turns::new(1), Turns::new(1), Duration::from_secs(1));
+            let stranger = |port| Caller { source: Source(1), port };
+            let step = |port| CALLER.scope(stranger(port), cores.finish(&host, host.sleep(second)));
+            let mut backlog = Vec::from_iter((0..100).map(|number| step(number % 25).boxed()));
+            assert!(backlog.iter_mut().all(|step| step.now_or_never().is_none()));
+            let make = {
+                let (cores, host) = (cores.clone(), host.clone());
+                async move { cores.finish(&host, async {}).await }
+            };
+            let mut page = CALLER.scope(stranger(0), pages.finish(&host, make)).boxed();
+            assert!((&mut page).now_or_never().is_none());
+            let other = pages.take_for(Caller { source: Source(2), port: 0 });
+            assert!(host.timeout(5 * second, other).await.is_some(), "the turn is held up");
         });
     }
 

@@ -66,7 +66,7 @@ pub const PAYER_FAVOUR: Duration = Duration::from_secs(120);
 pub const CONNECTIONS_MAX: usize = 16_384;
 
 /// At that bound, an address with up to so many, and up to such a part of all, counts as no larger than
-/// one with a single connection, if that is old.
+/// one with a single connection, if that has had no open request for so long.
 pub const FEW_CONNECTIONS_MAX: usize = 64;
 pub const FEW_CONNECTIONS_ONE_IN: usize = 16;
 pub const OLD_CONNECTION: Duration = Duration::from_secs(2);
@@ -74,6 +74,10 @@ pub const OLD_CONNECTION: Duration = Duration::from_secs(2);
 /// At that bound, one in so many may be waiting for its first turn. So a connection has about this
 /// many turns before it is the oldest.
 pub const NEWCOMERS_ONE_IN: usize = 16;
+
+/// The clients that an unlisted proxy names on one connection count as at most so many connections.
+/// Anyone can invent names, and each share is taken from the real connections of that address.
+pub const NAMED_SHARES_MAX: u16 = 32;
 
 /// Clients' part of the files that the process may open. With the overdraft it is half. A node that
 /// cannot open a file of its own stops.

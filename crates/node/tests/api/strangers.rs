@@ -19,10 +19,10 @@ use reqwest::{Client, Response};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
-    sync::oneshot::Sender,
+    sync::{Notify, oneshot::Sender},
 };
 use tollway_node::{
-    limits::{LOOKED_UP_TRANSFERS_MAX, RECEIVE_TIMEOUT, STREAMS_MAX},
+    limits::{LOOKED_UP_TRANSFERS_MAX, OLD_CONNECTION, RECEIVE_TIMEOUT, STREAMS_MAX},
     rpc::{
         Holder,
         http::{ForwardingHeader, Proxies, Resources, Server},
@@ -235,6 +235,38 @@ fn a_connection_that_pays_does_not_wait_for_a_round_of_all_strangers() {
         between.sort_unstable();
         let usual = between[REQUESTS / 2];
         assert!(usual < usize::from(STRANGERS) / 4, "it waits for {usual} strangers");
+    });
+}
+
+#[test]
+fn a_request_in_progress_does_not_give_way_to_addresses_with_more_connections() {
+    serve(async |served| {
+        let server = Server::new(served.gateway.clone(), Resources { open_files: 160, ..AMPLE });
+        let (began, may_end) = (Arc::new(Notify::new()), Arc::new(Notify::new()));
+        let signals = (began.clone(), may_end.clone());
+        let slow = get(async move || {
+            signals.0.notify_one();
+            signals.1.notified().await;
+        });
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, router) = (listener.local_addr().unwrap(), server.router());
+        tokio::spawn(server.serve(router.route("/slow", slow), listener));
+        let mut honest = connect(stranger(0), address).await;
+        honest.write_all(b"GET /slow HTTP/1.1\r\n\r\n").await.unwrap();
+        began.notified().await;
+        tokio::time::sleep(OLD_CONNECTION).await;
+
+        // There is room for 64, and three at one address are few.
+        let mut others = Vec::new();
+        for number in (1..=30).cycle().take(90) {
+            let mut socket = connect(stranger(number), address).await;
+            let _ = socket.write_all(b"GET /nowhere HTTP/1.1\r\n\r\n").await;
+            let _ = socket.read(&mut [0]).await;
+            others.push(socket);
+        }
+        eventually(async || (overloaded(&served, "connections") > 0).then_some(())).await;
+        may_end.notify_one();
+        assert!(honest.read(&mut [0]).await.is_ok_and(|length| length > 0), "it was closed");
     });
 }
 

@@ -68,7 +68,7 @@ pub(super) async fn transfers(
         return Ok(([(CONTENT_TYPE, stream::CONTENT_TYPE)], binary(block, permit)).into_response());
     }
     let gateway = api.gateway.clone();
-    let make = async move {
+    let make = move || async move {
         let block = gateway.block_contents(height).await?;
         let limit = limit.unwrap_or(PAGE_TRANSFERS_MAX).clamp(1, PAGE_TRANSFERS_MAX);
         let all = block.iter().flat_map(|block| block.transfers());
@@ -81,20 +81,23 @@ pub(super) async fn transfers(
 }
 
 /// Makes a page in one of the turns for that, and writes it as JSON.
-async fn page<T: Serialize + Send + 'static>(
+///
+/// The future that makes it is larger than what a request is charged, so it exists only in that turn.
+async fn page<T: Serialize + Send + 'static, F: Future<Output = Result<T, Rejection>> + Send>(
     api: Api,
     holder: Holder,
-    make: impl Future<Output = Result<T, Rejection>> + Send + 'static,
+    make: impl FnOnce() -> F + Send + 'static,
 ) -> Result<Response, Rejection> {
     let (turns, clients_runtime) = (api.quotas.pages.clone(), Handle::current());
     let stopping = api.gateway.rejections.retry(Code::NotReady);
-    let work = async move {
-        let page = make.await?;
+    let work = move || async move {
+        let page = make().await?;
         // Megabytes of JSON would hold up other clients' sockets.
         let answer = api.gateway.limiter.compute(move || Json(page).into_response()).await;
         let size = answer.body().size_hint().lower() as usize;
         Ok((answer, api.take(&api.quotas.unsent_bytes, &holder, size)?))
     };
+    let work = async move { Box::pin(work()).await };
     let made = turns.run(move |task| drop(clients_runtime.spawn(task)), work).await;
     made.unwrap_or(Err(stopping)).map(|(answer, _charged_until_taken)| answer)
 }
@@ -131,9 +134,10 @@ pub(super) async fn feed(
     holder: Holder,
 ) -> Result<Response, Rejection> {
     let _waiting = api.take(&api.quotas.waiting_requests, &holder, 1)?;
-    api.gateway.await_execution(query.height).await?;
+    // Boxed, so that its room is free again while the request waits for its turn.
+    Box::pin(api.gateway.await_execution(query.height)).await?;
     let gateway = api.gateway.clone();
-    page(api, holder, async move { gateway.feed(query).await }).await
+    page(api, holder, move || async move { gateway.feed(query).await }).await
 }
 
 /// An account's statement, a page at a time
@@ -162,7 +166,17 @@ mod tests {
 
     use super::*;
     use crate::fuzz::Samples;
+    use crate::limits::OPEN_REQUEST_BYTES;
     use crate::rpc::quota::Quota;
+
+    #[test]
+    fn a_request_that_waits_for_a_turn_at_the_feed_is_smaller_than_what_it_is_charged() {
+        fn size_of_result<A, B, C, F>(_: impl Fn(A, B, C) -> F) -> usize {
+            size_of::<F>()
+        }
+        let size = size_of_result(feed);
+        assert!(size < OPEN_REQUEST_BYTES, "it takes {size} bytes");
+    }
 
     /// The Rust client closes its connection at the 101st tiny or empty frame, so no node could serve
     /// it such a block.

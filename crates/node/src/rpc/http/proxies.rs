@@ -7,6 +7,8 @@ use commonware_cryptography::Crc32;
 use serde::Deserialize;
 use tollway_core::Caller;
 
+use crate::limits::NAMED_SHARES_MAX;
+
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Proxies {
@@ -70,18 +72,42 @@ impl Proxies {
 }
 
 /// Anyone can write these headers, so a client that an unlisted proxy names stays at the proxy's
-/// address. It only takes turns there as a connection of its own, which anyone can have anyway.
+/// address. It only takes turns there as one of a few connections, among which its name chooses.
 pub(super) fn unlisted_client(headers: &HeaderMap, connection: Caller) -> Caller {
-    let last_hops = [ForwardingHeader::Forwarded, ForwardingHeader::XForwardedFor]
-        .map(|header| header.elements(headers).next().unwrap_or_default().trim_ascii());
-    let name = last_hops.concat();
-    // The checksum of no name is 0.
-    Caller { port: connection.port ^ Crc32::checksum(&name) as u16, ..connection }
+    // Most proxies write the first, and pass the second on as their client wrote it.
+    let name = [ForwardingHeader::XForwardedFor, ForwardingHeader::Forwarded]
+        .into_iter()
+        .find_map(|header| header.elements(headers).next());
+    let checksum = name.map_or(0, |name| Crc32::checksum(name.trim_ascii()));
+    let share = (checksum % u32::from(NAMED_SHARES_MAX)) as u16;
+    // Far apart, since the ports next to this one are likely to be real connections.
+    let offset = share * (u16::MAX / NAMED_SHARES_MAX);
+    Caller { port: connection.port.wrapping_add(offset), ..connection }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::{ForwardingHeader::*, *};
+
+    #[test]
+    fn one_connection_gets_only_a_few_shares_by_inventing_names() {
+        let shares = |invented: ForwardingHeader, written: Option<ForwardingHeader>| {
+            let port = |number| {
+                let mut headers = HeaderMap::new();
+                headers.append(invented.name(), format!("for=_{number}").parse().unwrap());
+                if let Some(written) = written {
+                    headers.append(written.name(), "10.0.0.1".parse().unwrap());
+                }
+                unlisted_client(&headers, Caller::default()).port
+            };
+            BTreeSet::from_iter((0..2000).map(port)).len()
+        };
+        assert_eq!(shares(Forwarded, None), usize::from(NAMED_SHARES_MAX));
+        assert_eq!(shares(XForwardedFor, None), usize::from(NAMED_SHARES_MAX));
+        assert_eq!(shares(Forwarded, Some(XForwardedFor)), 1);
+    }
 
     #[test]
     fn the_client_is_the_last_hop_that_is_no_proxy_in_the_header_that_was_chosen() {

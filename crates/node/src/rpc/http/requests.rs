@@ -27,7 +27,10 @@ use tower_service::Service;
 use super::{Api, proxies::unlisted_client, quota::charged};
 use crate::{
     limits::{OPEN_REQUEST_BYTES, UNCHARGED_REFUSALS_MAX},
-    rpc::{Holder, quota::Permit},
+    rpc::{
+        Holder,
+        quota::{Permit, Quota},
+    },
     turns::CALLER,
 };
 
@@ -50,6 +53,9 @@ struct Open {
     /// The most that `bytes` has been. The tables that HTTP/2 keeps for a connection never shrink.
     permit: Permit,
     uncharged_refusals: usize,
+    /// Is told whenever `holder` comes to have open requests, or none.
+    connections: Quota,
+    holder: Holder,
 }
 
 /// One request's place among them.
@@ -70,8 +76,15 @@ enum Charge {
 impl Requests {
     pub fn new(api: Api, router: Router, holder: &Holder) -> Self {
         let permit = api.quotas.open_requests.nothing(holder);
-        let open =
-            Open { began: BTreeMap::new(), last: None, bytes: 0, permit, uncharged_refusals: 0 };
+        let open = Open {
+            began: BTreeMap::new(),
+            last: None,
+            bytes: 0,
+            permit,
+            uncharged_refusals: 0,
+            connections: api.quotas.connections.clone(),
+            holder: holder.clone(),
+        };
         Self { api, router, holder: holder.clone(), open: Arc::new(Mutex::new(open)) }
     }
 
@@ -116,6 +129,9 @@ impl Requests {
         let open = &mut *self.open.lock();
         let (number, now) = (open.last.map_or(0, |(number, _)| number + 1), Instant::now());
         open.last = Some((number, now));
+        if open.began.is_empty() {
+            open.connections.set_idle(&open.holder, false);
+        }
         open.began.insert(number, now);
         let lacking = (open.bytes + size).saturating_sub(open.permit.size());
         let charge = if let Some(client) = client {
@@ -140,6 +156,9 @@ impl Drop for Entry {
     fn drop(&mut self) {
         let mut open = self.open.lock();
         open.began.remove(&self.number);
+        if open.began.is_empty() {
+            open.connections.set_idle(&open.holder, true);
+        }
         match self.charge {
             Charge::Connection(size) => open.bytes -= size,
             Charge::Client(_) => {}

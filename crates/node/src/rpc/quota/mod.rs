@@ -44,9 +44,10 @@ struct Usage {
 /// An address with a few connections may be a router with a till at each. Were the largest address
 /// always to give way, those would close one another while any number of idle single ones stayed.
 struct Ages {
-    /// The source of each connection. All have one unit, so the largest is the oldest.
-    connections: Ranking<u64>,
-    /// While no address has more than this many, the oldest connection gives way, whoever has it.
+    /// The source of each connection that has no open request, dated from the end of its last. All
+    /// have one unit, so the largest is the oldest.
+    idle: Ranking<u64>,
+    /// While no address has more than this many, the oldest of those gives way, whoever has it.
     few: usize,
     /// If it is at least so old. Otherwise a few addresses could close new ones as fast as they come.
     old: Duration,
@@ -123,7 +124,7 @@ impl Quota {
     pub fn of_connections(size: usize, old: Duration) -> Self {
         let quota = Self::with_grace(Limit::Connections, size, Duration::ZERO);
         let few = FEW_CONNECTIONS_MAX.min(size / FEW_CONNECTIONS_ONE_IN);
-        quota.0.lock().ages = Some(Ages { connections: Ranking::default(), few, old });
+        quota.0.lock().ages = Some(Ages { idle: Ranking::default(), few, old });
         quota
     }
 
@@ -156,6 +157,18 @@ impl Quota {
         }
     }
 
+    /// While a connection has an open request, it does not give way to a larger address.
+    pub fn set_idle(&self, holder: &Holder, is_idle: bool) {
+        let Usage { addresses, ages: Some(ages), .. } = &mut *self.0.lock() else { return };
+        let (source, number) = (holder.caller.source.0, holder.number());
+        // One that has been closed stays out of the ranking.
+        let Some(favour) = addresses.get(source).and_then(|it| it.favour_left(number)) else {
+            return;
+        };
+        ages.idle.change(number, |held, at| (*held, *at) = (is_idle.into(), source));
+        ages.idle.favour(number, favour);
+    }
+
     /// A permit that has yet to grow.
     pub fn nothing(&self, holder: &Holder) -> Permit {
         Permit { quota: self.clone(), holder: holder.clone(), size: 0 }
@@ -169,7 +182,7 @@ impl Usage {
             connections.favour(number, ahead);
         }
         if let Some(ages) = &mut self.ages {
-            ages.connections.favour(number, ahead);
+            ages.idle.favour(number, ahead);
         }
     }
 
@@ -214,13 +227,13 @@ impl Usage {
 
     /// The connection that gives way to `holder` by [`Ages`], and its source.
     fn oldest_of_equals(&self, holder: &Holder) -> Option<(u64, Closer)> {
-        let Ages { connections, few, old } = self.ages.as_ref()?;
+        let Ages { idle, few, old } = self.ages.as_ref()?;
         let most = self.addresses.size(self.addresses.largest()?);
         if most > *few || self.addresses.size(holder.caller.source.0) >= *few {
             return None;
         }
-        let oldest = connections.giving_way_to(holder.number(), 1, *old)?;
-        let source = *connections.get(oldest)?;
+        let oldest = idle.giving_way_to(holder.number(), 1, *old)?;
+        let source = *idle.get(oldest)?;
         Some((source, self.closer(source, oldest)?))
     }
 
@@ -241,9 +254,8 @@ impl Usage {
 
     fn charge(&mut self, holder: &Holder, size: usize) {
         self.free -= size;
-        if let Some(Ages { connections, .. }) = &mut self.ages {
-            let source = holder.caller.source.0;
-            connections.change(holder.number(), |held, at| (*held, *at) = (*held + size, source));
+        if let Some(Ages { idle, .. }) = &mut self.ages {
+            idle.change(holder.number(), |held, at| (*held, *at) = (1, holder.caller.source.0));
         }
         self.addresses.change(holder.caller.source.0, |held, connections| {
             *held += size;
@@ -256,8 +268,8 @@ impl Usage {
 
     fn release(&mut self, source: u64, number: u64, size: usize) {
         self.free += size;
-        if let Some(Ages { connections, .. }) = &mut self.ages {
-            connections.change(number, |held, _| *held -= size);
+        if let Some(Ages { idle, .. }) = &mut self.ages {
+            idle.change(number, |held, _| *held = 0);
         }
         self.addresses.change(source, |held, connections| {
             *held -= size;

@@ -58,6 +58,11 @@ impl<V: Default> Ranking<V> {
         Some(value)
     }
 
+    /// `None` if it holds nothing.
+    pub fn favour_left(&self, key: u64) -> Option<Duration> {
+        Some(self.holdings.get(&key)?.since.saturating_duration_since(Instant::now()))
+    }
+
     pub fn largest(&self) -> Option<u64> {
         self.order.last().map(|&(.., key)| key)
     }

@@ -115,3 +115,23 @@ fn tills_behind_one_router_displace_a_few_old_connections_and_not_one_another() 
     let [tills, singles] = router_at_the_bound(Duration::MAX);
     assert!(tills <= 1 && singles >= 255, "new connections gave way to a larger address");
 }
+
+#[test]
+fn a_connection_is_as_old_as_it_has_been_idle_and_keeps_its_favour() {
+    let quota = Quota::of_connections(64, Duration::ZERO);
+    let holders = Vec::from_iter((0..64).map(connection));
+    let _permits = Vec::from_iter(holders.iter().map(|holder| quota.take(holder, 1).unwrap()));
+    let [busy, payer, lately_busy, ..] = &holders[..] else { unreachable!() };
+    [busy, payer, lately_busy].iter().for_each(|holder| quota.set_idle(holder, false));
+    quota.favour(payer, Duration::from_secs(3600));
+    [payer, lately_busy].iter().for_each(|holder| quota.set_idle(holder, true));
+    let _first = quota.take(&connection(100), 1).unwrap();
+    assert_eq!(holders.iter().position(is_closed), Some(3));
+
+    // A closed connection's requests end after it.
+    holders[4..].iter().for_each(|holder| quota.set_idle(holder, false));
+    quota.set_idle(&holders[3], true);
+    assert!(quota.0.lock().ages.as_ref().unwrap().idle.get(holders[3].number()).is_none());
+    let _second = quota.take(&connection(100), 1).unwrap();
+    assert_eq!([busy, payer, lately_busy].map(is_closed), [false, false, true]);
+}
