@@ -7,12 +7,13 @@ What happened [on full cores](bug-backlog-slows-its-own-draining.md) had other c
 
 **Cause.** After an empty block a gateway takes two whole budgets, as a burst needs. Once the others have filled up too it is served only its equal part, and it forwards nothing, since no lane has room.
 
-**Fix.** A gateway accepts only what it can carry in that case too. Beyond two equal parts, a transfer must have its turn within half of its remaining life if each block takes only an equal part from the lane.
+**Fix.** A gateway accepts only what it can carry in that case too. Beyond two equal parts, a transfer must have its turn within half of its remaining life if each block takes only an equal part from the lane,
+or [spare room that recent blocks have shown it to have](bug-one-gateway-starves-on-an-idle-network.md).
 The rest is refused as `overloaded`, and its client takes it to another gateway, where it is the oldest and goes first. A cut by age would go by expiries or births, which an attacker chooses, and handing accepted transfers back would break R5.
 
-**Cost.** An idle gateway takes a smaller burst of short-lived transfers. By arithmetic, fares with the default 30 s to live may fill 29 equal parts, so nothing changes for them with up to 14 validators.
-Among 100, one gateway takes 0.3 blocks at once where it took two. Not measured on real processes.
+**Cost.** An idle gateway takes a smaller burst of short-lived transfers. By arithmetic, fares with the default 30 s to live may fill 29 equal parts, so a first burst of fresh ones is as before with up to 14 validators.
+Among 100, one gateway takes 0.3 blocks at first where it took two. Not measured on real processes.
 
-**What is left.** Shares are kept by each gateway. While every lane is full, a client that knows only one gets only its share of that lane. And a budget that falls can still leave a queue too deep.
+**What is left.** Shares are kept by each gateway. While every lane is full, a client that knows only one gets only its share of that lane. And a queue can still be too deep if the budget falls, or if the other lanes fill up just as one gateway has been using their room.
 
 **Test.** `no_gateway_takes_a_backlog_that_would_expire_there_while_the_others_order_newer_fares`, which was `known_bug_a_backlog_that_one_gateway_took_outlives_the_newer_fares_of_the_others`.

@@ -3,15 +3,17 @@
 //! A queue holds only keys, and keeps those of transfers that have left by another flow or been
 //! ordered through another lane. They are skipped when their turns come.
 
+use std::collections::VecDeque;
+
 use foldhash::HashMap;
-use tollway_protocol::{AccountId, Amount, Code, SignedTransfer, Timestamp};
+use tollway_protocol::{AccountId, Amount, Code, Header, SignedTransfer, Timestamp};
 
 use super::{
     BlockTimes,
     lane::Outgoing,
     limits::{
-        HOT_TRANSFERS_MIN, OVERFULL_DEPTHS_MAX, QUEUE_BLOCKS, QUEUED_LIFE_DIVISOR,
-        QUEUED_TRANSFERS_MAX, REPEATS_MAX,
+        CARRIED_BLOCKS, CARRIED_GROWTH, HOT_TRANSFERS_MIN, OVERFULL_DEPTHS_MAX, QUEUE_BLOCKS,
+        QUEUED_LIFE_DIVISOR, QUEUED_TRANSFERS_MAX, REPEATS_MAX,
     },
     overtaken::{Overtaken, is_far_behind},
     pending::{Entry, Key, Pending, Stage, key_of},
@@ -69,7 +71,9 @@ pub(super) struct Backlog<R> {
     offers: HashMap<AccountId, u32>,
     overtaken: Overtaken,
     /// How many transfers the last block ordered for other gateways.
-    pub ordered_elsewhere: u64,
+    ordered_elsewhere: u64,
+    /// The time of each of the last blocks, and how many transfers it ordered for this gateway.
+    ordered_here: VecDeque<(Timestamp, u64)>,
     pub accepted: u64,
     accepted_before_block: u64,
     pub resubmitted: u64,
@@ -88,6 +92,7 @@ impl<R> Backlog<R> {
             offers: HashMap::default(),
             overtaken: Overtaken::default(),
             ordered_elsewhere: 0,
+            ordered_here: VecDeque::new(),
             accepted: 0,
             accepted_before_block: 0,
             resubmitted: 0,
@@ -118,11 +123,20 @@ impl<R> Backlog<R> {
         QUEUE_BLOCKS * left.max(load.equal_part())
     }
 
+    /// The most that one block has lately ordered for this gateway. An outage leaves nothing of it.
+    fn carried(&self, load: &Load) -> u64 {
+        let memory = load.limits.interval * CARRIED_BLOCKS;
+        let is_recent = |time: Timestamp| load.time.since(time) + load.age() <= memory;
+        let recent = self.ordered_here.iter().filter(|&&(time, _)| is_recent(time));
+        recent.map(|&(_, count)| count).max().unwrap_or(0)
+    }
+
     /// Whether the flow's queue admits a transfer, after `extra` more of that flow.
     ///
     /// The room that other gateways leave can go at any moment, as it does after an outage, and nothing
-    /// accepted is handed back. So a transfer must also have its turn in time with only an equal part of
-    /// each block. If it would not, its client can still take it to a gateway where it is the oldest.
+    /// accepted is handed back. So a transfer must also have its turn in time with an equal part of each
+    /// block, or with that room, up to a few times what blocks have lately ordered for this gateway.
+    /// What is refused can go to a gateway where it is the oldest.
     pub fn has_room(
         &self,
         (class, flow): (Class, Flow),
@@ -133,10 +147,12 @@ impl<R> Backlog<R> {
         let wait = expires_at.since(load.time).saturating_sub(load.age()) / QUEUED_LIFE_DIVISOR;
         let blocks = (wait.div_duration_f64(load.limits.interval) as u64).max(QUEUE_BLOCKS);
         let (queue, depth) = (self.queue(class), self.depth(class, load));
+        let part =
+            (CARRIED_GROWTH * self.carried(load)).min(depth / QUEUE_BLOCKS).max(load.equal_part());
         // When the depth falls, those who came first keep what they have queued. With far less room than
         // that, later callers would run dry between their requests, and leave their turns to the first.
         let depth = (queue.size() / 2).clamp(depth, OVERFULL_DEPTHS_MAX * depth);
-        let in_time = blocks.saturating_mul(load.equal_part());
+        let in_time = blocks.saturating_mul(part);
         queue.has_room(flow, expires_at, extra, depth)
             && (depth <= in_time || queue.is_served_within(flow, expires_at, extra, in_time))
     }
@@ -269,6 +285,13 @@ impl<R> Backlog<R> {
             self.push(flow, caller, signed);
         }
         has_room
+    }
+
+    /// Of the transfers that `block` ordered, so many were pending `here`.
+    pub fn note_ordered(&mut self, block: &Header, here: u64) {
+        self.ordered_elsewhere = u64::from(block.transfers) - here;
+        self.ordered_here.push_front((block.time, here));
+        self.ordered_here.truncate(CARRIED_BLOCKS as usize);
     }
 
     /// Call it once for each committed block that is followed.

@@ -13,6 +13,14 @@ pub const OVERFULL_DEPTHS_MAX: u64 = 4;
 /// is for older transfers that arrive after it, and for late blocks.
 pub const QUEUED_LIFE_DIVISOR: u32 = 2;
 
+/// For so many blocks a gateway goes by what one of them ordered for it. An empty block, or a client
+/// that pauses, must not send it back to its equal part.
+pub const CARRIED_BLOCKS: u32 = 8;
+
+/// It counts on so many times that, if other gateways leave the room. A client that is refused pauses,
+/// so what was ordered can be far less than what could have been.
+pub const CARRIED_GROWTH: u64 = 4;
+
 /// The transfers in one queue, however many flows there are.
 pub const QUEUED_TRANSFERS_MAX: u64 = 1 << 19;
 

@@ -349,7 +349,7 @@ impl<R: Clone> Mempool<R> {
         let mut parts: Vec<_> = block.parts().enumerate().collect();
         let own = self.outlet.lane.as_ref().map(Lane::number);
         parts.sort_by_key(|(_, (entry, _))| Some(entry.lane) != own);
-        self.backlog.ordered_elsewhere = block.header().transfers.into();
+        let mut here = 0;
         for (number, (_, batch)) in parts {
             let mut transfers = Vec::new();
             for (index, signed) in (0..).zip(batch.transfers()) {
@@ -361,10 +361,11 @@ impl<R: Clone> Mempool<R> {
                 }
             }
             if !transfers.is_empty() {
-                self.backlog.ordered_elsewhere -= transfers.len() as u64;
+                here += transfers.len() as u64;
                 notify(Notice::Ordered { entry: number, transfers });
             }
         }
+        self.backlog.note_ordered(block.header(), here);
     }
 
     /// Only what expired in the lane was spread for no fee.

@@ -43,6 +43,8 @@ pub struct Leftovers {
     seams: Vec<Seam>,
     /// Whether some file holds no record of this network.
     pub has_foreign: bool,
+    /// The newest file that is not empty, and of which nothing could be used.
+    pub unusable: Option<SegmentName>,
 }
 
 impl Log {
@@ -64,6 +66,7 @@ impl Log {
                     }
                     Ok(Loaded::Foreign) => {
                         leftovers.has_foreign = true;
+                        leftovers.unusable = Some(name);
                         let file = self.files.path(name);
                         warn!(file, "a file holds no record of this network: leaving it alone");
                     }
@@ -71,6 +74,7 @@ impl Log {
                         // Pruning removes only what is sealed.
                         self.state.lock().index.set_segment(name, 0, false);
                         self.note_unreadable(name, &error);
+                        leftovers.unusable = Some(name);
                     }
                     Err(error) => return Err(error),
                 }

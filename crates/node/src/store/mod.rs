@@ -191,6 +191,9 @@ impl Store {
             if let Some(name) = unread {
                 return Err(OpenError::Unreadable(store.log.files.path(name)));
             }
+            if let Some(name) = leftovers.unusable {
+                return Err(OpenError::Unusable(store.log.files.path(name)));
+            }
             let top = store.log.highest_commit(&leftovers).await?;
             Ok((store, top))
         };

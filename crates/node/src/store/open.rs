@@ -20,6 +20,11 @@ pub enum OpenError {
     #[error("{0} cannot be read. Try again, or move it aside to do without its blocks")]
     Unreadable(String),
     #[error(
+        "{0} has no sound record of this network, and may have held the last commits. Try another \
+         node, or move it aside to do without its blocks"
+    )]
+    Unusable(String),
+    #[error(
         "its label, blocks/6c6162656c, cannot be read: {0}. Move it aside to have it written again"
     )]
     UnreadableLabel(DiskError),

@@ -414,6 +414,37 @@ fn no_gateway_takes_a_backlog_that_would_expire_there_while_the_others_order_new
     assert_eq!(ordered, 800);
 }
 
+/// An equal part would carry less of it with every block, as the fares age.
+#[test]
+fn an_idle_network_orders_the_whole_backlog_of_a_client_that_knows_one_gateway() {
+    for gateway in [0, 16] {
+        let mut network = Network::new(16);
+        network.budget = 256;
+        let fares = network.fares(10..5130).into_iter().map(|signed| network.expiring(signed, 30));
+        let (mut waiting, mut blocks) = (Vec::from_iter(fares), Vec::new());
+        for _ in 0..28 {
+            let refusals = network.offer(gateway, TILL, &waiting);
+            waiting = refusals.into_iter().map(|(row, _)| waiting[row as usize]).collect();
+            blocks.push(network.run().header().transfers);
+        }
+        assert_eq!(blocks.iter().sum::<u32>(), 5120, "through {gateway}: {blocks:?}");
+    }
+}
+
+#[test]
+fn what_a_gateway_carried_before_an_outage_earns_it_no_deep_queue_afterwards() {
+    for (intervals, taken) in [(0, 800), (10, 200)] {
+        let mut network = Network::new(10);
+        network.budget = 400;
+        assert_eq!(network.offer(0, TILL, &network.fares(10..410)), []);
+        assert_eq!(network.run().header().transfers, 400);
+        (0..intervals).for_each(|_| network.wait_for_block());
+        let old = network.fares(1000..2000).into_iter();
+        let old = Vec::from_iter(old.map(|signed| network.expiring(signed, intervals + 12)));
+        assert_eq!(old.len() - network.offer(0, TILL, &old).len(), taken);
+    }
+}
+
 /// When the cores are full, batches take so long to be checked that each misses a block or two.
 #[test]
 fn while_every_lane_is_slow_a_forwarder_sends_no_copies_and_still_takes_back_what_was_dropped() {

@@ -106,6 +106,30 @@ fn no_flipped_bit_hides_the_last_commit_from_a_command_that_only_looks() {
 }
 
 #[test]
+fn a_command_that_only_looks_refuses_a_log_with_a_file_of_which_nothing_is_left() {
+    let sound = image(&chain(3, 2, 1), 0);
+    let last = sound.iter().rposition(|(name, bytes)| name != LABEL_NAME && !bytes.is_empty());
+    let last = last.unwrap();
+    for has_bad_header in [false, true] {
+        let mut image = sound.clone();
+        image[last].1.fill(0);
+        Machine::new().boot(async |context| {
+            restore(&context, &image).await;
+            let (host, name) = (host(&context), &image[last].0);
+            let disk = |_: &str| -> Box<dyn Disk> {
+                let disk = disk::partition(context.child("store"), PARTITION);
+                let error = DiskError::BlobCorrupt(String::new(), String::new(), String::new());
+                let fails = crate::Watch::new(has_bad_header);
+                Box::new(Failing { disk, name: name.clone(), error, fails })
+            };
+            let opening = Store::open_read_only(disk, host.clone(), spec());
+            assert!(host.timeout(Duration::from_secs(60), opening).await.is_none(), "it is opened");
+            assert!(host.failure().await.contains(&hex::encode(name)));
+        });
+    }
+}
+
+#[test]
 fn a_label_that_cannot_be_read_is_named() {
     let image = image(&chain(1, 1, 1), 0);
     Machine::new().boot(async |context| {
