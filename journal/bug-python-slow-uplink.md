@@ -20,7 +20,9 @@ A node that gives its verdict at the last moment and then nothing can keep a tra
 **Open.** Both were seen only in the model.
 
 - Where each request takes over 3 s to connect and be answered, the window opens slowly and leaves the link idle for much of the time. With 31 nodes, TLS and a round trip of 1.1 s, part of a backlog of 12 s of the link expires. A longer memory than 5 s would overrun the node's 10 s on the slowest links.
-- If the honest nodes have all been late, they get one request at a time for 10 s, and a liar that refuses every row unread gets the rest of a slow link. Fares expired in 1 of 96 runs with that liar.
+- If the honest nodes have all been late, they get one request at a time for 10 s, and a liar that refuses every row unread gets the rest of a slow link. Fares expired in 2 of 96 runs with that liar.
+  `test_known_bug_a_liar_that_refuses_rows_unread_does_not_take_a_slow_link` is one of them, and is expected to fail: with four nodes, 0.25 Mbit/s and a round trip of 0.6 s, 1,501 of 2,765 fares are not paid.
+  That link fails with five seeds of six. With any other kind of bad node, and the test's seed, every fare is paid.
 
 **Tests.** `sdk/python/tests/test_links.py` runs the whole client in virtual time, over links of 0.1 to 100 Mbit/s and round trips up to 1.5 s, with four pasts and five kinds of bad node. The first open case is its
 `test_known_bug_a_backlog_is_paid_though_every_request_takes_seconds_to_connect`. Also `test_uplink.py`, and in `test_load.py` `test_a_backlog_does_not_all_go_on_a_link_that_has_yet_to_carry_anything`,

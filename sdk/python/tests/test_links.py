@@ -131,6 +131,16 @@ def test_known_bug_a_backlog_is_paid_though_every_request_takes_seconds_to_conne
     run(Link(1, 1.1, {}), 31, backlog_after(new))
 
 
+def backlog_among(nodes: int, conduct: Conduct, past: Story) -> Story:
+    async def story(payer: Payer) -> None:
+        await past(payer)
+        payer.link.conducts = dict.fromkeys(URLS[: (nodes - 1) // 3], conduct)
+        # What is sent to a liar takes the link too.
+        await payer.pay(min(payer.link.rows_per_second * 10, 5000))
+
+    return story
+
+
 @pytest.mark.parametrize("past", [new, after_a_light_flow])
 @pytest.mark.parametrize("conduct", [each for each in Conduct if each != Conduct.HONEST])
 @pytest.mark.parametrize("nodes", [4, 31])
@@ -139,13 +149,12 @@ def test_known_bug_a_backlog_is_paid_though_every_request_takes_seconds_to_conne
 def test_a_backlog_is_paid_though_f_nodes_are_slow_or_lie(
     run: Run, mbit: float, round_trip: float, nodes: int, conduct: Conduct, past: Story
 ) -> None:
-    async def story(payer: Payer) -> None:
-        await past(payer)
-        payer.link.conducts = dict.fromkeys(URLS[: (nodes - 1) // 3], conduct)
-        # What is sent to a liar takes the link too.
-        await payer.pay(min(payer.link.rows_per_second * 10, 5000))
+    run(Link(mbit, round_trip, {}), nodes, backlog_among(nodes, conduct, past))
 
-    run(Link(mbit, round_trip, {}), nodes, story)
+
+@pytest.mark.xfail(strict=True, raises=FaresExpiredError)
+def test_known_bug_a_liar_that_refuses_rows_unread_does_not_take_a_slow_link(run: Run) -> None:
+    run(Link(0.25, 0.6, {}), 4, backlog_among(4, Conduct.REFUSES_UNREAD, new))
 
 
 @pytest.mark.parametrize("past", [new, after_a_shorter_route])

@@ -130,6 +130,14 @@ async fn damaged_headers_and_an_empty_file_neither_stop_an_export_nor_are_change
     assert!(files(&data) == before, "a file was changed");
 }
 
+fn damage_first_balances(network: &LocalNetwork) {
+    let path = network.folder().path().join("accounts.balances");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[9] ^= 1;
+    fs::remove_file(&path).unwrap();
+    fs::write(path, bytes).unwrap();
+}
+
 #[tokio::test]
 async fn damaged_first_balances_stop_only_a_node_without_a_snapshot_which_says_what_to_do() {
     let root = tempdir().unwrap();
@@ -139,16 +147,39 @@ async fn damaged_first_balances_stop_only_a_node_without_a_snapshot_which_says_w
         || fs::read_dir(network.data_path(0).join("snapshots")).map_or(0, Iterator::count);
     eventually("it has a snapshot", async || (snapshots() > 1).then_some(())).await;
     (0..2).for_each(|node| network.kill(node));
-    let path = network.folder().path().join("accounts.balances");
-    let mut bytes = fs::read(&path).unwrap();
-    bytes[9] ^= 1;
-    fs::remove_file(&path).unwrap();
-    fs::write(path, bytes).unwrap();
+    damage_first_balances(&network);
 
     fs::remove_dir_all(network.data_path(1)).unwrap();
     fail(root.path(), "node --dir network/node-1", "Copy the file from any operator");
     network.start(0).unwrap();
     network.wait_for(0, |status| status.voting).await.unwrap();
+}
+
+/// It asks no peer for a snapshot: `journal/bug-damaged-first-balances-stop-every-start.md`.
+#[tokio::test]
+#[should_panic(expected = "the node stops, though its peers have snapshots")]
+async fn known_bug_a_node_with_damaged_first_balances_and_no_snapshot_starts_from_a_peers() {
+    let root = tempdir().unwrap();
+    let mut network = running_network(root.path(), "--snapshot-interval 100ms").await;
+    let snapshots =
+        || fs::read_dir(network.data_path(0).join("snapshots")).map_or(0, Iterator::count);
+    eventually("a peer has a snapshot", async || (snapshots() > 1).then_some(())).await;
+    network.kill(1);
+    damage_first_balances(&network);
+    fs::remove_dir_all(network.data_path(1)).unwrap();
+
+    network.start(1).unwrap();
+    eventually("the node votes or ends", async || {
+        let has_ended = network.process(1).unwrap().exit().unwrap().is_some();
+        (has_ended || network.probe(1).status().await.is_ok_and(|it| it.voting)).then_some(())
+    })
+    .await;
+    let log = fs::read_to_string(network.log_path(1)).unwrap();
+    assert!(
+        !log.contains("has no snapshot to start from"),
+        "the node stops, though its peers have snapshots"
+    );
+    assert!(network.process(1).unwrap().exit().unwrap().is_none(), "{log}");
 }
 
 /// Nothing in the log tells this from another network's: `journal/bug-overwritten-block-log.md`.

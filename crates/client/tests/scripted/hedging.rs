@@ -136,6 +136,39 @@ fn in_a_full_network_a_node_that_only_drips_certificates_does_not_keep_a_request
     }
 }
 
+/// The first node certifies 25 fares of a request in each block, but none of the first 200.
+#[test]
+fn in_a_full_network_a_liar_that_keeps_the_pace_holds_chosen_fares_for_at_most_half_their_life() {
+    const LIFE_MS: u64 = 30_000;
+    const CHOSEN: Range<u32> = 0..200;
+
+    let mut client = ByHand::new(0);
+    client.hand_over(Kind::Submit, 0..1000, LIFE_MS);
+    let held = client.step().remove(0);
+    client.accept(held.id);
+    let (mut next_block, mut next_fare, mut waiting) = (Vec::new(), 1000, Vec::from_iter(CHOSEN));
+    let mut cover = CHOSEN.end..1000;
+    while !waiting.is_empty() {
+        assert!(client.ms < LIFE_MS / 2 + 1000, "the liar still holds {}", waiting.len());
+        if client.ms.is_multiple_of(500) {
+            cover.by_ref().take(25).for_each(|row| client.certify(held.id, row));
+            next_block.drain(..).for_each(|(id, row)| client.certify(id, row));
+        }
+        client.hand_over(Kind::Submit, next_fare..next_fare + 20, LIFE_MS + client.ms);
+        next_fare += 20;
+        for Sent { id, node, fares } in client.step() {
+            client.state_queue(id, 1000);
+            client.accept(id);
+            for (row, fare) in (0..).zip(fares) {
+                if node != held.node || !CHOSEN.contains(&fare) {
+                    waiting.retain(|&it| it != fare);
+                    next_block.push((id, row));
+                }
+            }
+        }
+    }
+}
+
 /// When the funded fares of a batch of 20 have all reached a second node, if the first drops them.
 fn passed_on_at_ms(life_ms: u64, is_funded: fn(u32) -> bool) -> u64 {
     let mut client = ByHand::new(0);

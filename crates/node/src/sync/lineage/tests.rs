@@ -123,3 +123,49 @@ fn another_chains_blocks_below_a_gap_stop_the_node() {
         });
     }
 }
+
+/// One header counts as a good answer: `journal/bug-rolling-wipe.md`.
+#[test]
+#[should_panic(expected = "the liar made the refill take")]
+fn known_bug_a_liar_that_gives_one_header_at_a_time_delays_a_long_refill_only_a_few_times() {
+    const LONG: usize = 48 * limits::FETCH_ANCESTORS_MAX as usize;
+    let [honest, with_liar] = [0, 1].map(|liars| {
+        let mut took = Duration::ZERO;
+        Testbed::run(4, 3, async |bed| {
+            let chain = bed.headers(LONG, 0);
+            let store = bed.store_with(&chain[LONG..]).await;
+            let host = bed.host.clone();
+            let peers = bed.peers(move |peer, request| {
+                let (host, mut answer) = (host.clone(), ancestors_in(&chain, &request));
+                async move {
+                    if let Some(Response::Headers(headers)) = &mut answer
+                        && (1..=liars).contains(&peer.index())
+                    {
+                        headers.truncate(1);
+                        host.sleep(limits::HISTORY_HEDGE_DELAY * 7 / 8).await;
+                    }
+                    answer.or(Some(Response::Nothing))
+                }
+            });
+            // As on a real network, no peer is silent. Those that are would be asked last.
+            let (host, asker) = (bed.host.clone(), peers.clone());
+            bed.host.spawn("chatter", async move {
+                loop {
+                    for peer in asker.shuffled() {
+                        asker.ask(peer, Request::Progress, limits::FETCH_TIMEOUT).await;
+                    }
+                    host.sleep(limits::PEER_SILENCE / 4).await;
+                }
+            });
+            bed.host.sleep(limits::PEER_SILENCE).await;
+            let began = bed.host.clock();
+            let lineage = start(&bed, &peers, &store).await;
+            lineage.until_refilled().await;
+            took = bed.host.since(began);
+            assert!(lineage.header(Height(1)).await.is_some(), "the refill was given up");
+        });
+        took
+    });
+    let allowed = honest + 4 * limits::HISTORY_HEDGE_DELAY;
+    assert!(with_liar <= allowed, "the liar made the refill take {with_liar:?}, not {honest:?}");
+}
