@@ -32,8 +32,8 @@ A transfer has to outlive the wait for the next cut. `pay` signs for 15 s, the c
 batch that was written again had a new clock. On such disks a lane is now overdue once its owed batches have expired three times in a row under one leader. A lying gateway can use that to have an honest
 leader replaced, about every 15 s, and only on such disks. The test is `a_leader_that_censors_is_replaced_though_every_disk_is_slow`.
 
-The same tester found that a leader which died just after a spell of 3 s syncs was waited for for 73 s. A validator's own syncs now add at most 1.5 s to how long a leader may be silent:
-`a_dead_leader_is_soon_complained_of_though_the_last_syncs_were_very_slow`.
+The same tester found that a leader which died just after a spell of 3 s syncs was waited for for 73 s. A validator's own syncs now add at most 1.5 s to how long a leader may be silent,
+and a silent leader's last block is waited for no longer than that: `a_dead_leader_is_soon_evicted_though_the_last_syncs_were_very_slow`.
 
 **Open,** for a very slow honest disk together with a liar that casts every vote but the one to finalize. Views then run ahead of the slow validator, which has to finalize each in turn, and batches expire meanwhile.
 Leaders now wait for commits from their third block on, which lets it gain slowly: with syncs of 600 ms, on real processes, payments stopped for four minutes and then went on.

@@ -223,16 +223,16 @@ Almost no test was run for this. "Which is new" marks a test that was written wi
 | `ensure_no_honest_lane_was_closed`, in trials with floods | No lane may be closed unless the lie is `fork-lane` | A flooding liar's own may be. In every trial, each closed lane must now have a logged proof, and each proof must name a liar | `a_lane_of_forgeries…` failed once. The saved proof showed two of the liar's own batches in one place, born 250 ms apart, which those floods sign at every block | **Accepted.** The test was wrong, and an honest lane's closure still fails it. |
 | `a_leader_whose_blocks_would_take_too_long_to_execute_loses_its_term` | The last eviction of the run is the liar's | The first term to end after the refused block is the liar's | It failed twice on later evictions of honest leaders, once at a load average of 160 | **Rejected, and put back.** It was weaker. In the other run the machine's clock had jumped by 16.6 s just before those evictions |
 | The joint lies, in `.config/nextest.toml` | Each reserved 6 cores | 10 | They have up to 52 nodes | The checker notes that this changes what runs beside them. No limit, load or check changed |
-| `LocalNetwork::depose_unless`, in every test of a lying leader | Paused whoever the first liar said was leading | Also waits until a quorum says so | It could [make f + 1 faults](bug-test-pauses-a-second-validator.md) | Not yet checked. |
-| `.config/nextest.toml` | Tests ran in the order of their names. The joint lies reserved 10 cores, those of overload 12 and the simulations 16 | Simulations and models run first, and reserve 12. The six largest joint lies run alone, and those of overload reserve 16 | [They had fewer cores than they need](bug-large-networks-share-the-cores.md) | Not yet checked. |
-| `known_bug_a_validator_knows_a_pruned_fork_though_no_peer_remembers_its_beginning` | The peers lost `landmarks`, and the node had to halt | `a_validator_joins_no_pruned_fork_though…`: they lose `headers`. It must not join or give a balance, and must halt once one peer has them back | [Fixed](bug-returning-node-joins-another-chain.md). With no header anywhere, nothing can prove a conflict, so the node waits | Not yet checked. |
-| `a_node_leaves_its_blocks_for_a_snapshot_only_once_a_quorum_has_compared_chains`, `a_peer_whose_height_is_pruned_here_is_shown_the_last_landmark_below_it`, `a_block_that_is_later_than_a_higher_landmark_is_answered_with_it_and_halts_the_node` | Tested landmarks, and a quorum's word | `…only_if_hashes_lead_from_it_to_them`, `blocks_from_before_a_choice_are_tied…` and `a_peers_block_is_compared_with_the_header_that_outlives_this_nodes_own` | Both were replaced by a proof, and one row pinned the bug | Not yet checked. |
-| `a_conflict_met_just_before_a_snapshot_is_remembered_after_a_restart` | Peers' answers showed the conflict | The snapshot's proof does | The function that it called is gone. The checks are the same | Not yet checked. |
-| `known_bug_the_folder_that_keygen_made_vouches_for_nothing_once_a_copy_has_joined` | `join` must leave no mark | `…once_a_copy_has_run`: the node must find the mark false. `a_key_that_is_marked_as_unused_a_second_time_never_signs_twice` checks the votes | No offline command can know. [The other validators do](bug-late-starter-stops-the-chain.md) | Not yet checked. |
-| The simulation's twins | Both started with the mark alone | Both also have the same debut | Otherwise the second would be found out, and would equivocate less | Not yet checked. |
-| `keep_loading`, in `blackbox/nemesis.py` | Each later spell of load was started 3 s before its first row | 12 s before. The rows' times are the same | On slow cores up to half of the spells were not ready in time, and did not run | Not yet checked. |
-| `known_bug_the_engine_keeps_every_view_for_as_long_as_nothing_commits` | Expected to fail: no file at all is added to the vote journal from 200 s to 400 s | `the_vote_journal_levels_off_while_nothing_commits…`: at most 55, 40, 25 and 16 in four such spans, where there were 112 in each, and payments go on within 20 s of a return. A table bounds a century at 1,000 terms | Terms cannot stop altogether, [or the chain might never go on](bug-uncommitted-blocks-pile-up.md) | Not yet checked. |
-| The `steady` runs of `blackbox/` | The seed picked the liars | They are the first leaders | An independent tester saw that they led at most 1 block of over 400, and wrote this change | Not yet checked. |
+| `LocalNetwork::depose_unless`, in every test of a lying leader | Paused whoever the first liar said was leading | Also waits until a quorum says so | It could [make f + 1 faults](bug-test-pauses-a-second-validator.md) | Accepted. A skipped pause can time a test out, but not pass it |
+| `.config/nextest.toml` | Tests ran in the order of their names. The joint lies reserved 10 cores, those of overload 12 and the simulations 16 | Simulations and models run first, and reserve 12. The six largest joint lies run alone, and those of overload reserve 16 | [They had fewer cores than they need](bug-large-networks-share-the-cores.md) | Accepted. No bound, filter or retry changed |
+| `known_bug_a_validator_knows_a_pruned_fork_though_no_peer_remembers_its_beginning` | The peers lost `landmarks`, and the node had to halt | `a_validator_joins_no_pruned_fork_though…`: they lose `headers`. It must not join or give a balance, and must halt once one peer has them back | [Fixed](bug-returning-node-joins-another-chain.md). With no header anywhere, nothing can prove a conflict, so the node waits | Accepted by two checkers. It still forbids joining and balances, and demands the halt once a peer has the headers |
+| `a_node_leaves_its_blocks_for_a_snapshot_only_once_a_quorum_has_compared_chains`, `a_peer_whose_height_is_pruned_here_is_shown_the_last_landmark_below_it`, `a_block_that_is_later_than_a_higher_landmark_is_answered_with_it_and_halts_the_node` | Tested landmarks, and a quorum's word | `…only_if_hashes_lead_from_it_to_them`, `blocks_from_before_a_choice_are_tied…` and `a_peers_block_is_compared_with_the_header_that_outlives_this_nodes_own` | Both were replaced by a proof, and one row pinned the bug | Accepted by two checkers. The mechanism is gone, and the old case of a pruned height was the bug |
+| `a_conflict_met_just_before_a_snapshot_is_remembered_after_a_restart` | Peers' answers showed the conflict | The snapshot's proof does | The function that it called is gone. The checks are the same | Accepted by two checkers. The checks after the restart are the same |
+| `known_bug_the_folder_that_keygen_made_vouches_for_nothing_once_a_copy_has_joined` | `join` must leave no mark | `…once_a_copy_has_run`: the node must find the mark false. `a_key_that_is_marked_as_unused_a_second_time_never_signs_twice` checks the votes | No offline command can know. [The other validators do](bug-late-starter-stops-the-chain.md) | Accepted by two checkers. This one checks only a log line, but the simulation checks the votes |
+| The simulation's twins | Both started with the mark alone | Both also have the same debut | Otherwise the second would be found out, and would equivocate less | Accepted by two checkers. The twins are as harmful as they were |
+| `keep_loading`, in `blackbox/nemesis.py` | Each later spell of load was started 3 s before its first row | 12 s before. The rows' times are the same | On slow cores up to half of the spells were not ready in time, and did not run | Accepted. Only when the process starts changed |
+| `known_bug_the_engine_keeps_every_view_for_as_long_as_nothing_commits` | Expected to fail: no file at all is added to the vote journal from 200 s to 400 s | `the_vote_journal_levels_off_while_nothing_commits…`: at most 55, 40, 25 and 16 in four such spans, where there were 112 in each, and payments go on within 20 s of a return. A table bounds a century at 1,000 terms | Terms cannot stop altogether, [or the chain might never go on](bug-uncommitted-blocks-pile-up.md) | Accepted by two checkers as a true record. One notes that the limits look fitted to one seed, and that the journal still grows, slowly |
+| The `steady` runs of `blackbox/` | The seed picked the liars | They are the first leaders | An independent tester saw that they led at most 1 block of over 400, and wrote this change | Accepted. As many liars, and no check changed |
 | `a_return_brings_a_round_of_usual_terms_and_a_finalization_ends_the_rest`, which is new | Jumped from term to term with the clock standing still | Goes through every term, in the usual time. The same results are demanded | Terms that are only run through no longer count | Not yet checked. |
 
 ## Names that went
@@ -253,14 +253,14 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 
 | Test | Old | New | Reason | Verdict |
 |---|---|---|---|---|
-| `an_account_is_unknown_only_on_the_word_of_more_nodes_than_can_lie`, now `an_account_is_unknown_only_by_a_state_that_is_proved_fresh` | One honest node and two silent ones gave no verdict | One node that plays back an old state and two silent ones give none | One honest node now brings a quorum's signatures | Not yet checked. |
-| `test_a_balance_is_what_is_proved_and_no_older_than_asked`, `test_an_account_is_unknown_by_a_proved_state…`, and the scripted nodes in Rust | f + 1 nodes proved account 0 | One node gives a proof of freshness. The assertions are the same | [The clients ask for that now](bug-stale-balance-called-verified.md) | Not yet checked. |
-| Every `join` in `crates/cli/tests/operating`, and the two in `blackbox/commands.py` | Most gave no cards | Each gives the validators' cards. Nothing else changed | [`join` needs them](bug-genesis-takes-an-account.md) | Not yet checked. |
-| `test_no_number_of_unsigned_refusals_makes_it_safe_to_sign_again` | One delivery of 2 s had to end as `Unknown` with the code | The delivery is repeated while it ends with no refusal heard. Any other outcome fails as before | It failed once on a machine with a load of 400, most likely because no answer came in 2 s. The message was not kept | Not yet checked. |
-| `a_turn_is_not_kept_by_a_request_that_is_waiting_for_its_connection` | Expected to fail. An unpolled request waited in `Turns::take`, and another had to get the turn at once | It waits in `Turns::finish`, and another gets the turn within a simulated second | Requests can no longer take a turn themselves, so `take` is gone. The other tests of turns call `take_for` | Not yet checked. |
-| Python: `test_the_rows_sent_at_once_follow_how_fast_they_arrive` | The window settles at 1/3 to 1 s of the link, and three round trips | At 3 to 6 s, whatever the round trip | It pinned the old window's aim. [The new one](bug-python-slow-uplink.md) aims at 5 s of a node's 10, and `test_links.py` checks that fares are paid | Not yet checked. |
-| Python: `test_a_backlog_does_not_all_go_on_a_link_that_has_yet_to_carry_anything` | Exactly the oldest 1,024 rows leave | Some leave, at most 256, and they are the oldest | The first window is narrower, and is cut into unequal requests | Not yet checked. |
-| Python: `test_calls_share_requests_once_all_are_in_use` | The scripted nodes never gave a verdict | They accept each request at once, as real ones do. The assertion is the same | Without verdicts the narrower first window holds the calls back | Not yet checked. |
-| Python: the model in `test_uplink.py`, and `nodes_that_say` in `test_liars.py` | The first used the old window's methods. The second raised if a client hung up before it had sent a request | The new methods, with the same cases and bounds. The server closes such a connection | The second failed `test_an_old_balance_is_no_answer_even_if_only_the_liar_answers` by chance on a busy machine | Not yet checked. |
-| `slow_leaders_starve_no_client_of_a_half_full_network`, now `slow_leaders_starve_no_client_whose_rate_the_network_carries` | 512 transfers a block under `slow-quorum` | 820. The other lies, the lives and the verdicts are the same | At 512 it [passed without the fix](bug-slow-leaders-starve-fares.md) | Not yet checked. |
+| `an_account_is_unknown_only_on_the_word_of_more_nodes_than_can_lie`, now `an_account_is_unknown_only_by_a_state_that_is_proved_fresh` | One honest node and two silent ones gave no verdict | One node that plays back an old state and two silent ones give none | One honest node now brings a quorum's signatures | Accepted. One honest node may now rightly give the verdict |
+| `test_a_balance_is_what_is_proved_and_no_older_than_asked`, `test_an_account_is_unknown_by_a_proved_state…`, and the scripted nodes in Rust | f + 1 nodes proved account 0 | One node gives a proof of freshness. The assertions are the same | [The clients ask for that now](bug-stale-balance-called-verified.md) | Accepted. The assertions are the same |
+| Every `join` in `crates/cli/tests/operating`, and the two in `blackbox/commands.py` | Most gave no cards | Each gives the validators' cards. Nothing else changed | [`join` needs them](bug-genesis-takes-an-account.md) | Accepted. Only cards were added |
+| `test_no_number_of_unsigned_refusals_makes_it_safe_to_sign_again` | One delivery of 2 s had to end as `Unknown` with the code | The delivery is repeated while it ends with no refusal heard. Any other outcome fails as before | It failed once on a machine with a load of 400, most likely because no answer came in 2 s. The message was not kept | Accepted narrowly. It is a retry for a failure whose cause is a guess. It cannot hide a false "safe to sign again", but could hide a reason that is sometimes lost |
+| `a_turn_is_not_kept_by_a_request_that_is_waiting_for_its_connection` | Expected to fail. An unpolled request waited in `Turns::take`, and another had to get the turn at once | It waits in `Turns::finish`, and another gets the turn within a simulated second | Requests can no longer take a turn themselves, so `take` is gone. The other tests of turns call `take_for` | Accepted by two checkers. A kept turn would never come free |
+| Python: `test_the_rows_sent_at_once_follow_how_fast_they_arrive` | The window settles at 1/3 to 1 s of the link, and three round trips | At 3 to 6 s, whatever the round trip | It pinned the old window's aim. [The new one](bug-python-slow-uplink.md) aims at 5 s of a node's 10, and `test_links.py` checks that fares are paid | Accepted. It is still bounded on both sides, and under a node's 10 s |
+| Python: `test_a_backlog_does_not_all_go_on_a_link_that_has_yet_to_carry_anything` | Exactly the oldest 1,024 rows leave | Some leave, at most 256, and they are the oldest | The first window is narrower, and is cut into unequal requests | Accepted. Fewer rows may leave, and they must still be the oldest |
+| Python: `test_calls_share_requests_once_all_are_in_use` | The scripted nodes never gave a verdict | They accept each request at once, as real ones do. The assertion is the same | Without verdicts the narrower first window holds the calls back | Accepted. The assertion is the same |
+| Python: the model in `test_uplink.py`, and `nodes_that_say` in `test_liars.py` | The first used the old window's methods. The second raised if a client hung up before it had sent a request | The new methods, with the same cases and bounds. The server closes such a connection | The second failed `test_an_old_balance_is_no_answer_even_if_only_the_liar_answers` by chance on a busy machine | Accepted. No assertion changed |
+| `slow_leaders_starve_no_client_of_a_half_full_network`, now `slow_leaders_starve_no_client_whose_rate_the_network_carries` | 512 transfers a block under `slow-quorum` | 820. The other lies, the lives and the verdicts are the same | At 512 it [passed without the fix](bug-slow-leaders-starve-fares.md) | Accepted. One rate went up, and nothing else changed |
 | `known_bug_a_backlog_that_one_gateway_took_outlives_the_newer_fares_of_the_others`, now `no_gateway_takes_a_backlog_that_would_expire_there_while_the_others_order_newer_fares` | One gateway had to accept all 800 old fares, and none might expire | What it refuses as `overloaded` is offered to the next gateway, after that one's flood. None may expire, and all 800 must be ordered. The lives and the floods are the same | [The fix](bug-older-fares-wait.md) is that the gateway does not accept what it may be unable to carry. Without it none is refused, and the test fails as before | Not yet checked. |

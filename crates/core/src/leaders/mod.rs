@@ -188,7 +188,8 @@ impl Watchdog {
         self.waits.retain(|wait| wait.end > since);
         let deadline = self.deadline(since, bound, now);
         let heard_at = facts.leader_heard_at.unwrap_or(self.started_at).max(self.started_at);
-        let silent_at = heard_at + HEARTBEAT + self.bound.for_frames(facts.delays, now);
+        let frames_bound = self.bound.for_frames(facts.delays, now);
+        let silent_at = heard_at + HEARTBEAT + frames_bound;
         let grievance = match facts.owed.lane {
             _ if now >= silent_at => Some(Grievance::Silent),
             _ if now < deadline => self.passed_over(facts).map(Grievance::Overdue),
@@ -209,7 +210,11 @@ impl Watchdog {
         // A vote to end the term would waste that block, and so make a short delay a long one.
         // A leader that is still on its predecessor's work gets no grace, or each liar in a row would.
         let has_grace = facts.is_block_under_way && facts.owed.since >= *entered_at;
-        let grace = if has_grace { bound } else { Duration::ZERO };
+        let grace = match grievance {
+            _ if !has_grace => Duration::ZERO,
+            Some(Grievance::Silent) => frames_bound,
+            _ => bound,
+        };
         let evict_at = majority_since.map(|since| since + grace);
 
         // While this node waits for execution, the deadline moves with the clock.

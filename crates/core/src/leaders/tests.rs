@@ -338,10 +338,14 @@ fn batches_that_keep_expiring_count_only_against_their_own_leader_and_on_slow_di
 
 /// Nothing is synced while the leader is dead, so nobody learns that the disks are quick again.
 #[test]
-fn a_dead_leader_is_soon_complained_of_though_the_last_syncs_were_very_slow() {
+fn a_dead_leader_is_soon_evicted_though_the_last_syncs_were_very_slow() {
     let mut validator = Validator::new(3);
     validator.is_leader_up = false;
     let (sync, quorum_sync) = (Duration::from_secs(10), Duration::from_secs(3));
-    validator.see(|facts| facts.delays = Delays { sync, quorum_sync, ..DELAYS });
+    validator.see(|facts| {
+        facts.delays = Delays { sync, quorum_sync, ..DELAYS };
+        (facts.complaints, facts.is_block_under_way) = (MAJORITY - 1, true);
+    });
     assert!(validator.run(2500, |decision| decision.stance != Stance::Content).is_some());
+    assert!(validator.run(5000, |decision| decision.evicts).is_some());
 }
