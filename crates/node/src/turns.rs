@@ -299,7 +299,12 @@ mod tests {
         Testbed::run(4, 3, async |Testbed { host, .. }| {
             let (pages, cores, second) = (Turns::new(1), Turns::new(1), Duration::from_secs(1));
             let stranger = |port| Caller { source: Source(1), port };
-            let step = |port| CALLER.scope(stranger(port), cores.finish(&host, host.sleep(second)));
+            let step = |port| {
+                let clock = host.clone();
+                // A sleep counts from when it is made, so that must be in the turn.
+                let work = async move { clock.sleep(second).await };
+                CALLER.scope(stranger(port), cores.finish(&host, work))
+            };
             let mut backlog = Vec::from_iter((0..100).map(|number| step(number % 25).boxed()));
             assert!(backlog.iter_mut().all(|step| step.now_or_never().is_none()));
             let make = {
