@@ -85,16 +85,18 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 | Open, in whole or in part | |
 |---|---|
-| [bug-busy-strangers-slow-others.md](bug-busy-strangers-slow-others.md) | Busy strangers slow a back end, and the feed |
+| [bug-choice-drops-shared-history.md](bug-choice-drops-shared-history.md) | Choosing one of two chains took the history from before the fork off the network |
+| [bug-damaged-first-balances-stop-every-start.md](bug-damaged-first-balances-stop-every-start.md) | One flipped bit in `accounts.balances` stopped every start |
 | [bug-fast-clocks-stop-the-chain.md](bug-fast-clocks-stop-the-chain.md) | A moment of fast clocks stopped the chain for as long as they were fast by |
-| [bug-honest-http2-clients-meet-the-bounds.md](bug-honest-http2-clients-meet-the-bounds.md) | Two of the bounds on connections catch honest HTTP/2 clients |
-| [bug-late-starter-stops-the-chain.md](bug-late-starter-stops-the-chain.md) | A validator that first started late was taken for a wiped one, and a launch could stop for good |
+| [bug-hung-disk-says-voting.md](bug-hung-disk-says-voting.md) | A validator whose disk hangs says `voting`, if the quorum needs it |
 | [bug-old-disk-signs-twice.md](bug-old-disk-signs-twice.md) | A validator on an old disk can sign twice if nobody that reports has its later votes |
-| [bug-older-fares-wait.md](bug-older-fares-wait.md) | After an outage, older fares can wait while newer ones pass |
-| [bug-returning-node-joins-another-chain.md](bug-returning-node-joins-another-chain.md) | A node that returned after its heights were pruned joined another chain, and served both as one ledger |
-| [bug-slow-disks-outlast-every-view.md](bug-slow-disks-outlast-every-view.md) | Disks that were slow, but worked, stopped the chain |
-| [bug-slow-validator-says-voting.md](bug-slow-validator-says-voting.md) | A validator with a slow disk fell ever further behind, and said that it was voting |
-| [bug-uncommitted-blocks-pile-up.md](bug-uncommitted-blocks-pile-up.md) | While nothing could commit, blocks and open files piled up without bound |
+| [bug-overwritten-block-log.md](bug-overwritten-block-log.md) | A node whose block log is all overwritten stops at every start |
+| [bug-python-share-under-overload.md](bug-python-share-under-overload.md) | Under lasting overload the Python client fell to a third of its share |
+| [bug-python-slow-uplink.md](bug-python-slow-uplink.md) | On a slow uplink, the Python client's backlog collapsed |
+| [bug-rolling-wipe.md](bug-rolling-wipe.md) | Wiping validators one at a time lost certified transfers on every node |
+| [bug-rust-client-slow-uplink.md](bug-rust-client-slow-uplink.md) | On a slow uplink the Rust client's backlog expired |
+| [bug-shared-connection.md](bug-shared-connection.md) | Behind one proxy, a back end's short expiries starved the tills |
+| [bug-slow-disks-outlast-every-view.md](bug-slow-disks-outlast-every-view.md) | Disks that were slow, but worked, stopped payments |
 
 | Fixed | |
 |---|---|
@@ -102,20 +104,27 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-admitted-while-behind.md](bug-admitted-while-behind.md) | Within its lease, a node admitted transfers while it was more than k blocks behind |
 | [bug-another-nodes-folder-is-destroyed.md](bug-another-nodes-folder-is-destroyed.md) | One start on another node's data folder destroyed it |
 | [bug-backlog-after-outage.md](bug-backlog-after-outage.md) | With two liars on full cores, an outage's backlog never cleared |
+| [bug-backlog-slows-its-own-draining.md](bug-backlog-slows-its-own-draining.md) | On full cores a backlog slowed its own draining, and fares expired |
 | [bug-backup-ignored.md](bug-backup-ignored.md) | A backup that was copied into a used data folder was partly ignored, and kept blocks were called pruned |
 | [bug-blocks-under-an-interval-apart.md](bug-blocks-under-an-interval-apart.md) | A term's first block could be less than an interval after its parent |
+| [bug-busy-strangers-slow-others.md](bug-busy-strangers-slow-others.md) | Busy strangers slowed a back end, and the feed |
 | [bug-cancelled-reads.md](bug-cancelled-reads.md) | A cancelled read gave back its permit, and went on |
 | [bug-client-avoids-an-honest-gateway.md](bug-client-avoids-an-honest-gateway.md) | Under overload the Rust client avoided an honest gateway, and lost part of its share |
 | [bug-client-tied-to-its-first-runtime.md](bug-client-tied-to-its-first-runtime.md) | The Rust client worked only in its first runtime |
 | [bug-devnet-misleads.md](bug-devnet-misleads.md) | `devnet` said that it was running when it was not, and `pay` hid why no node answered |
+| [bug-dripping-gateway.md](bug-dripping-gateway.md) | In a full network, one certificate a block let a liar keep a client's other transfers |
 | [bug-eviction-logged-as-a-warning.md](bug-eviction-logged-as-a-warning.md) | The test of a healthy node's log failed on a busy machine |
+| [bug-export-hides-a-damaged-last-block.md](bug-export-hides-a-damaged-last-block.md) | `export-state` left out a damaged last block, and said that there was none |
 | [bug-export-misses-the-last-block.md](bug-export-misses-the-last-block.md) | After a power cut, the last resort dropped the last certified block |
 | [bug-export-replaces-an-archive.md](bug-export-replaces-an-archive.md) | `export` replaced an earlier archive, and commands did not sync what they wrote |
+| [bug-export-state-writes-to-its-source.md](bug-export-state-writes-to-its-source.md) | `export-state` wrote to the folder that it read, and could end early in silence |
 | [bug-failed-node-never-asked-again.md](bug-failed-node-never-asked-again.md) | The Rust client never looked a transfer up again at a node that had failed once |
 | [bug-failed-read-deletes.md](bug-failed-read-deletes.md) | One failed read was taken for damage, and the only copy was deleted |
 | [bug-failed-write-not-logged.md](bug-failed-write-not-logged.md) | A node that stopped for a failed write did not always log it as an error |
 | [bug-fares-example-believes-a-liar.md](bug-fares-example-believes-a-liar.md) | `fares.py` declined funded riders on one node's word, and could hang for good |
 | [bug-fares-example-keeps-faulty-rows.md](bug-fares-example-keeps-faulty-rows.md) | `fares.py` kept a faulty row for good |
+| [bug-few-addresses-end-slow-requests.md](bug-few-addresses-end-slow-requests.md) | Twenty addresses ended every request that took over 2 s |
+| [bug-five-connections-shut-the-feed.md](bug-five-connections-shut-the-feed.md) | One address with five connections shut the feed and pages of blocks |
 | [bug-foreign-segment.md](bug-foreign-segment.md) | A file from another network's backup was served as this ledger |
 | [bug-forked-workers-draw-the-same-ids.md](bug-forked-workers-draw-the-same-ids.md) | Workers that were forked from one Rust client drew the same ids |
 | [bug-forwarded-copies.md](bug-forwarded-copies.md) | One liar's forwarded copies starved a busy gateway's fares |
@@ -125,18 +134,25 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-gateways-framed-after-a-choice.md](bug-gateways-framed-after-a-choice.md) | After a choice of one chain, a liar could frame honest gateways for a fork |
 | [bug-genesis-takes-an-account.md](bug-genesis-takes-an-account.md) | Whoever assembled a genesis could take any account |
 | [bug-history-pruned-by-default.md](bug-history-pruned-by-default.md) | By default, every block was gone after 12 minutes |
+| [bug-honest-http2-clients-meet-the-bounds.md](bug-honest-http2-clients-meet-the-bounds.md) | Two of the bounds on connections caught honest HTTP/2 clients |
 | [bug-idle-connections-use-up-files.md](bug-idle-connections-use-up-files.md) | Idle connections ended a node that could open few files |
 | [bug-idle-payers-shut-out-newcomers.md](bug-idle-payers-shut-out-newcomers.md) | Idle tills that had paid shut a gateway to every new till |
 | [bug-index-grows.md](bug-index-grows.md) | The index of blocks grew in memory by 46 MB a day |
+| [bug-invented-names-take-an-address-share.md](bug-invented-names-take-an-address-share.md) | One connection invented 65,536 clients, and held up the tills at its address |
 | [bug-join-needs-the-card.md](bug-join-needs-the-card.md) | `join` again needed a file that the backup omits |
 | [bug-journals-lost-as-chains-meet.md](bug-journals-lost-as-chains-meet.md) | Validators that started as two chains met lost their sound journals, and a choice then stopped the chain |
+| [bug-large-networks-share-the-cores.md](bug-large-networks-share-the-cores.md) | Tests of 31 validators ran three at a time, and beside simulations that took every core |
 | [bug-last-resort-drops-payments.md](bug-last-resort-drops-payments.md) | The last resort left certified payments out of the new balances |
 | [bug-late-follower-is-not-heard.md](bug-late-follower-is-not-heard.md) | Validators that waited for `begin` never noticed a follower that was started later |
+| [bug-late-starter-stops-the-chain.md](bug-late-starter-stops-the-chain.md) | A validator that first started late was taken for a wiped one, and a launch could stop for good |
 | [bug-liar-floods-the-log.md](bug-liar-floods-the-log.md) | One liar could write 28 GB a day to every node's log |
 | [bug-light-client-waits-under-overload.md](bug-light-client-waits-under-overload.md) | Under overload, a light client now and then waited over its three blocks |
+| [bug-live-backup-cuts-a-file.md](bug-live-backup-cuts-a-file.md) | A snapshot of a running follower, copied into `data/`, cut the newest file of blocks short |
 | [bug-lone-validator.md](bug-lone-validator.md) | A validator that was started alone served no block, and export-state left files that the node could not open |
 | [bug-lured-into-a-slow-snapshot.md](bug-lured-into-a-slow-snapshot.md) | One liar could stop the chain for minutes, by luring a validator into a slow snapshot |
+| [bug-older-fares-wait.md](bug-older-fares-wait.md) | After an outage, older fares waited at one gateway while newer ones passed |
 | [bug-one-batch-is-overfull.md](bug-one-batch-is-overfull.md) | One liar's legal batch made every honest block overfull, and stopped the chain |
+| [bug-one-gateway-starves-on-an-idle-network.md](bug-one-gateway-starves-on-an-idle-network.md) | On an idle network, half of a backlog that was sent through one gateway expired |
 | [bug-open-requests-fill-memory.md](bug-open-requests-fill-memory.md) | One anonymous connection made a node hold gigabytes |
 | [bug-outage-prunes-history.md](bug-outage-prunes-history.md) | After an outage longer than the retention, all earlier blocks were pruned at once |
 | [bug-overloaded-alert.md](bug-overloaded-alert.md) | The `Overloaded` alert missed the HTTP server's refusals |
@@ -144,36 +160,43 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-pay-exit-codes.md](bug-pay-exit-codes.md) | `pay` said "failed" of a payment that it made |
 | [bug-pay-on-slow-blocks.md](bug-pay-on-slow-blocks.md) | `pay` could not pay where blocks were over 5 s apart |
 | [bug-payment-in-doubt-after-a-new-genesis.md](bug-payment-in-doubt-after-a-new-genesis.md) | After a new genesis, nobody could show that a payment was unpaid, or check the export |
+| [bug-proxy-not-favoured.md](bug-proxy-not-favoured.md) | A listed proxy's HTTP/2 connection was closed for strangers, though its clients paid |
 | [bug-python-backlog-out-of-order.md](bug-python-backlog-out-of-order.md) | The Python client's backlog did not drain oldest first |
 | [bug-python-cookies-and-redirections.md](bug-python-cookies-and-redirections.md) | One liar made the Python client raise or fail, with a redirection or cookies |
 | [bug-python-silent-neighbours.md](bug-python-silent-neighbours.md) | With f nodes silent side by side, the Python client let a payment expire |
 | [bug-python-sixty-four-calls.md](bug-python-sixty-four-calls.md) | 64 riders without funds stopped a Python client |
-| [bug-python-slow-uplink.md](bug-python-slow-uplink.md) | On a slow uplink, the Python client's backlog collapsed |
 | [bug-python-sockets-and-read-copies.md](bug-python-sockets-and-read-copies.md) | The Python client leaked sockets, and copied a slow read until none finished |
 | [bug-refused-but-paid.md](bug-refused-but-paid.md) | The clients called a paid transfer `Refused` |
 | [bug-repeats-used-up.md](bug-repeats-used-up.md) | Twenty addresses used up a gateway's repeats, and held a fare back |
 | [bug-requests-delay-votes.md](bug-requests-delay-votes.md) | Three megabytes of anonymous requests stopped the chain |
+| [bug-returning-node-joins-another-chain.md](bug-returning-node-joins-another-chain.md) | A node that returned after its heights were pruned joined another chain, and served both as one ledger |
 | [bug-reused-id-unknown.md](bug-reused-id-unknown.md) | A settled transfer was briefly unknown while its id was used again |
-| [bug-rolling-wipe.md](bug-rolling-wipe.md) | Wiping validators one at a time lost certified transfers on every node |
+| [bug-rolling-restart-shuts-every-lane.md](bug-rolling-restart-shuts-every-lane.md) | A rolling restart by the guide shut every lane at once |
 | [bug-rust-client-copies-slow-reads.md](bug-rust-client-copies-slow-reads.md) | The Rust client copied a slow read until none finished |
 | [bug-rust-client-fast-clock.md](bug-rust-client-fast-clock.md) | With a fast clock, the Rust client stopped offering a live transfer |
 | [bug-rust-client-silent-neighbours.md](bug-rust-client-silent-neighbours.md) | With f nodes silent side by side, `tollway pay` let payments expire |
-| [bug-rust-client-slow-uplink.md](bug-rust-client-slow-uplink.md) | On a slow uplink the Rust client's backlog expired |
 | [bug-search-queue.md](bug-search-queue.md) | One address kept everyone from resolving an expired transfer |
-| [bug-shared-connection.md](bug-shared-connection.md) | Behind one proxy, a back end's short expiries starved the tills |
 | [bug-short-signature-shifts-rows.md](bug-short-signature-shifts-rows.md) | In Python, one signature of the wrong length gave other transfers false outcomes |
 | [bug-silent-backlog.md](bug-silent-backlog.md) | The Rust client fell silent with a full backlog |
 | [bug-silent-connections.md](bug-silent-connections.md) | A stranger's silent connections shut every gateway |
 | [bug-slow-leaders-starve-fares.md](bug-slow-leaders-starve-fares.md) | Slow leaders starved fares while blocks were half full |
 | [bug-slow-readers-hold-memory.md](bug-slow-readers-hold-memory.md) | A liar that read slowly held up to a gigabyte of an honest node's memory |
+| [bug-slow-validator-says-voting.md](bug-slow-validator-says-voting.md) | A validator with a slow disk fell ever further behind, and said that it was voting |
 | [bug-small-blocks-leave-lanes-out.md](bug-small-blocks-leave-lanes-out.md) | With very small blocks a lane was left out of 76 in a row |
 | [bug-snapshot-of-another-chain.md](bug-snapshot-of-another-chain.md) | A saved snapshot was never compared with the chain |
+| [bug-snapshots-wait-for-a-follower.md](bug-snapshots-wait-for-a-follower.md) | While a follower was down, validators skipped most snapshots, and so pruned little |
 | [bug-stale-balance-called-verified.md](bug-stale-balance-called-verified.md) | One liar could pass off an old balance, or a false receipt, as verified |
 | [bug-stale-node-signs-absence.md](bug-stale-node-signs-absence.md) | A node that was behind called a miscopied payment expired |
 | [bug-statement-flipped-bit.md](bug-statement-flipped-bit.md) | One flipped bit made a follower give a short statement as complete, or crash at every start |
 | [bug-statement-skips-lines.md](bug-statement-skips-lines.md) | A statement skipped lines between two honest followers |
+| [bug-statements-of-another-chain.md](bug-statements-of-another-chain.md) | A follower that lost its blocks went on serving the statements of the chain that it had been on |
 | [bug-statements-unbounded.md](bug-statements-unbounded.md) | A follower's retention did not bound its statements |
+| [bug-test-pauses-a-second-validator.md](bug-test-pauses-a-second-validator.md) | A test paused an honest validator while a liar's term still needed its vote |
+| [bug-tills-behind-a-router-close-one-another.md](bug-tills-behind-a-router-close-one-another.md) | At the bound on connections, tills behind one router closed one another |
 | [bug-tls-key-in-log.md](bug-tls-key-in-log.md) | A TLS key that had lost its line breaks was written to the log |
+| [bug-top-ups-trust-one-node.md](bug-top-ups-trust-one-node.md) | One liar could stop the top-up example, or make it fail |
 | [bug-truncated-keys-kill-silently.md](bug-truncated-keys-kill-silently.md) | A `cp` over `accounts.keys` killed the node with no message |
+| [bug-uncommitted-blocks-pile-up.md](bug-uncommitted-blocks-pile-up.md) | While nothing could commit, blocks and open files piled up without bound |
 | [bug-unfunded-scout.md](bug-unfunded-scout.md) | Two riders without funds let one bad gateway expire a whole batch |
+| [bug-waiting-feed-requests-outgrow-their-charge.md](bug-waiting-feed-requests-outgrow-their-charge.md) | Requests that waited for the feed held far more than they were charged |
 | [bug-zeroed-key-signs-anything.md](bug-zeroed-key-signs-anything.md) | A zeroed page of `accounts.keys` let anyone sign for its accounts |

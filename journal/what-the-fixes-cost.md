@@ -25,17 +25,18 @@ Nothing was measured with 100 validators, or on separate machines.
 
 ## Formats and protocols
 
-What clients sign and verify is unchanged, and genesis is still of version 2. Nodes of c475940 and of today refuse one another and one another's `data/`, so upgrading takes
+What clients sign is unchanged, all that they verified still holds, and genesis is still of version 2. Nodes of c475940 and of today refuse one another and one another's `data/`, so upgrading takes
 [a new genesis](../docs/operating.md#the-last-resort-a-new-genesis).
 
 | What | Change |
 |---|---|
-| Between nodes, now version 3 | Long terms. A leader may propose the last block again, so a finalization's view can be later than its header's. New requests about history and proofs. The block after a `choice` has another hash |
+| Between nodes, now version 3 | Long terms. A leader may propose the last block again, so a finalization's view can be later than its header's. New requests about history, ancestors, first starts and signed heights. Answers for the lease say how slow the disk is. The block after a `choice` has another hash |
 | The block log, now format 4 | Its files are tied to their network, and its index is paged |
 | `data/` | New: `owner`, `not-voted/`, `debuts/`, `headers/` and `votes-set-aside-N/`. The index of statements has a new layout |
 | A node's folder | `keygen` leaves `key-is-new` |
 | `export-state` | The second column is `exported_balance`, and `proof.json` has `leaves_out_transfers` |
-| A saved opening | It keeps `opened` |
+| A saved payment | It keeps `signer`, and an opening `opened` |
+| The API | New: `GET /v1/freshness`, and `lane_open` in the status. `/v1/certificates` answers `unknown_account` for an unknown sender |
 
 ## Defaults and behaviour
 
@@ -44,9 +45,14 @@ What clients sign and verify is unchanged, and genesis is still of version 2. No
 | `retention` | 12 minutes | For ever. Pruning waits for a listed follower, and takes statements with it |
 | A payment's wait | | One more round trip to a quorum, and one more sync |
 | A wiped validator | Voted, and then fetched its history | Fetches it first |
-| `join` | Took any genesis | Needs the operator's own accounts, and the fees if they are not the defaults. A copied or kept key needs `--first-time` |
+| `join` | Took any genesis | Needs the operator's own accounts, the validators' cards, and the fees if they are not the defaults. A copied or kept key needs `--first-time` |
 | `export` | Replaced an archive | Refuses |
 | A bad signature | `Refused`, exit code 3 | `Unknown`, exit code 4 |
-| A balance | One node | Asks every listed node first, and needs f + 1 |
+| A balance | One node | Any one node, which relays a quorum's signed heights |
 | The rolling restart, and `QuorumAtRisk` | `tollway_validators_heard` | `tollway_validators_voting` |
+| The rolling restart's last step | Waited for `voting` | Also for `lane_open`, which takes 4 s more |
+| Headers | Pruned with their blocks | Kept for good: 52 MB a day |
+| A leader's bound, on disks slower than about 20 ms a sync | Seven of the validator's own syncs | Up to 32 of the quorum's |
+| Clients' threads | | Have the priority of execution, so the API answers more slowly on full cores |
+| A client's first burst | Sent at once | Begins with 1,024 rows in Rust, and 256 in Python |
 | The Python client | Followed proxy variables | Ignores them |
