@@ -10,6 +10,8 @@ Found by an independent tester. It broke P6.
 
 **Cost.** While others wait, a transfer loses the last moments in which a node might have taken it.
 
-**Open.** 76% is still under the promised 80%. By reading, one `overloaded` row closes a node for a pause, in which the client's share of its queue runs dry. That was not confirmed, no fix was tried, and no test shows it.
+**Open.** 76% is still under the promised 80%. By reading, one `overloaded` row closes a node for a pause, in which the client's share of its queue runs dry. That was not confirmed: against a simple model of full gateways, in virtual time, the client got over 90%. No fix was tried.
+`test_known_bug_under_lasting_overload_the_client_gets_a_fair_share`, in `sdk/python/tests/test_share.py`, overloads real nodes for 40 s with fares that live 10 s. It is expected to fail, but not strictly:
+four runs on a busy machine gave 57, 73, 81 and 89%. It cannot tell the client's fault from a lack of CPU.
 
 **Tests.** `test_what_is_about_to_expire_waits_for_what_a_node_would_accept`, in `sdk/python/tests/test_load.py`.
