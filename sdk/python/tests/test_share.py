@@ -85,7 +85,7 @@ async def test_known_bug_under_lasting_overload_the_client_gets_a_fair_share(
 
     own, rival = after[0] - before[0], after[1] - before[1]
     print(f"{own} fares, to the other back end's {rival}")
-    if own + rival < 1024 * (SECONDS - 1.5 * LIFE):
-        pytest.skip("the machine carried under half of what blocks hold, so shares say nothing")
+    if not rival or own + rival < 1024 * (SECONDS - 1.5 * LIFE):
+        pytest.skip("the machine was too slow to start or carry the load, so shares say nothing")
     if own < 0.8 * (own + rival) / 2:
         raise UnfairShareError(f"{2 * own / (own + rival):.0%} of an equal share")
