@@ -8,5 +8,5 @@ it fails in the same way: the gateway's payments are ordered at 700 to 1,000 a s
 
 **Cause.** Each such test reserved 10 cores, and each simulation 16 while it ran a thread on every core.
 
-**Fix.** In `.config/nextest.toml`, simulations and models run before any network of real processes, and the largest networks run one at a time.
+**Fix.** In `.config/nextest.toml`, simulations and models start before any network of real processes, and the largest networks run last, one at a time.
 No limit, load or check changed.
