@@ -1,8 +1,8 @@
 //! A bounded deficit round robin over a tree of flows.
 //!
 //! Addresses take turns. Within an address its connections do. Within a connection the riders
-//! alternate with the hot senders, who take turns in their half, and with any riders that are
-//! `overtaken`. Within a flow the earliest expiry goes first.
+//! alternate with the hot senders, who take turns in their half. Riders that are `overtaken` take
+//! turns with the others in theirs. Within a flow the earliest expiry goes first.
 //! Room in the queue is divided in the same way, and nothing in it is ever evicted.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -24,9 +24,10 @@ impl Flow {
         Self([source.0, port.into(), hot_sender.is_some().into(), sender])
     }
 
-    /// A connection's riders that others of it have overtaken.
+    /// A connection's riders that others of it have overtaken. They share the riders' half, since any
+    /// long overload fills both flows, and the hot senders would be left a third.
     pub fn overtaken(Caller { source, port }: Caller) -> Self {
-        Self([source.0, port.into(), 2, 0])
+        Self([source.0, port.into(), 0, 1])
     }
 }
 

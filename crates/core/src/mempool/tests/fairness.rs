@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use super::{network::STEPS_A_BLOCK, *};
+use super::{
+    network::{ACCOUNTS, STEPS_A_BLOCK},
+    *,
+};
 
 const DEPTH: u64 = 1000;
 
@@ -340,7 +343,7 @@ fn shares_after_a_head_start(
 }
 
 #[track_caller]
-fn assert_fair(shares: [usize; 4]) {
+fn assert_fair<const FLOWS: usize>(shares: [usize; FLOWS]) {
     let equal_share = shares.iter().sum::<usize>() / shares.len();
     assert!(shares.iter().all(|&share| 10 * share >= 8 * equal_share), "{shares:?}");
 }
@@ -355,4 +358,34 @@ fn clients_that_refill_their_flows_every_fourth_block_keep_up_with_one_that_queu
 #[test]
 fn a_guessed_budget_gives_the_first_client_little_to_keep_at_a_gateway_that_then_refuses_all() {
     assert_fair(shares_after_a_head_start(true, |gateway, _| gateway > 0));
+}
+
+/// One client offers more than blocks take, both of a hot sender's fares and of riders'. It also resends
+/// riders' that are about to expire, as it does once an overload has lasted for a fare's life.
+#[test]
+fn a_hot_sender_keeps_half_of_its_connection_beside_riders_both_old_and_new() {
+    const BUDGET: u32 = 240;
+    const OFFERED_A_STEP: u32 = BUDGET / STEPS_A_BLOCK as u32;
+    let mut network = Network::new(1);
+    network.budget = BUDGET.into();
+    let (mut ids, mut hot, mut all) = (10.., 0, 0);
+    for _ in 0..20 {
+        for _ in 0..STEPS_A_BLOCK {
+            let mut rows = Vec::new();
+            for id in ids.by_ref().take(OFFERED_A_STEP as usize) {
+                let expires_at = Timestamp(network.now.0 + 8 * BLOCK_MS);
+                let old = Transfer { expires_at, ..network.payment(id, 0, 2).transfer };
+                let new = network.payment(id + ACCOUNTS / 2, 0, 2);
+                rows.extend([network.node.sign(old), new, network.payment(BANK, id, 2)]);
+            }
+            let refused = network.offer(0, TILL, &rows);
+            let again = Vec::from_iter(refused.into_iter().map(|(row, _)| rows[row as usize]));
+            network.offer(0, TILL, &again);
+            network.step();
+        }
+        let block = network.lead();
+        hot += block.transfers().filter(|it| it.transfer.from.0 == BANK).count();
+        all += block.transfers().count();
+    }
+    assert_fair([hot, all - hot]);
 }
