@@ -88,6 +88,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-choice-drops-shared-history.md](bug-choice-drops-shared-history.md) | Choosing one of two chains took the history from before the fork off the network |
 | [bug-damaged-first-balances-stop-every-start.md](bug-damaged-first-balances-stop-every-start.md) | One flipped bit in `accounts.balances` stopped every start |
 | [bug-fast-clocks-stop-the-chain.md](bug-fast-clocks-stop-the-chain.md) | A moment of fast clocks stopped the chain for as long as they were fast by |
+| [bug-hot-sender-starved-under-overload.md](bug-hot-sender-starved-under-overload.md) | In a long overload a hot sender got a third of its connection, not half |
 | [bug-hung-disk-says-voting.md](bug-hung-disk-says-voting.md) | A validator whose disk hangs says `voting`, if the quorum needs it |
 | [bug-old-disk-signs-twice.md](bug-old-disk-signs-twice.md) | A validator on an old disk can sign twice if nobody that reports has its later votes |
 | [bug-overwritten-block-log.md](bug-overwritten-block-log.md) | A node whose block log is all overwritten stops at every start |
