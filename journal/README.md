@@ -91,6 +91,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-hot-sender-starved-under-overload.md](bug-hot-sender-starved-under-overload.md) | In a long overload a hot sender got a third of its connection, not half |
 | [bug-hung-disk-says-voting.md](bug-hung-disk-says-voting.md) | A validator whose disk hangs says `voting`, if the quorum needs it |
 | [bug-old-disk-signs-twice.md](bug-old-disk-signs-twice.md) | A validator on an old disk can sign twice if nobody that reports has its later votes |
+| [bug-older-fares-wait.md](bug-older-fares-wait.md) | After an outage, older fares waited at one gateway while newer ones passed |
 | [bug-overwritten-block-log.md](bug-overwritten-block-log.md) | A node whose block log is all overwritten stops at every start |
 | [bug-python-share-under-overload.md](bug-python-share-under-overload.md) | Under lasting overload the Python client fell to a third of its share |
 | [bug-python-slow-uplink.md](bug-python-slow-uplink.md) | On a slow uplink, the Python client's backlog collapsed |
@@ -98,6 +99,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-rust-client-slow-uplink.md](bug-rust-client-slow-uplink.md) | On a slow uplink the Rust client's backlog expired |
 | [bug-shared-connection.md](bug-shared-connection.md) | Behind one proxy, a back end's short expiries starved the tills |
 | [bug-slow-disks-outlast-every-view.md](bug-slow-disks-outlast-every-view.md) | Disks that were slow, but worked, stopped payments |
+| [bug-tills-behind-a-router-close-one-another.md](bug-tills-behind-a-router-close-one-another.md) | At the bound on connections, tills behind one router closed one another |
 
 | Fixed | |
 |---|---|
@@ -151,7 +153,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-live-backup-cuts-a-file.md](bug-live-backup-cuts-a-file.md) | A snapshot of a running follower, copied into `data/`, cut the newest file of blocks short |
 | [bug-lone-validator.md](bug-lone-validator.md) | A validator that was started alone served no block, and export-state left files that the node could not open |
 | [bug-lured-into-a-slow-snapshot.md](bug-lured-into-a-slow-snapshot.md) | One liar could stop the chain for minutes, by luring a validator into a slow snapshot |
-| [bug-older-fares-wait.md](bug-older-fares-wait.md) | After an outage, older fares waited at one gateway while newer ones passed |
 | [bug-one-batch-is-overfull.md](bug-one-batch-is-overfull.md) | One liar's legal batch made every honest block overfull, and stopped the chain |
 | [bug-one-gateway-starves-on-an-idle-network.md](bug-one-gateway-starves-on-an-idle-network.md) | On an idle network, half of a backlog that was sent through one gateway expired |
 | [bug-open-requests-fill-memory.md](bug-open-requests-fill-memory.md) | One anonymous connection made a node hold gigabytes |
@@ -193,7 +194,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-statements-of-another-chain.md](bug-statements-of-another-chain.md) | A follower that lost its blocks went on serving the statements of the chain that it had been on |
 | [bug-statements-unbounded.md](bug-statements-unbounded.md) | A follower's retention did not bound its statements |
 | [bug-test-pauses-a-second-validator.md](bug-test-pauses-a-second-validator.md) | A test paused an honest validator while a liar's term still needed its vote |
-| [bug-tills-behind-a-router-close-one-another.md](bug-tills-behind-a-router-close-one-another.md) | At the bound on connections, tills behind one router closed one another |
 | [bug-tls-key-in-log.md](bug-tls-key-in-log.md) | A TLS key that had lost its line breaks was written to the log |
 | [bug-top-ups-trust-one-node.md](bug-top-ups-trust-one-node.md) | One liar could stop the top-up example, or make it fail |
 | [bug-truncated-keys-kill-silently.md](bug-truncated-keys-kill-silently.md) | A `cp` over `accounts.keys` killed the node with no message |

@@ -17,3 +17,6 @@ Among 100, one gateway takes 0.3 blocks at first where it took two. Not measured
 **What is left.** Shares are kept by each gateway. While every lane is full, a client that knows only one gets only its share of that lane. And a queue can still be too deep if the budget falls, or if the other lanes fill up just as one gateway has been using their room.
 
 **Test.** `no_gateway_takes_a_backlog_that_would_expire_there_while_the_others_order_newer_fares`, which was `known_bug_a_backlog_that_one_gateway_took_outlives_the_newer_fares_of_the_others`.
+
+**Open,** for a gateway that has just been using the other lanes' room, if they all fill at that moment. Capping its queue all the same [starved a client on an idle network](bug-one-gateway-starves-on-an-idle-network.md), which was worse.
+`known_bug_a_gateway_that_has_just_used_the_others_room_takes_no_backlog_that_would_expire` shows it.

@@ -13,3 +13,6 @@ At first a connection was dated from its start, [which ended requests in progres
 Beyond its few, an address's connections still close one another at a full node.
 
 **Test.** `tills_behind_one_router_displace_a_few_old_connections_and_not_one_another`, in `crates/node/src/rpc/quota/tests.rs`.
+
+**Open,** if no connection of the full node has been idle for 2 s. Closing busy ones [let twenty addresses end every slow request](bug-few-addresses-end-slow-requests.md), which was worse.
+`known_bug_tills_behind_one_router_get_in_though_no_connection_has_been_idle_for_long` shows it.

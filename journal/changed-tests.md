@@ -233,7 +233,7 @@ Almost no test was run for this. "Which is new" marks a test that was written wi
 | `keep_loading`, in `blackbox/nemesis.py` | Each later spell of load was started 3 s before its first row | 12 s before. The rows' times are the same | On slow cores up to half of the spells were not ready in time, and did not run | Accepted. Only when the process starts changed |
 | `known_bug_the_engine_keeps_every_view_for_as_long_as_nothing_commits` | Expected to fail: no file at all is added to the vote journal from 200 s to 400 s | `the_vote_journal_levels_off_while_nothing_commits…`: at most 55, 40, 25 and 16 in four such spans, where there were 112 in each, and payments go on within 20 s of a return. A table bounds a century at 1,000 terms | Terms cannot stop altogether, [or the chain might never go on](bug-uncommitted-blocks-pile-up.md) | Accepted by two checkers as a true record. One notes that the limits look fitted to one seed, and that the journal still grows, slowly |
 | The `steady` runs of `blackbox/` | The seed picked the liars | They are the first leaders | An independent tester saw that they led at most 1 block of over 400, and wrote this change | Accepted. As many liars, and no check changed |
-| `a_return_brings_a_round_of_usual_terms_and_a_finalization_ends_the_rest`, which is new | Jumped from term to term with the clock standing still | Goes through every term, in the usual time. The same results are demanded | Terms that are only run through no longer count | Not yet checked. |
+| `a_return_brings_a_round_of_usual_terms_and_a_finalization_ends_the_rest`, which is new | Jumped from term to term with the clock standing still | Goes through every term, in the usual time. The same results are demanded | Terms that are only run through no longer count | Accepted. Only the helper changed |
 
 ## Names that went
 
@@ -257,10 +257,15 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `test_a_balance_is_what_is_proved_and_no_older_than_asked`, `test_an_account_is_unknown_by_a_proved_state…`, and the scripted nodes in Rust | f + 1 nodes proved account 0 | One node gives a proof of freshness. The assertions are the same | [The clients ask for that now](bug-stale-balance-called-verified.md) | Accepted. The assertions are the same |
 | Every `join` in `crates/cli/tests/operating`, and the two in `blackbox/commands.py` | Most gave no cards | Each gives the validators' cards. Nothing else changed | [`join` needs them](bug-genesis-takes-an-account.md) | Accepted. Only cards were added |
 | `test_no_number_of_unsigned_refusals_makes_it_safe_to_sign_again` | One delivery of 2 s had to end as `Unknown` with the code | The delivery is repeated while it ends with no refusal heard. Any other outcome fails as before | It failed once on a machine with a load of 400, most likely because no answer came in 2 s. The message was not kept | Accepted narrowly. It is a retry for a failure whose cause is a guess. It cannot hide a false "safe to sign again", but could hide a reason that is sometimes lost |
-| `a_turn_is_not_kept_by_a_request_that_is_waiting_for_its_connection` | Expected to fail. An unpolled request waited in `Turns::take`, and another had to get the turn at once | It waits in `Turns::finish`, and another gets the turn within a simulated second | Requests can no longer take a turn themselves, so `take` is gone. The other tests of turns call `take_for` | Accepted by two checkers. A kept turn would never come free |
+| `known_bug_a_turn_is_not_kept_by_a_request_that_is_waiting_for_its_connection`, now without its prefix | Expected to fail. An unpolled request waited in `Turns::take`, and another had to get the turn at once | It waits in `Turns::finish`, and another gets the turn within a simulated second | Requests can no longer take a turn themselves, so `take` is gone. The other tests of turns call `take_for` | Accepted by two checkers. A kept turn would never come free |
 | Python: `test_the_rows_sent_at_once_follow_how_fast_they_arrive` | The window settles at 1/3 to 1 s of the link, and three round trips | At 3 to 6 s, whatever the round trip | It pinned the old window's aim. [The new one](bug-python-slow-uplink.md) aims at 5 s of a node's 10, and `test_links.py` checks that fares are paid | Accepted. It is still bounded on both sides, and under a node's 10 s |
 | Python: `test_a_backlog_does_not_all_go_on_a_link_that_has_yet_to_carry_anything` | Exactly the oldest 1,024 rows leave | Some leave, at most 256, and they are the oldest | The first window is narrower, and is cut into unequal requests | Accepted. Fewer rows may leave, and they must still be the oldest |
 | Python: `test_calls_share_requests_once_all_are_in_use` | The scripted nodes never gave a verdict | They accept each request at once, as real ones do. The assertion is the same | Without verdicts the narrower first window holds the calls back | Accepted. The assertion is the same |
 | Python: the model in `test_uplink.py`, and `nodes_that_say` in `test_liars.py` | The first used the old window's methods. The second raised if a client hung up before it had sent a request | The new methods, with the same cases and bounds. The server closes such a connection | The second failed `test_an_old_balance_is_no_answer_even_if_only_the_liar_answers` by chance on a busy machine | Accepted. No assertion changed |
 | `slow_leaders_starve_no_client_of_a_half_full_network`, now `slow_leaders_starve_no_client_whose_rate_the_network_carries` | 512 transfers a block under `slow-quorum` | 820. The other lies, the lives and the verdicts are the same | At 512 it [passed without the fix](bug-slow-leaders-starve-fares.md) | Accepted. One rate went up, and nothing else changed |
-| `known_bug_a_backlog_that_one_gateway_took_outlives_the_newer_fares_of_the_others`, now `no_gateway_takes_a_backlog_that_would_expire_there_while_the_others_order_newer_fares` | One gateway had to accept all 800 old fares, and none might expire | What it refuses as `overloaded` is offered to the next gateway, after that one's flood. None may expire, and all 800 must be ordered. The lives and the floods are the same | [The fix](bug-older-fares-wait.md) is that the gateway does not accept what it may be unable to carry. Without it none is refused, and the test fails as before | Not yet checked. |
+| `known_bug_a_backlog_that_one_gateway_took_outlives_the_newer_fares_of_the_others`, now `no_gateway_takes_a_backlog_that_would_expire_there_while_the_others_order_newer_fares` | One gateway had to accept all 800 old fares, and none might expire | What it refuses as `overloaded` is offered to the next gateway, after that one's flood. None may expire, and all 800 must be ordered. The lives and the floods are the same | [The fix](bug-older-fares-wait.md) is that the gateway does not accept what it may be unable to carry. Without it none is refused, and the test fails as before | **Rejected at first:** the dropped check guarded a client with one gateway, whose fares then expired on real nodes. Accepted by a second checker once that was fixed, with `an_idle_network_orders_the_whole_backlog_of_a_client_that_knows_one_gateway` |
+| `a_choice_keeps_the_history_that_only_the_other_chains_follower_has`, which is new | Paid as soon as the chain went on | Waits for the lanes to open first. For a while the payment was left out | Its transfers live 3 s, and lanes are shut for 4 s after a restart | Leaving it out was rejected. Accepted as it now stands |
+| `a_slow_disk_is_believed_once_honest_leaders_fail…`, which is new | After a quick finalization the belief is 5 ms | 2 ms, and two more cases | The rule changed | Accepted |
+| `known_bug_payments_stop_while_a_liar_withholds_its_votes_and_an_honest_disk_is_very_slow`, which is new | Expected to fail | Split. It must pass for a liar that casts no votes, and is expected to fail for one that never finalizes | Half was fixed | Accepted. The same scene and bounds |
+| `a_dead_leader_is_soon_complained_of_though_the_last_syncs_were_very_slow`, which is new | Demanded a complaint | As `…soon_evicted…` it also demands the eviction | It passed while real nodes still waited | Accepted |
+| `known_bug_a_validator_that_is_not_heard_says_that_it_votes`, `known_bug_payments_stop_while_every_sync_takes_a_second` and `known_bug_a_connection_is_charged_only_for_what_its_table_can_keep` | Expected to fail | Renamed, and must pass | Fixed | Accepted. The bodies are the same or stricter |

@@ -395,6 +395,20 @@ fn copies_that_a_validator_forwards_to_every_lane_leave_room_for_a_busy_gateway(
 fn no_gateway_takes_a_backlog_that_would_expire_there_while_the_others_order_newer_fares() {
     let mut network = Network::new(10);
     network.budget = 400;
+    offer_a_backlog_as_every_lane_fills(network);
+}
+
+#[test]
+#[should_panic(expected = "older fares expired while newer ones were ordered")]
+fn known_bug_a_gateway_that_has_just_used_the_others_room_takes_no_backlog_that_would_expire() {
+    let mut network = Network::new(10);
+    network.budget = 400;
+    assert_eq!(network.offer(0, TILL, &network.fares(500..900)), []);
+    network.run();
+    offer_a_backlog_as_every_lane_fills(network);
+}
+
+fn offer_a_backlog_as_every_lane_fills(mut network: Network) {
     let old = network.fares(1000..1800).into_iter().map(|signed| network.expiring(signed, 10));
     let (mut refused, mut ordered) = (Vec::from_iter(old), 0);
     let offer = |network: &mut Network, gateway, rows: &[SignedTransfer]| {

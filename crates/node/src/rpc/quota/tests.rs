@@ -117,6 +117,13 @@ fn tills_behind_one_router_displace_a_few_old_connections_and_not_one_another() 
 }
 
 #[test]
+#[should_panic(expected = "tills closed one another")]
+fn known_bug_tills_behind_one_router_get_in_though_no_connection_has_been_idle_for_long() {
+    let [tills, _] = router_at_the_bound(Duration::MAX);
+    assert!(tills > 1, "tills closed one another");
+}
+
+#[test]
 fn a_connection_is_as_old_as_it_has_been_idle_and_keeps_its_favour() {
     let quota = Quota::of_connections(64, Duration::ZERO);
     let holders = Vec::from_iter((0..64).map(connection));
