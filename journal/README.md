@@ -87,6 +87,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 |---|---|
 | [bug-choice-drops-shared-history.md](bug-choice-drops-shared-history.md) | Choosing one of two chains took the history from before the fork off the network |
 | [bug-damaged-first-balances-stop-every-start.md](bug-damaged-first-balances-stop-every-start.md) | One flipped bit in `accounts.balances` stopped every start |
+| [bug-export-hides-a-damaged-last-block.md](bug-export-hides-a-damaged-last-block.md) | `export-state` left out a damaged last block, and said that there was none |
 | [bug-fast-clocks-stop-the-chain.md](bug-fast-clocks-stop-the-chain.md) | A moment of fast clocks stopped the chain for as long as they were fast by |
 | [bug-hot-sender-starved-under-overload.md](bug-hot-sender-starved-under-overload.md) | In a long overload a hot sender got a third of its connection, not half |
 | [bug-hung-disk-says-voting.md](bug-hung-disk-says-voting.md) | A validator whose disk hangs says `voting`, if the quorum needs it |
@@ -117,7 +118,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-devnet-misleads.md](bug-devnet-misleads.md) | `devnet` said that it was running when it was not, and `pay` hid why no node answered |
 | [bug-dripping-gateway.md](bug-dripping-gateway.md) | In a full network, one certificate a block let a liar keep a client's other transfers |
 | [bug-eviction-logged-as-a-warning.md](bug-eviction-logged-as-a-warning.md) | The test of a healthy node's log failed on a busy machine |
-| [bug-export-hides-a-damaged-last-block.md](bug-export-hides-a-damaged-last-block.md) | `export-state` left out a damaged last block, and said that there was none |
 | [bug-export-misses-the-last-block.md](bug-export-misses-the-last-block.md) | After a power cut, the last resort dropped the last certified block |
 | [bug-export-replaces-an-archive.md](bug-export-replaces-an-archive.md) | `export` replaced an earlier archive, and commands did not sync what they wrote |
 | [bug-export-state-writes-to-its-source.md](bug-export-state-writes-to-its-source.md) | `export-state` wrote to the folder that it read, and could end early in silence |

@@ -12,4 +12,7 @@ The first tester found that a label that cannot be read stopped a node without n
 
 **Cost.** The export reads the newest file twice. A file with no sound record has to be moved aside first, even if it is old, or a power cut tore its first write. Damage that takes both of those records of the last commit, or cuts the file short, still looks like a commit that never happened. Another node's export shows it.
 
+**Open,** for a file that is deleted, or cut back to its header. A third tester showed that the export then exits with 0 and leaves out a certified payment, which is lost if no other node has it.
+`data/headers` has the later headers, all but the last second's. Going by those is the fix to try. `known_bug_an_export_notices_that_the_log_has_been_cut_back_to_its_files_headers` shows it.
+
 **Tests.** `no_flipped_bit_hides_the_last_commit_from_a_command_that_only_looks`, `a_command_that_only_looks_refuses_a_log_with_a_file_of_which_nothing_is_left` and `a_label_that_cannot_be_read_is_named`, in `crates/node/src/store/tests/loading.rs`.

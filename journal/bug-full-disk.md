@@ -17,7 +17,9 @@ without writing, and none could prune without it. Now such a validator announces
 Another tester broke that with a follower whose own disk had died. Its replacement needed a snapshot, which such a validator did not serve, and would not fetch old blocks before
 validators had said where the chain is. Now they serve their snapshots and headers too, and a follower fills its gaps once it has reached the latest finalization that it knows.
 A third found that validators could still wait, for a block that nobody had: its commit had outlasted it, in the next file of the log, and was taken for the lowest block to hand over.
+A fourth found the same for a hole higher up, in a validator that had been away. Now only blocks that a validator has can hold it back.
 
 **Tests.** `validators_with_full_disks_hand_their_blocks_to_the_follower_and_then_go_on`, `…_to_a_new_follower`, `…_to_a_follower_from_an_old_backup`, `a_commit_that_outlasts_its_pruned_block_is_not_the_lowest_block`,
+`a_validator_holds_nothing_for_a_follower_on_account_of_blocks_that_it_lacks_itself`,
 `a_log_can_be_pruned_on_a_disk_that_takes_no_write`, `a_file_that_a_full_disk_left_without_its_header_does_not_stop_the_loading`,
 `stray_names_and_a_damaged_header_cost_a_node_no_block` and `a_file_that_is_still_there_was_not_removed`.

@@ -97,6 +97,25 @@ async fn no_older_state_is_exported_in_silence_for_a_block_that_cannot_be_read()
     fail(root.path(), "export-state --dir network/node-0 --out last", "cannot be read");
 }
 
+/// A kill also leaves empty files in the log, and the export does not look at `data/headers`.
+#[tokio::test]
+#[should_panic(expected = "the export knows of the later commits")]
+async fn known_bug_an_export_notices_that_the_log_has_been_cut_back_to_its_files_headers() {
+    let root = tempdir().unwrap();
+    let (network, _) = stopped_network(root.path()).await;
+    let data = network.data_path(0);
+    let _ = fs::remove_dir_all(data.join("snapshots"));
+    for (path, bytes) in files(&data.join("blocks")) {
+        // That is "label", in hexadecimal.
+        if !path.ends_with("6c6162656c") {
+            fs::write(path, &bytes[..bytes.len().min(4096)]).unwrap();
+        }
+    }
+    let exported = succeed(root.path(), "export-state --dir network/node-0 --out last");
+    let committed = exported["committed_height"].as_u64().unwrap();
+    assert!(committed > 0, "the export knows of the later commits");
+}
+
 #[tokio::test]
 async fn exporting_the_state_changes_no_file_of_the_node() {
     let root = tempdir().unwrap();

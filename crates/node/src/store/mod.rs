@@ -333,9 +333,9 @@ impl Store {
         self.log.state.lock().index.history()
     }
 
-    /// The lowest committed block that the disk has, readable or not.
-    pub fn lowest(&self) -> Option<Height> {
-        self.log.state.lock().index.lowest()
+    /// The lowest committed block from `from` up that the disk has, readable or not.
+    pub fn lowest(&self, from: Height) -> Option<Height> {
+        self.log.state.lock().index.lowest(from)
     }
 
     /// Whether a read has found the commit or a block at this height damaged or unreadable. That may

@@ -124,7 +124,15 @@ impl Retention {
         };
         let archives = join_all(followers.into_iter().map(ask_follower)).await;
         let first_from = |lowest| first_unarchived(lowest..=unexpired.minus(1), &archives);
-        self.held_here.set(self.store.lowest().and_then(first_from));
+        // No follower can get a block from this validator that it lacks too.
+        let mut held = first_from(Height(1));
+        while let Some(wanted) = held
+            && let next = self.store.lowest(wanted)
+            && next != held
+        {
+            held = next.and_then(first_from);
+        }
+        self.held_here.set(held);
         if first_from(Height(1)).is_none() {
             self.held_elsewhere.set(None);
             return true;
@@ -185,5 +193,38 @@ mod tests {
                 assert_eq!(retention.floor(), Height(floor), "at block {}", top.height);
             }
         });
+    }
+
+    #[test]
+    fn a_validator_holds_nothing_for_a_follower_on_account_of_blocks_that_it_lacks_itself() {
+        let whole = [(1, 5), (20, 40)];
+        for (archived, held) in
+            [(whole, None), ([(1, 5), (22, 40)], Some(20)), ([(3, 5), (20, 40)], Some(1))]
+        {
+            Testbed::run(4, 3, async |bed| {
+                let chain = bed.headers(40, 0);
+                let store = bed.store_with(&[&chain[1..=5], &chain[20..]].concat()).await;
+                let peers = bed.peers_of(PeerId(0), true, move |_, request| {
+                    let runs = archived.map(|(first, last)| (Height(first), Height(last))).into();
+                    std::future::ready(Some(match request {
+                        Request::Archive => {
+                            Response::Archive(Archive { floor: Height(1), runs, prunes: false })
+                        }
+                        _ => Response::HeldFrom(None),
+                    }))
+                });
+                let retention = Retention {
+                    store,
+                    period: Some(Duration::ZERO),
+                    block_interval: Duration::from_secs(1),
+                    first_height: Height(1),
+                    held_here: Watch::default(),
+                    held_elsewhere: Watch::default(),
+                };
+                assert!(retention.first_unexpired() > Some(Height(25)));
+                retention.ask_what_is_held(&peers, &bed.spec).await;
+                assert_eq!(retention.held_from(), held.map(Height), "{archived:?}");
+            });
+        }
     }
 }

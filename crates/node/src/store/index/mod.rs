@@ -258,12 +258,14 @@ impl Index {
         }
     }
 
-    /// The lowest committed block that the disk has, readable or not. A commit alone does not count: it
-    /// can outlast its pruned block, in the next segment.
-    pub fn lowest(&self) -> Option<Height> {
-        let whole = self.whole.first().map(|run| Height(run.start));
+    /// The lowest committed block from `from` up that the disk has, readable or not. A commit alone does not
+    /// count: it can outlast its pruned block, in the next segment.
+    pub fn lowest(&self, from: Height) -> Option<Height> {
+        let whole = self.whole.overlapping(from.0..u64::MAX).next();
+        let whole = whole.map(|run| Height(run.start).max(from));
         let lost = self.lost_blocks.values().map(|block| block.height);
-        lost.chain(self.lost_commits.keys().next().copied()).chain(whole).min()
+        let lost = lost.chain(self.lost_commits.keys().copied()).filter(|&height| height >= from);
+        lost.chain(whole).min()
     }
 
     /// Brings `whole`, `bare` and `uncommitted` in line after a change to this height or block.

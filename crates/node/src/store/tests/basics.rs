@@ -232,12 +232,12 @@ fn a_commit_that_outlasts_its_pruned_block_is_not_the_lowest_block() {
     machine.run(async |store| {
         store.commit(blocks[0].header(), None).await;
         store.keep(&blocks[1..]).await;
-        assert_eq!(store.lowest(), Some(Height(1)));
+        assert_eq!(store.lowest(Height(1)), Some(Height(1)));
         store.prune(Height(2)).await;
     });
     machine.run(async |store| {
         assert!(store.header(Height(1)).await.is_some() && !store.holds(&blocks[0]).await);
-        assert_eq!(store.lowest(), Some(Height(2)));
+        assert_eq!(store.lowest(Height(1)), Some(Height(2)));
     });
 }
 

@@ -39,7 +39,7 @@ fn the_index_does_not_grow_with_the_history_and_every_block_is_still_found() {
     let (mut machine, blocks) = (Machine::new(), chain(400, 2, 3));
     let read_all = async |store: &Store| {
         assert!(is_small(store), "the index has grown");
-        assert_eq!((store.heights(), store.lowest()), (Some((1, 400)), Some(Height(1))));
+        assert_eq!((store.heights(), store.lowest(Height(1))), (Some((1, 400)), Some(Height(1))));
         for block in blocks.iter().cycle().step_by(37).take(400) {
             check(store, block).await;
             assert_eq!(store.find(&transfer(block.height().0, 99)).await, Search::Absent);
@@ -90,7 +90,7 @@ fn closed_pages_are_pruned_exactly_and_never_too_soon() {
         let bytes = store.bytes();
         store.prune(Height(45)).await;
         assert!(store.bytes() < bytes);
-        assert_eq!((store.heights(), store.lowest()), (Some((45, 200)), Some(Height(45))));
+        assert_eq!((store.heights(), store.lowest(Height(1))), (Some((45, 200)), Some(Height(45))));
         assert!(
             store.header(Height(44)).await.is_none() && store.header(Height(3)).await.is_none()
         );
