@@ -193,6 +193,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-statement-skips-lines.md](bug-statement-skips-lines.md) | A statement skipped lines between two honest followers |
 | [bug-statements-of-another-chain.md](bug-statements-of-another-chain.md) | A follower that lost its blocks went on serving the statements of the chain that it had been on |
 | [bug-statements-unbounded.md](bug-statements-unbounded.md) | A follower's retention did not bound its statements |
+| [bug-test-expects-a-key-to-be-used.md](bug-test-expects-a-key-to-be-used.md) | A test expected a validator to check a signature that it need not |
 | [bug-test-pauses-a-second-validator.md](bug-test-pauses-a-second-validator.md) | A test paused an honest validator while a liar's term still needed its vote |
 | [bug-tls-key-in-log.md](bug-tls-key-in-log.md) | A TLS key that had lost its line breaks was written to the log |
 | [bug-top-ups-trust-one-node.md](bug-top-ups-trust-one-node.md) | One liar could stop the top-up example, or make it fail |

@@ -269,3 +269,4 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `known_bug_payments_stop_while_a_liar_withholds_its_votes_and_an_honest_disk_is_very_slow`, which is new | Expected to fail | Split. It must pass for a liar that casts no votes, and is expected to fail for one that never finalizes | Half was fixed | Accepted. The same scene and bounds |
 | `a_dead_leader_is_soon_complained_of_though_the_last_syncs_were_very_slow`, which is new | Demanded a complaint | As `…soon_evicted…` it also demands the eviction | It passed while real nodes still waited | Accepted |
 | `known_bug_a_validator_that_is_not_heard_says_that_it_votes`, `known_bug_payments_stop_while_every_sync_takes_a_second` and `known_bug_a_connection_is_charged_only_for_what_its_table_can_keep` | Expected to fail | Renamed, and must pass | Fixed | Accepted. The bodies are the same or stricter |
+| `use_key`, in the two tests of damaged keys | One transfer reached the validator in a peer's batch | 20 do, one after another | [The validator need not check any one](bug-test-expects-a-key-to-be-used.md) | Accepted. The assertions are the same. A node that noticed only some of the batches that it checks could now pass, and the failure becomes unlikely, not impossible |

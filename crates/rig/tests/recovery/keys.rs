@@ -18,6 +18,8 @@ use crate::{
     trial::{MARKED, Trial},
 };
 
+const PEERS_BATCHES: usize = 20;
+
 /// How validator 0 comes to use the damaged key.
 #[derive(Clone, Copy, Debug)]
 enum Use {
@@ -84,21 +86,34 @@ async fn a_validator_with_a_damaged_key_in_memory_blames_no_one_and_repairs_itse
 /// Fails if validator 0 says anything false of the account or its transfer.
 async fn use_key(trial: &Trial, way: Use, account: AccountId, key: &SecretKey) -> Result<()> {
     let client = others(trial)?;
-    let unsigned = client.new_transfer(account, Payee::Account(AccountId(2)), Amount(5));
-    let signed = unsigned.sign(&trial.spec, key);
+    let sign = || {
+        let unsigned = client.new_transfer(account, Payee::Account(AccountId(2)), Amount(5));
+        unsigned.sign(&trial.spec, key)
+    };
+    let pay = async |signed| {
+        ensure!(trial.clients.deliver_through(&client, vec![signed]).await[0].position().is_some());
+        Ok(())
+    };
+    let signed = sign();
     match way {
         Use::Submission => {
             let refusal = refusal(trial, signed).await;
             ensure!(refusal.is_none_or(Code::is_retryable), "it refused with {refusal:?}");
         }
-        Use::PeersBatch => {}
+        // A validator that lags for a moment gets a block only once it is committed, and then checks no
+        // signature. So the account pays in several blocks.
+        Use::PeersBatch => {
+            for _ in 0..PEERS_BATCHES {
+                pay(sign()).await?;
+            }
+            return Ok(());
+        }
         Use::Read => {
             let told = trial.nodes[0].account(account, AccountQuery::default()).await;
             ensure!(!told.is_ok_and(|told| told.key != key.public()), "it served a false key");
         }
     }
-    ensure!(trial.clients.deliver_through(&client, vec![signed]).await[0].position().is_some());
-    Ok(())
+    pay(signed).await
 }
 
 /// Why validator 0 does not accept the transfer.
