@@ -11,10 +11,13 @@ with the `choice` line refuses such a folder.
 **Fix.** The recipe leaves that follower running, halted, until a new one has fetched the old blocks from it. Each is checked against the chosen chain's hashes.
 The node says the same when it refuses the folder, and so does the runbook for `AbandonedChain`.
 
-**Open,** if the chosen chain's own first blocks were pruned and no node has them. A second tester found that the new follower then never fetches the shared ones, since a gap is filled from its top down.
-Nothing is deleted, and the halted follower goes on serving them: keep it. A fix would take the gap's headers from `data/headers`. It has not been tried.
-`known_bug_a_choice_keeps_the_shared_history_though_the_chosen_chain_has_lost_its_beginning` shows it.
+A second tester found that the new follower never fetched the shared blocks if the chosen chain's own first ones had been pruned. A gap was filled only from its top down, each header proved by its
+child or by a finalization, and below a choice no finalization is trusted. Such a gap is now also filled from its bottom up (`Upkeep::fetch_shared_headers`). A peer's headers are taken, with their
+finalizations, for as long as they equal those in `data/headers`, which hashes tie to the chosen chain.
 
-**Cost.** One more follower for a while.
+**Cost.** One more follower for a while. While a gap below a choice stays, each try at it makes one more fetch, which fails. Not measured. If the last shared blocks were committed only through a
+descendant on the other chain, the new follower has them but no certificate for them, until the chosen chain's next blocks turn up.
 
 **Tests.** `a_choice_keeps_the_history_that_only_the_other_chains_follower_has` follows the new recipe, which works with the old programs too. `after_a_choice_the_other_chain_is_reported_and_halts_only_the_node_that_has_it` demands the message.
+`a_choice_keeps_the_shared_history_though_the_chosen_chain_has_lost_its_beginning`, once a `known_bug_` test, runs the second case, and
+`after_a_choice_just_the_shared_blocks_are_taken_from_a_holder_of_the_other_chain` tries it with the fork at several heights.

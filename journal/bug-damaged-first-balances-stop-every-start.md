@@ -6,11 +6,9 @@ Found by an outside reviewer. It broke R1.
 
 **Cause.** The file was checked at every start.
 
-**Fix.** A node with a snapshot warns, and starts. One that must begin from genesis still ends, since it has no state to begin from, and says to copy the file from any operator.
+**Fix.** A node with a snapshot warns, and starts. One without fetches a peer's (`Syncer::restart_from_peers`). Until some peer has one, its log and its `activity` say to copy the file from any operator.
 
-**Cost.** A warning that is ignored becomes a stop later, if the node loses its snapshots.
+**Cost.** A wrong file at a network's launch no longer ends the node with code 1. It waits, counts among the f, and raises `NotVoting`. On a quiet chain the first snapshot can be 32 times `snapshot_interval` away.
 
-**Open.** A node with no snapshot still ends, though its peers have one that it could start from. R1 allows that only for `accounts.keys`. No fix was tried.
-`known_bug_a_node_with_damaged_first_balances_and_no_snapshot_starts_from_a_peers` is expected to fail.
-
-**Tests.** `damaged_first_balances_stop_only_a_node_without_a_snapshot_which_says_what_to_do` in `crates/cli/tests/operating/data_folder.rs`.
+**Tests.** `damaged_first_balances_stop_no_node_and_one_without_a_snapshot_starts_from_a_peers`, which takes in `known_bug_a_node_with_damaged_first_balances_and_no_snapshot_starts_from_a_peers`,
+and `first_balances_that_do_not_belong_to_genesis_are_not_used_and_the_node_says_so`.

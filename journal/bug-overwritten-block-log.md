@@ -1,11 +1,16 @@
-# A node whose block log is all overwritten stops at every start
+# A node whose block log was all overwritten stopped at every start
 
-Found by an independent tester. It breaks R1 and R2.
+Found by an independent tester. It broke R1 and R2.
 
-**How it showed.** With every file in `data/blocks` zeroed in place, each start ended with "its files are of another network or data format", which was false and gave no remedy. No data is lost that the peers lack, and no answer is wrong.
+**How it showed.** With every file in `data/blocks` zeroed in place, each start ended with "its files are of another network or data format". No data was lost that the peers lacked, and no answer was wrong.
 
-**Cause.** With no label and no valid record, the store cannot tell damage from another network's folder, which it must not change.
+**Cause.** With no label and no valid record, the store could not tell damage from another network's folder, which it must not change. `data/owner` cannot settle it, since it names a key, which may have
+served on another network.
 
-**Open.** The message now gives both causes, and says to move `data` aside. `data/owner` cannot settle it, since it names a key, which may have served on another network. Going by `first-block`, which does name the chain, was not tried for lack of time.
+**Fix.** Each start leaves an empty file in `data/blocks-label`, named after the log's format and network. Overwriting files does not change their names, so a lost label is written again if that name is there.
+The ruined files are left alone, and their blocks are fetched from peers. `data/first-block` was not used: it may be overwritten too, and a node that joined after a choice of chains has none.
 
-**Tests.** `known_bug_a_node_whose_block_log_is_all_overwritten_starts`, in `crates/cli/tests/operating/data_folder.rs`.
+**Cost.** One more file, which earlier programs ignore. A folder that was ruined before its first start with this program is still refused, with the advice to move it aside. The ruined files stay until the
+operator removes them.
+
+**Tests.** `a_node_whose_block_log_is_all_overwritten_starts`, once a `known_bug_` test, which also overwrites the whole of `data`, and `a_log_that_is_all_overwritten_is_opened_only_by_its_own_network_and_left_alone`.

@@ -17,13 +17,7 @@ happens meanwhile, the chain stands still for 2 s and four block intervals befor
 A liar that offered blocks which only it had, and then did not supply them, held a vote back for 90 s. Each try at a gap that failed waited 8 s for any silent peer, and the tries ran one after
 another. Now twelve take their first step at once, and only those that got something go on. The tester's run then took 66 s.
 
-**Open,** as to the rest of that wait. Every fetch that fails still waits 4 s for a peer that is down or withholds its answer, twice for each try, and it takes three empty rounds to give a gap up. A limit on the
-whole wait would let a liar make the validator vote while one honest peer still has the last copy. A shorter wait for silent peers would change every fetch, and was not tried. No promise is broken, since
-the validator votes as soon as the chain needs it. `known_bug_a_round_that_brings_nothing_does_not_wait_for_a_peer_that_is_down` is expected to fail.
-
-**Open,** too: a liar can slow the refill of headers in proportion to the chain's age. One header counts as a good answer to a request for 1,024, and a peer is slow only after 800 ms. So a liar that gives one
-after 700 ms keeps its share of the requests. In the testbed, 49,152 headers then took 21 s, not 0.5 s. Computed for four validators, that is half an hour for a month's chain and six hours for a year's. No fix was tried: a short answer could send the request on to another peer.
-`known_bug_a_liar_that_gives_one_header_at_a_time_delays_a_long_refill_only_a_few_times` is expected to fail.
+Two more ways to slow a refill have [their own entry](bug-slow-peers-hold-up-a-refill.md).
 
 **Tests.** `a_wiped_validator_says_that_it_votes_only_once_its_history_is_back`. The two exceptions are in `a_wiped_validator_votes_before_its_history_is_back_if_the_chain_needs_it`
 and `a_gap_that_nobody_can_fill_keeps_no_validator_from_voting`. The liar is in `a_liar_that_offers_every_gap_and_supplies_nothing_costs_a_round_only_one_failed_try`.

@@ -270,3 +270,8 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `a_dead_leader_is_soon_complained_of_though_the_last_syncs_were_very_slow`, which is new | Demanded a complaint | As `…soon_evicted…` it also demands the eviction | It passed while real nodes still waited | Accepted |
 | `known_bug_a_validator_that_is_not_heard_says_that_it_votes`, `known_bug_payments_stop_while_every_sync_takes_a_second` and `known_bug_a_connection_is_charged_only_for_what_its_table_can_keep` | Expected to fail | Renamed, and must pass | Fixed | Accepted. The bodies are the same or stricter |
 | `use_key`, in the two tests of damaged keys | One transfer reached the validator in a peer's batch | 20 do, one after another | [The validator need not check any one](bug-test-expects-a-key-to-be-used.md) | Accepted. The assertions are the same. A node that noticed only some of the batches that it checks could now pass, and the failure becomes unlikely, not impossible |
+| `known_bug_a_choice_keeps_the_shared_history…` | Expected to fail: block 1 is served after 150 more blocks | Renamed. It waits for the gap to begin above the shared blocks, stops their holder, and compares every hash | Fixed. A count of blocks is a speed | Not yet checked. |
+| `damaged_first_balances_stop_only_a_node_without_a_snapshot…` and `known_bug_a_node_with_damaged_first_balances…` | The first demanded that a node without a snapshot ends | One test, in which both nodes come to vote, and the log has the advice | The first pinned the bug | Not yet checked. |
+| `files_that_do_not_belong_to_genesis_are_refused` | Two kinds of wrong `accounts.balances` end the node | Moved to `first_balances_that_do_not_belong_to_genesis_are_not_used…`: four nodes say so, do not vote, and begin once the file is right | It pinned the bug | Not yet checked. |
+| `known_bug_a_node_whose_block_log_is_all_overwritten_starts` | Expected to fail: alone, it answers | Renamed. Among its peers it votes and has block 1 again, also with all of `data` overwritten | Fixed | Not yet checked. |
+| `known_bug_a_round_that_brings_nothing…` and `known_bug_a_liar_that_gives_one_header…` | Expected to fail | Renamed, with the same bounds. The second's chatter moved to the testbed | Fixed | Not yet checked. |

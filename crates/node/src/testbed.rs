@@ -29,6 +29,7 @@ use tollway_protocol::{
 use crate::{
     Host, Workers,
     chain::ChainHandle,
+    limits,
     metrics::Metrics,
     p2p::{
         Channel, Directory, Inbox, Link, Numbered, Outbox, PeerId, Peers, Request, Response, To,
@@ -128,6 +129,19 @@ impl Testbed {
         let followers = has_follower.then_some(follower);
         let directory = Directory::new(&self.spec, followers.as_slice()).unwrap();
         Peers::start(self.host.clone(), Link { directory, outbox, inboxes }, me, &self.spec)
+    }
+
+    /// Has every peer heard from all the time, as on a real network. Silent ones would be asked last.
+    pub fn keep_in_touch(&self, peers: &Peers) {
+        let (host, peers) = (self.host.clone(), peers.clone());
+        self.host.spawn("chatter", async move {
+            loop {
+                for peer in peers.others() {
+                    peers.ask(peer, Request::FirstBlock, limits::FETCH_TIMEOUT).await;
+                }
+                host.sleep(limits::PEER_SILENCE / 4).await;
+            }
+        });
     }
 
     /// An empty chain, which never becomes current.

@@ -10,6 +10,7 @@ use std::{
 
 use tempfile::tempdir;
 use tollway_client::{Answer, Node};
+use tollway_protocol::Height;
 use tollway_rig::local::LocalNetwork;
 
 use crate::{
@@ -158,7 +159,7 @@ fn damage_first_balances(network: &LocalNetwork) {
 }
 
 #[tokio::test]
-async fn damaged_first_balances_stop_only_a_node_without_a_snapshot_which_says_what_to_do() {
+async fn damaged_first_balances_stop_no_node_and_one_without_a_snapshot_starts_from_a_peers() {
     let root = tempdir().unwrap();
     let mut network = running_network(root.path(), "--snapshot-interval 100ms").await;
     // A snapshot is finished before the next is begun.
@@ -167,56 +168,29 @@ async fn damaged_first_balances_stop_only_a_node_without_a_snapshot_which_says_w
     eventually("it has a snapshot", async || (snapshots() > 1).then_some(())).await;
     (0..2).for_each(|node| network.kill(node));
     damage_first_balances(&network);
-
-    fs::remove_dir_all(network.data_path(1)).unwrap();
-    fail(root.path(), "node --dir network/node-1", "Copy the file from any operator");
     network.start(0).unwrap();
     network.wait_for(0, |status| status.voting).await.unwrap();
-}
 
-/// It asks no peer for a snapshot: `journal/bug-damaged-first-balances-stop-every-start.md`.
-#[tokio::test]
-#[should_panic(expected = "the node stops, though its peers have snapshots")]
-async fn known_bug_a_node_with_damaged_first_balances_and_no_snapshot_starts_from_a_peers() {
-    let root = tempdir().unwrap();
-    let mut network = running_network(root.path(), "--snapshot-interval 100ms").await;
-    let snapshots =
-        || fs::read_dir(network.data_path(0).join("snapshots")).map_or(0, Iterator::count);
-    eventually("a peer has a snapshot", async || (snapshots() > 1).then_some(())).await;
-    network.kill(1);
-    damage_first_balances(&network);
     fs::remove_dir_all(network.data_path(1)).unwrap();
-
     network.start(1).unwrap();
-    eventually("the node votes or ends", async || {
-        let has_ended = network.process(1).unwrap().exit().unwrap().is_some();
-        (has_ended || network.probe(1).status().await.is_ok_and(|it| it.voting)).then_some(())
-    })
-    .await;
-    let log = fs::read_to_string(network.log_path(1)).unwrap();
-    assert!(
-        !log.contains("has no snapshot to start from"),
-        "the node stops, though its peers have snapshots"
-    );
-    assert!(network.process(1).unwrap().exit().unwrap().is_none(), "{log}");
+    network.wait_for(1, |status| status.voting).await.unwrap();
+    assert!(network.log(1).contains("Copy the file from any operator"));
 }
 
-/// Nothing in the log tells this from another network's: `journal/bug-overwritten-block-log.md`.
 #[tokio::test]
-#[should_panic(expected = "the node stops, and says to move its data aside")]
-async fn known_bug_a_node_whose_block_log_is_all_overwritten_starts() {
-    let root = tempdir().unwrap();
-    let (mut network, _) = stopped_network(root.path()).await;
-    for (path, bytes) in files(&network.data_path(0).join("blocks")) {
-        fs::write(path, vec![0; bytes.len()]).unwrap();
+async fn a_node_whose_block_log_is_all_overwritten_starts() {
+    // The rest of the folder may be overwritten too.
+    for folder in ["blocks", ""] {
+        let root = tempdir().unwrap();
+        let (mut network, ledger) = stopped_network(root.path()).await;
+        let data = network.data_path(1);
+        for (path, bytes) in files(&data.join(folder)) {
+            fs::write(path, vec![0; bytes.len()]).unwrap();
+        }
+        network.start_all().unwrap();
+        let last = ledger.keys().last().unwrap().height;
+        network.wait_for(1, |it| it.voting && it.ordered_height > last).await.unwrap();
+        eventually("its history is back", async || network.probe(1).block(Height(1)).await.ok())
+            .await;
     }
-    network.start(0).unwrap();
-    eventually("the node answers or ends", async || {
-        let has_ended = network.process(0).unwrap().exit().unwrap().is_some();
-        (has_ended || network.probe(0).status().await.is_ok()).then_some(())
-    })
-    .await;
-    let log = fs::read_to_string(network.log_path(0)).unwrap();
-    assert!(!log.contains("move data aside"), "the node stops, and says to move its data aside");
-    assert!(network.process(0).unwrap().exit().unwrap().is_none(), "{log}");
 }

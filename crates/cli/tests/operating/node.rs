@@ -6,11 +6,13 @@ use std::{
 
 use tempfile::tempdir;
 use tollway_node::process::{self, Config, Folder, Options, TlsFiles};
-use tollway_protocol::{Hash, Height, SecretKey, encode};
+use tollway_protocol::{Hash, Height, SecretKey, api::Status, encode};
 
 use crate::program::{UNKNOWN, eventually, exit_of, exit_with, fail, network, running_network};
 
 const NODE: &str = "node --dir network/node-0";
+
+type Damage = fn(&mut Vec<u8>);
 
 #[test]
 fn a_mistake_in_the_configuration_is_reported_by_name() {
@@ -42,15 +44,8 @@ fn a_mistake_in_the_configuration_is_reported_by_name() {
 fn files_that_do_not_belong_to_genesis_are_refused() {
     let root = tempdir().unwrap();
     let network = network(root.path(), "");
-    type Damage = fn(&mut Vec<u8>);
-    let cases: [(&str, Damage, &str); 5] = [
+    let cases: [(&str, Damage, &str); 3] = [
         ("accounts.keys", |bytes| bytes[99] ^= 1, "accounts.keys is not the file"),
-        ("accounts.balances", |bytes| bytes.truncate(8), "accounts.balances is not the file"),
-        (
-            "accounts.balances",
-            |bytes| (bytes[0], bytes[8]) = (bytes[0] + 1, bytes[8] - 1),
-            "genesis",
-        ),
         ("genesis.json", |bytes| *bytes = br#"{"version": 3}"#.into(), "protocol version 3"),
         ("node-0/node.key", |bytes| bytes.truncate(9), "64 hexadecimal digits"),
     ];
@@ -63,6 +58,35 @@ fn files_that_do_not_belong_to_genesis_are_refused() {
         fail(root.path(), NODE, expected);
         fs::write(&path, sound).unwrap();
     }
+}
+
+/// No node has a snapshot, so all four would begin a chain with the wrong balances if they took them.
+#[tokio::test]
+async fn first_balances_that_do_not_belong_to_genesis_are_not_used_and_the_node_says_so() {
+    let root = tempdir().unwrap();
+    let mut network = network(root.path(), "");
+    let path = network.folder().path().join("accounts.balances");
+    let sound = fs::read(&path).unwrap();
+    let cases: [Damage; 2] =
+        [|bytes| bytes.truncate(8), |bytes| (bytes[0], bytes[8]) = (bytes[0] + 1, bytes[8] - 1)];
+    for damage in cases {
+        let mut damaged = sound.clone();
+        damage(&mut damaged);
+        fs::write(&path, damaged).unwrap();
+        network.start_all().unwrap();
+        for node in 0..4 {
+            let status = eventually("it says what is wrong", async || {
+                let status: Status = network.probe(node).json("/v1/status").await.ok()?;
+                status.activity.contains("accounts.balances is not the file").then_some(status)
+            })
+            .await;
+            assert_eq!((status.voting, status.ordered_height), (false, Height::GENESIS));
+        }
+        (0..4).for_each(|node| network.kill(node));
+    }
+    fs::write(&path, sound).unwrap();
+    network.start_all().unwrap();
+    network.wait_until_committing().await.unwrap();
 }
 
 #[test]

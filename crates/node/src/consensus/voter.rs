@@ -14,9 +14,10 @@ use super::{Deriver, Standing};
 use crate::{
     Host, Priority,
     chain::ChainHandle,
-    lanes::{Fetcher, Lanes, Urgency},
+    lanes::{Fetcher, Lanes},
     limits,
     metrics::Metrics,
+    p2p::Urgency,
     store::Store,
     sync::Finalizations,
 };

@@ -11,20 +11,11 @@ use tollway_protocol::{Batch, Block, CompactBlock, Hash, Height, limits::TRANSFE
 use super::{Lanes, Shared};
 use crate::{
     Priority, limits,
-    p2p::{Request, Response},
+    p2p::{Request, Response, Urgency},
 };
 
 #[derive(Clone)]
 pub struct Fetcher(Lanes);
-
-/// Why a block is wanted, which decides how long to wait for whom.
-#[derive(Clone, Copy)]
-pub enum Urgency {
-    /// It has just been notarized, so this node is probably about to derive it.
-    Recent,
-    /// It was committed a while ago.
-    History,
-}
 
 impl Urgency {
     fn grace(self) -> Duration {
@@ -38,13 +29,6 @@ impl Urgency {
         match self {
             Self::Recent => usize::MAX,
             Self::History => limits::FETCHES_A_BLOCK,
-        }
-    }
-
-    pub fn hedge_delay(self) -> Duration {
-        match self {
-            Self::Recent => limits::PROPOSAL_HEDGE_DELAY,
-            Self::History => limits::HISTORY_HEDGE_DELAY,
         }
     }
 }
@@ -82,7 +66,7 @@ impl Fetcher {
                 host.sleep(urgency.grace()).await;
             }
             let request = || Request::CompactBlock(hash, height);
-            peers.fetch(peers.shuffled(), request, urgency.hedge_delay(), accept).await
+            peers.fetch(urgency, request, accept).await
         };
         select! {
             block = self.derived(hash) => Some(block.compact().clone()),
@@ -166,7 +150,7 @@ impl Fetcher {
             got.extend(sound.into_iter().map(|batch| (batch.digest(), Some(batch))));
             wanted.iter().map(|(number, digest)| Some((*number, got[digest].clone()?))).collect()
         };
-        peers.fetch(peers.shuffled(), request, urgency.hedge_delay(), accept).await
+        peers.fetch(urgency, request, accept).await
     }
 }
 

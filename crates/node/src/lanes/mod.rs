@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
 use tollway_core::lanes::{self, Action, Check, Config, Cut, Event, Forgery, Named, Repair};
 use tollway_protocol::{Block, ChainSpec, api::Hex, encode};
 
-pub use self::fetch::{Fetcher, Urgency};
+pub use self::fetch::Fetcher;
 use crate::{
     Host, Priority, Watch,
     executor::Executor,

@@ -62,6 +62,9 @@ pub const FETCH_PEERS_A_STEP: usize = 4;
 /// For how long a peer that kept a request waiting is asked after the others.
 pub const STALLER_MEMORY: Duration = Duration::from_secs(30);
 
+/// Peers that supply history within this time are asked equally often, which spreads the load.
+pub const QUICK_ANSWER: Duration = Duration::from_millis(20);
+
 /// The pause after a peer says that it lacks the data, which may still be on its way there.
 pub const FETCH_PAUSE: Duration = Duration::from_millis(5);
 

@@ -1,5 +1,6 @@
 //! Talking to other nodes: one-way messages, and requests that expect an answer.
 
+mod fetch;
 mod inbound;
 mod link;
 mod message;
@@ -16,8 +17,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use commonware_macros::select;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::StreamExt;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
@@ -25,10 +25,12 @@ use tollway_core::lanes::LaneLimits;
 use tollway_protocol::{ChainSpec, Timestamp, decode, encode};
 
 use self::{
+    fetch::Conduct,
     inbound::Inbound,
     unanswered::{Asked, Unanswered},
 };
 pub use self::{
+    fetch::Urgency,
     link::{Channel, Directory, Inbox, Link, Outbox, PeerId, To, bridge},
     message::{Numbered, Request, Response, SnapshotRequest, VoteReport},
     rate_limit::RateLimit,
@@ -47,8 +49,7 @@ struct Shared {
     inbound: Inbound,
     inboxes: Mutex<Vec<Option<Inbox>>>,
     last_heard_ms: Arc<[AtomicU64]>,
-    /// When each peer last kept a fetch waiting.
-    stalled_at: Mutex<Vec<Option<Timestamp>>>,
+    conduct: Mutex<Vec<Conduct>>,
     unanswered: Mutex<Unanswered>,
     sent: Counter,
 }
@@ -83,7 +84,7 @@ impl Peers {
             outbox,
             inbound,
             inboxes,
-            stalled_at: Mutex::new(vec![None; last_heard_ms.len()]),
+            conduct: Mutex::new(vec![Conduct::default(); last_heard_ms.len()]),
             last_heard_ms,
             unanswered: Mutex::new(Unanswered::new(host.clock())),
             sent: host.metric("sent_bytes", "Bytes addressed to peers", Counter::default()),
@@ -113,18 +114,6 @@ impl Peers {
     pub fn others(&self) -> impl Iterator<Item = PeerId> + use<> {
         let me = self.me();
         (0..self.0.last_heard_ms.len() as u16).map(PeerId).filter(move |&peer| peer != me)
-    }
-
-    /// Every other node, followers included: in random order, but the silent and the slow last.
-    pub fn shuffled(&self) -> Vec<PeerId> {
-        let mut others: Vec<_> = self.others().collect();
-        let (host, stalled_at) = (&self.0.host, self.0.stalled_at.lock());
-        let now = host.now();
-        let stalls = |peer: PeerId| {
-            stalled_at[peer.index()].is_some_and(|at| now.since(at) < limits::STALLER_MEMORY)
-        };
-        others.sort_by_cached_key(|&peer| (self.is_silent(peer), stalls(peer), host.random()));
-        others
     }
 
     pub fn last_heard(&self, peer: PeerId) -> Timestamp {
@@ -182,44 +171,12 @@ impl Peers {
         // The caller may stop waiting at any point.
         scopeguard::defer!(self.0.unanswered.lock().stop_waiting((peer, number)));
         self.send(To::One(peer), Channel::Requests, encode(&Numbered { number, body: request }));
-        let bytes = self.0.host.timeout(limit, response).await?.ok()?;
-        Some(decode(&bytes).unwrap_or(Response::Nothing))
-    }
-
-    /// Asks node after node until `accept` takes an answer, or all have been asked. `request` is
-    /// made afresh for each, so it can leave out what earlier answers supplied.
-    ///
-    /// If a peer has not answered after `hedge_delay`, the next is asked as well. The delay grows
-    /// with the requests outstanding, in case all peers are merely busy. Their number has no cap,
-    /// since a few faulty peers could fill it.
-    pub async fn fetch<T, Accepted: Future<Output = Option<T>>>(
-        &self,
-        peers: Vec<PeerId>,
-        request: impl Fn() -> Request,
-        hedge_delay: Duration,
-        accept: impl Fn(Response) -> Accepted,
-    ) -> Option<T> {
-        let mut unasked = peers.into_iter().filter(|&peer| peer != self.me());
-        let mut waiting = FuturesUnordered::new();
-        loop {
-            let next = unasked.next();
-            waiting.extend(next.map(|peer| self.ask(peer, request(), limits::FETCH_TIMEOUT)));
-            let pause =
-                hedge_delay * waiting.len().div_ceil(limits::FETCH_PEERS_A_STEP).max(1) as u32;
-            let response = select! {
-                response = waiting.next() => response?,
-                _ = self.0.host.sleep(pause) => {
-                    if let Some(peer) = next {
-                        self.0.stalled_at.lock()[peer.index()] = Some(self.0.host.now());
-                    }
-                    continue;
-                },
-            };
-            if let Some(accepted) = accept(response.unwrap_or(Response::Nothing)).await {
-                return Some(accepted);
-            }
-            self.0.host.sleep(limits::FETCH_PAUSE).await;
-        }
+        let sent_at = self.0.host.now();
+        let Some(bytes) = self.0.host.timeout(limit, response).await else {
+            self.0.conduct.lock()[peer.index()].missed_at = sent_at;
+            return None;
+        };
+        Some(decode(&bytes.ok()?).unwrap_or(Response::Nothing))
     }
 
     /// Answers a request. Returns the bytes sent.
@@ -303,24 +260,6 @@ mod tests {
             let ask = |_| peers.ask(PeerId(1), Request::Progress, limits::FETCH_TIMEOUT);
             let count = 2 * limits::UNASKED_BURST_BYTES / limits::MESSAGE_COST_BYTES;
             assert!(join_all((0..count).map(ask)).await.iter().all(Option::is_some));
-        });
-    }
-
-    #[test]
-    fn peers_that_stall_hold_a_fetch_up_for_less_than_a_timeout_and_only_once() {
-        Testbed::run(13, 3, async |testbed| {
-            let peers = testbed
-                .peers(|peer, _| ready((peer == PeerId(12)).then_some(Response::Kept(Vec::new()))));
-            let accept = async |response| matches!(response, Response::Kept(_)).then_some(());
-            for _ in 0..20 {
-                let began = testbed.host.clock();
-                let hedge_delay = limits::PROPOSAL_HEDGE_DELAY;
-                let fetch =
-                    peers.fetch(peers.shuffled(), || Request::Progress, hedge_delay, accept);
-                assert_eq!(fetch.await, Some(()));
-                assert!(testbed.host.since(began) < limits::FETCH_TIMEOUT);
-            }
-            assert!(testbed.requests_sent() <= 20 + 11);
         });
     }
 }

@@ -190,9 +190,9 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
     let mistake = || format!("a mistake in {}", Config::path(dir).display());
     config.check(&spec, secret.identity.public()).with_context(mistake)?;
     let History { retention, first_height, snapshot_interval, .. } = config.history;
-    // Only a node without a snapshot needs them, and that one stops when it finds them wrong.
+    // Only a node without a snapshot needs them, and that one can do with a peer's.
     let genesis_balances = folder.account_balances(spec.genesis()).unwrap_or_else(|error| {
-        tracing::warn!("{error:#}. Until then this node can start only from a snapshot of its own");
+        tracing::warn!("{error:#}. Until then this node can start only from a snapshot");
         Default::default()
     });
     Ok(Setup {

@@ -117,14 +117,19 @@ pub struct Unstarted {
     leftovers: Leftovers,
     jobs: mpsc::Receiver<Job>,
     next_number: u32,
+    /// Where to keep a copy of the label.
+    copies: Option<Box<dyn Disk>>,
 }
 
 impl Unstarted {
     /// Never returns if the disk refuses.
     pub async fn start(self) -> Store {
-        let Self { store, leftovers, jobs, next_number } = self;
+        let Self { store, leftovers, jobs, next_number, copies } = self;
         let start = async {
             store.log.finish_loading(leftovers).await?;
+            if let Some(copies) = copies {
+                open::copy_label(&*copies, store.log.spec.id()).await?;
+            }
             Writer::start(store.log.clone(), jobs, next_number).await
         };
         match start.await {
@@ -167,10 +172,12 @@ impl Store {
         let staging_credit_bytes = retention.map_or(0, |_| STORE_STAGING_CREDIT_BYTES);
         let sizes = Sizes { staging_credit_bytes, ..Sizes::REAL };
         let load = async {
+            let copies = disk::partition(context.child("label"), open::COPY_PARTITION);
             let disk = disk::partition(context, PARTITION);
+            open::restore_label(&*disk, &*copies, spec.id()).await?;
             let loaded = Self::try_load(disk, sizes, host.clone(), spec).await?;
             loaded.store.log.check_one_chain(&loaded.leftovers).await?;
-            Ok(loaded)
+            Ok(Unstarted { copies: Some(copies), ..loaded })
         };
         or_stop(&host, load).await
     }
@@ -245,7 +252,7 @@ impl Store {
         let (queries, inbox) = Queries::new();
         let store = Self { log, jobs, unfingerprinted, queries };
         host.spawn("store_searches", store.clone().answer_queries(inbox));
-        Ok(Unstarted { store, leftovers, jobs: queue, next_number })
+        Ok(Unstarted { store, leftovers, jobs: queue, next_number, copies: None })
     }
 
     /// A hint that this lane's batch will be in a block. Writing it now shortens that [`Self::put`].

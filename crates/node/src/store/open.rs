@@ -90,6 +90,33 @@ pub async fn write_label(disk: &dyn Disk, network: Hash) -> Result<(), DiskError
     file.sync().await
 }
 
+/// The folder with an empty file that is named after the label. Overwriting files cannot damage that.
+pub const COPY_PARTITION: &str = "blocks-label";
+
+fn copy_name(network: Hash) -> Vec<u8> {
+    Label { version: FORMAT_VERSION, network }.checksum().0.into()
+}
+
+/// Writes a lost label again, if its copy shows that the log was of this version and network.
+pub async fn restore_label(
+    disk: &dyn Disk,
+    copies: &dyn Disk,
+    network: Hash,
+) -> Result<(), OpenError> {
+    if !check_label(disk, network).await? && copies.names().await?.contains(&copy_name(network)) {
+        write_label(disk, network).await?;
+    }
+    Ok(())
+}
+
+pub async fn copy_label(copies: &dyn Disk, network: Hash) -> Result<(), DiskError> {
+    let name = copy_name(network);
+    if !copies.names().await?.contains(&name) {
+        copies.open(&name).await?.0.sync().await?;
+    }
+    Ok(())
+}
+
 /// The segments on the disk, oldest first.
 pub async fn list(disk: &dyn Disk, network: Hash) -> Result<Vec<SegmentName>, OpenError> {
     let names = disk.names().await?;

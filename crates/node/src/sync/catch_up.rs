@@ -21,9 +21,12 @@ use tollway_protocol::{Amount, EngineFinalization, Finality, Finalization, Heade
 
 use super::{BlockSource, Finalizations, Snapshots, snapshots::Fetch, source::Missing};
 use crate::{
-    Host, Priority, Watch, chain::ChainHandle, lanes::Urgency, limits, metrics::Metrics,
+    Host, Priority, Watch, chain::ChainHandle, limits, metrics::Metrics, p2p::Urgency,
     watch::or_never,
 };
+
+const NO_STATE: &str = "accounts.balances is not the file that genesis was made from: waiting for a \
+    peer's snapshot. Copy the file from any operator, and restart";
 
 pub struct Syncer {
     pub source: BlockSource,
@@ -244,7 +247,21 @@ impl Syncer {
         self.source.conflicts.disown_foreign(&self.snapshots).await;
         match self.snapshots.load().await {
             Some((state, carrier)) => self.restart_from(state, Some(&carrier)).await,
-            None => self.restart_from(self.genesis().await, None).await,
+            None => match self.genesis().await {
+                Some(state) => self.restart_from(state, None).await,
+                None => self.restart_from_peers().await,
+            },
+        }
+    }
+
+    /// For a node that has no state to start from. Peers may not have saved one yet.
+    async fn restart_from_peers(&mut self) {
+        tracing::error!("{NO_STATE}");
+        while !self.fetch_snapshot(Height::GENESIS).await {
+            if self.fetch.is_none() {
+                self.note(NO_STATE.into());
+            }
+            self.source.host.sleep(limits::BACKFILL_PAUSE).await;
         }
     }
 
@@ -298,7 +315,8 @@ impl Syncer {
         }
     }
 
-    async fn genesis(&self) -> State {
+    /// `None` if the first balances are damaged.
+    async fn genesis(&self) -> Option<State> {
         let (keys, balances) = (self.genesis_keys.clone(), self.genesis_balances.clone());
         let build = move || {
             let balances = balances.as_chunks().0.iter();
@@ -308,14 +326,7 @@ impl Syncer {
         };
         let BlockSource { host, spec, .. } = &self.source;
         let state = host.compute(Priority::Background, build).await;
-        if let Some(state) = state.filter(|state| *state.summary() == spec.genesis().state) {
-            return state;
-        }
-        host.fail(
-            "accounts.balances is not the file that genesis was made from, and this node has no \
-             snapshot to start from. Copy the file from any operator, and start it again",
-        );
-        std::future::pending().await
+        state.filter(|state| *state.summary() == spec.genesis().state)
     }
 
     fn note(&self, activity: String) {

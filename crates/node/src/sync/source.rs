@@ -1,6 +1,6 @@
 //! Finds committed headers and blocks, on this node or on its peers, and proves them.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::Either;
 use tokio::sync::oneshot;
@@ -14,9 +14,9 @@ use super::Conflicts;
 use crate::{
     Host, Priority,
     chain::ChainHandle,
-    lanes::{Fetcher, Urgency},
+    lanes::Fetcher,
     limits,
-    p2p::{Peers, Request, Response},
+    p2p::{Peers, Request, Response, Urgency},
     store::Store,
 };
 
@@ -108,6 +108,25 @@ impl BlockSource {
         self.conflicts.trusts(finalized.view, finalized.hash()).then_some(ancestry)
     }
 
+    /// A peer's headers down to `lowest`, from `top` or from where its chain leaves this node's. The
+    /// lineage has them too, but not the finalizations that their blocks' certificates need.
+    pub async fn headers_in_lineage(&self, lowest: Height, top: Height) -> Option<Ancestry> {
+        let mut ours = BTreeMap::new();
+        for height in (lowest.0..=top.0).map(Height) {
+            ours.insert(height, self.conflicts.lineage.header(height).await?);
+        }
+        let count = ours.len() as u16;
+        let accept = async |response| {
+            let Response::Headers(mut headers) = response else { return None };
+            headers.truncate(count.into());
+            headers.retain(|(header, _)| ours.get(&header.height) == Some(header));
+            headers.last().filter(|(header, _)| header.height == lowest)?;
+            let (spec, anchor) = (self.spec.clone(), Anchor::Hash(headers[0].0.hash()));
+            self.host.compute(Priority::Intake, move || proven(&spec, anchor, headers)).await
+        };
+        self.peers.fetch(Urgency::History, || Request::Headers { top, count }, accept).await
+    }
+
     async fn fetch_headers(&self, top: Height, anchor: Anchor) -> Option<Ancestry> {
         let accept = async |response| {
             let Response::Headers(mut headers) = response else { return None };
@@ -116,8 +135,7 @@ impl BlockSource {
             self.host.compute(Priority::Intake, move || proven(&spec, anchor, headers)).await
         };
         let request = || Request::Headers { top, count: limits::FETCH_HEADERS_MAX };
-        let hedge_delay = self.urgency_below(top.next()).hedge_delay();
-        self.peers.fetch(self.peers.shuffled(), request, hedge_delay, accept).await
+        self.peers.fetch(self.urgency_below(top.next()), request, accept).await
     }
 }
 

@@ -11,17 +11,15 @@ use futures::{
 };
 use tokio::sync::Mutex;
 use tollway_core::{
-    chain::Chain,
+    chain::{Chain, ancestry::Ancestry},
     sync::{FillRound, Refill, is_snapshot_due},
 };
 use tollway_protocol::{Height, limits::TRANSFER_BYTES_MAX};
 
 use super::{BlockSource, Retention, Snapshots};
 use crate::{
-    Watch,
-    lanes::Urgency,
-    limits,
-    p2p::{PeerId, Request, Response},
+    Watch, limits,
+    p2p::{PeerId, Request, Response, Urgency},
 };
 
 type Run = RangeInclusive<Height>;
@@ -123,7 +121,9 @@ impl Upkeep {
             let headers = self.fetch_next_headers(&run, *run.end());
             let blocks = self.fetch_blocks(&run, limits::CATCH_UP_BLOCKS_AHEAD);
             let (headers, blocks) = join(headers, blocks).await;
-            (headers.is_some() || blocks > 0).then_some((run, blocks))
+            let has_begun =
+                headers.is_some() || blocks > 0 || self.fetch_shared_headers(&run).await.is_some();
+            has_begun.then_some((run, blocks))
         };
         let tries = plan(gaps, offers.into_iter().map(|(_, runs)| runs).collect());
         let begun: Vec<_> = stream::iter(tries)
@@ -134,7 +134,11 @@ impl Upkeep {
         let mut round = if may_succeed { FillRound::Failed } else { FillRound::Empty };
         for (run, first_blocks) in begun.into_iter().flatten() {
             self.fetch_headers(&run).await;
-            if first_blocks + self.fetch_blocks(&run, usize::MAX).await > 0 {
+            let mut blocks = first_blocks + self.fetch_blocks(&run, usize::MAX).await;
+            while self.fetch_shared_headers(&run).await.is_some() {
+                blocks += self.fetch_blocks(&run, usize::MAX).await;
+            }
+            if blocks > 0 {
                 round = FillRound::Fetched;
             }
         }
@@ -213,12 +217,35 @@ impl Upkeep {
         conflicts.lineage.stop_if_mixed(&ancestry).await;
         conflicts.fits_own_chain(&ancestry).await.then_some(())?;
         let lowest = ancestry.last()?.0.height;
+        self.store_headers(ancestry, floor).await;
+        Some(lowest)
+    }
+
+    /// Stores the headers of some of the lowest blocks that the run lacks, if those are from before a
+    /// choice of chains. Their holder may be on the other chain, and then nobody knows where in its
+    /// run the two part. So this goes up, for as long as they agree.
+    async fn fetch_shared_headers(&self, run: &Run) -> Option<()> {
+        let BlockSource { store, conflicts, .. } = &self.source;
+        let chosen = conflicts.choice?.height;
+        let lacking = overlap(&(*run.start()..=chosen.min(*run.end())), &self.retention.gaps())?;
+        let lowest = *lacking.start();
+        if store.header(lowest).await.is_some() {
+            return None;
+        }
+        let top = lowest.plus(u64::from(limits::FETCH_HEADERS_MAX) - 1).min(*lacking.end());
+        let ancestry = self.source.headers_in_lineage(lowest, top).await?;
+        conflicts.lineage.stop_if_mixed(&ancestry).await;
+        self.store_headers(ancestry, lowest).await;
+        Some(())
+    }
+
+    async fn store_headers(&self, ancestry: Ancestry, floor: Height) {
+        let store = &self.source.store;
         for (header, finalization) in ancestry {
             if header.height >= floor && store.header(header.height).await.is_none() {
                 store.commit(&header, finalization).await;
             }
         }
-        Some(lowest)
     }
 
     /// Goes up from the bottom of the run, since peers prune from there. Stops at a failure or after
@@ -273,9 +300,10 @@ fn overlap(gap: &Run, runs: &[Run]) -> Option<Run> {
 
 #[cfg(test)]
 mod tests {
-    use std::future::ready;
+    use std::{future::ready, num::NonZeroU8};
 
     use bytes::Bytes;
+    use tollway_core::{chain::ValidBlock, sync::Choice};
     use tollway_protocol::{Header, ValidatorSecret};
 
     use super::*;
@@ -288,11 +316,20 @@ mod tests {
         misbehaviour::Recorder,
         p2p::Peers,
         sync::Conflicts,
-        testbed::Testbed,
+        testbed::{Testbed, ancestors_in},
     };
 
     /// Of a node that has these blocks, and has to keep all.
     async fn upkeep(bed: &Testbed, blocks: &[Header], peers: Peers) -> Upkeep {
+        upkeep_after(None, bed, blocks, peers).await
+    }
+
+    async fn upkeep_after(
+        choice: Option<Choice>,
+        bed: &Testbed,
+        blocks: &[Header],
+        peers: Peers,
+    ) -> Upkeep {
         let (host, spec, store) =
             (bed.host.clone(), bed.spec.clone(), bed.store_with(blocks).await);
         let (chain, metrics) = (bed.chain(), Metrics::new(&host));
@@ -308,7 +345,8 @@ mod tests {
             recorder,
         );
         let folder = |name| partition(bed.context(), name);
-        let conflicts = Conflicts::start(folder, &host, &spec, &peers, &store, &chain, None).await;
+        let conflicts =
+            Conflicts::start(folder, &host, &spec, &peers, &store, &chain, choice).await;
         let setup = Setup {
             spec: spec.clone(),
             secret: ValidatorSecret::from_seed([0; 32]),
@@ -319,7 +357,7 @@ mod tests {
             first_height: Height(1),
             snapshot_interval: 1,
             may_begin: false,
-            choice: None,
+            choice,
         };
         let retention = Retention::new(store.clone(), &setup);
         let snapshots =
@@ -355,6 +393,66 @@ mod tests {
         }
     }
 
+    /// Only validator 1 has old blocks, and it is on the other chain. The rest have the chosen one's headers.
+    #[test]
+    fn after_a_choice_just_the_shared_blocks_are_taken_from_a_holder_of_the_other_chain() {
+        for (fork, held) in [(1, 50), (2, 50), (129, 140), (140, 350), (140, 420), (140, 100)] {
+            Testbed::run(4, 3, async |bed| {
+                let (chain, other) = (bed.headers(400, 0), bed.headers(held, fork));
+                let choice =
+                    Choice { number: NonZeroU8::MIN, height: Height(390), hash: chain[390].hash() };
+                let prove = |header: &Header| {
+                    let is_bare = header.height.0 % 16 != 1;
+                    (header.clone(), (!is_bare).then(|| bed.finality(header.clone()).finalization))
+                };
+                let (theirs, ours): (Ancestry, _) =
+                    (other[1..].iter().map(prove).collect(), chain.clone());
+                let held_by_them = theirs.clone();
+                let peers = bed.peers(move |peer, request| {
+                    let answer = match (peer, request) {
+                        (PeerId(1), Request::Kept { .. }) => {
+                            Some(Response::Kept(vec![(Height(1), Height(held as u64))]))
+                        }
+                        (PeerId(1), Request::Headers { top, count }) => {
+                            let headers = held_by_them.get(..top.0 as usize).unwrap_or_default();
+                            Some(Response::Headers(
+                                headers.iter().rev().take(count.into()).cloned().collect(),
+                            ))
+                        }
+                        (PeerId(1), Request::CompactBlock(hash, _)) => {
+                            let header = other.iter().find(|header| header.hash() == hash).cloned();
+                            header.map(|it| {
+                                Response::CompactBlock(
+                                    ValidBlock::empty(it).block.compact().clone(),
+                                )
+                            })
+                        }
+                        (PeerId(1), _) => None,
+                        (_, request) => ancestors_in(&ours, &request),
+                    };
+                    ready(answer.or(Some(Response::Nothing)))
+                });
+                let upkeep = upkeep_after(Some(choice), &bed, &chain[400..], peers).await;
+                let BlockSource { store, conflicts, .. } = &upkeep.source;
+                conflicts.lineage.until_refilled().await;
+                for _ in 0..2 {
+                    upkeep.fill(&upkeep.retention.gaps()).await;
+                }
+                let shared = held.min(fork as usize - 1);
+                assert_eq!(
+                    upkeep.retention.gaps(),
+                    runs(&[(shared as u64 + 1, 399)]),
+                    "fork at {fork}"
+                );
+                for expected in &theirs[..shared] {
+                    assert_eq!(store.header(expected.0.height).await.as_ref(), Some(expected));
+                }
+                assert_eq!(store.header(Height(shared as u64 + 1)).await, None);
+                assert!(!conflicts.is_halted());
+            });
+        }
+    }
+
     #[test]
     fn a_liar_that_offers_every_gap_and_supplies_nothing_costs_a_round_only_one_failed_try() {
         Testbed::run(4, 3, async |bed| {
@@ -374,10 +472,9 @@ mod tests {
         });
     }
 
-    /// A refill has three such rounds, and tries that fail before them: `journal/bug-rolling-wipe.md`.
+    /// A refill has three such rounds, and tries that fail before them.
     #[test]
-    #[should_panic(expected = "it waited for the peer that is down")]
-    fn known_bug_a_round_that_brings_nothing_does_not_wait_for_a_peer_that_is_down() {
+    fn a_round_that_brings_nothing_does_not_wait_for_a_peer_that_is_down() {
         Testbed::run(4, 3, async |bed| {
             let peers = bed.peers(|peer, request| match (peer, request) {
                 (PeerId(1), _) => ready(None),

@@ -442,18 +442,27 @@ async fn a_choice_keeps_the_history_that_only_the_other_chains_follower_has() ->
     nodes.end()
 }
 
-/// Nobody has the blocks just above the shared ones, and a gap is filled only from its top down.
+/// Nobody has the blocks just above the shared ones, so no child leads down to those.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the shared blocks are fetched")]
-async fn known_bug_a_choice_keeps_the_shared_history_though_the_chosen_chain_has_lost_its_beginning()
- {
-    let (nodes, ..) = choose_against_the_follower(true).await.unwrap();
+async fn a_choice_keeps_the_shared_history_though_the_chosen_chain_has_lost_its_beginning()
+-> Result<()> {
+    let (mut nodes, shared, _) = choose_against_the_follower(true).await?;
     let successor = FOLLOWER + 1;
-    nodes.network.wait_for(successor, |status| status.executed_height.0 > 0).await.unwrap();
-    nodes.grow(successor, 150).await.unwrap();
-    let is_fetched = nodes.network.probe(successor).block(Height(1)).await.is_ok();
-    nodes.end().unwrap();
-    assert!(is_fetched, "the shared blocks are fetched");
+    let has_shared = async || {
+        let status = nodes.status(successor).await;
+        status["gaps"][0]["first_height"].as_u64() > Some(shared.len() as u64)
+    };
+    nodes.network.until("the shared blocks are fetched", has_shared).await?;
+    nodes.network.kill(FOLLOWER);
+    let probe = nodes.network.probe(successor);
+    for (height, hash) in (1..).map(Height).zip(shared) {
+        nodes
+            .network
+            .until("the block is served", async || probe.block(height).await.is_ok())
+            .await?;
+        ensure!(probe.block(height).await?.hash == hash, "block {height} has changed");
+    }
+    nodes.end()
 }
 
 /// Validators that prune go back to old disks, and their chain is chosen. As the guide says, the follower

@@ -187,6 +187,32 @@ fn another_networks_file_is_neither_believed_nor_changed() {
 }
 
 #[test]
+fn a_log_that_is_all_overwritten_is_opened_only_by_its_own_network_and_left_alone() {
+    for (spec, is_own) in [(spec(), true), (spec_with(999), false)] {
+        let mut machine = Machine::new();
+        machine.boot(async |context| {
+            let store =
+                Store::open(context.child("store"), host(&context), self::spec(), None).await;
+            store.keep(&chain(3, 2, 3)).await;
+        });
+        let overwritten = machine.boot(async |context| {
+            let disk = disk::partition(context.child("damage"), PARTITION);
+            for name in disk.names().await.unwrap() {
+                let (file, length) = disk.open(&name).await.unwrap();
+                file.write_durably(0, vec![7; length as usize].into()).await.unwrap();
+            }
+            segments(&context).await
+        });
+        machine.boot(async |context| {
+            let host = host(&context);
+            let opening = Store::open(context.child("store"), host.clone(), spec, None);
+            assert_eq!(host.timeout(Duration::from_secs(60), opening).await.is_some(), is_own);
+        });
+        assert_eq!(machine.boot(async |context| segments(&context).await), overwritten);
+    }
+}
+
+#[test]
 fn a_backup_that_is_copied_into_a_used_log_is_read_whole() {
     // So many batches that a block's are in several files.
     let blocks = chain(8, 20, 3);

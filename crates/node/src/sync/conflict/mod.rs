@@ -50,6 +50,8 @@ pub struct Conflicts {
     pub lineage: Lineage,
     /// A height of this node's, and the last block far above it that was found to descend from it.
     descendant: Watch<Option<(Height, Header)>>,
+    /// The last block whose descent no peer let this node finish, and the lowest ancestor that it reached.
+    unfinished: Watch<Option<(Header, Header)>>,
     /// Set once the node has halted, to a height at or above which the chains differ.
     halted: Watch<Option<Height>>,
     pub choice: Option<Choice>,
@@ -83,6 +85,7 @@ impl Conflicts {
             first_block: Watch::default(),
             lineage: Lineage::start(host, spec, peers, store, folder(lineage::PARTITION)).await,
             descendant: Watch::default(),
+            unfinished: Watch::default(),
             halted: Watch::default(),
             choice,
             abandoned_proofs: host.metric("abandoned_chain_proofs", abandoned, Counter::default()),

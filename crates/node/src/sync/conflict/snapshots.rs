@@ -30,9 +30,16 @@ impl Conflicts {
             if is_known || lowest.height <= stored.next() {
                 break Some(stored);
             }
+            let reached = self.unfinished.get().filter(|(from, reached)| {
+                from == lowest && stored < reached.height && reached.height < lowest.height
+            });
+            let lowest = reached.map_or(lowest.clone(), |(_, reached)| reached);
             let (parent, count) = (lowest.height.minus(1), lowest.height.above(stored));
-            let ancestors = self.lineage.ancestry(parent, lowest.parent, count).await;
-            fetched = ancestors.ok_or(Untied::NoHeaders)?;
+            let Some(ancestors) = self.lineage.ancestry(parent, lowest.parent, count).await else {
+                self.unfinished.set(ancestry.last().map(|(from, _)| (from.clone(), lowest)));
+                return Err(Untied::NoHeaders);
+            };
+            fetched = ancestors;
             lowest_run = &fetched;
         };
         if !self.fits_own_chain(lowest_run).await {

@@ -116,6 +116,33 @@ fn a_node_leaves_its_blocks_for_a_snapshot_only_if_hashes_lead_from_it_to_them()
     }
 }
 
+#[test]
+fn headers_that_come_only_now_and_then_still_tie_a_snapshot_to_the_nodes_blocks() {
+    const TOP: usize = 5 * limits::FETCH_ANCESTORS_MAX as usize;
+    for (fork, expected) in [(0, Ok(())), (20, Err(Untied::OtherChain))] {
+        Testbed::run(4, 3, async |bed| {
+            let (chain, answers) = (bed.headers(TOP, fork), Watch::new(0));
+            let store = bed.store_with(&bed.headers(20, 0)[1..]).await;
+            let (carrier, left) = (bed.finality(chain[TOP].clone()), answers.clone());
+            let peers = bed.peers(move |_, request| {
+                let answer = ancestors_in(&chain, &request);
+                let answer = answer.filter(|_| left.replace(0) > 0);
+                ready(answer.or(Some(Response::Nothing)))
+            });
+            let folder = |name| partition(bed.context(), name);
+            let node =
+                Conflicts::start(folder, &bed.host, &bed.spec, &peers, &store, &bed.chain(), None)
+                    .await;
+            let mut outcomes = Vec::new();
+            for _ in 0..5 {
+                answers.set(1);
+                outcomes.push(node.may_skip_to(&carrier).await);
+            }
+            assert_eq!(outcomes.last(), Some(&expected), "{outcomes:?}");
+        });
+    }
+}
+
 /// As when it was wiped, and then stopped while it replayed the chosen chain.
 #[test]
 fn blocks_from_before_a_choice_are_tied_to_the_chosen_chain_by_their_hashes() {

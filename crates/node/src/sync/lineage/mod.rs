@@ -24,7 +24,7 @@ use crate::{
     Host, Priority, Watch,
     disk::Disk,
     limits,
-    p2p::{Peers, Request, Response},
+    p2p::{Peers, Request, Response, Urgency},
     store::Store,
 };
 
@@ -125,7 +125,7 @@ impl Lineage {
             _ => None,
         };
         let request = || Request::Ancestors { top, count: count as u16 };
-        self.peers.fetch(self.peers.shuffled(), request, limits::HISTORY_HEDGE_DELAY, accept).await
+        self.peers.fetch(Urgency::History, request, accept).await
     }
 
     /// Returns once every block in the log is known to be of one chain.
@@ -199,7 +199,12 @@ impl Lineage {
             true => self.store.header(top).await.map(|(header, _)| header.hash()),
             false => self.linked_header(highest.next()).await.map(|child| child.parent),
         };
-        let Some(hash) = hash else { return FillRound::Failed };
+        let Some(hash) = hash else {
+            // The damage may go on upwards, and each round would otherwise find only one more header of it.
+            let above = top.min(highest.plus(limits::FETCH_ANCESTORS_MAX.into()));
+            self.in_file(above, above.above(highest)).await;
+            return FillRound::Failed;
+        };
         let marked = mark.as_ref().map(|mark| mark.height.0).filter(|height| gap.contains(height));
         let count = gap.end - marked.unwrap_or(gap.start);
         let Some(ancestry) = self.ancestry(highest, hash, count).await else {

@@ -90,6 +90,27 @@ fn a_damaged_header_is_not_served_and_is_fetched_again() {
 }
 
 #[test]
+fn a_long_stretch_of_damaged_headers_is_not_repaired_one_at_a_time() {
+    Testbed::run(4, 3, async |bed| {
+        let chain = bed.headers(TOP, 0);
+        earlier_run(&bed, &chain).await;
+        {
+            let disk = partition(bed.context(), PARTITION);
+            let (file, length) = disk.open(b"headers").await.unwrap();
+            file.write_durably(length / 10, vec![0; length as usize * 8 / 10].into())
+                .await
+                .unwrap();
+        }
+        let store = bed.store_with(&chain[TOP..]).await;
+        let lineage = start(&bed, &peers_with(&bed, &chain), &store).await;
+        lineage.until_refilled().await;
+        lineage.serve(Height(300), 300).await;
+        bed.host.sleep(SETTLING).await;
+        assert_has(&lineage, &chain).await;
+    });
+}
+
+#[test]
 fn headers_that_nobody_has_end_a_refill_though_new_blocks_keep_coming() {
     Testbed::run(4, 3, async |bed| {
         let chain = bed.headers(100, 0);
@@ -124,10 +145,8 @@ fn another_chains_blocks_below_a_gap_stop_the_node() {
     }
 }
 
-/// One header counts as a good answer: `journal/bug-rolling-wipe.md`.
 #[test]
-#[should_panic(expected = "the liar made the refill take")]
-fn known_bug_a_liar_that_gives_one_header_at_a_time_delays_a_long_refill_only_a_few_times() {
+fn a_liar_that_gives_one_header_at_a_time_delays_a_long_refill_only_a_few_times() {
     const LONG: usize = 48 * limits::FETCH_ANCESTORS_MAX as usize;
     let [honest, with_liar] = [0, 1].map(|liars| {
         let mut took = Duration::ZERO;
@@ -147,16 +166,7 @@ fn known_bug_a_liar_that_gives_one_header_at_a_time_delays_a_long_refill_only_a_
                     answer.or(Some(Response::Nothing))
                 }
             });
-            // As on a real network, no peer is silent. Those that are would be asked last.
-            let (host, asker) = (bed.host.clone(), peers.clone());
-            bed.host.spawn("chatter", async move {
-                loop {
-                    for peer in asker.shuffled() {
-                        asker.ask(peer, Request::Progress, limits::FETCH_TIMEOUT).await;
-                    }
-                    host.sleep(limits::PEER_SILENCE / 4).await;
-                }
-            });
+            bed.keep_in_touch(&peers);
             bed.host.sleep(limits::PEER_SILENCE).await;
             let began = bed.host.clock();
             let lineage = start(&bed, &peers, &store).await;

@@ -1,0 +1,221 @@
+//! Getting something that any peer may have: whom to ask first, and how long to wait for each.
+
+use std::time::Duration;
+
+use commonware_macros::select;
+use futures::{StreamExt, stream::FuturesUnordered};
+use tollway_protocol::Timestamp;
+
+use super::{PeerId, Peers, Request, Response};
+use crate::limits;
+
+/// Why something is wanted, which decides how long to wait for whom.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    /// It has just been notarized, so this node is probably about to derive it.
+    Recent,
+    /// It was committed a while ago.
+    History,
+}
+
+impl Urgency {
+    fn hedge_delay(self) -> Duration {
+        match self {
+            Self::Recent => limits::PROPOSAL_HEDGE_DELAY,
+            Self::History => limits::HISTORY_HEDGE_DELAY,
+        }
+    }
+}
+
+/// How a peer has lately treated this node's requests.
+#[derive(Clone, Copy, Default)]
+pub struct Conduct {
+    /// When it last kept a fetch waiting.
+    stalled_at: Option<Timestamp>,
+    /// When the last request that timed out was sent.
+    pub missed_at: Timestamp,
+    /// How long it takes to supply history.
+    history_delay: Duration,
+}
+
+impl Conduct {
+    /// It rises at once and falls by halves, so that one quick answer does not buy a liar the next slow one.
+    fn note_history_delay(&mut self, took: Duration) {
+        self.history_delay = took.max(self.history_delay / 2).min(limits::HISTORY_HEDGE_DELAY);
+    }
+}
+
+impl Peers {
+    /// Every other node, followers included: in random order, but the silent and the slow last.
+    pub fn shuffled(&self) -> Vec<PeerId> {
+        self.order(Urgency::Recent)
+    }
+
+    /// For history, a peer that takes ten times as long comes first about a tenth as often. Otherwise a
+    /// liar that answered just before the next peer is asked would set the pace of a whole refill.
+    fn order(&self, urgency: Urgency) -> Vec<PeerId> {
+        let mut others: Vec<_> = self.others().collect();
+        let (host, conduct) = (&self.0.host, self.0.conduct.lock());
+        let now = host.now();
+        others.sort_by_cached_key(|&peer| {
+            let Conduct { stalled_at, history_delay, .. } = conduct[peer.index()];
+            let stalls = stalled_at.is_some_and(|at| now.since(at) < limits::STALLER_MEMORY);
+            let handicap = match urgency {
+                Urgency::Recent => 1,
+                Urgency::History => history_delay.max(limits::QUICK_ANSWER).as_millis(),
+            };
+            (self.is_silent(peer), stalls, handicap * u128::from(host.random()))
+        });
+        others
+    }
+
+    /// Asks node after node until `accept` takes an answer, or all have been asked. `request` is
+    /// made afresh for each, so it can leave out what earlier answers supplied.
+    ///
+    /// If a peer has not answered after the hedge delay, the next is asked as well. The delay grows
+    /// with the requests outstanding, in case all peers are merely busy. Their number has no cap,
+    /// since a few faulty peers could fill it.
+    pub async fn fetch<T, Accepted: Future<Output = Option<T>>>(
+        &self,
+        urgency: Urgency,
+        request: impl Fn() -> Request,
+        accept: impl Fn(Response) -> Accepted,
+    ) -> Option<T> {
+        let host = &self.0.host;
+        let note_delay = |peer: PeerId, took| {
+            if urgency == Urgency::History {
+                self.0.conduct.lock()[peer.index()].note_history_delay(took);
+            }
+        };
+        let ask = async |peer, request| {
+            let began = host.clock();
+            let response = self.ask_unless_down(peer, request, urgency).await;
+            (peer, host.since(began), response)
+        };
+        let mut unasked = self.order(urgency).into_iter();
+        let mut waiting = FuturesUnordered::new();
+        loop {
+            let next = unasked.next();
+            waiting.extend(next.map(|peer| ask(peer, request())));
+            let steps = waiting.len().div_ceil(limits::FETCH_PEERS_A_STEP).max(1) as u32;
+            let (peer, took, response) = select! {
+                answer = waiting.next() => answer?,
+                _ = host.sleep(urgency.hedge_delay() * steps) => {
+                    if let Some(peer) = next {
+                        self.0.conduct.lock()[peer.index()].stalled_at = Some(host.now());
+                        note_delay(peer, limits::HISTORY_HEDGE_DELAY);
+                    }
+                    continue;
+                },
+            };
+            if let Some(accepted) = accept(response.unwrap_or(Response::Nothing)).await {
+                note_delay(peer, took);
+                return Some(accepted);
+            }
+            // Or those who quickly say that they have nothing would always be asked before a holder.
+            note_delay(peer, limits::HISTORY_HEDGE_DELAY);
+            host.sleep(limits::FETCH_PAUSE).await;
+        }
+    }
+
+    /// A peer that is down is asked all the same, and if it answers late, it is waited for next time.
+    async fn ask_unless_down(
+        &self,
+        peer: PeerId,
+        request: Request,
+        urgency: Urgency,
+    ) -> Option<Response> {
+        let ask = self.ask(peer, request, limits::FETCH_TIMEOUT);
+        if urgency == Urgency::Recent || !self.is_down(peer) {
+            return ask.await;
+        }
+        let mut ask = std::pin::pin!(ask);
+        match self.0.host.timeout(urgency.hedge_delay(), &mut ask).await {
+            Some(response) => response,
+            None if self.is_down(peer) => None,
+            None => ask.await,
+        }
+    }
+
+    /// Silence is not enough, since a follower may have had nothing to say.
+    fn is_down(&self, peer: PeerId) -> bool {
+        self.is_silent(peer)
+            && self.last_heard(peer) < self.0.conduct.lock()[peer.index()].missed_at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use futures::{FutureExt, stream};
+
+    use super::*;
+    use crate::testbed::Testbed;
+
+    async fn is_kept(response: Response) -> Option<()> {
+        matches!(response, Response::Kept(_)).then_some(())
+    }
+
+    #[test]
+    fn peers_that_stall_hold_a_fetch_up_for_less_than_a_timeout_and_only_once() {
+        Testbed::run(13, 3, async |testbed| {
+            let peers = testbed
+                .peers(|peer, _| ready((peer == PeerId(12)).then_some(Response::Kept(Vec::new()))));
+            for _ in 0..20 {
+                let began = testbed.host.clock();
+                let fetch = peers.fetch(Urgency::Recent, || Request::Progress, is_kept);
+                assert_eq!(fetch.await, Some(()));
+                assert!(testbed.host.since(began) < limits::FETCH_TIMEOUT);
+            }
+            assert!(testbed.requests_sent() <= 20 + 11);
+        });
+    }
+
+    /// Blocks are fetched like this: a few at once, and in order.
+    #[test]
+    fn liars_that_answer_just_in_time_do_not_set_the_pace_of_fetching_history() {
+        const FETCHES: u32 = 2000;
+        const HONEST_DELAY: Duration = Duration::from_millis(20);
+        // A liar is slow in one answer of so many.
+        for (validators, one_in) in [(4, 1), (4, 2), (4, 8), (10, 1), (10, 2)] {
+            Testbed::run(validators, 3, async |bed| {
+                let (host, faults) = (bed.host.clone(), bed.spec.faults());
+                let peers = bed.peers(move |peer, request| {
+                    let is_slow = peer.index() <= faults && host.random().is_multiple_of(one_in);
+                    let delay = match request {
+                        Request::Progress if is_slow => limits::HISTORY_HEDGE_DELAY * 7 / 8,
+                        _ => HONEST_DELAY,
+                    };
+                    host.sleep(delay).map(|()| Some(Response::Kept(Vec::new())))
+                });
+                bed.keep_in_touch(&peers);
+                let began = bed.host.clock();
+                let fetch = |_| peers.fetch(Urgency::History, || Request::Progress, is_kept);
+                let width = limits::CATCH_UP_BLOCKS_AHEAD;
+                stream::iter(0..FETCHES).map(fetch).buffered(width).count().await;
+                let (took, honest) = (bed.host.since(began), HONEST_DELAY * FETCHES / width as u32);
+                assert!(took < 5 * honest, "{took:?} among {validators}, slow once in {one_in}");
+            });
+        }
+    }
+
+    /// As a follower with the only copy may be.
+    #[test]
+    fn a_holder_that_is_slow_and_was_taken_for_down_still_supplies_history() {
+        Testbed::run(4, 3, async |bed| {
+            let (host, delay) = (bed.host.clone(), limits::FETCH_TIMEOUT * 7 / 8);
+            let peers = bed.peers(move |peer, _| match peer {
+                PeerId(1) => host.sleep(delay).map(|()| Some(Response::Kept(Vec::new()))).boxed(),
+                _ => ready(Some(Response::Nothing)).boxed(),
+            });
+            bed.host.sleep(2 * limits::PEER_SILENCE).await;
+            peers.ask(PeerId(1), Request::Progress, limits::OFFERS_TIMEOUT).await;
+            assert!(peers.is_down(PeerId(1)));
+            let began = bed.host.clock();
+            while peers.fetch(Urgency::History, || Request::Progress, is_kept).await.is_none() {
+                assert!(bed.host.since(began) < limits::FETCH_TIMEOUT, "it is never waited for");
+            }
+        });
+    }
+}
