@@ -1,9 +1,12 @@
 """The SDK agrees, byte for byte and verdict for verdict, with `docs/vectors.json`."""
 
+import itertools
 import json
 import random
+import sys
 from collections.abc import Callable
 from contextlib import suppress
+from types import FrameType
 from typing import Any
 
 import pytest
@@ -24,6 +27,8 @@ from tollway import (
     SecretKey,
     SignedTransfer,
     TollwayError,
+    limits,
+    votes,
 )
 from tollway.freshness import FreshnessProof
 from tollway.header import Header
@@ -31,7 +36,7 @@ from tollway.keys import is_signed
 from tollway.lane import LaneTip, SignedBatchHeader
 from tollway.merkle import root_from
 from tollway.stream import Absent, AnswerReader, Refusal, submission
-from tollway.wire import sha256
+from tollway.wire import sha256, u32
 
 VECTORS = json.loads((ROOT / "docs/vectors.json").read_bytes())
 SPEC = ChainSpec(VECTORS["genesis"])
@@ -66,6 +71,32 @@ def test_a_vote_key_with_anothers_proof_of_possession_is_rejected() -> None:
     validators = [first | {"possession": second["possession"]}, second, *rest]
     with pytest.raises(ProofError):
         ChainSpec(VECTORS["genesis"] | {"validators": validators})
+
+
+def test_threads_may_share_a_spec(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A second thread proves a block between any two steps of the first, with the memory full."""
+    spec, blocks = ChainSpec(VECTORS["genesis"]), map(u32, itertools.count())
+    monkeypatch.setattr(votes, "finalized", lambda finalization, *_: finalization)
+
+    def prove() -> None:
+        block = next(blocks)
+        spec.check_finalized(block, block)
+
+    def interrupt(frame: FrameType, *_: object) -> Any:
+        frame.f_trace_opcodes = True
+        prove()
+        return interrupt
+
+    for _ in range(limits.REMEMBERED_BLOCKS):
+        prove()
+    tracer = sys.gettrace()
+    sys.settrace(interrupt)
+    try:
+        prove()
+    finally:
+        sys.settrace(tracer)
+    remembered = [spec.known_finalization(u32(block)) for block in range(10_000)]
+    assert sum(map(bool, remembered)) in range(1, limits.REMEMBERED_BLOCKS + 1)
 
 
 def test_codes_have_the_same_names_and_numbers() -> None:

@@ -1,6 +1,7 @@
 """A checked genesis: the one thing that a client has to trust."""
 
 import json
+from collections import OrderedDict
 from collections.abc import Mapping
 from dataclasses import astuple, dataclass
 from pathlib import Path
@@ -68,7 +69,7 @@ class ChainSpec:
             u64(int(genesis["supply"])),
             StateSummary(state["height"], state["accounts"], *map(bytes.fromhex, roots)).encode(),
         )
-        self._proved: dict[bytes, bytes] = {}
+        self._proved: OrderedDict[bytes, bytes] = OrderedDict()
 
     @classmethod
     def load(cls, path: str | Path) -> Self:
@@ -85,7 +86,8 @@ class ChainSpec:
             raise ProofError("the headers do not lead to the finalized block")
         self._proved[header_hash] = finalization
         if len(self._proved) > limits.REMEMBERED_BLOCKS:
-            del self._proved[next(iter(self._proved))]
+            # In one step, since threads may share a spec.
+            self._proved.popitem(last=False)
 
     def known_finalization(self, header_hash: bytes) -> bytes | None:
         """One that was checked lately. In place of another, it makes a proof cheap to check."""
