@@ -89,7 +89,7 @@ What went wrong, and what found it.
   validators, seed 9950. We took it for the cause, but the run failed as badly once it was fixed.
 - **Retries that a liar accepted and dropped were rescued one request at a time,** since only a transfer on its first
   trip showed that a request had been overtaken, and after an outage there may be none. Now any transfer does that
-  has no other copy at large. With that the stragglers of seed 9950 were gone. It has no test of its own.
+  has no other copy at large. With that the stragglers of seed 9950 were gone. `a_retry_that_a_liar_drops…` tests it.
 - **The recording could call a transfer starved that it had never sent,** if it was stopped between noting and sending.
   Found in seeds 9950 and 9970, each of which lost exactly its last tick.
 - **After an outage, a client's oldest transfers were the likeliest to expire.** Found by fault seed 9966, which broke P6 by
@@ -130,7 +130,7 @@ What went wrong, and what found it.
   payment is certified within the 1.2 s that the simulation's closing check allows, so that check cannot judge such a network.
 - **A low estimate of the pace of signature checks could stick.** Only checks of 512 or more counted, and a small budget makes
   small checks. Now one of any size counts if it is over twice as fast as the estimate. Transfers of unknown senders, which are
-  not checked, also counted, so a liar could raise the estimate. Both were found by reading, and the second has no test.
+  not checked, also counted, so a liar could raise the estimate. Both were found by reading.
 - **A voter that had asked for a late proposal or batch no longer took it when it came.** It waited out the round trip of its
   request instead, and on a slow network gave up on the view. Found by `a_stalling_leader_costs_distant_honest_ones_no_turn`,
   when the fix for empty blocks changed its dice. At 130 to 260 ms each way, a proposal was refused in 8 of 24 seeds before,

@@ -101,7 +101,7 @@ A leader used to change with every view, and now stays for longer than any test 
 | `the_second_of_two_stalling_leaders_is_given_less_time` | Two stallers in a row make gaps under 1.35 s | `a_leader_that_stalls_holds_the_chain_up…`: one gap, under 1.57 s, and both are replaced | Short timeouts are gone, and a staller leads once | One gap is **accepted.** The longer bound is **rejected,** since the gap is 1.11 s. **Put back** to 1.35 s |
 | `a_proof_that_is_about_to_lapse…` | Three proofs, each dated a block later, close a lane once | The proofs are a millisecond apart, and two nodes must open the lane at the same block | The old rule let a liar close a lane at the leader alone | The new rule is **accepted.** The dates are **rejected:** a rule that allowed one closing for each block would have passed. **Put back** to a block apart |
 | `a_leader_whose_blocks_would_take_too_long…`, which is new | A block of over ten floors is committed | Some proposal is refused. The largest block is only printed | Voters now abstain on such a block | **Accepted in part.** A refusal for any reason would do, and no size was judged. **Closed:** the refusal must be for its size, and no block may be over ten floors |
-| `a_lone_trusted_node_cannot_keep_all_the_traffic` | With three of four gateways down, the fourth gets every request until the others are due a trial | That is not asserted. All four take turns | The better half are always in use, so that liars cannot become the only trusted ones | **Not as strict.** A client that can reach under half of its gateways sends most first attempts to the others, and loses a hedge's delay on each if they are silent. No test bounds that. **Open** until one in `pacing` bounds the waits with three of four paused |
+| `a_lone_trusted_node_cannot_keep_all_the_traffic` | With three of four gateways down, the fourth gets every request until the others are due a trial | That is not asserted. All four take turns | The better half are always in use, so that liars cannot become the only trusted ones | **Not as strict.** A client that can reach under half of its gateways sends most first attempts to the others, and loses a hedge's delay on each if they are silent. It was open until a test in `pacing` bounded the waits with three of four paused. **Closed** by `a_client_that_reaches_one_node_of_four…`: the longest is 8.1 s, and the bound 10 s |
 | `onset`: a node that stops while all have queues | The request is hedged within 1 s | After twice the median of the stated queues, or half of the transfer's life | Guessing queues from drips of certificates left transfers to expire | **Not as strict.** In an overload a censor may hold a transfer for seconds longer. The only bound is the unchanged `a_censor_cannot_hide_behind_a_backlog`, at 12 s against 8 s with no censor. The other cases are as exact as before. **Open** until a case bounds how long a node that stops keeps a request |
 | How long the verdict on waiting runs | One round of leaders, which was all that a liar could use | 34 s, where a liar that stays inside the deadline leads for 500 s | Nobody chose this | **Not as strict** for harm that builds up. Before 1d93ae6, `backdate` passed its test of 25 s, and in 240 s left half of the payments uncertified. It now keeps them for 240 s, with waits under 0.8 s. `lapse` and a test in `core` guard that fix. **Open** until a test runs the lies that keep their term for a whole term. `backdate,pad` and `lapse` now run for 240 s, which guards that fault. `just-in-time` and `bide` do not, so this stays open |
 | `a_sender_whose_transfers_expired_in_an_outage_is_served_after_it` | Blocks of 500 ms, transfers that live 3 s, and an outage of 4 s, which is a batch's lifetime | Blocks of 1 s, transfers that live 4 s, and an outage of 5 s, inside a batch's 8 s. The assertions are the same | A new leader proposes at once. In half of the runs its block dropped the batch before a cut named it, and nobody is blamed for a dropped batch | **Accepted, as strict.** The sender must still be throttled and then served, in half as many blocks. The checker asked for a wait until the lane is open, and for a second test with the old timing and no throttle. Both were then added |

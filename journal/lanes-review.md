@@ -43,11 +43,8 @@ found that panics a node, or grows memory without bound.
 
 ## What is left
 
-These come from reading, and have no test.
+These come from reading, and have no test. They cost only time. Another, that a choice of chains could frame a gateway, [is fixed](bug-gateways-framed-after-a-choice.md).
 
-- **An operators' choice can frame a gateway.** It sets every lane back to empty, and time back to the
-  chosen block's. A lying leader could then date a block near the birth of a gateway's first batch on the
-  abandoned chain, and the gateway would sign a fork. After a choice, such proof means nothing.
 - Headers are served from the committed tip, out of the asker's share. With small windows and thousands
   of tiny batches, an answer can stop short of the batch that a cut names. That costs one view,
   and the liar its lane.

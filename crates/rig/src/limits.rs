@@ -105,6 +105,9 @@ pub const OPENING_INTERVAL: Duration = Duration::from_millis(200);
 pub const READ_INTERVAL: Duration = Duration::from_millis(40);
 pub const READS_PER_STATUS: u64 = 4;
 
+/// The pause between the balances that a recording's client proves.
+pub const PROVED_BALANCE_PAUSE: Duration = Duration::from_millis(500);
+
 /// Requests that the awkward clients, or one node's reader, have under way at once.
 pub const ATTEMPTS_MAX: usize = 512;
 

@@ -210,6 +210,28 @@ fn a_batch_that_lives_three_seconds_reaches_a_second_node_while_that_will_take_i
     assert!(ms <= 1400, "after {ms} ms");
 }
 
+/// After an outage every transfer is on a retry. Without this rule only a scout would rescue them, 1.25 s later.
+#[test]
+fn a_retry_that_a_liar_drops_is_overtaken_by_a_later_retry() {
+    let (mut client, mut sent_at_ms) = (ByHand::new(0), [vec![], vec![]]);
+    while sent_at_ms[0].len() < 3 {
+        assert!(client.ms < 10_000, "it is never sent again");
+        if let ms @ (0 | 300) = client.ms {
+            client.hand_over(Kind::Submit, [ms as u32 / 300], 30_000);
+        }
+        for Sent { id, fares, .. } in client.step() {
+            let [fare] = fares[..] else { panic!("the fares went together") };
+            sent_at_ms[fare as usize].push(client.ms);
+            match (fare, sent_at_ms[fare as usize].len()) {
+                (_, 1) => client.refuse(id, 0, Code::InsufficientReserve),
+                (0, _) => client.accept(id),
+                _ => client.certify(id, 0),
+            }
+        }
+    }
+    assert!(sent_at_ms[0][2] < sent_at_ms[0][1] + 1000, "{sent_at_ms:?}");
+}
+
 #[test]
 fn a_look_up_comes_back_to_a_node_that_failed_if_no_other_keeps_the_block() {
     for (seed, is_paused) in (0..8).zip([false, true].into_iter().cycle()) {

@@ -62,6 +62,14 @@ fn after_an_outage_the_oldest_go_first_and_the_queues_fill_at_once() {
 }
 
 #[test]
+fn a_client_that_reaches_one_node_of_four_still_pays_within_ten_seconds() {
+    let mut model = Model::new(&[Paused, Paused, Paused, Fifo], 1, 16_000);
+    model.run(60_000, 200);
+    let worst = model.drain().into_iter().max().unwrap();
+    assert!(worst <= 10_000, "waited {worst} ms");
+}
+
+#[test]
 fn a_third_of_the_nodes_are_soon_left_and_are_taken_back_once_they_work() {
     // The worst wait allows for meeting both bad nodes. Then how many in 1,000 still take over 1 s.
     let faults = [

@@ -65,6 +65,15 @@ impl<'a> Answers<'a> {
                     )
                 });
             }
+            Heard::ProvedBalance { account, balance, height } => {
+                let actual = model.balance(account, height);
+                self.require(exchange, Truth, actual == Some(balance), || {
+                    format!("{:?}, but replaying gives {actual:?}", exchange.heard)
+                });
+            }
+            Heard::Withholds(ref what) => {
+                self.require(exchange, Convergence, false, || format!("it never gave {what}"))
+            }
             Heard::Report { ticket, height, progress } => {
                 self.report(exchange, diary.signed(ticket), height, progress);
             }

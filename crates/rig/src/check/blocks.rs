@@ -2,7 +2,9 @@
 
 use foldhash::HashMap;
 use rayon::prelude::*;
-use tollway_protocol::{AccountId, ChainSpec, Position, PublicKey, SignedTransfer};
+use tollway_protocol::{
+    AccountId, ChainSpec, Height, Position, PublicKey, SignedTransfer, StateSummary,
+};
 
 use super::{
     Findings, History, LedgerBlock,
@@ -30,6 +32,7 @@ pub fn replay<'a>(history: &'a History, spec: &ChainSpec, findings: &mut Finding
         findings.require(Roots, is_right, || {
             format!("block {height} carries a state that replaying does not give: {carried:?}")
         });
+        burn(&model, carried, findings);
         findings.blocks += 1;
         findings.transfers += block.transfers.len() as u64;
     }
@@ -50,6 +53,19 @@ fn link(model: &Model, LedgerBlock { header, transfers }: &LedgerBlock, findings
         && header.transfers <= model.rules.block_transfers_max;
     findings.require(Admission, is_bounded, || {
         format!("{header:?} is too large, or under an interval after its parent at {}", parent.time)
+    });
+}
+
+/// The documents leave its value opaque, and say only which blocks change it.
+fn burn(model: &Model, state: &StateSummary, findings: &mut Findings) {
+    let Some(block) = model.block(state.height) else { return };
+    let before = match state.height.minus(1) {
+        Height::GENESIS => Some(model.history.genesis.state.burn),
+        parent => model.carrier(parent).map(|carrier| carrier.carried.burn),
+    };
+    let has_work = model.rules.burn_rounds > 0 && !block.transfers.is_empty();
+    findings.require(Roots, before.is_none_or(|it| (it != state.burn) == has_work), || {
+        format!("block {} takes the burn from {before:?} to {}", state.height, state.burn)
     });
 }
 

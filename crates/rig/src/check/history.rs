@@ -149,6 +149,14 @@ pub enum Heard {
     Nonsense(String),
     /// The node's process ended though nobody ended it, or it halted for good.
     Stopped(String),
+    /// What a client that asks any nodes returned as verified.
+    ProvedBalance {
+        account: AccountId,
+        balance: Amount,
+        height: Height,
+    },
+    /// The node had caught up, and still would not answer this kind of read.
+    Withholds(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -26,7 +26,7 @@ pub use self::{
         Ticket, VoteLog, contents_hash, moment,
     },
     pages::{FeedPage, Line, StatementPage},
-    tree::balances_root,
+    tree::{balances_root, keys_root},
     verdict::{Findings, Promise, Verdict},
 };
 

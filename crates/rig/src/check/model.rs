@@ -6,7 +6,7 @@ use tollway_protocol::{
     StateSummary, Timestamp, Transfer, TransferId,
 };
 
-use super::{History, LedgerBlock, Progress, tree::BalanceTree};
+use super::{History, LedgerBlock, Progress, keys_root, tree::BalanceTree};
 
 pub struct Model<'a> {
     pub history: &'a History,
@@ -28,6 +28,7 @@ pub struct State {
     pub time: Timestamp,
     pub accounts: u32,
     pub balances_root: Hash,
+    pub keys_root: Hash,
     pub openings: Vec<u32>,
 }
 
@@ -51,6 +52,7 @@ impl<'a> Model<'a> {
             time: Timestamp(0),
             accounts: balances.len() as u32,
             balances_root: tree.update(&balances, 0..balances.len()),
+            keys_root: keys_root(&[]),
             openings: Vec::new(),
         };
         Self {
@@ -182,11 +184,16 @@ impl<'a> Model<'a> {
             let change = Change { height, balance: self.balances[account.index()], reserved };
             self.changes.entry(account).or_default().push(change);
         }
+        let keys_root = match openings.is_empty() {
+            true => self.states[self.states.len() - 1].keys_root,
+            false => keys_root(&self.opened_keys),
+        };
         self.states.push(State {
             hash: block.header.hash(),
             time: block.header.time,
             accounts: self.balances.len() as u32,
             balances_root: self.tree.update(&self.balances, reserved.keys().map(|a| a.index())),
+            keys_root,
             openings,
         });
         unpaid
@@ -196,6 +203,7 @@ impl<'a> Model<'a> {
     pub fn agrees_with(&self, summary: &StateSummary) -> bool {
         self.state(summary.height).is_some_and(|state| {
             (summary.accounts, summary.balances_root) == (state.accounts, state.balances_root)
+                && summary.keys_root == state.keys_root
                 && summary.openings == StateSummary::hash_openings(&state.openings)
         })
     }

@@ -69,11 +69,11 @@ pub(super) fn statuses(diary: &Diary, node: NodeNumber) -> Vec<Status> {
 }
 
 fn reads(model: &Model, diary: &Diary, certified: &Certified, findings: &mut Findings) {
-    // A client cannot tell that a liar's proof is of an old state, so only nodes are bound.
-    let is_bound = |it: &&Exchange| it.node.is_some() && model.history.binds(it.node);
-    for exchange in diary.exchanges.iter().filter(is_bound) {
+    for exchange in diary.exchanges.iter().filter(|it| model.history.binds(it.node)) {
         let height = match exchange.heard {
-            Heard::Balance { height, .. } | Heard::Report { height, .. } => height,
+            Heard::Balance { height, .. }
+            | Heard::ProvedBalance { height, .. }
+            | Heard::Report { height, .. } => height,
             Heard::State { summary, .. } => summary.height,
             _ => continue,
         };

@@ -1,7 +1,7 @@
-//! The tree of balances, built from its description beside `BalanceProof`.
+//! The trees of balances and of keys, built from their description in `docs/wire.md`.
 
 use tollway_protocol::{
-    Amount, Hash,
+    Amount, Hash, PublicKey,
     limits::{BRANCH_CHILDREN, LEAF_BALANCES},
 };
 
@@ -11,6 +11,17 @@ pub struct BalanceTree(Vec<Vec<Hash>>);
 
 pub fn balances_root(balances: &[Amount]) -> Hash {
     BalanceTree::default().update(balances, 0..balances.len())
+}
+
+/// Of the accounts opened since genesis. A leaf of keys has the shape of a branch.
+pub fn keys_root(keys: &[PublicKey]) -> Hash {
+    let mut level = Vec::from_iter(keys.iter().map(|key| Hash(key.0)));
+    loop {
+        level = level.chunks(BRANCH_CHILDREN).map(branch).collect();
+        if level.len() <= 1 {
+            return level.pop().unwrap_or(Hash::ZERO);
+        }
+    }
 }
 
 impl BalanceTree {

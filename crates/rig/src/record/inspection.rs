@@ -1,8 +1,9 @@
 //! After the faults: waits for each honest node to catch up, and has it show all that it holds.
 
 use futures::future::join_all;
+use rand::{SeedableRng, rngs::ChaCha8Rng};
 use tokio::time::{Instant, sleep};
-use tollway_protocol::Height;
+use tollway_protocol::{Height, Position};
 
 use super::{Recorder, pages, readers};
 use crate::{
@@ -34,6 +35,25 @@ async fn inspect_node(recorder: &Recorder, node: NodeNumber, top: Height, deadli
         return;
     }
     eventually(deadline, || readers::state(recorder, node)).await;
+
+    // With a deadline of their own, since catching up may have taken all of the first.
+    let answers_by = Instant::now() + CONVERGENCE;
+    let withholds = |what: &str| {
+        recorder.notebook.hear(node, recorder.notebook.now(), Heard::Withholds(what.into()))
+    };
+    let gives_a_balance = || async move {
+        readers::balance(recorder, node, &mut ChaCha8Rng::seed_from_u64(node.into())).await
+    };
+    if !eventually(answers_by, gives_a_balance).await {
+        return withholds("a balance");
+    }
+    let gives_a_page = || async move {
+        let height = readers::status(recorder, node).await?.executed_height;
+        pages::feed_page(recorder, node, Position { height, index: 0 }, 1).await.map(drop)
+    };
+    if !eventually(answers_by, gives_a_page).await {
+        return withholds("a page of the feed");
+    }
 
     let stride = recorder.nodes().len().div_ceil(COPIES_COMPARED) as u64;
     for height in (1..=top.0).rev().map(Height) {

@@ -112,6 +112,7 @@ impl Recording {
         for node in recorder.nodes() {
             readers.spawn(pages::read(recorder.clone(), node, rng()));
         }
+        readers.spawn(readers::read_proved_balances(recorder.clone(), rng()));
         readers.spawn(ledger::follow(recorder.clone()));
         Ok(Self { recorder, senders, deliveries, readers })
     }

@@ -29,16 +29,25 @@ pub async fn read(recorder: Arc<Recorder>, node: NodeNumber, mut rng: ChaCha8Rng
 async fn feed(recorder: &Recorder, node: NodeNumber, rng: &mut ChaCha8Rng) -> Option<()> {
     let mut cursor = Position { height: some_height(recorder, rng), index: 0 };
     for _ in 0..PAGES_A_READ {
-        let limit = rng.random_range(1..=PAGE_ROWS_MAX);
-        let request = recorder.node(node).feed(cursor, Some(limit));
-        let (began, page) = ask_for_block(recorder, node, cursor.height, request).await?;
-        recorder.notebook.hear(node, began, Heard::Feed(FeedPage::new(cursor, limit, &page)));
-        let api::Block { height, hash, state_root, .. } = page.block;
-        let block = Heard::Block { height, hash, state_root, contents: None };
-        recorder.notebook.hear(node, began, block);
-        cursor = page.next;
+        cursor = feed_page(recorder, node, cursor, rng.random_range(1..=PAGE_ROWS_MAX)).await?;
     }
     Some(())
+}
+
+/// Returns where the next page starts.
+pub async fn feed_page(
+    recorder: &Recorder,
+    node: NodeNumber,
+    cursor: Position,
+    limit: u32,
+) -> Option<Position> {
+    let request = recorder.node(node).feed(cursor, Some(limit));
+    let (began, page) = ask_for_block(recorder, node, cursor.height, request).await?;
+    recorder.notebook.hear(node, began, Heard::Feed(FeedPage::new(cursor, limit, &page)));
+    let api::Block { height, hash, state_root, .. } = page.block;
+    let block = Heard::Block { height, hash, state_root, contents: None };
+    recorder.notebook.hear(node, began, block);
+    Some(page.next)
 }
 
 /// Reads the fee collector's statement, which has a line for each block that is not empty, from

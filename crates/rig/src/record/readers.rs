@@ -3,14 +3,20 @@
 use std::{sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
-use tokio::{task::JoinSet, time::interval};
+use tokio::{
+    task::JoinSet,
+    time::{interval, sleep},
+};
 use tollway_client::Error;
 use tollway_protocol::{AccountId, Code, Height, SignedTransfer, api};
 
 use super::{FIRST_RIDER, Recorder, stunts::hear_next};
 use crate::{
-    check::{Heard, Moment, NodeNumber, Progress, Ticket, balances_root, contents_hash},
-    limits::{ATTEMPTS_MAX, DUMPED_ACCOUNTS_MAX, LOOKED_UP_ROWS, READ_INTERVAL, READS_PER_STATUS},
+    check::{Exchange, Heard, Moment, NodeNumber, Progress, Ticket, balances_root, contents_hash},
+    limits::{
+        ATTEMPT_WAIT, ATTEMPTS_MAX, DUMPED_ACCOUNTS_MAX, LOOKED_UP_ROWS, PROVED_BALANCE_PAUSE,
+        READ_INTERVAL, READS_PER_STATUS,
+    },
 };
 
 pub async fn read(recorder: Arc<Recorder>, node: NodeNumber, mut rng: ChaCha8Rng) {
@@ -30,12 +36,36 @@ pub async fn read(recorder: Arc<Recorder>, node: NodeNumber, mut rng: ChaCha8Rng
     }
 }
 
+/// Balances as the client gives them, from whichever nodes answer, liars among them.
+pub async fn read_proved_balances(recorder: Arc<Recorder>, mut rng: ChaCha8Rng) {
+    loop {
+        sleep(PROVED_BALANCE_PAUSE).await;
+        let (account, began) =
+            (AccountId(rng.random_range(0..FIRST_RIDER)), recorder.notebook.now());
+        let heard = match recorder.client.balance(account, None, ATTEMPT_WAIT).await {
+            Ok(api::Account { balance, height, .. }) => {
+                Heard::ProvedBalance { account, balance, height }
+            }
+            Err(error) if error.code() == Some(Code::UnknownAccount) => {
+                Heard::Nonsense(format!("it denies account {account}, which genesis has"))
+            }
+            Err(_) => continue,
+        };
+        recorder.notebook.note(Exchange {
+            node: None,
+            began,
+            ended: recorder.notebook.now(),
+            heard,
+        });
+    }
+}
+
 async fn read_something(recorder: &Recorder, node: NodeNumber, mut rng: ChaCha8Rng) {
     match rng.random_range(0..100) {
         0 if recorder.first_balances.len() <= DUMPED_ACCOUNTS_MAX => {
             _ = state(recorder, node).await
         }
-        0..45 => balance(recorder, node, &mut rng).await,
+        0..45 => _ = balance(recorder, node, &mut rng).await,
         45..75 => {
             if let Some((ticket, signed)) = recorder.notebook.recall(&mut rng) {
                 report(recorder, node, ticket, signed).await;
@@ -56,7 +86,7 @@ pub async fn status(recorder: &Recorder, node: NodeNumber) -> Option<api::Status
     Some(status)
 }
 
-async fn balance(recorder: &Recorder, node: NodeNumber, rng: &mut ChaCha8Rng) {
+pub async fn balance(recorder: &Recorder, node: NodeNumber, rng: &mut ChaCha8Rng) -> Option<()> {
     let busy = AccountId(rng.random_range(0..FIRST_RIDER));
     let account = if rng.random_ratio(2, 3) { busy } else { recorder.rider(rng) };
     let min_height = rng.random_ratio(1, 8).then(|| recorder.notebook.highest_certified());
@@ -72,9 +102,9 @@ async fn balance(recorder: &Recorder, node: NodeNumber, rng: &mut ChaCha8Rng) {
             answer => answer,
         }
     };
-    if let Some((began, account)) = ask(recorder, node, request).await {
-        recorder.notebook.hear(node, began, (&account).into());
-    }
+    let (began, account) = ask(recorder, node, request).await?;
+    recorder.notebook.hear(node, began, (&account).into());
+    Some(())
 }
 
 pub async fn report(

@@ -14,7 +14,7 @@ use rand::{RngExt, rngs::ChaCha8Rng, seq::IndexedMutRandom};
 pub type Path = (String, Vec<u8>);
 
 /// What a disk holds while its machine is off.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct Image(BTreeMap<Path, Vec<u8>>);
 
 /// A disk in use.
@@ -45,7 +45,11 @@ impl Image {
         Self(paths.into_iter().map(|path| (path, Vec::new())).collect())
     }
 
-    #[cfg(test)]
+    /// That of each file.
+    pub fn partitions(&self) -> impl Iterator<Item = &str> {
+        self.0.keys().map(|path| &path.0[..])
+    }
+
     pub fn only(mut self, partition: &str) -> Self {
         self.0.retain(|path, _| path.0 == partition);
         self

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tollway_node::Leaders;
 
 use super::{
+    blind_spot::BlindSpot,
     disk::Image,
     machine::{Machine, view_of},
     plan::{Aim, Episode, Fate, Fault},
@@ -227,7 +228,7 @@ impl Saboteur {
     fn spoil(
         &self,
         machine: &Machine,
-        mut image: Image,
+        image: Image,
         fate: Fate,
         old: Option<Image>,
         during: &Range<Duration>,
@@ -235,19 +236,21 @@ impl Saboteur {
         if fate == Fate::Intact || !self.impair(machine) {
             return image;
         }
-        let (event, image) = match (fate, old) {
+        let (event, spoilt) = match (fate, old) {
             (Fate::Old(_), Some(old)) => ("disk_old", old),
             (Fate::Corrupt, _) => {
-                image.corrupt(&mut self.world.rng());
-                ("disk_corrupt", image)
+                let mut spoilt = image.clone();
+                spoilt.corrupt(&mut self.world.rng());
+                ("disk_corrupt", spoilt)
             }
             _ => ("disk_wiped", Image::default()),
         };
         self.world.count(event, 1);
         if event != "disk_wiped" && self.is_crowded(during) {
-            self.excuse_open_votes(machine);
+            *machine.blind_spot.lock() =
+                BlindSpot::of(&self.world, machine.number, &image, &spoilt);
         }
-        image
+        spoilt
     }
 
     fn is_crowded(&self, during: &Range<Duration>) -> bool {
@@ -255,14 +258,6 @@ impl Saboteur {
             other.during.start < during.end + OVERLAP && during.start < other.during.end + OVERLAP
         };
         self.world.plan.episodes.iter().filter(overlaps).count() > 1
-    }
-
-    /// An old journal passes for intact if other faults keep the witnesses from its later votes.
-    /// Its owner may then vote again in views that are still open, and is one of the f for that.
-    fn excuse_open_votes(&self, machine: &Machine) {
-        let history = &mut self.world.record.lock().history;
-        let closed = history.ledger.last().map_or(0, |block| block.header.view);
-        history.vote_logs[machine.number].acts.retain(|(_, act)| view_of(act) <= Some(closed));
     }
 
     /// Takes a place among the f for the machine, if there is one, until it has voted again and

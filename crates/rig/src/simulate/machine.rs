@@ -17,6 +17,7 @@ use tollway_node::{
 use tollway_protocol::{Timestamp, ValidatorSecret};
 
 use super::{
+    blind_spot::BlindSpot,
     disk::Image,
     plan::Plan,
     process::{Ailments, Process},
@@ -40,6 +41,8 @@ pub struct Machine {
     pub room_wanted_bytes: Mutex<u64>,
     /// Whether it next starts without the plan's retention.
     pub keeps_all: Mutex<bool>,
+    /// Of the process that runs, or that starts next.
+    pub blind_spot: Mutex<Option<BlindSpot>>,
     running: Mutex<Option<Running>>,
 }
 
@@ -69,6 +72,7 @@ impl Machine {
             liar: Mutex::default(),
             room_wanted_bytes: Mutex::default(),
             keeps_all: Mutex::default(),
+            blind_spot: Mutex::default(),
             running: Mutex::default(),
         }
     }
@@ -146,6 +150,9 @@ impl Machine {
             world.count(&event, times);
         }
         let disk = process.disk.lock();
+        if let Some(blind_spot) = self.blind_spot.lock().take() {
+            blind_spot.settle(world, self.number, &disk.image());
+        }
         match process.died_at.get().filter(|_| loses_power) {
             Some(died_at) => disk.image_after_power_loss(died_at, &mut world.rng()),
             None => disk.image(),

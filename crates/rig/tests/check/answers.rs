@@ -1,7 +1,7 @@
 use tollway_protocol::{
     AccountId, Amount, Code, Hash, Height, SignedTransfer, Timestamp, Transfer, api,
 };
-use tollway_rig::check::{Cut, Heard, Progress, Promise, Promise::*, Sent, Ticket};
+use tollway_rig::check::{Cut, Exchange, Heard, Progress, Promise, Promise::*, Sent, Ticket};
 
 use crate::story::{SECOND, Story, position};
 
@@ -85,6 +85,7 @@ fn each_false_answer_breaks_its_promise_unless_a_liar_gave_it() {
         (state(states[5].balances_root), &[]),
         (state(states[4].balances_root), &[Conservation]),
         (Heard::Lacks(Height(5)), &[Saved]),
+        (Heard::Withholds("a balance".into()), &[Convergence]),
         (Heard::Nonsense("a false proof".into()), &[Truth]),
         (Heard::Stopped("a panic".into()), &[Convergence]),
     ];
@@ -171,6 +172,20 @@ fn a_read_is_stale_only_if_it_began_after_the_certificate() {
         let (mut story, paid) = story();
         story.certify(SECOND, paid, 5, 0);
         story.hear(1, began, balance(100, height, false)).breaks(broken);
+    }
+}
+
+#[test]
+fn a_clients_proved_balance_must_be_true_and_fresh_whoever_lies() {
+    for (balance, height, broken) in [(100, 2, &[][..]), (100, 1, &[Fresh]), (69, 2, &[Truth])] {
+        let (mut story, paid) = story();
+        story.certify(SECOND, paid, 5, 0);
+        story.history.liars.extend(0..4);
+        let (account, balance, height) = (AccountId(1), Amount(balance), Height(height));
+        let heard = Heard::ProvedBalance { account, balance, height };
+        let (began, ended) = (2 * SECOND, 3 * SECOND);
+        story.diary().exchanges.push(Exchange { node: None, began, ended, heard });
+        story.breaks(broken);
     }
 }
 

@@ -1,5 +1,5 @@
 use tollway_protocol::{Amount, Hash, Payee, SecretKey, Timestamp, Transfer};
-use tollway_rig::check::Promise::*;
+use tollway_rig::check::{Promise::*, keys_root};
 
 use crate::story::Story;
 
@@ -90,6 +90,37 @@ fn a_block_must_carry_the_replayed_state_of_exactly_k_blocks_earlier() {
     story.breaks(&[Roots]);
     story.history.ledger[4].header.carried = story.states[1];
     story.breaks(&[Roots]);
+}
+
+#[test]
+fn a_carried_state_must_have_the_opened_accounts_keys() {
+    let mut story = Story::new();
+    let to = Payee::New(SecretKey::from_seed([1; 32]).public());
+    let unsigned = Transfer { to, ..story.unsigned(1, 2, 10, 1) };
+    let opening = story.sign(unsigned);
+    story.block(&[opening]).empty_blocks(3).breaks(&[]);
+    let other = SecretKey::from_seed([2; 32]).public();
+    for keys in [&[][..], &[other]] {
+        story.history.ledger[3].header.carried.keys_root = keys_root(keys);
+        story.breaks(&[Roots]);
+    }
+}
+
+#[test]
+fn the_burn_changes_only_with_a_block_that_has_work() {
+    for (rounds, is_empty, has_changed, broken) in [
+        (1, false, true, &[][..]),
+        (1, true, false, &[]),
+        (1, false, false, &[Roots]),
+        (1, true, true, &[Roots]),
+        (0, false, true, &[Roots]),
+    ] {
+        let mut story = Story::with_burn(rounds);
+        let payment = [story.pay(1, 2, 1, 1)];
+        story.block(if is_empty { &[] } else { &payment });
+        story.states[1].burn = Hash([u8::from(has_changed); 32]);
+        story.empty_blocks(3).breaks(broken);
+    }
 }
 
 #[test]

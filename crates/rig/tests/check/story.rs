@@ -1,13 +1,13 @@
 //! A small history that keeps every promise, for tests to spoil.
 
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Genesis, Hash, Header, Height, Payee, Position, Rules,
+    AccountId, Amount, ChainSpec, Genesis, Hash, Header, Height, Payee, Position, PublicKey, Rules,
     SignedTransfer, StateSummary, Timestamp, Transfer, TransferId, ValidatorSecret,
     limits::PROTOCOL_VERSION, test_seed::TestSeed,
 };
 use tollway_rig::check::{
     Act, Diary, Exchange, Findings, Heard, History, LedgerBlock, Moment, Promise, Sent, Ticket,
-    VoteLog, balances_root, check,
+    VoteLog, balances_root, check, keys_root,
 };
 
 pub const SECOND: Moment = 1_000_000;
@@ -20,18 +20,29 @@ pub struct Story {
     pub states: Vec<StateSummary>,
     spec: ChainSpec,
     balances: Vec<Amount>,
+    opened_keys: Vec<PublicKey>,
     ids: u128,
 }
 
 impl Story {
     pub fn new() -> Self {
+        Self::with_burn(0)
+    }
+
+    /// Its states' burns stay zero unless the test sets them.
+    pub fn with_burn(burn_rounds: u64) -> Self {
         let balances = vec![Amount(100); ACCOUNTS];
         let state = summary(Height::GENESIS, &balances, &[]);
         let validator = |node| ValidatorSecret::from_seed(SEED.node_seed(node)).public();
         let genesis = Genesis {
             version: PROTOCOL_VERSION,
             name: "story".into(),
-            rules: Rules { opening_fee: Amount(1), ..Rules::default() },
+            rules: Rules {
+                opening_fee: Amount(1),
+                burn_us: burn_rounds,
+                burn_rounds,
+                ..Rules::default()
+            },
             validators: (0..4).map(validator).collect(),
             account_keys: Hash::ZERO,
             supply: Amount(100 * ACCOUNTS as u64),
@@ -40,7 +51,7 @@ impl Story {
         let mut history = History::new(genesis.clone(), SEED, balances.clone());
         history.diaries.push(Diary::default());
         let spec = ChainSpec::new(genesis).unwrap();
-        Self { history, states: vec![state], spec, balances, ids: 0 }
+        Self { history, states: vec![state], spec, balances, opened_keys: Vec::new(), ids: 0 }
     }
 
     pub fn unsigned(&mut self, from: u32, to: u32, amount: u64, fee_limit: u64) -> Transfer {
@@ -75,13 +86,16 @@ impl Story {
             self.balances[0].0 += 1;
             match transfer.to {
                 Payee::Account(to) => self.balances[to.index()].0 += transfer.amount.0,
-                Payee::New(_) => {
+                Payee::New(key) => {
+                    self.opened_keys.push(key);
                     openings.push(index);
                     self.balances.push(transfer.amount);
                 }
             }
         }
-        self.states.push(summary(header.height, &self.balances, &openings));
+        let (state, keys_root) =
+            (summary(header.height, &self.balances, &openings), keys_root(&self.opened_keys));
+        self.states.push(StateSummary { keys_root, ..state });
         self.history.ledger.push(LedgerBlock { header, transfers: transfers.to_vec() });
         self
     }

@@ -159,6 +159,30 @@ fn a_batch_with_an_unknown_sender_holds_up_its_lane_until_that_account_is_opened
     assert_eq!((network.held(0, 1), &network.disconnects), (2, &vec![]));
 }
 
+/// A node measures its pace by the sound ones, so a liar could otherwise raise its budget at no cost.
+#[test]
+fn a_batch_whose_signatures_could_not_be_checked_does_not_count_as_sound() {
+    let mut network = Network::new(4, 1);
+    let (key, fares) = (SecretKey::from_seed([9; 32]), network.fares(2));
+    let stranger = Transfer { from: AccountId(3), ..fares[0].transfer };
+    let rows = [fares[1], stranger.sign(&network.node.spec, &key)];
+    let (unknown, known) = (network.batch(1, LaneTip::default(), &rows), network.batches(2, 1, 1));
+    network.held_checks = Some(Vec::new());
+    network.send(1, 0, &[unknown]);
+    network.send(2, 0, &known);
+    let (mut checked_lanes, mut sound_lanes) = (Vec::new(), Vec::new());
+    network.run(50);
+    while let Some(check) = network.held_checks.as_mut().unwrap().pop() {
+        checked_lanes.extend(check.0.iter().map(|job| job.lane.0));
+        let checked = check.run(&network.node.spec, network.node.chain.executed().unwrap());
+        sound_lanes.extend(checked.sound().map(|(lane, _)| lane.0));
+        network.apply(0, Event::Checked(checked));
+        network.run(50);
+    }
+    checked_lanes.sort();
+    assert_eq!((checked_lanes, sound_lanes), (vec![1, 2], vec![2]));
+}
+
 #[test]
 fn a_forgery_blocks_only_its_own_lane_and_only_until_it_expires() {
     let mut network = Network::new(4, 1);

@@ -155,6 +155,29 @@ fn liars_neither_spoil_a_fetch_nor_hold_it_up() {
     });
 }
 
+/// They are enough to take every request that may be under way.
+#[test]
+fn slow_liars_that_offer_a_snapshot_first_do_not_get_every_request() {
+    const LIARS: u8 = limits::CHUNKS_IN_FLIGHT as u8;
+    Testbed::run(3 * LIARS + 1, 3, async |bed| {
+        let (snapshots, host) = (bed.save(&[20]).await, bed.host.clone());
+        let peers = bed.peers(move |peer, request| {
+            let (snapshots, host) = (snapshots.clone(), host.clone());
+            async move {
+                let Request::Snapshot(request) = request else { return None };
+                match (peer.0 <= LIARS.into(), &request) {
+                    (true, SnapshotRequest::Offers) => {}
+                    (true, _) => host.sleep(limits::FETCH_TIMEOUT * 7 / 8).await,
+                    (false, _) => host.sleep(Duration::from_millis(20)).await,
+                }
+                Some(snapshots.serve(request).await)
+            }
+        });
+        let fetched = bed.host.timeout(limits::FETCH_TIMEOUT / 2, bed.fetch(&peers, 0)).await;
+        assert_eq!(fetched, Some(Some(20)));
+    });
+}
+
 #[test]
 fn a_fetch_that_nobody_serves_gives_up() {
     Testbed::run(4, 3, async |bed| {
