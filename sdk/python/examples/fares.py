@@ -16,7 +16,7 @@ import asyncio
 import csv
 import sqlite3
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from tollway import (
@@ -63,11 +63,20 @@ def parse(line: bytes, columns: list[str]) -> tuple[str, int, int]:
     return tap, rider, amount
 
 
+def lines_so_far(file: Iterable[bytes]) -> Iterator[bytes]:
+    """Stops at one with no end. If its rest came meanwhile, that could pass for another fare."""
+    for line in file:
+        yield line
+        if not line.endswith(b"\n"):
+            return
+
+
 def store_taps(database: sqlite3.Connection, taps: Path) -> Iterator[str]:
     """Yields what is wrong with each line that is left out. A stored tap is charged for good."""
     with database, taps.open("rb") as file:
-        columns = next(csv.reader([file.readline().decode("utf-8-sig")]), [])
-        for number, line in enumerate(file, start=2):
+        lines = lines_so_far(file)
+        columns = next(csv.reader([next(lines, b"").decode("utf-8-sig")]), [])
+        for number, line in enumerate(lines, start=2):
             if not line.strip():
                 continue
             try:

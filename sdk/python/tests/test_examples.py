@@ -1,6 +1,7 @@
 """The examples, run as their readers would run them."""
 
 import asyncio
+import runpy
 import sqlite3
 import subprocess
 import sys
@@ -120,6 +121,20 @@ def save_fares(tmp_path: Path, fares: dict[str, SignedTransfer]) -> None:
             "INSERT INTO fares (tap, rider, amount, signed) VALUES (?, ?, ?, ?)",
             [(tap, s.transfer.sender, s.transfer.amount, s.encode()) for tap, s in fares.items()],
         )
+
+
+def test_the_rest_of_a_half_written_line_is_not_taken_for_a_fare(tmp_path: Path) -> None:
+    example, taps = runpy.run_path(str(EXAMPLES / "fares.py")), tmp_path / "taps.csv"
+    taps.write_text("tap,rider,amount\nstatio")
+    with closing(sqlite3.connect(":memory:")) as database:
+        database.execute(example["SCHEMA"])
+        faults = example["store_taps"](database, taps)
+        assert "no end yet" in next(faults)
+        with taps.open("a") as writer:
+            writer.write("n-12,30,250\n")
+        assert not list(faults)
+        assert not list(example["store_taps"](database, taps))
+        assert database.execute("SELECT tap FROM fares").fetchall() == [("station-12",)]
 
 
 async def test_a_faulty_line_is_charged_only_once_it_is_mended(
