@@ -6,12 +6,23 @@ Found by an independent tester. It broke P6.
 
 **Cause.** A transfer went last only once it had expired. So the one request that a full node gets at each opening was filled with rows that it refused as `expiry_too_near`, and they came back to the head.
 
-**Fix.** A transfer with under four block intervals to live goes last too, as in the Rust client. The same run then gave 76%, measured once.
+**First fix.** A transfer with under four block intervals to live goes last too, as in the Rust client. The same run then gave 76%, measured once.
 
-**Cost.** While others wait, a transfer loses the last moments in which a node might have taken it.
+**The rest of the cause.** A trace on real nodes, and then a model of full gateways in virtual time, showed three more.
 
-**Open.** 76% is still under the promised 80%. By reading, one `overloaded` row closes a node for a pause, in which the client's share of its queue runs dry. That was not confirmed: against a simple model of full gateways, in virtual time, the client got over 90%. No fix was tried.
-`test_known_bug_under_lasting_overload_the_client_gets_a_fair_share`, in `sdk/python/tests/test_share.py`, overloads real nodes for 40 s with fares that live 10 s. It is expected to fail, but not strictly:
-four runs on a busy machine gave 57, 73, 81 and 89%. It cannot tell the client's fault from a lack of CPU.
+- A client's share of a gateway's queue lasts two intervals. Its next request waited for the last one's verdict and then for a pause, so over a long round trip, or on a busy machine, the share ran dry: 48 to 60% at a round trip of 1.1 s.
+- Each such request had 1,024 rows, of which the node refused most. They took the client's time, and its link: 25% at 1 Mbit/s.
+- A full node that was late once was passed over for 10 s.
 
-**Tests.** `test_what_is_about_to_expire_waits_for_what_a_node_would_accept`, in `sdk/python/tests/test_load.py`.
+**Fix.** A node that has room for part of a request stays open. It gets a request every three quarters of an interval, answered or not, with twice the rows that it last took. Only one that refuses a whole request is left alone for its hint.
+While most nodes are full or late, a certificate ends a node's avoidance. A transfer's time on its way to a node counts in whether it is about to expire. With over 12 nodes more than 64 requests may be under way, five for each.
+
+Short requests no longer offer every transfer to a gateway, whose own turns kept a hot sender and riders apart. So the backlog now does that itself, as the Rust client's does.
+
+In the model every case now gets over 80%, and nearly all over 90%. The lowest are 81% with 31 nodes, and 82% at a round trip of 1.1 s with fares that live 10 s.
+
+**Cost.** While others wait, a transfer loses the last moments in which a node might have taken it. Under overload a client holds more connections: about five to each node. Hot senders and riders are each served oldest first, but not the two together.
+
+**Tests.** In `sdk/python/tests/test_links.py`, in virtual time: `test_under_lasting_overload_the_client_gets_a_fair_share`, `test_a_bad_node_does_not_cost_the_client_its_share_at_the_others` and `test_a_flood_from_a_hot_sender_or_from_riders_leaves_the_others_their_half`.
+The first replaces `test_known_bug_under_lasting_overload_the_client_gets_a_fair_share`, which ran real nodes, and could not tell the client's fault from a lack of CPU.
+Also `test_what_is_about_to_expire_waits_for_what_a_node_would_accept`, in `test_load.py`.

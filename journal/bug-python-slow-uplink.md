@@ -17,13 +17,20 @@ The model also showed how bad nodes took a slow link. So nodes get requests stri
 **Cost.** After 5 s of rest, a burst takes a round trip for each doubling beyond 256 rows. Over a round trip of 0.6 s, 3,000 fares waited up to 5.3 s, where the first fix took 3.0 s. A full slow link holds about 5 s of rows, not 1 s, and a new fare waits behind them.
 A node that gives its verdict at the last moment and then nothing can keep a transfer twice as long as a silent one. A new client may send a silent node several requests before the first is late.
 
-**Open.** Both were seen only in the model.
+**Two more causes,** both seen only in the model.
 
-- Where each request takes over 3 s to connect and be answered, the window opens slowly and leaves the link idle for much of the time. With 31 nodes, TLS and a round trip of 1.1 s, part of a backlog of 12 s of the link expires. A longer memory than 5 s would overrun the node's 10 s on the slowest links.
-- If the honest nodes have all been late, they get one request at a time for 10 s, and a liar that refuses every row unread gets the rest of a slow link. Fares expired in 2 of 96 runs with that liar.
-  `test_known_bug_a_liar_that_refuses_rows_unread_does_not_take_a_slow_link` is one of them, and is expected to fail: with four nodes, 0.25 Mbit/s and a round trip of 0.6 s, 1,501 of 2,765 fares are not paid.
-  That link fails with five seeds of six. With any other kind of bad node, and the test's seed, every fare is paid.
+- An idle connection was closed after 5 s. With 31 nodes in turn, every request paid for a new one, and at a round trip of 1.1 s the window opened too slowly. Connections are now kept for 45 s.
+- Once the honest nodes had all been late, they got one request at a time, and a liar that refused every row unread got the rest of the link: 1,501 of 2,765 fares were not paid.
+  That rule now holds only for a node that gave no verdict, and not if most gave none, since then it is the link that is slow. While most nodes are late, a certificate also ends a node's avoidance.
 
-**Tests.** `sdk/python/tests/test_links.py` runs the whole client in virtual time, over links of 0.1 to 100 Mbit/s and round trips up to 1.5 s, with four pasts and five kinds of bad node. The first open case is its
-`test_known_bug_a_backlog_is_paid_though_every_request_takes_seconds_to_connect`. Also `test_uplink.py`, and in `test_load.py` `test_a_backlog_does_not_all_go_on_a_link_that_has_yet_to_carry_anything`,
+**Open.** What is left of each, again only in the model.
+
+- A new client with 100 nodes still connects anew for each of its first 100 requests. At 1 Mbit/s and a round trip of 1.1 s, over half of a backlog of 12 s of the link expires. List fewer nodes on such a link.
+  A longer memory than 5 s would overrun the node's 10 s on the slowest links. Leaving the time to connect out of that memory was not tried.
+- An unread refusal still widens the window. Fares expired in 1 of 144 runs with such liars: two of seven nodes, at 0.1 Mbit/s. With no limit at all on a silent node none did, but then that node cost an overloaded client most of its share.
+
+**Tests.** `sdk/python/tests/test_links.py` runs the whole client in virtual time, over links of 0.1 to 100 Mbit/s and round trips up to 1.5 s, with four pasts and five kinds of bad node.
+Its `test_a_backlog_is_paid_though_every_request_takes_seconds_to_connect` and `test_a_liar_that_refuses_rows_unread_does_not_take_a_slow_link` were expected to fail, as `test_known_bug_…`.
+What is open is `test_known_bug_a_backlog_is_paid_though_each_of_a_hundred_nodes_takes_seconds_to_connect` and `test_known_bug_two_liars_that_refuse_rows_unread_do_not_take_the_slowest_link`.
+Also `test_uplink.py`, and in `test_load.py` `test_a_backlog_does_not_all_go_on_a_link_that_has_yet_to_carry_anything`,
 `test_what_has_expired_waits_for_what_can_still_be_paid` and `test_the_rows_sent_at_once_follow_how_fast_they_arrive`.

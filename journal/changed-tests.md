@@ -275,3 +275,6 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `files_that_do_not_belong_to_genesis_are_refused` | Two kinds of wrong `accounts.balances` end the node | Moved to `first_balances_that_do_not_belong_to_genesis_are_not_used…`: four nodes say so, do not vote, and begin once the file is right | It pinned the bug | Not yet checked. |
 | `known_bug_a_node_whose_block_log_is_all_overwritten_starts` | Expected to fail: alone, it answers | Renamed. Among its peers it votes and has block 1 again, also with all of `data` overwritten | Fixed | Not yet checked. |
 | `known_bug_a_round_that_brings_nothing…` and `known_bug_a_liar_that_gives_one_header…` | Expected to fail | Renamed, with the same bounds. The second's chatter moved to the testbed | Fixed | Not yet checked. |
+| `test_known_bug_under_lasting_overload_the_client_gets_a_fair_share`, and its file `test_share.py` | Real nodes. Expected to fail, not strictly, and skipped on a slow machine | `test_under_lasting_overload_the_client_gets_a_fair_share`, against a model of full gateways in virtual time. The same 80%, in seven cases, and it must pass | [It could fail nothing](bug-python-share-under-overload.md), and on real nodes the share moves with the machine's load | Not yet checked. |
+| `test_known_bug_a_backlog_is_paid_though_every_request_takes_seconds_to_connect` and `test_known_bug_a_liar_that_refuses_rows_unread_does_not_take_a_slow_link` | Expected to fail. The model of the link closed an idle connection after 5 s | Renamed, and must pass. The model closes one when the client's transport is told to | Fixed. The 5 s were the transport's default, which the fix changes | Not yet checked. |
+| `test_what_a_full_network_refused_is_sent_again_oldest_first_one_request_at_a_time` | | Also sets `PORTION_INTERVALS` to 600 | A full node now gets its next request after a time even if the last is unanswered, which a stalled machine could reach | Not yet checked. |

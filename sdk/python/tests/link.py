@@ -18,10 +18,9 @@ PAID = Certified(Position(1, 0), CERTIFICATE)
 
 ROW_BYTES = 113
 HEAD_BYTES = 300
-#: How long a node waits for a body, how long it takes to certify, and how long a connection idles.
+#: How long a node waits for a body, and how long it takes to certify.
 RECEIVE_TIMEOUT = 10
 CERTIFYING_TIME = 0.6
-KEEP_ALIVE = 5
 
 
 class VirtualLoop(asyncio.SelectorEventLoop):
@@ -70,6 +69,8 @@ class Link:
         self.mbit = mbit
         self.round_trip = round_trip
         self.conducts = conducts
+        #: How long the client's transport keeps an idle connection.
+        self.keep_alive = 0.0
         self._bodies: list[_Body] = []
         self._advanced_at = 0.0
         self._timer: asyncio.TimerHandle | None = None
@@ -94,6 +95,18 @@ class Link:
             await body.carried.wait()
             if body.bytes_left >= 1 and conduct != Conduct.SILENT:
                 raise NodeError("the body came too slowly")
+        await self._answer(node, rows, hear, on_verdict)
+        self._idle_connections[node] += 1
+        self._used_at[node] = loop.time()
+
+    async def _answer(
+        self,
+        node: Node,
+        rows: Sequence[SignedTransfer],
+        hear: Callable[[int, Answer], None],
+        on_verdict: Callable[[], None],
+    ) -> None:
+        loop, conduct = asyncio.get_running_loop(), self.conducts.get(node.url, Conduct.HONEST)
         await asyncio.sleep(self.round_trip + (3 if conduct == Conduct.SLOW else 0))
 
         accepted = []
@@ -113,11 +126,9 @@ class Link:
             await asyncio.sleep(CERTIFYING_TIME)
         for row in accepted:
             hear(row, PAID)
-        self._idle_connections[node] += 1
-        self._used_at[node] = loop.time()
 
     async def _connect(self, node: Node) -> None:
-        if asyncio.get_running_loop().time() - self._used_at.get(node, 0) > KEEP_ALIVE:
+        if asyncio.get_running_loop().time() - self._used_at.get(node, 0) > self.keep_alive:
             self._idle_connections[node] = 0
         if self._idle_connections[node]:
             self._idle_connections[node] -= 1

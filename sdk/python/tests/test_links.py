@@ -3,18 +3,20 @@
 import asyncio
 import random
 import time
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from dataclasses import replace
-from itertools import product
+from itertools import count, product
 from typing import Any
 
 import httpx
 import pytest
+from full_gateways import FullGateways
 from link import PAID, Conduct, Link, VirtualLoop
 from test_liars import TRANSFERS
 from test_vectors import VECTORS
 
-from tollway import ChainSpec, Client
+from tollway import ChainSpec, Client, SignedTransfer
+from tollway.errors import NodeError
 from tollway.node import Node
 
 LIFE = 30
@@ -27,6 +29,14 @@ class FaresExpiredError(AssertionError):
     pass
 
 
+def fare(life: float, sender: int = 1) -> SignedTransfer:
+    expires_at = int((time.time() + life) * 1000)
+    transfer = replace(
+        TRANSFERS[0].transfer, sender=sender, payee=2, amount=1, expires_at=expires_at
+    )
+    return replace(TRANSFERS[0], transfer=transfer)
+
+
 class Payer:
     """One client on a modelled link. Each of its fares must be certified."""
 
@@ -34,15 +44,9 @@ class Payer:
         self.link = link
         self.client = Client(SPEC, URLS[:nodes])
 
-    async def pay(self, count: float, after: float = 0) -> None:
+    async def pay(self, fares: float, after: float = 0) -> None:
         await asyncio.sleep(after)
-        expires_at = int((time.time() + LIFE) * 1000)
-        transfer = replace(
-            TRANSFERS[0].transfer, sender=1, payee=2, amount=1, expires_at=expires_at
-        )
-        outcomes = await self.client.deliver(
-            [replace(TRANSFERS[0], transfer=transfer)] * int(count), LIFE + 5
-        )
+        outcomes = await self.client.deliver([fare(LIFE)] * int(fares), LIFE + 5)
         if unpaid := sum(outcome is not PAID for outcome in outcomes):
             raise FaresExpiredError(f"{unpaid} of {len(outcomes)}")
 
@@ -60,10 +64,12 @@ def run(monkeypatch: pytest.MonkeyPatch) -> Iterator[Run]:
     loop = VirtualLoop()
     monkeypatch.setattr(time, "monotonic", loop.time)
     monkeypatch.setattr(time, "time", loop.time)
-    # The real one loads the system's certificates, which takes longer than a test.
-    monkeypatch.setattr(httpx, "AsyncHTTPTransport", lambda **_: httpx.AsyncBaseTransport())
 
     def run(link: Link, nodes: int, story: Story) -> None:
+        def transport(limits: httpx.Limits) -> httpx.AsyncBaseTransport:
+            link.keep_alive = limits.keepalive_expiry or 0
+            return httpx.AsyncBaseTransport()
+
         def post(node: Node, _path: str, rows: Any, _wait: float, *listeners: Any) -> Any:
             return link.post(node, rows, *listeners)
 
@@ -72,6 +78,7 @@ def run(monkeypatch: pytest.MonkeyPatch) -> Iterator[Run]:
             async with payer.client:
                 await story(payer)
 
+        monkeypatch.setattr(httpx, "AsyncHTTPTransport", transport)
         monkeypatch.setattr(Node, "post", post)
         with asyncio.Runner(loop_factory=lambda: loop) as runner:
             runner.run(main())
@@ -124,11 +131,15 @@ def test_a_backlog_that_the_link_can_carry_is_paid(
     run(Link(mbit, round_trip, {}), nodes, backlog_after(past))
 
 
+def test_a_backlog_is_paid_though_every_request_takes_seconds_to_connect(run: Run) -> None:
+    run(Link(1, 1.1, {}), 31, backlog_after(new))
+
+
 @pytest.mark.xfail(strict=True, raises=FaresExpiredError)
-def test_known_bug_a_backlog_is_paid_though_every_request_takes_seconds_to_connect(
+def test_known_bug_a_backlog_is_paid_though_each_of_a_hundred_nodes_takes_seconds_to_connect(
     run: Run,
 ) -> None:
-    run(Link(1, 1.1, {}), 31, backlog_after(new))
+    run(Link(1, 1.1, {}), 100, backlog_after(new))
 
 
 def backlog_among(nodes: int, conduct: Conduct, past: Story) -> Story:
@@ -152,9 +163,14 @@ def test_a_backlog_is_paid_though_f_nodes_are_slow_or_lie(
     run(Link(mbit, round_trip, {}), nodes, backlog_among(nodes, conduct, past))
 
 
-@pytest.mark.xfail(strict=True, raises=FaresExpiredError)
-def test_known_bug_a_liar_that_refuses_rows_unread_does_not_take_a_slow_link(run: Run) -> None:
+def test_a_liar_that_refuses_rows_unread_does_not_take_a_slow_link(run: Run) -> None:
     run(Link(0.25, 0.6, {}), 4, backlog_among(4, Conduct.REFUSES_UNREAD, new))
+
+
+@pytest.mark.xfail(strict=True, raises=FaresExpiredError)
+def test_known_bug_two_liars_that_refuse_rows_unread_do_not_take_the_slowest_link(run: Run) -> None:
+    random.seed(2)
+    run(Link(0.1, 0.01, {}), 7, backlog_among(7, Conduct.REFUSES_UNREAD, after_a_light_flow))
 
 
 @pytest.mark.parametrize("past", [new, after_a_shorter_route])
@@ -169,3 +185,92 @@ def test_a_steady_flow_is_paid(
         await payer.flow(per_second, 60, period)
 
     run(Link(mbit, round_trip, {}), 4, story)
+
+
+def share_of(run: Run, gateways: FullGateways, nodes: int) -> float:
+    """What the client gets of its share at honest nodes, if it goes on offering twice that."""
+    life, counted, paid = 10, range(60, 140), []
+
+    async def story(payer: Payer) -> None:
+        tasks: list[asyncio.Task[Any]] = [asyncio.create_task(gateways.order())]
+        for quarter in range(counted.stop + 1):
+            fares = [fare(life)] * (nodes * gateways.share // 2)
+            tasks.append(asyncio.create_task(payer.client.deliver(fares, life + 5)))
+            if quarter in (counted.start, counted.stop):
+                paid.append(gateways.ordered)
+            await asyncio.sleep(0.25)
+        for task in tasks:
+            task.cancel()
+
+    run(gateways, nodes, story)
+    owed = len(counted) / 4 * gateways.share * (nodes - len(gateways.conducts))
+    return (paid[1] - paid[0]) / owed
+
+
+@pytest.mark.parametrize(
+    ("mbit", "round_trip", "nodes", "share"),
+    [
+        (100, 0.01, 4, 256),
+        (100, 0.6, 4, 64),
+        (100, 0.6, 4, 1024),
+        (100, 1.1, 4, 64),
+        (1, 0.05, 4, 64),
+        (1, 0.3, 4, 64),
+        (100, 0.05, 31, 32),
+    ],
+)
+def test_under_lasting_overload_the_client_gets_a_fair_share(
+    run: Run, mbit: float, round_trip: float, nodes: int, share: int
+) -> None:
+    assert share_of(run, FullGateways(mbit, round_trip, share), nodes) >= 0.8
+
+
+@pytest.mark.parametrize("conduct", [Conduct.SILENT, Conduct.REFUSES, Conduct.ACCEPTS_UNREAD])
+@pytest.mark.parametrize("round_trip", [0.05, 0.6])
+def test_a_bad_node_does_not_cost_the_client_its_share_at_the_others(
+    run: Run, round_trip: float, conduct: Conduct
+) -> None:
+    gateways = FullGateways(100, round_trip, 64)
+    gateways.conducts = {URLS[0]: conduct}
+    assert share_of(run, gateways, 4) >= 0.8
+
+
+@pytest.mark.parametrize("is_flood_hot", [True, False])
+def test_a_flood_from_a_hot_sender_or_from_riders_leaves_the_others_their_half(
+    run: Run, is_flood_hot: bool
+) -> None:
+    gateways, riders = FullGateways(100, 0.05, 64), count(100)
+
+    def fares(number: int, is_hot: bool) -> list[SignedTransfer]:
+        return [fare(10, 1 if is_hot else next(riders)) for _ in range(number)]
+
+    async def story(payer: Payer) -> None:
+        tasks: list[asyncio.Task[Any]] = [asyncio.create_task(gateways.order())]
+        others = []
+        for _ in range(80):
+            tasks.append(asyncio.create_task(payer.client.deliver(fares(400, is_flood_hot), 15)))
+            others.append(
+                asyncio.create_task(payer.client.deliver(fares(20, not is_flood_hot), 15))
+            )
+            await asyncio.sleep(0.25)
+        assert await asyncio.gather(*others) == [[PAID] * 20] * 80
+        for task in tasks:
+            task.cancel()
+
+    run(gateways, 4, story)
+
+
+def test_a_page_gets_more_time_for_as_long_as_it_is_arriving() -> None:
+    async def read(pause: float) -> Any:
+        async def body() -> AsyncIterator[bytes]:
+            for chunk in (b"[", b"1,", b"2", b"]"):
+                yield chunk
+                await asyncio.sleep(pause)
+
+        transport = httpx.MockTransport(lambda _: httpx.Response(200, content=body()))
+        return await Node(SPEC, transport, URLS[0]).get("feed", {})
+
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        assert runner.run(read(9)) == [1, 2]
+        with pytest.raises(NodeError):
+            runner.run(read(11))

@@ -134,6 +134,7 @@ async def test_what_a_full_network_refused_is_sent_again_oldest_first_one_reques
 
     script(monkeypatch, answer)
     monkeypatch.setattr(limits, "FULL_FOR", 600)
+    monkeypatch.setattr(limits, "PORTION_INTERVALS", 600)
     monkeypatch.setattr(Uplink, "room", lambda *_: rows_max)
     calls = [[fare(at)] * rows_max for at in (5, 2, 8, 1, 7, 3, 6, 4)]
     async with Client(SPEC, URLS[:1]) as client:

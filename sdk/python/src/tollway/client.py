@@ -12,6 +12,7 @@ from typing import Any, Self
 
 import httpx
 
+from . import limits
 from .certificate import Position
 from .chain_spec import ChainSpec
 from .codes import Code
@@ -54,7 +55,11 @@ class Client:
         # A bare transport, since httpx's client acts on a node's cookies and redirections.
         self._http = httpx.AsyncHTTPTransport(
             # With a cap, requests stuck at a bad node would keep others from a good one.
-            limits=httpx.Limits(max_connections=None, max_keepalive_connections=len(distinct) * 8),
+            limits=httpx.Limits(
+                max_connections=None,
+                max_keepalive_connections=max(limits.REQUESTS_UNDER_WAY_MAX, len(distinct) * 8),
+                keepalive_expiry=limits.KEEP_ALIVE,
+            ),
         )
         self._endpoints = Endpoints([Node(spec, self._http, url) for url in distinct], spec.rules)
         uplink = Uplink()

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import Counter
 from collections.abc import Sequence
 
 from . import limits
@@ -28,9 +29,16 @@ class Delivery:
         self.uplink = uplink
         self.gateways = Gateways(endpoints)
         self.submits = submits
-        self._backlog = Backlog(endpoints.interval * limits.BACKLOG_LIFE_MIN_INTERVALS)
+        life_min = endpoints.interval * limits.BACKLOG_LIFE_MIN_INTERVALS
+        self._backlog = Backlog(lambda: life_min + uplink.usual_time())
+        #: The transfers of the calls that have not ended, and how many each sender has of them.
+        self._transfers = 0
+        self._senders = Counter[int]()
         self._tasks: set[asyncio.Task[None]] = set()
         self._under_way = 0
+        self._under_way_max = max(
+            limits.REQUESTS_UNDER_WAY_MAX, limits.REQUESTS_PER_NODE * len(endpoints.nodes)
+        )
         #: Requests that were too slow, oldest first. They may bring a proof yet.
         self._late: dict[asyncio.Task[None], None] = {}
         self._timer: asyncio.Handle | None = None
@@ -41,9 +49,22 @@ class Delivery:
         waiting = [pending for pending in transfers if pending.outcome is None]
         if waiting:
             call = Call(len(waiting))
+            senders = Counter(pending.signed.transfer.sender for pending in waiting)
+            self._senders.update(senders)
+            self._transfers += len(waiting)
+            mean = self._transfers / max(len(self._senders), limits.HOT_SENDERS_COUNTED_MIN)
+            hot_min = max(limits.HOT_TRANSFERS_MIN, 2 * mean)
             for pending in waiting:
-                self.queue(Errand(pending, call), 0)
-            await call.ended
+                is_hot = self._senders[pending.signed.transfer.sender] >= hot_min
+                self.queue(Errand(pending, call, is_hot), 0)
+            try:
+                await call.ended
+            finally:
+                self._transfers -= len(waiting)
+                for sender, count in senders.items():
+                    self._senders[sender] -= count
+                    if not self._senders[sender]:
+                        del self._senders[sender]
 
     async def close(self) -> None:
         self._is_due = True
@@ -65,18 +86,19 @@ class Delivery:
 
     def _send(self) -> None:
         now, self._is_due = time.monotonic(), False
-        while self._under_way < limits.REQUESTS_UNDER_WAY_MAX and (rows := self.uplink.room(now)):
-            oldest = self._backlog.oldest(now)
-            node = oldest and self.gateways.pick(oldest.tried)
+        while self._under_way < self._under_way_max and (rows := self.uplink.room(now)):
+            first = self._backlog.first(now)
+            node = first and self.gateways.pick(first.tried)
             if not node:
                 break
             self._under_way += 1
+            rows = min(rows, self.gateways.rows_max(node))
             visit = _Visit(self, node, self._backlog.take(now, rows))
             task = asyncio.create_task(self._oversee(visit))
             self._tasks.add(task)
             task.add_done_callback(self._tasks.discard)
         times = [self._backlog.next_due_at(), self.gateways.next_opening(now)]
-        if self._backlog.oldest(now):
+        if self._backlog.first(now):
             times.append(now + self.endpoints.pause(0))
         if (next_at := min((at for at in times if at is not None), default=None)) is not None:
             self._timer = asyncio.get_running_loop().call_later(next_at - now, self._send)
@@ -116,12 +138,12 @@ class _Visit:
         self._delivery = delivery
         self._node = node
         self._held = set(errands)
-        self._is_answered = self._is_broken = self._has_arrived = False
+        self._is_answered = self._is_broken = False
         self._left_at = time.monotonic()
         #: What is on the link now, and the time that was allowed for what has arrived.
         self._upload: Upload | None = delivery.uplink.begin(len(errands))
         self._upload_time = 0.0
-        self._certified_rows = 0
+        self._certified_rows = self._refused_rows = 0
         #: When transfers go again, by their failures and hint, so that they stay together.
         self._retries: dict[tuple[int, float], float] = {}
 
@@ -147,7 +169,11 @@ class _Visit:
 
     def end(self, is_late: bool) -> None:
         self._delivery.uplink.certified(self._left_at, self._certified_rows)
-        self._answered()
+        if not is_late and not self._is_broken:
+            self._answered()
+        elif not self._is_answered:
+            self._is_answered = True
+            self._delivery.gateways.silent(self._node)
         if is_late and any(errand.is_open for errand in self._held):
             self._delivery.endpoints.avoid(self._node)
         for errand in self.errands:
@@ -166,9 +192,9 @@ class _Visit:
             if not isinstance(answer, Refusal):
                 self._retry(errand, goes_now=has_helped)
             elif answer.code in (Code.OVERLOADED, Code.NOT_READY):
-                self._give_back(
-                    errand, self._delivery.gateways.close(self._node, answer.retry_after)
-                )
+                self._refused_rows += 1
+                retry_at = self._delivery.gateways.full(self._node, answer.retry_after)
+                self._give_back(errand, retry_at)
             elif answer.code in _REASONS_TO_LOOK_UP and path == "transfers":
                 referred.append(errand)
             else:
@@ -222,14 +248,14 @@ class _Visit:
         if self._upload:
             self._delivery.uplink.answered(self._upload, self._node)
             self._upload_time += self._delivery.uplink.time_allowed(self._upload)
-            self._upload, self._has_arrived = None, True
+            self._upload = None
             self._answered()
             self._delivery.wake()
 
     def _answered(self) -> None:
         if not self._is_answered:
             self._is_answered = True
-            self._delivery.gateways.answered(self._node, self._has_arrived)
+            self._delivery.gateways.answered(self._node, len(self.errands), self._refused_rows)
 
     def _look_up_wait(self) -> float:
         return self._delivery.endpoints.interval * limits.HEDGE_DELAY_INTERVALS

@@ -31,6 +31,9 @@ class Endpoints:
     def avoid(self, node: Node) -> None:
         self._avoided_until[node] = time.monotonic() + limits.AVOIDED_FOR
 
+    def forgive(self, node: Node) -> None:
+        self._avoided_until.pop(node, None)
+
     def is_avoided(self, node: Node) -> bool:
         return time.monotonic() < self._avoided_until.get(node, 0)
 

@@ -11,6 +11,8 @@ from .node import Node
 
 @dataclass
 class _Standing:
+    #: When what it last refused may go again, and when it may be sent anything.
+    retry_at: float = -math.inf
     closed_until: float = -math.inf
     full_at: float = -math.inf
     certified_at: float = -math.inf
@@ -18,9 +20,11 @@ class _Standing:
     refusals: int = 0
     #: Requests of which it has not yet said whether it takes them.
     unanswered: int = 0
-    #: Whether it took its last request, and has not lately been full. It is assumed at first, or a
-    #: liar that answers unread would get every request while the others' are still on the link.
-    has_spare_room: bool = True
+    #: Whether its last request was late or broke before it had said so.
+    was_silent: bool = False
+    #: The rows of its next request, and when that is due, if it has lately been full.
+    portion: int = limits.REQUEST_ROWS_MAX
+    portion_at: float = -math.inf
 
 
 class Gateways:
@@ -35,7 +39,12 @@ class Gateways:
     def pick(self, tried: set[Node]) -> Node | None:
         """The next in turn that has room, by preference one that is not in `tried`."""
         is_avoided, now = self._endpoints.is_avoided, time.monotonic()
-        line = [node for node in self._line if self._has_room(node)]
+        line = [node for node in self._line if self._opens_at(node) <= now]
+        # A silent node gets one request at a time. But if most seem so, it is the link that is
+        # slow, and a liar that answers unread would get all the rest of it.
+        silent = [node for node, standing in self._standings.items() if standing.was_silent]
+        if 2 * len(silent) <= len(self._standings):
+            line = [it for it in line if it not in silent or not self._standings[it].unanswered]
         # While a sound node is merely full, waiting for it is quicker than trying a bad one.
         if any(
             now - standing.certified_at < 2 * self._hedge_delay and not is_avoided(node)
@@ -52,29 +61,50 @@ class Gateways:
         if node:
             self._line.remove(node)
             self._line.append(node)
-            self._standings[node].unanswered += 1
+            standing = self._standings[node]
+            standing.unanswered += 1
+            standing.portion_at = now + self._endpoints.interval * limits.PORTION_INTERVALS
         return node
 
-    def answered(self, node: Node, has_arrived: bool) -> None:
-        """Call it once for each `pick`."""
+    def rows_max(self, node: Node) -> int:
+        """A full node would refuse more, which would take the link and the client's time."""
+        return self._standings[node].portion if self._was_full(node) else limits.REQUEST_ROWS_MAX
+
+    def silent(self, node: Node) -> None:
+        """Call this or `answered` once for each `pick`."""
         standing = self._standings[node]
-        standing.unanswered -= 1
-        standing.has_spare_room = has_arrived and not self._was_full(node)
+        standing.unanswered, standing.was_silent = standing.unanswered - 1, True
+
+    def answered(self, node: Node, rows: int, refused: int) -> None:
+        """The node had no room for so many of a request's rows."""
+        standing = self._standings[node]
+        standing.unanswered, standing.was_silent = standing.unanswered - 1, False
+        portion = max(limits.PORTION_GROWTH * (rows - refused), limits.PORTION_ROWS_MIN)
+        if not refused:
+            standing.portion, standing.portion_at = max(standing.portion, portion), -math.inf
+        elif refused < rows:
+            standing.portion = portion
+        else:
+            standing.portion, standing.portion_at = portion, -math.inf
+            standing.closed_until = standing.retry_at
 
     def certified(self, node: Node) -> None:
         standing = self._standings[node]
         standing.certified_at, standing.refusals = time.monotonic(), 0
+        # Honest queues then differ by seconds, and to avoid one is to give up a share of it.
+        if self._endpoints.is_avoided(node) and self._are_most_full_or_late():
+            self._endpoints.forgive(node)
 
-    def close(self, node: Node, hint: float) -> float:
-        """Notes that the node is full, and returns when to try it again."""
+    def full(self, node: Node, hint: float) -> float:
+        """Notes that the node had no room for a transfer, and returns when to send that again."""
         standing, now = self._standings[node], time.monotonic()
-        if standing.closed_until <= now:
-            standing.closed_until = now + self._endpoints.pause(standing.refusals, hint)
+        if standing.retry_at <= now:
+            standing.retry_at = now + self._endpoints.pause(standing.refusals, hint)
             standing.full_at, standing.refusals = now, standing.refusals + 1
-        return standing.closed_until
+        return standing.retry_at
 
     def next_opening(self, now: float) -> float | None:
-        openings = (standing.closed_until for standing in self._standings.values())
+        openings = (self._opens_at(node) for node in self._standings)
         return min((opening for opening in openings if opening > now), default=None)
 
     def patience(self, node: Node, stalls: int) -> float:
@@ -86,12 +116,18 @@ class Gateways:
             delay *= limits.FULL_QUEUE_PATIENCE
         return min(delay, max(limits.SUBMISSION_WAIT, self._hedge_delay))
 
-    def _has_room(self, node: Node) -> bool:
+    def _opens_at(self, node: Node) -> float:
         standing = self._standings[node]
         # A gateway serves connections alike, so requests that reach a full one together would
-        # share its room whatever their age.
-        may_share = standing.has_spare_room and not self._endpoints.is_avoided(node)
-        return standing.closed_until <= time.monotonic() and (may_share or not standing.unanswered)
+        # share its room whatever their age. They go by the clock, since over a long round trip
+        # the client's share of the queue would run dry while it waited for each verdict.
+        if self._was_full(node):
+            return max(standing.closed_until, standing.portion_at)
+        return standing.closed_until
+
+    def _are_most_full_or_late(self) -> bool:
+        is_avoided, nodes = self._endpoints.is_avoided, self._endpoints.nodes
+        return 2 * len([it for it in nodes if self._was_full(it) or is_avoided(it)]) > len(nodes)
 
     def _was_full(self, node: Node) -> bool:
         return time.monotonic() - self._standings[node].full_at < limits.FULL_FOR

@@ -15,6 +15,10 @@ REQUEST_ROWS_MAX = 1024
 #: Submissions that one client waits for, and look-ups likewise. As many more may be late.
 REQUESTS_UNDER_WAY_MAX = 64
 
+#: With many nodes, so many for each instead. A full node needs several, since each lasts until its
+#: transfers have been through the queue.
+REQUESTS_PER_NODE = 5
+
 #: The window is the rows that arrived in this time, and so many more. The slowest link, of
 #: 0.1 Mbit/s, carries both within the 10 s that a node allows for a body.
 UPLOAD_TIME = 5.0
@@ -28,8 +32,13 @@ WINDOW_PARTS_MAX = 10
 #: How long a request in a full window may take to arrive, before that counts against its node.
 UPLOAD_TIME_MAX = 8.0
 
-#: A transfer with less life than this goes last in the backlog.
+#: A transfer that would reach a node with less life than this goes last in the backlog.
 BACKLOG_LIFE_MIN_INTERVALS = 4
+
+#: A sender is hot if it has so many transfers waiting, and twice the mean: in a long backlog every
+#: rider may have many. The mean is over at least so many senders, so that a lone one is hot too.
+HOT_TRANSFERS_MIN = 8
+HOT_SENDERS_COUNTED_MIN = 200
 
 #: Reads whose latest request is under a block interval old.
 READS_STARTING_MAX = 32
@@ -41,6 +50,10 @@ ARRIVING_READ_INTERVALS = 4
 REMEMBERED_BLOCKS = 256
 
 CONNECT_TIMEOUT = 3.0
+
+#: How long an idle connection is kept. Nodes take turns, so with many each waits long for its next
+#: request, and a new connection costs two round trips. Nodes keep one for 120 s, proxies for less.
+KEEP_ALIVE = 45.0
 
 #: How long a node is asked to wait for certificates, and how much longer it may take.
 SUBMISSION_WAIT = 20.0
@@ -57,6 +70,12 @@ HEDGE_DELAY_GROWTH = 1.5
 #: For so long after a node was full, its queue may take so many times as long.
 FULL_FOR = 5.0
 FULL_QUEUE_PATIENCE = 3
+
+#: Meanwhile it is offered so many times the rows that it last had room for, and no fewer than so
+#: many, this often. Its queue holds two intervals of a client's share.
+PORTION_GROWTH = 2
+PORTION_ROWS_MIN = 16
+PORTION_INTERVALS = 0.75
 
 #: The first pause after a refusal. It doubles each time, up to the second.
 BACKOFF_MIN_INTERVALS = 0.25

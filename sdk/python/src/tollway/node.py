@@ -47,7 +47,7 @@ class Node:
         )
         answers = stream.AnswerReader(self.spec, transfers)
 
-        async def listen(response: httpx.Response) -> None:
+        async def listen(response: httpx.Response, _: anyio.CancelScope) -> None:
             async for chunk in response.aiter_raw():
                 for row, answer in answers.feed(chunk):
                     hear(row, answer)
@@ -59,15 +59,23 @@ class Node:
     async def get(
         self, path: str, query: Mapping[str, int | str], on_head: Callable[[], None] = lambda: None
     ) -> Any:
-        async def read(response: httpx.Response) -> Any:
+        """The caller must bound the time, since a page gets more for as long as it is arriving."""
+
+        async def read(response: httpx.Response, scope: anyio.CancelScope) -> Any:
+            def allow_more_time() -> None:
+                scope.deadline = anyio.current_time() + limits.ANSWER_GRACE
+
             on_head()
-            return await _json(response)
+            return await _json(response, allow_more_time)
 
         request = httpx.Request("GET", f"{self.url}/v1/{path}", params=query)
         return await self._exchange(request, 0, read)
 
     async def _exchange(
-        self, request: httpx.Request, wait: float, use: Callable[[httpx.Response], Awaitable[T]]
+        self,
+        request: httpx.Request,
+        wait: float,
+        use: Callable[[httpx.Response, anyio.CancelScope], Awaitable[T]],
     ) -> T:
         # The transport shields the closing of a socket only from anyio's cancellation. So it runs
         # in a task that asyncio's never reaches.
@@ -80,7 +88,7 @@ class Node:
                 try:
                     if not response.is_success:
                         raise _refusal(await _json(response))
-                    return await use(response)
+                    return await use(response, scope)
                 finally:
                     with anyio.CancelScope(shield=True):
                         await response.stream.aclose()  # type: ignore[union-attr]
@@ -96,9 +104,10 @@ class Node:
             await asyncio.shield(asyncio.gather(task, return_exceptions=True))
 
 
-async def _json(response: httpx.Response) -> Any:
+async def _json(response: httpx.Response, on_chunk: Callable[[], None] = lambda: None) -> Any:
     body = bytearray()
     async for chunk in response.aiter_raw():
+        on_chunk()
         body += chunk
         if len(body) > limits.JSON_BYTES_MAX:
             raise MalformedError("the answer is too long")

@@ -74,9 +74,12 @@ class Uplink:
         if upload.arrived_at is not None:
             return upload.arrived_at - upload.left_at
         now = time.monotonic()
-        usual = statistics.median(self._verdict_times.values() or [0])
         share = sum(other.rows for other in self._counted(now)) / self._window(now)
-        return min(usual + share * limits.UPLOAD_TIME_MAX, limits.UPLOAD_TIME_MAX)
+        return min(self.usual_time() + share * limits.UPLOAD_TIME_MAX, limits.UPLOAD_TIME_MAX)
+
+    def usual_time(self) -> float:
+        """How long a request takes to reach a node and get its verdict."""
+        return statistics.median(self._verdict_times.values() or [0])
 
     def _arrive(self, upload: Upload) -> None:
         if upload.arrived_at is None:
