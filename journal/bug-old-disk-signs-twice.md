@@ -38,4 +38,4 @@ The argument assumes three things, and a fix has to give up one:
 **What to do.** Start a validator on an empty `data` and not on an old copy. An empty one is always noticed.
 
 **Test.** `known_bug_a_validator_on_an_old_disk_never_signs_twice_though_nobody_heard_its_votes` runs real nodes in the simulation, and is expected to fail.
-The simulation's seeds excuse such votes (`excuse_open_votes`), and the fence's model has to reach one.
+The simulation's seeds excuse such votes only if the loss went unnoticed amid other faults (`blind_spot.rs`), and the fence's model has to reach one.

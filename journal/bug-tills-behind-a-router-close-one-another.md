@@ -16,3 +16,13 @@ Beyond its few, an address's connections still close one another at a full node.
 
 **Open,** if no connection of the full node has been idle for 2 s. Closing busy ones [let twenty addresses end every slow request](bug-few-addresses-end-slow-requests.md), which was worse.
 `known_bug_tills_behind_one_router_get_in_though_no_connection_has_been_idle_for_long` shows it.
+
+Three more rules were weighed, and none was built. Until its tills have sent a payment, a router looks just like a stranger who opens connections, so whatever one gains the other does.
+
+| Rule | Why not |
+|---|---|
+| The oldest idle connection gives way, however young | Sixteen addresses could then close every connection that is still in its handshake: after 160 ms, at 5,000 connections a second and room for 819 |
+| A newcomer is refused while its address's connection is under 2 s old | A router would get one till through in 2 s. Tills that send at once did far better without that: 333 of 400, at 20 a second |
+| A connection that has been answered gives way at once between requests | It does nothing where the others are busy or new, and lets a stranger end connections that are in use |
+
+An operator can raise the bound by allowing the node more open files, or list a proxy that names its clients.
