@@ -148,13 +148,18 @@ impl Lease {
         self.answers(now).filter(|answer| answer.is_voting).count()
     }
 
-    /// By validator: how long its disk takes to sync, if it has lately answered that it is voting.
+    /// By validator: whether it has lately answered that it is voting.
+    pub fn voting(&self, now: SystemTime) -> Vec<bool> {
+        self.by_validator(now).map(|answer| answer.is_some_and(|it| it.is_voting)).collect()
+    }
+
+    /// By validator: how long its disk takes to sync, if it has lately answered.
+    ///
+    /// One that is not voting counts too. It may only have been left behind, by liars whose own figures would
+    /// otherwise take its place.
     pub fn syncs(&self, now: SystemTime) -> Vec<Option<Duration>> {
-        let sync = |(asked, answer): (SystemTime, Progress)| {
-            let counts = answer.is_voting && now < asked + self.period;
-            counts.then(|| Duration::from_millis(answer.sync_ms.into()))
-        };
-        self.latest.iter().map(|latest| latest.and_then(sync)).collect()
+        let sync = |answer: Progress| Duration::from_millis(answer.sync_ms.into());
+        self.by_validator(now).map(|answer| answer.map(sync)).collect()
     }
 
     /// Whether a quorum has answered questions of the last `span`, even too late for the lease.
@@ -163,8 +168,8 @@ impl Lease {
         answered.count() >= self.quorum
     }
 
-    /// How long a sync takes on the slowest disk of the quickest quorum of voters, if there is one. While
-    /// the honest validators vote, liars cannot make it longer than one of those takes.
+    /// How long a sync takes on the slowest disk of the quickest quorum, if one has answered. While
+    /// the honest validators answer, liars cannot make it longer than one of those takes.
     pub fn quorum_sync(&self, now: SystemTime) -> Option<Duration> {
         let mut syncs = Vec::from_iter(self.syncs(now).into_iter().flatten());
         syncs.sort_unstable();
@@ -179,8 +184,12 @@ impl Lease {
     }
 
     fn answers(&self, now: SystemTime) -> impl Iterator<Item = Progress> {
-        let latest = self.latest.iter().flatten();
-        latest.filter(move |(asked, _)| now < *asked + self.period).map(|&(_, answer)| answer)
+        self.by_validator(now).flatten()
+    }
+
+    fn by_validator(&self, now: SystemTime) -> impl Iterator<Item = Option<Progress>> {
+        let if_recent = move |(asked, answer)| (now < asked + self.period).then_some(answer);
+        self.latest.iter().map(move |latest| latest.and_then(if_recent))
     }
 }
 
@@ -192,8 +201,8 @@ mod tests {
         Progress { voted: Height(0), committed: Height(0), is_voting: true, sync_ms: 0 };
 
     #[test]
-    fn a_slow_disk_counts_only_if_every_quorum_of_voters_has_one() {
-        // How long each validator says that it takes to sync, if it is voting.
+    fn a_slow_disk_counts_only_if_every_quorum_has_one() {
+        // How long each validator says that it takes to sync, if it answers.
         for (case, said, expected) in [
             ("all slow", [Some(700), Some(900), Some(800), Some(600)], Some(800)),
             (
@@ -206,11 +215,23 @@ mod tests {
         ] {
             let (mut lease, now) = (Lease::new(&Rules::default(), 3, 1), SystemTime::UNIX_EPOCH);
             for (validator, said) in (0..).map(PeerId).zip(said) {
-                let (is_voting, sync_ms) = (said.is_some(), said.unwrap_or(0));
-                lease.record(validator, now, Progress { is_voting, sync_ms, ..VOTER });
+                if let Some(sync_ms) = said {
+                    lease.record(validator, now, Progress { sync_ms, ..VOTER });
+                }
             }
             assert_eq!(lease.quorum_sync(now), expected.map(Duration::from_millis), "{case}");
         }
+    }
+
+    #[test]
+    fn a_liar_that_leaves_an_honest_validator_behind_does_not_set_the_quorums_sync() {
+        let (mut lease, now) = (Lease::new(&Rules::default(), 3, 1), SystemTime::UNIX_EPOCH);
+        let said = [(1, true), (2, true), (200, false), (u16::MAX, true)];
+        for (validator, (sync_ms, is_voting)) in (0..).map(PeerId).zip(said) {
+            lease.record(validator, now, Progress { is_voting, sync_ms, ..VOTER });
+        }
+        assert_eq!(lease.quorum_sync(now), Some(Duration::from_millis(200)));
+        assert_eq!(lease.voting(now), [true, true, false, true]);
     }
 
     #[test]

@@ -60,6 +60,11 @@ impl Freshness {
         Some(Progress { voted, committed, is_voting: self.is_voting.get(), sync_ms })
     }
 
+    /// Whether this node has yet to commit a block at this height. A halted node waits for none.
+    pub fn awaits(&self, height: Height) -> bool {
+        (self.committed)().is_some_and(|committed| committed < height)
+    }
+
     /// A height whose state, or any later one, is fresh for a read that began before this call.
     pub async fn height(&self) -> Option<Height> {
         Some(self.bound().await?.minus(self.spec.rules().k))
@@ -92,7 +97,7 @@ impl Freshness {
     /// Whether each validator has lately answered that it is voting.
     pub fn voting(&self) -> Vec<bool> {
         let now = self.host.clock();
-        self.lease.read(|lease| lease.syncs(now).iter().map(Option::is_some).collect())
+        self.lease.read(|lease| lease.voting(now))
     }
 
     /// Whether a quorum has lately shown that it hears this node, however slow the links.
@@ -101,7 +106,7 @@ impl Freshness {
         self.lease.read(|lease| lease.is_answered(lease.period().max(UNHEARD_AFTER), now))
     }
 
-    /// What the voters say of their disks. Without a quorum of them, this node goes by its own.
+    /// What the validators say of their disks. Without a quorum of them, this node goes by its own.
     pub fn syncs(&self, leader: PeerId) -> Syncs {
         let (now, own) = (self.host.clock(), self.sync.read(Delay::median));
         self.lease.read(|lease| {
