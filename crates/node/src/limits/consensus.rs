@@ -13,6 +13,9 @@ pub const VIEW_GRACE: Duration = Duration::from_millis(1500);
 pub const COMMIT_POLL: Duration = Duration::from_millis(20);
 pub const REWRITE_TIME: Duration = Duration::from_millis(300);
 
+/// How often a survey that waits for more answers looks whether the block that it would need has committed.
+pub const SURVEY_POLL: Duration = Duration::from_millis(5);
+
 /// How often a validator repeats its vote to give up a view.
 pub const NULLIFY_RETRY: Duration = Duration::from_secs(1);
 

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use commonware_macros::select;
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use tokio::sync::oneshot;
 use tollway_core::sync::{
@@ -13,8 +14,9 @@ use tollway_protocol::{ChainSpec, Hash, Nonce, SecretKey, SignedHeight, Survey, 
 
 use super::Freshness;
 use crate::{
-    Host, Watch,
+    Host, Watch, limits,
     p2p::{PeerId, Peers, Request, Response},
+    watch::or_never,
 };
 
 #[derive(Clone)]
@@ -62,18 +64,23 @@ impl Surveys {
         }
     }
 
-    /// A liar may sign a height that no block will reach, so it listens until the bound is tight.
+    /// A liar may sign a height that no block will reach, so it listens until the bound is tight. That can
+    /// still be a liar's next block, so it listens on for as long as the proof would have to wait anyway.
     async fn lowest_quorum(&self, challenge: Hash) -> Option<Vec<SignedHeight>> {
         let Self { host, peers, spec, .. } = self;
         let asked = peers.validators().map(|peer| self.ask(peer, challenge));
         let mut answers = FuturesUnordered::from_iter(asked).filter_map(ready);
         let (mut round, mut heights) = (ReadRound::new(spec.quorum(), spec.faults()), Vec::new());
         let tighten = async {
-            while !round.is_tight()
-                && let Some(signed) = answers.next().await
-            {
-                round.record_height(signed.voted);
-                heights.push(signed);
+            while !round.is_tight() || round.bound().is_some_and(|it| self.freshness.awaits(it)) {
+                select! {
+                    answer = answers.next() => {
+                        let Some(signed) = answer else { break };
+                        round.record_height(signed.voted);
+                        heights.push(signed);
+                    },
+                    () = or_never(round.is_tight().then(|| host.sleep(limits::SURVEY_POLL))) => {},
+                }
             }
         };
         host.timeout(QUORUM_TIMEOUT, tighten).await;
@@ -141,7 +148,8 @@ mod tests {
             }
         });
         let (host, spec) = (bed.host.clone(), bed.spec.clone());
-        let freshness = Freshness::new(host.clone(), peers.clone(), spec.clone(), || None);
+        let freshness =
+            Freshness::new(host.clone(), peers.clone(), spec.clone(), || Some(Height(50)));
         let (identity, waiting) = (identity(FOLLOWER.0), Watch::default());
         Surveys { host, peers, spec, identity, freshness, waiting }
     }
@@ -151,6 +159,7 @@ mod tests {
         use Says::*;
         for (case, liar, last, expected) in [
             ("too high", At(u64::MAX), Late(51), Some(51)),
+            ("one too high", At(51), Late(50), Some(50)),
             ("too low", At(0), Late(51), Some(50)),
             ("silent", Nothing, At(51), Some(51)),
             ("a false signature", ForAnotherChallenge, Late(51), Some(51)),
