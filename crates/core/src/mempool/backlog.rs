@@ -12,8 +12,8 @@ use super::{
     BlockTimes,
     lane::Outgoing,
     limits::{
-        CARRIED_BLOCKS, CARRIED_GROWTH, HOT_TRANSFERS_MIN, OVERFULL_DEPTHS_MAX, QUEUE_BLOCKS,
-        QUEUED_LIFE_DIVISOR, QUEUED_TRANSFERS_MAX, REPEATS_MAX,
+        CARRIED_BLOCKS, CARRIED_GROWTH, GUESSED_PART_DIVISOR, HOT_TRANSFERS_MIN,
+        OVERFULL_DEPTHS_MAX, QUEUE_BLOCKS, QUEUED_LIFE_DIVISOR, QUEUED_TRANSFERS_MAX, REPEATS_MAX,
     },
     overtaken::{Overtaken, is_far_behind},
     pending::{Entry, Key, Pending, Stage, key_of},
@@ -114,11 +114,13 @@ impl<R> Backlog<R> {
     /// A budget that is a guess may be far too high, and whoever came first would keep the deep queue.
     pub fn depth(&self, class: Class, load: &Load) -> u64 {
         let others = self.ordered_elsewhere as f64 * (1.0 + HEAD_START_INTERVALS);
+        let spare = load.budget.saturating_sub(load.others.max(others as u64));
         let left = match class {
-            Class::Client if !load.is_budget_a_guess => {
-                load.budget.saturating_sub(load.others.max(others as u64))
+            Class::Client if load.is_budget_a_guess => {
+                spare.min(load.budget / GUESSED_PART_DIVISOR)
             }
-            Class::Client | Class::Guest => 0,
+            Class::Client => spare,
+            Class::Guest => 0,
         };
         QUEUE_BLOCKS * left.max(load.equal_part())
     }

@@ -21,6 +21,10 @@ pub const CARRIED_BLOCKS: u32 = 8;
 /// so what was ordered can be far less than what could have been.
 pub const CARRIED_GROWTH: u64 = 4;
 
+/// While the budget is a guess, a gateway counts on no less than this part of it, if the others leave that.
+/// With an equal part of a large network, no block of its own would be large enough to end the guess.
+pub const GUESSED_PART_DIVISOR: u64 = 32;
+
 /// The transfers in one queue, however many flows there are.
 pub const QUEUED_TRANSFERS_MAX: u64 = 1 << 19;
 

@@ -445,6 +445,16 @@ fn an_idle_network_orders_the_whole_backlog_of_a_client_that_knows_one_gateway()
     }
 }
 
+/// On slow machines, only a block of about a twentieth of the guess shows what they can execute.
+#[test]
+fn one_gateway_of_many_can_fill_a_block_that_puts_a_guessed_budget_to_the_test() {
+    let mut network = Network::new(64);
+    (network.budget, network.is_budget_a_guess) = (6400, true);
+    network.offer(0, TILL, &network.fares(10..1010));
+    let transfers = network.run().header().transfers;
+    assert!((6400 / 20..=6400 / 10).contains(&transfers), "{transfers}");
+}
+
 #[test]
 fn what_a_gateway_carried_before_an_outage_earns_it_no_deep_queue_afterwards() {
     for (intervals, taken) in [(0, 800), (10, 200)] {
