@@ -30,18 +30,35 @@ A transfer has to outlive the wait for the next cut. `pay` signs for 15 s, the c
 
 **A bug that this fix caused.** A third tester found that with syncs of over 125 ms a leader could censor, or commit empty blocks, for its whole term: the bound was longer than a batch lives, and each
 batch that was written again had a new clock. On such disks a lane is now overdue once its owed batches have expired three times in a row under one leader. A lying gateway can use that to have an honest
-leader replaced, about every 15 s, and only on such disks. The test is `a_leader_that_censors_is_replaced_though_every_disk_is_slow`.
+leader replaced, about every 15 s, and only on such disks. The test is `a_leader_that_censors_is_replaced_though_every_disk_is_slow`. [A leader can still ration a lane](bug-slow-disks-let-a-leader-ration.md).
 
 The same tester found that a leader which died just after a spell of 3 s syncs was waited for for 73 s. A validator's own syncs now add at most 1.5 s to how long a leader may be silent,
 and a silent leader's last block is waited for no longer than that: `a_dead_leader_is_soon_evicted_though_the_last_syncs_were_very_slow`.
 
-**Open,** for a very slow honest disk together with a liar that casts every vote but the one to finalize. Views then run ahead of the slow validator, which has to finalize each in turn, and batches expire meanwhile.
-Leaders now wait for commits from their third block on, which lets it gain slowly: with syncs of 600 ms, on real processes, payments stopped for four minutes and then went on.
-`known_bug_payments_stop_while_a_liar_never_finalizes_and_an_honest_disk_is_very_slow` shows it.
+**A liar that withholds only its votes to finalize** still stopped payments, beside one slow honest disk. Views ran ahead of the slow validator, which has to finalize each in turn, and batches expired meanwhile.
+A *less* slow disk was worse: its late finalizations kept coming, each began the count of failed terms afresh, and so it was never believed. Two rules mend that:
+
+- Within its term a leader builds on at most one block that is not finalized (`awaited_view` in `core/proposer.rs`).
+- A term has failed unless it had a quick finalization, or lasted 32 views.
+
+| Syncs on one disk | First payment after the fault began, before | Now |
+|---|---|---|
+| 200, 300 and 400 ms, simulated | None in 150 s | 7 to 18 s |
+| 600 ms, simulated | 58 to 178 s | 25 to 27 s |
+| 2 s, simulated | 212 s or more | 122 s |
+| 600 ms, real processes on crowded cores | 293 s | 98 s |
+| The same, with the disk slow before the liar began | None in 415 s | 132 s |
+
+**Open:** that first pause, in which fares expire. About eight terms fail in the 6 s before the slow disk is first believed, and the engine makes the slow validator sync its way through each.
+Believing it after 2 s was tried. In simulation that saved from nothing to two fifths of the pause, and it would let liars on quick disks earn a long bound more easily, so it was not kept. Nor was stretching the slow validator's
+own timeouts, which saved nothing. From reading, a liar that leads under the long bound can also run ahead on purpose, by up to 32 blocks, and so bring such a pause back in its turn.
+`known_bug_payments_pause_as_a_liar_that_never_finalizes_first_meets_a_very_slow_disk` shows the first pause.
 
 **Cost.** The answer between peers has two more bytes, so all nodes need the new program. Nothing changes while a quorum syncs in under about 20 ms. Beyond that a leader that stalls on purpose keeps its term
 for up to 32 syncs. A dead one is passed over as soon as before. If over f whole terms fail for another reason while a liar claims a slow disk, its ally can hold one term up for 8 s, or after more such rounds for up to 160 s.
+Terms whose finalizations all took over half a second now count as failed for that. A leader that misses two finalizations in a row now waits for one. What that costs on quick disks was not measured.
 
 **Tests.** In simulation: `payments_go_on_while_every_sync_takes_a_second` (once `known_bug_payments_stop_while_every_sync_takes_a_second`), `payments_go_on_while_every_quorum_has_a_very_slow_disk`,
-`payments_go_on_while_a_liar_casts_no_votes_and_an_honest_disk_is_very_slow` and `every_gateway_is_served_and_the_leader_stays_while_a_quorum_needs_a_disk_that_takes_seconds`. The simulated disk makes
+`payments_go_on_while_a_liar_casts_no_votes_and_an_honest_disk_is_very_slow`, `payments_go_on_while_a_liar_never_finalizes_and_an_honest_disk_is_very_slow` (once `known_bug_payments_stop_while_…`),
+`payments_go_on_while_a_liar_never_finalizes_and_an_honest_disk_is_a_little_slow` and `every_gateway_is_served_and_the_leader_stays_while_a_quorum_needs_a_disk_that_takes_seconds`. The simulated disk makes
 fewer syncs in a view than a real one. Tables are in `core/leaders` and `core/sync/freshness.rs`.

@@ -18,6 +18,10 @@ const LATENESS_DIVISOR: u32 = 5;
 const HALVING_AFTER: Duration = Duration::from_secs(3);
 const HALVINGS_MAX: u128 = 5;
 
+/// A leader builds on at most this many blocks that are not finalized. One is usual, since a view begins when
+/// its parent is notarized.
+const UNFINALIZED_MAX: usize = 1;
+
 pub struct Turn {
     rules: Rules,
     view: u64,
@@ -89,6 +93,18 @@ impl Turn {
         assert!(time >= self.due());
         Cut { view: self.view, parent: self.parent.hash(), time, carried, salt, reaches }
     }
+}
+
+/// The view that has to be finalized, or a later one, before a child of `parent` is proposed in `view`.
+///
+/// Liars that vote only to notarize let views run ahead of a slow validator, which then has to finalize each in
+/// turn. A term's first block never waits, since the blocks before it may be able to commit only with it.
+pub fn awaited_view(chain: &Chain, view: u64, parent: Hash) -> u64 {
+    if view == Term::of(view).first_view() {
+        return 0;
+    }
+    let oldest = chain.ancestry(parent).nth(UNFINALIZED_MAX);
+    oldest.map_or(0, |entry| entry.header().view)
 }
 
 /// How long until a new leader has to send its cut, from when its one bound runs. That is a little before

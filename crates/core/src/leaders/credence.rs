@@ -2,8 +2,8 @@
 //! are not.
 //!
 //! It may be a liar, so at first not at all. But liars may also be among the quick ones and withhold their
-//! votes, and then every quorum needs the slow one. So belief grows while terms end with nothing finalized,
-//! honest leaders' among them. It ends with the first finalization that is too quick to bear it out.
+//! votes, and then every quorum needs the slow one. So belief grows while terms end early with nothing finalized
+//! quickly, honest leaders' among them. It ends with the first finalization that is too quick to bear it out.
 
 use std::{
     collections::VecDeque,
@@ -12,7 +12,10 @@ use std::{
 
 use super::{
     Term,
-    limits::{BARREN_TIME, CREDENCE_FACTOR, CREDENCE_FIRST, FINALIZING_SYNCS, SYNC_MAX},
+    limits::{
+        BARREN_TIME, CREDENCE_FACTOR, CREDENCE_FIRST, FINALIZING_SYNCS, LASTING_TERM_VIEWS,
+        SYNC_MAX,
+    },
 };
 use crate::chain::UNCOMMITTED_MAX;
 
@@ -29,7 +32,7 @@ pub struct Syncs {
 pub struct Credence {
     /// The longest sync that is believed.
     believed: Duration,
-    /// When the first review after the last finalization was, or belief last grew, and the term then.
+    /// When the first review after the last good finalization was, or belief last grew, and the term then.
     since: Option<(SystemTime, Term)>,
     /// When the latest views were notarized, newest first.
     notarized: VecDeque<(u64, SystemTime)>,
@@ -43,20 +46,27 @@ impl Credence {
 
     /// The leader has no part in the time from a notarization to its finalization.
     pub fn note_finalized(&mut self, view: u64, now: SystemTime) {
-        self.since = None;
-        if let Some((_, at)) = self.notarized.iter().find(|(notarized, _)| *notarized == view) {
-            let took = now.duration_since(*at).unwrap_or_default();
-            // Only a belief that failed terms have earned follows this, or liars could use any busy moment.
-            let borne_out = (took / FINALIZING_SYNCS).min(SYNC_MAX);
-            let lasts = self.believed.min(borne_out) >= CREDENCE_FIRST;
-            self.believed = if lasts { borne_out } else { Duration::ZERO };
+        let Some((_, at)) = self.notarized.iter().find(|(notarized, _)| *notarized == view) else {
+            self.since = None;
+            return;
+        };
+        let took = now.duration_since(*at).unwrap_or_default();
+        // Only a belief that failed terms have earned follows this, or liars could use any busy moment.
+        let borne_out = (took / FINALIZING_SYNCS).min(SYNC_MAX);
+        let lasts = self.believed.min(borne_out) >= CREDENCE_FIRST;
+        self.believed = if lasts { borne_out } else { Duration::ZERO };
+        // A slow validator goes on finalizing views of terms that have failed. If those counted, it would
+        // never be believed, and would fall ever further behind.
+        let is_term_lasting = view >= Term::of(view).first_view() + LASTING_TERM_VIEWS;
+        if borne_out < CREDENCE_FIRST || is_term_lasting {
+            self.since = None;
         }
     }
 
     /// How long to take it that a sync takes on the slowest disk that a quorum needs.
     pub fn review(&mut self, syncs: Syncs, term: Term, faults: usize, now: SystemTime) -> Duration {
         let (then, first_term) = *self.since.get_or_insert((now, term));
-        // After the first of these terms, more than f had no finalization at all.
+        // After the first of these terms, more than f had no good finalization at all.
         let is_barren = term.0 > first_term.0 + 1 + faults as u64 && now >= then + BARREN_TIME;
         if is_barren && syncs.slowest > syncs.quorum.max(self.believed) {
             self.believed = (self.believed * CREDENCE_FACTOR).clamp(CREDENCE_FIRST, SYNC_MAX);
@@ -92,6 +102,24 @@ mod tests {
             credence.note_notarized(view, at(70));
             credence.note_finalized(view, at(70) + ms(took_ms));
             assert_eq!(credence.review(syncs, Term(20), faults, at(80)), ms(expected_ms));
+        }
+    }
+
+    #[test]
+    fn a_term_with_only_a_few_slow_finalizations_has_failed() {
+        let ms = Duration::from_millis;
+        let syncs = Syncs { quorum: ms(2), slowest: ms(200) };
+        for (case, views_in, took_ms, expected_ms) in
+            [("slow", 1, 900, 200), ("quick", 1, 100, 2), ("slow, in lasting terms", 999, 900, 2)]
+        {
+            let (mut credence, mut now) = (Credence::default(), SystemTime::UNIX_EPOCH);
+            for term in (10..13).map(Term) {
+                credence.review(syncs, term, 1, now);
+                credence.note_notarized(term.first_view() + views_in, now);
+                credence.note_finalized(term.first_view() + views_in, now + ms(took_ms));
+                now += ms(2000);
+            }
+            assert_eq!(credence.review(syncs, Term(13), 1, now), ms(expected_ms), "{case}");
         }
     }
 }

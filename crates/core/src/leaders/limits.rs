@@ -28,6 +28,9 @@ pub const SYNC_MAX: Duration = Duration::from_secs(5);
 pub const CREDENCE_FIRST: Duration = Duration::from_millis(250);
 pub const CREDENCE_FACTOR: u32 = 4;
 
+/// A term that finalizes this many views has not failed, however slow each finalization was.
+pub const LASTING_TERM_VIEWS: u64 = 32;
+
 /// Every finalize vote waits for at least this many syncs after its notarization.
 pub const FINALIZING_SYNCS: u32 = 2;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tollway_core::{
     chain::Event,
     lanes::{Cut, Salt},
-    proposer::Turn,
+    proposer::{Turn, awaited_view},
     voter::{Ballot, Proposal, may_repeat_in},
 };
 use tollway_ledger::Reserve;
@@ -38,6 +38,11 @@ impl Proposer {
             return Some(parent);
         }
         chain.until(|chain| !chain.is_run_full(parent)).await;
+        let awaited = awaited_view(&chain.snapshot(), view, parent);
+        if self.voter.finalized.view() < awaited {
+            metrics.event("finalization_awaited");
+            self.voter.finalized.after(awaited - 1).await;
+        }
         let Some(turn) = Turn::take(&chain.snapshot(), view, parent) else {
             metrics.event("turn_given_up");
             return None;

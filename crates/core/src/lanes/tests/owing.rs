@@ -62,6 +62,37 @@ fn a_batch_is_no_longer_owed_once_it_has_expired_or_its_lane_is_closed() {
     }
 }
 
+/// Whether a lane is seen to be passed over, if its seven batches expire again and again, and the leader takes
+/// the first of them in those lifetimes for which `serves` holds.
+fn is_seen_to_be_passed_over(serves: impl Fn(u32) -> bool) -> bool {
+    let mut network = Network::new(4, 1);
+    (0..12).any(|lifetime| {
+        let batches = network.owe(3, 7, 1);
+        network.run(300);
+        network.pass_blocks(1);
+        assert_eq!(network.owed_lane(), Some(3), "in lifetime {lifetime}");
+        if serves(lifetime) {
+            let cut = network.cut_to(&[(3, tip(&batches[0]))]);
+            network.left_by(&cut);
+        }
+        network.pass_blocks(LIFETIME_BLOCKS);
+        network.peers[0].machine.owed().passed_over.is_some()
+    })
+}
+
+#[test]
+fn a_lane_whose_owed_batches_keep_expiring_is_passed_over() {
+    assert!(is_seen_to_be_passed_over(|_| false));
+}
+
+/// On slow disks no deadline catches that leader: `journal/bug-slow-disks-let-a-leader-ration.md`.
+#[test]
+#[should_panic(expected = "one batch in fourteen is no service")]
+fn known_bug_a_leader_that_takes_one_batch_before_each_third_expiry_is_seen_to_pass_a_lane_over() {
+    let is_seen = is_seen_to_be_passed_over(|lifetime| lifetime % 2 == 0);
+    assert!(is_seen, "one batch in fourteen is no service");
+}
+
 #[test]
 fn only_a_full_block_that_is_fair_to_a_lane_restarts_its_clock() {
     // How many batches of 16 the block takes from each of two lanes, this node's budget, and the result.

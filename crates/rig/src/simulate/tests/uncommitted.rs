@@ -63,6 +63,12 @@ fn validators_that_restart_just_as_a_repeated_block_commits_go_on() {
     Scene::play(Plan { liars, lies, ..calm_network(2, rules) }, async |scene @ Scene(world)| {
         assert!(scene.pays_within(RECOVERY_MAX, 0).await);
         let disk = world.machines[2].stop(world, true);
+        let is_run_full = || {
+            let tree = scene.gateway(0).node.blocks();
+            let top = tree.entries().rfind(|entry| entry.is_notarized).unwrap();
+            tree.is_run_full(top.valid.block.hash())
+        };
+        assert!(scene.within(OUTAGE, is_run_full).await);
         world.sleep(Duration::from_secs(30)).await;
         let stuck_at = scene.height(0);
         world.machines[2].start(world, disk);
