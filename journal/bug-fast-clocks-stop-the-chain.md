@@ -13,7 +13,8 @@ a committed block confirms is believed at once. The limit was five minutes at fi
 for that hour. A fix would have to do one of four things:
 
 1. **Not commit B.** Validators that start with clocks an hour fast see exactly what they would see after being off for an hour, and then they must go on (R2). A step that lasts looks just like the correction of a slow clock.
-   A longer doubt only moves the limit, and holds payments up after each true correction.
+   A longer doubt only moves the limit, and holds payments up after each true correction. Letting the chain's time catch up slowly is the same trade, since no transfer is admitted until it has.
+   Clients' expiries could tell the two cases apart, but anyone can sign any expiry, and the chain's time has to pass without clients too, so that a transfer can be shown to have expired (C3).
 2. **Undo B.** Its transfers have certificates (P1).
 3. **Date the next block before B.** A1 forbids it, and for a reason. By B's time validators have signed that transfers expired unpaid, and their senders were told that it is safe to sign again. With an earlier time the old bytes could be
    ordered too, and pay twice (A4, C2). To refuse all that expire before B's time is to refuse every transfer signed by a right clock.

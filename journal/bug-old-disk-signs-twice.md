@@ -7,7 +7,7 @@ the view is still open, and votes to nullify it. Whoever has both votes can conv
 
 **Cause.** All that a node writes is in `data`, so only its peers can show that the folder is old.
 
-**Why no rule for starting fixes it.** R2 and R4 cannot both hold. Take validators V, A, B and C. A leads view v, and proposes a block. B does not get it in time, and votes to nullify v.
+**Why no rule for starting fixes it.** With the engine's votes, each sent as soon as its own disk has it, R2 and R4 cannot both hold. Take validators V, A, B and C. A leads view v, and proposes a block. B does not get it in time, and votes to nullify v.
 The engine never notarizes in a view that it has voted to nullify. C votes to notarize, that vote reaches only V, and C crashes. V's disk just before that vote arrives is D.
 
 1. **V crashes before it reads C's vote,** and returns with its own disk, D. C never returns. That is the only fault, so by R2 the chain has to go on. The block can get only the votes of A and V, so v can
@@ -17,6 +17,10 @@ The engine never notarizes in a view that it has voted to nullify. C votes to no
 
 Until T, V has the same disk in both runs and hears the same from A and B, whose own states are the same too. So whatever its rule, it votes to nullify in 2 as well, which breaks R4.
 Waiting longer only raises T, and neither run has a liar.
+
+A second developer has checked this, looking for a way out, and found it sound. Three details make it complete. V crashes at the same moment in both runs, so that A and B see no difference.
+In run 2 C need not even be down: it is enough that its messages take longer than T, which no node can tell from a crash. And a rule that tosses coins does no better, since it tosses the same ones in both runs.
+It shows that no rule for *starting* can keep both promises. It does not show that no protocol can.
 
 The argument assumes three things, and a fix has to give up one:
 
