@@ -1,12 +1,16 @@
-# A validator whose disk hangs says `voting`, if the quorum needs it
+# A validator whose disk hung said `voting`, if the quorum needed it
 
-Found by an independent tester. It breaks O9.
+Found by an independent tester. It broke O9.
 
-**Open.** Not tried yet.
+**How it showed.** Two of four disks hung in a sync, or one did while another validator was down. Nothing committed, and every running validator said `voting`. `NotVoting` was silent, and nothing said whose disk it was.
+Over f were faulty, so only the status was wrong.
 
-**How it shows.** Two of four disks hang in a sync, or one does while another validator is down. Nothing commits, and every running validator says `voting`. `NotVoting` is silent, and nothing says whose disk it is.
-Over f are faulty, so only the status is wrong.
+**Cause.** Only being left behind showed a hung disk, and that needs the others to commit. A sync was timed only when it ended.
 
-**Cause.** Only being left behind shows a hung disk, and that needs the others to commit. A sync is timed only when it ends. The age of the oldest unfinished one would serve.
+**Fix.** A validator notes when each change to its vote journal begins, and each save of a block that a vote waits for (`node/disk_waits.rs`). Once the oldest has lasted 10 s and six of its usual syncs, it is not voting,
+and `activity` says `waiting for its disk`. The others' `tollway_validators_voting` falls with it. It votes again as soon as the write ends.
+In the tester's case, on real processes, both validators said so within 20 s, and the metric fell from 4 to 2.
 
-**Test.** `known_bug_a_validator_whose_disk_hangs_does_not_say_that_it_votes_though_the_quorum_needs_it`.
+**Cost.** For its first 10 s a hang does not show. Nor does it while the validator has nothing to write. The bookkeeping was not measured.
+
+**Test.** `a_validator_whose_disk_hangs_does_not_say_that_it_votes_though_the_quorum_needs_it`, in simulation, which once began with `known_bug_`. It now also demands the reason, the others' count, and a payment afterwards.

@@ -5,7 +5,8 @@
 //! file beyond the limit is opened afresh for each use. The runtime makes a file's earlier writes durable
 //! when it is opened again, so a sync means what it always does.
 //!
-//! It also times the journal's syncs, since those are made even while no view gets anywhere.
+//! It also times the journal's syncs, since those are made even while no view gets anywhere, and shows
+//! which changes to the disk have yet to end.
 
 use std::{ops::RangeInclusive, sync::Arc};
 
@@ -15,7 +16,7 @@ use commonware_runtime::{
 use tokio::sync::{Mutex, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
 use tollway_core::leaders::Delay;
 
-use crate::{Watch, limits::JOURNAL_OPEN_FILES_MAX};
+use crate::{Watch, disk_waits::DiskWaits, limits::JOURNAL_OPEN_FILES_MAX};
 
 pub struct FewFiles<S> {
     storage: Arc<S>,
@@ -24,6 +25,7 @@ pub struct FewFiles<S> {
     /// Held while any other file is open.
     turn: Arc<Mutex<()>>,
     syncs: Watch<Delay>,
+    waits: DiskWaits,
 }
 
 pub struct File<S: Storage> {
@@ -43,20 +45,21 @@ struct InUse<B> {
 }
 
 impl<S> FewFiles<S> {
-    pub fn new(storage: S, syncs: Watch<Delay>) -> Self {
+    pub fn new(storage: S, syncs: Watch<Delay>, waits: DiskWaits) -> Self {
         let places = Arc::new(Semaphore::new(JOURNAL_OPEN_FILES_MAX));
-        Self { storage: Arc::new(storage), places, turn: Arc::default(), syncs }
+        Self { storage: Arc::new(storage), places, turn: Arc::default(), syncs, waits }
     }
 }
 
 impl<S> Clone for FewFiles<S> {
     fn clone(&self) -> Self {
-        let Self { storage, places, turn, syncs } = self;
+        let Self { storage, places, turn, syncs, waits } = self;
         Self {
             storage: storage.clone(),
             places: places.clone(),
             turn: turn.clone(),
             syncs: syncs.clone(),
+            waits: waits.clone(),
         }
     }
 }
@@ -72,7 +75,7 @@ impl<S: Storage + Clock> Storage for FewFiles<S> {
     ) -> Result<(File<S>, u64, BlobVersion), Error> {
         let _turn = self.turn.lock().await;
         let (blob, length, version) =
-            self.storage.open_versioned(partition, name, versions).await?;
+            self.waits.during(self.storage.open_versioned(partition, name, versions)).await?;
         let state = match self.places.clone().try_acquire_owned() {
             Ok(_place) => State::Open { blob: Arc::new(blob), _place },
             Err(_) => State::Closed { partition: partition.into(), name: name.into(), version },
@@ -81,7 +84,7 @@ impl<S: Storage + Clock> Storage for FewFiles<S> {
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.storage.remove(partition, name).await
+        self.waits.during(self.storage.remove(partition, name)).await
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
@@ -106,7 +109,10 @@ impl<S: Storage + Clock> File<S> {
             State::Closed { partition, name, version } => {
                 let turn = files.turn.clone().lock_owned().await;
                 let opening = files.storage.open_versioned(partition, name, *version..=*version);
-                Ok(InUse { blob: Arc::new(opening.await?.0), _turn: Some(turn) })
+                Ok(InUse {
+                    blob: Arc::new(files.waits.during(opening).await?.0),
+                    _turn: Some(turn),
+                })
             }
         }
     }
@@ -139,16 +145,16 @@ impl<S: Storage + Clock> Blob for File<S> {
         options: WriteOptions,
     ) -> Result<(), Error> {
         let file = self.open().await?;
-        let write = file.blob.write_at(offset, bytes, options);
+        let write = self.files.waits.during(file.blob.write_at(offset, bytes, options));
         if options.contains(WriteOptions::SYNC) { self.timed(write).await } else { write.await }
     }
 
     async fn resize(&self, length: u64) -> Result<(), Error> {
-        self.open().await?.blob.resize(length).await
+        self.files.waits.during(self.open().await?.blob.resize(length)).await
     }
 
     async fn sync(&self) -> Result<(), Error> {
-        self.timed(self.open().await?.blob.sync()).await
+        self.timed(self.files.waits.during(self.open().await?.blob.sync())).await
     }
 
     async fn start_sync(&self) -> Handle<()> {

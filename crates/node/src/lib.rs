@@ -3,6 +3,7 @@
 mod chain;
 mod consensus;
 mod disk;
+mod disk_waits;
 mod executor;
 mod few_files;
 #[cfg(test)]

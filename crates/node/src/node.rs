@@ -11,6 +11,7 @@ use tollway_core::{
     chain::{Chain, SyncStatus, Tip, Update},
     leaders::{Ending, Term},
     sync::{CatchUp, Choice, Join},
+    voter::Hindrance,
 };
 use tollway_ledger::{DamagedKey, GenesisKeys, LiveIds, State};
 use tollway_protocol::{
@@ -487,12 +488,16 @@ impl Node {
 
     /// For a validator that is current, and whose engine runs.
     fn why_not_voting(&self) -> String {
-        match self.standing.clock_behind().map(|behind| behind.as_secs()) {
-            Some(seconds) => {
+        match self.standing.hindrance() {
+            Some(Hindrance::DiskHangs(waited)) => {
+                format!("waiting for its disk: a write has taken {} s so far", waited.as_secs())
+            }
+            Some(Hindrance::ClockBehind(behind)) => {
+                let seconds = behind.as_secs();
                 format!("waiting for its clock: the last block is dated {seconds} s ahead")
             }
-            None if self.standing.is_cut_off() => "out of touch with a quorum".into(),
-            None => "behind".into(),
+            _ if self.standing.is_cut_off() => "out of touch with a quorum".into(),
+            _ => "behind".into(),
         }
     }
 

@@ -29,6 +29,7 @@ use tollway_core::leaders::Delay;
 
 use crate::{
     Host, Journal, Watch,
+    disk_waits::DiskWaits,
     few_files::{FewFiles, File},
     process::data_files,
 };
@@ -118,8 +119,8 @@ impl<R> Reclocked<R> {
 
 impl<R: Supervisor> Reclocked<R, FewFiles<R>> {
     /// For the engine and its journal, on the runtime's own clock. `syncs` gets the time of each.
-    pub fn with_few_files(runtime: R, syncs: Watch<Delay>) -> Self {
-        let files = FewFiles::new(runtime.child("files"), syncs);
+    pub fn with_few_files(runtime: R, syncs: Watch<Delay>, waits: DiskWaits) -> Self {
+        let files = FewFiles::new(runtime.child("files"), syncs, waits);
         Self { runtime, files, clock: None, alarm: None, folder: None, label: "", pace: None }
     }
 

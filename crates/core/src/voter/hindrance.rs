@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tollway_protocol::{Height, Timestamp};
 
-use crate::chain::Chain;
+use crate::{chain::Chain, leaders::limits::SYNC_MAX};
 
 /// A validator is left behind once others are both this many blocks ahead and this long.
 const BLOCKS_BEHIND_MAX: u64 = 4;
@@ -13,15 +13,29 @@ const TIME_BEHIND_MAX: Duration = Duration::from_secs(2);
 /// How far beyond its tolerance a committed block may be ahead of the clock. Votes wait that long.
 const CLOCK_BEHIND_MAX: Duration = Duration::from_secs(1);
 
+/// A disk hangs once one change has taken this long, and so many of its usual syncs. To make a file takes
+/// three, and may have to wait for another that is being made.
+const DISK_WAIT_MAX: Duration = Duration::from_secs(10);
+const DISK_WAIT_SYNCS: u32 = 6;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hindrance {
     /// Others have committed far beyond any block that it could vote for.
     LeftBehind,
     /// The last committed block is dated this far ahead of its clock.
     ClockBehind(Duration),
+    /// A vote has been waiting for the disk for this long.
+    DiskHangs(Duration),
 }
 
 impl Hindrance {
+    /// A disk that is slow but works must go on counting, since others stretch their timeouts only for voters.
+    pub fn of_disk(waited: Duration, usual_sync: Duration) -> Option<Self> {
+        // The last syncs may be those of an earlier hang.
+        let allowed = DISK_WAIT_MAX + usual_sync.min(SYNC_MAX) * DISK_WAIT_SYNCS;
+        (waited > allowed).then_some(Self::DiskHangs(waited))
+    }
+
     /// Some honest validator has committed up to `proven`.
     pub fn find(chain: &Chain, proven: Height, now: Timestamp) -> Option<Self> {
         let (rules, top) = (chain.rules(), chain.entries().next_back()?.header().height);

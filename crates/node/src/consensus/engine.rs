@@ -107,7 +107,8 @@ impl Consensus {
         let (storage, sent) = (context.child("last_vote"), votes.0.last_sent.clone());
         host.spawn("last_vote", Journal::keep_last_vote(storage, host.clone(), sent));
         let oversight = self.oversight.clone();
-        let context = Reclocked::with_few_files(context, self.freshness.sync.clone()).with_alarm(
+        let (syncs, waits) = (self.freshness.sync.clone(), self.voter.standing.disk_waits.clone());
+        let context = Reclocked::with_few_files(context, syncs, waits).with_alarm(
             host.clone(),
             VOTER_LABEL,
             SLOWED_LABELS,

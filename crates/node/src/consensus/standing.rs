@@ -3,11 +3,13 @@
 use std::time::{Duration, SystemTime};
 
 use futures::future::join;
-use tollway_core::{clock::SteadyClock, sync::limits::UNHEARD_AFTER, voter::Hindrance};
+use tollway_core::{
+    clock::SteadyClock, leaders::Delay, sync::limits::UNHEARD_AFTER, voter::Hindrance,
+};
 use tollway_protocol::Timestamp;
 
 use super::view_timeout;
-use crate::{Host, Watch, chain::ChainHandle, limits, sync::Freshness};
+use crate::{Host, Watch, chain::ChainHandle, disk_waits::DiskWaits, limits, sync::Freshness};
 
 #[derive(Clone)]
 pub struct Standing {
@@ -15,6 +17,7 @@ pub struct Standing {
     chain: ChainHandle,
     freshness: Freshness,
     clock: Watch<SteadyClock>,
+    pub disk_waits: DiskWaits,
     /// When the engine started, and when it was last told to vote for a block.
     started_at: Watch<SystemTime>,
     active_at: Watch<SystemTime>,
@@ -24,7 +27,8 @@ impl Standing {
     pub fn new(host: Host, chain: ChainHandle, freshness: Freshness) -> Self {
         let clock = Watch::new(SteadyClock::new(host.now(), host.clock()));
         let [started_at, active_at] = [host.clock(); 2].map(Watch::new);
-        Self { started_at, active_at, host, chain, freshness, clock }
+        let disk_waits = DiskWaits::new(host.clone());
+        Self { started_at, active_at, host, chain, freshness, clock, disk_waits }
     }
 
     pub fn now(&self) -> Timestamp {
@@ -35,14 +39,17 @@ impl Standing {
     }
 
     pub fn hindrance(&self) -> Option<Hindrance> {
-        Hindrance::find(&self.chain.snapshot(), self.freshness.proven_height(), self.now())
+        let usual_sync = self.freshness.sync.read(Delay::median);
+        Hindrance::of_disk(self.disk_waits.longest(), usual_sync).or_else(|| {
+            Hindrance::find(&self.chain.snapshot(), self.freshness.proven_height(), self.now())
+        })
     }
 
     /// How far the last committed block is dated ahead of the clock, if that keeps it from voting.
     pub fn clock_behind(&self) -> Option<Duration> {
         match self.hindrance()? {
             Hindrance::ClockBehind(behind) => Some(behind),
-            Hindrance::LeftBehind => None,
+            Hindrance::LeftBehind | Hindrance::DiskHangs(_) => None,
         }
     }
 

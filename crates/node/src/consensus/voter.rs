@@ -84,7 +84,8 @@ impl Voter {
                 break (block, blocks.take_while(is_uncommitted).collect::<Vec<_>>());
             }
         };
-        join_all(ancestors.into_iter().chain([block.clone()]).map(|it| self.store.put(it))).await;
+        let puts = ancestors.into_iter().chain([block.clone()]).map(|it| self.store.put(it));
+        self.standing.disk_waits.during(join_all(puts)).await;
         self.chain.until(Chain::is_current).await;
         self.metrics.stages.observe("save", self.host.since(started));
         block

@@ -27,6 +27,7 @@ use super::{
 use crate::{
     Host, Runtime, Watch,
     disk::{Cache, DiskError, File, is_damage, names, partition, read_small, remove, stop},
+    disk_waits::DiskWaits,
     limits::{JOURNAL_BUFFER_BYTES, LAST_VOTE_BYTES_MAX},
     p2p::PeerId,
     reclocked::Reclocked,
@@ -86,7 +87,7 @@ impl Journal {
         if is_half_moved && let Err(error) = Self::move_files(&context).await {
             return stop(host, "set the vote journal aside", error).await;
         }
-        let flaw = match Self::read(&context, spec, me).await {
+        let flaw = match Self::read(&context, host, spec, me).await {
             Ok(journal) if journal.has_votes_of_another(participant(spec, me)) => {
                 host.fail("data/votes is another validator's journal: give each its own data");
                 return pending().await;
@@ -213,6 +214,7 @@ impl Journal {
 
     async fn read(
         context: &impl Runtime,
+        host: &Host,
         spec: &ChainSpec,
         me: PeerId,
     ) -> Result<Self, journal::Error> {
@@ -223,7 +225,8 @@ impl Journal {
             page_cache: Self::page_cache(),
             write_buffer: JOURNAL_BUFFER_BYTES,
         };
-        let storage = Reclocked::with_few_files(context.child("votes"), Watch::default());
+        let (syncs, waits) = (Watch::default(), DiskWaits::new(host.clone()));
+        let storage = Reclocked::with_few_files(context.child("votes"), syncs, waits);
         let log = variable::Journal::<_, Artifact>::init(storage, config).await?;
         let mut replay = log.replay(0, 0, JOURNAL_BUFFER_BYTES, ReadOptions::default()).await?;
         let mut artifacts = Vec::new();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tollway_core::leaders::Term;
-use tollway_protocol::Rules;
+use tollway_protocol::{Code, Rules};
 
 use super::{
     Plan, calm_network,
@@ -110,17 +110,28 @@ fn a_validator_that_is_not_heard_does_not_say_that_it_votes() {
     });
 }
 
-/// Only being left behind shows a hung disk, and that needs the others to commit.
+/// Nothing commits, so it is not left behind. The hang begins at each step of a view in turn.
 #[test]
-#[should_panic(expected = "a validator whose disk hangs says so")]
-fn known_bug_a_validator_whose_disk_hangs_does_not_say_that_it_votes_though_the_quorum_needs_it() {
-    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
-        let [.., crashed, hung] = scene.by_turn();
-        world.machines[crashed].stop(world, true);
-        world.machines[hung].ailments.lock().sync_delay = seconds(3600);
-        let says_so = scene.within(seconds(50), || !scene.status(hung).voting).await;
-        assert!(says_so, "a validator whose disk hangs says so");
-    });
+fn a_validator_whose_disk_hangs_does_not_say_that_it_votes_though_the_quorum_needs_it() {
+    for seed in 0..8 {
+        Scene::play(calm_network(seed, Rules::default()), async |scene @ Scene(world)| {
+            let [leader, _, crashed, hung] = scene.by_turn();
+            let sync_delay = |delay| world.machines[hung].ailments.lock().sync_delay = delay;
+            world.machines[crashed].stop(world, true);
+            sync_delay(Duration::from_millis(100));
+            world.sleep(seconds(5) + Duration::from_millis(100 * seed)).await;
+            sync_delay(seconds(30));
+            let says_so = scene.within(seconds(15), || !scene.status(hung).voting).await;
+            assert!(says_so, "seed {seed}: a validator whose disk hangs says so");
+            assert!(scene.status(hung).activity.starts_with("waiting for its disk"), "seed {seed}");
+            assert!(!scene.within(seconds(5), || scene.status(hung).voting).await, "seed {seed}");
+            assert_eq!(scene.gateway(leader).node.validators_voting(), 2, "seed {seed}");
+
+            sync_delay(Duration::ZERO);
+            assert!(scene.within(seconds(20), || scene.status(hung).voting).await, "seed {seed}");
+            assert!(scene.pays_within(seconds(20), hung).await, "seed {seed}");
+        });
+    }
 }
 
 #[test]
@@ -217,9 +228,52 @@ fn payments_go_on_while_a_liar_casts_no_votes_and_an_honest_disk_is_very_slow() 
     pay_with_a_liar_and_a_very_slow_disk(Lie::NoVotes);
 }
 
-/// Views run ahead of the slow validator, which then has to finalize each in turn.
+/// Views can then run ahead of the slow validator, which has to finalize each in turn.
 #[test]
-#[should_panic(expected = "is not served")]
-fn known_bug_payments_stop_while_a_liar_never_finalizes_and_an_honest_disk_is_very_slow() {
+fn payments_go_on_while_a_liar_never_finalizes_and_an_honest_disk_is_very_slow() {
     pay_with_a_liar_and_a_very_slow_disk(Lie::NoFinalize);
+}
+
+/// Whether one fare is certified in time, if it is offered again and again.
+async fn is_paid_within(scene @ Scene(world): &Scene, limit: Duration, gateway: usize) -> bool {
+    let (fare, deadline) = (scene.fare(), world.elapsed() + limit);
+    while world.elapsed() < deadline {
+        // It may commit between two offers.
+        if let Said::Certified | Said::Refused(Code::Duplicate) = scene.submit(gateway, fare).await
+        {
+            return true;
+        }
+        world.sleep(world.interval()).await;
+    }
+    false
+}
+
+fn with_a_liar_that_never_finalizes() -> Plan {
+    Plan { liars: [3].into(), lies: vec![Lie::NoFinalize], ..calm_network(0, Rules::default()) }
+}
+
+/// Its late finalizations then come too often for the chain to seem stopped.
+#[test]
+fn payments_go_on_while_a_liar_never_finalizes_and_an_honest_disk_is_a_little_slow() {
+    for sync_ms in [200, 300, 400] {
+        Scene::play(with_a_liar_that_never_finalizes(), async |scene @ Scene(world)| {
+            world.machines[2].ailments.lock().sync_delay = Duration::from_millis(sync_ms);
+            world.sleep(seconds(40)).await;
+            for gateway in [0, 1].repeat(5) {
+                assert!(is_paid_within(scene, seconds(10), gateway).await, "syncs of {sync_ms} ms");
+            }
+        });
+    }
+}
+
+/// The slow validator first has to work through the terms that failed before it was believed:
+/// `journal/bug-slow-disks-outlast-every-view.md`.
+#[test]
+#[should_panic(expected = "the fare outlives the pause")]
+fn known_bug_payments_pause_as_a_liar_that_never_finalizes_first_meets_a_very_slow_disk() {
+    Scene::play(with_a_liar_that_never_finalizes(), async |scene @ Scene(world)| {
+        world.machines[2].ailments.lock().sync_delay = seconds(2);
+        world.sleep(seconds(10)).await;
+        assert!(is_paid_within(scene, seconds(50), 0).await, "the fare outlives the pause");
+    });
 }
