@@ -83,10 +83,14 @@ impl Scene {
         self.0.sign(self.0.new_transfer(AccountId(3), Payee::Account(AccountId(4)), 1, 1))
     }
 
-    /// The node's last word on a submission, within a few blocks.
+    /// The node's last word on a submission, within a few blocks. One that was ordered since an earlier try is
+    /// refused as a duplicate, and its certificate is then looked up, as a client would.
     pub async fn submit(&self, node: usize, signed: SignedTransfer) -> Said {
         let events = self.gateway(node).submit(CALLER, vec![signed], self.0.wait()).await;
-        Said::last_of(events).await
+        match Said::last_of(events).await {
+            Said::Refused(Code::Duplicate) => self.look_up(node, signed).await,
+            said => said,
+        }
     }
 
     pub async fn look_up(&self, node: usize, signed: SignedTransfer) -> Said {
