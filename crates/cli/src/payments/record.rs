@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tollway_node::process::{
     durable::{self, NewFile, Readers},
@@ -50,14 +50,17 @@ impl Record {
         let (network, transfer) = (spec.id(), signed.into());
         let record =
             Self { network, transfer, signer: Some(signer), certificate: None, opened: None };
-        let create = || {
-            durable::create_folder(durable::folder_of(path))?;
-            record.draft(path)?.finish()
-        };
-        match create() {
-            Ok(()) => Ok(record),
-            Err(_) if path.exists() => Self::read_to_send(path, spec),
-            Err(error) => Err(error).with_context(|| format!("cannot write {}", path.display())),
+        let cannot_write = || format!("cannot write {}", path.display());
+        durable::create_folder(durable::folder_of(path)).with_context(cannot_write)?;
+        match record.draft(path).map(NewFile::finish) {
+            Ok(Ok(())) => Ok(record),
+            _ if path.exists() => Self::read_to_send(path, spec),
+            Ok(Err(error)) if error.kind() == ErrorKind::NotFound => {
+                let file = path.display();
+                let why = anyhow!("this run sent nothing: another finished {file}, which is gone");
+                Err(why.context(Exit::Unknown))
+            }
+            Ok(Err(error)) | Err(error) => Err(error).with_context(cannot_write),
         }
     }
 
@@ -119,6 +122,9 @@ impl Record {
         let is_news = (saved.certificate.is_none() && self.certificate.is_some())
             || (saved.opened.is_none() && self.opened.is_some());
         if is_news {
+            // A run that is still saving a transfer of its own would find the name free once this
+            // file has been moved, and pay again.
+            durable::remove_drafts(path)?;
             self.draft(path)?.replace()?;
         }
         Ok(true)
@@ -161,4 +167,38 @@ fn lock(path: &Path) -> Result<Option<File>> {
         }
     }
     bail!("another run has it locked")
+}
+
+#[cfg(test)]
+mod tests {
+    use tollway_protocol::{Amount, Payee, Signature, Timestamp, Transfer, TransferId};
+
+    use super::*;
+
+    fn record(id: u8) -> Record {
+        let transfer = Transfer {
+            from: AccountId(1),
+            to: Payee::Account(AccountId(2)),
+            amount: Amount(250),
+            fee_limit: Amount(1),
+            id: TransferId([id; 16]),
+            expires_at: Timestamp(0),
+        };
+        let transfer = SignedTransfer { transfer, signature: Signature([0; 64]) }.into();
+        Record { network: Hash([0; 32]), transfer, signer: None, certificate: None, opened: None }
+    }
+
+    #[test]
+    fn a_run_that_stalls_before_its_file_has_a_name_saves_nothing_once_another_has_finished() {
+        let folder = tempfile::tempdir().unwrap();
+        let [fare, other, done] = ["fare", "other", "done"].map(|name| folder.path().join(name));
+        let (stalled, unrelated) = (record(1).draft(&fare).unwrap(), record(2).draft(&other));
+
+        record(3).draft(&fare).unwrap().finish().unwrap();
+        Record { opened: Some(AccountId(9)), ..record(3) }.update(&fare).unwrap();
+        fs::rename(&fare, done).unwrap();
+
+        assert!(stalled.finish().is_err(), "it would be sent, and pay a second time");
+        unrelated.unwrap().finish().unwrap();
+    }
 }

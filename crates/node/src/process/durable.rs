@@ -8,8 +8,10 @@ use std::{
 };
 
 use tempfile::NamedTempFile;
+use tollway_protocol::Hash;
 
 const BUFFER_BYTES: usize = 1 << 20;
+const DRAFT_SUFFIX: &str = ".partial";
 
 /// Who may read a new file.
 #[derive(Clone, Copy)]
@@ -32,7 +34,8 @@ impl NewFile {
             Readers::Anyone => 0o666,
         };
         let file = tempfile::Builder::new()
-            .suffix(".partial")
+            .prefix(&draft_prefix(path))
+            .suffix(DRAFT_SUFFIX)
             .permissions(Permissions::from_mode(mode))
             .tempfile_in(folder_of(path))?;
         Ok(Self { path: path.into(), contents: BufWriter::with_capacity(BUFFER_BYTES, file) })
@@ -63,6 +66,28 @@ impl Write for NewFile {
     fn flush(&mut self) -> io::Result<()> {
         self.contents.flush()
     }
+}
+
+/// Makes every [`NewFile`] for this name that any process has begun fail to finish.
+pub fn remove_drafts(path: &Path) -> io::Result<()> {
+    let prefix = draft_prefix(path);
+    for entry in fs::read_dir(folder_of(path))? {
+        let entry = entry?;
+        let is_draft = |name: &str| name.starts_with(&prefix) && name.ends_with(DRAFT_SUFFIX);
+        if entry.file_name().to_str().is_some_and(is_draft) {
+            match fs::remove_file(entry.path()) {
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Of a hash, since the name itself may be as long as any can be.
+fn draft_prefix(path: &Path) -> String {
+    let name = path.file_name().unwrap_or_default().as_encoded_bytes();
+    format!(".tmp{}", hex::encode(&Hash::of(&[name]).0[..8]))
 }
 
 /// Fails with [`ErrorKind::AlreadyExists`] if the name is taken.
