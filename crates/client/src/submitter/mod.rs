@@ -420,7 +420,7 @@ impl<T: Ticket> Submitter<T> {
         let Some(transfer) = self.pending.get_mut(key) else { return };
         let (node, faults) = (self.requests[&id].node, self.spec.faults());
         transfer.note_failure(id, &self.requests[&id]);
-        let is_progress = !transfer.is_denied_by(node);
+        let is_progress = transfer.is_news(node, denial);
         match transfer.note_denial((node, self.gateways.count()), denial, faults) {
             Some(outcome) => self.conclude(key, outcome),
             None if !transfer.leave(id) => {}

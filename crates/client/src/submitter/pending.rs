@@ -39,6 +39,8 @@ pub(super) struct Pending<T> {
     agreed_refusal: Option<Code>,
     /// With the node that gave each.
     denials: Vec<(usize, Denial)>,
+    /// The nodes' turns that have brought nothing since a node last gave its first denial.
+    fruitless: usize,
 }
 
 /// One node's word that these bytes are in no block and never will be.
@@ -50,6 +52,12 @@ pub(super) enum Denial {
     /// Counted by who signed it, since a node can pass on another's. A follower signs nothing, so
     /// its word only shows that others must be asked.
     Absent { validator: Option<u16> },
+}
+
+impl Denial {
+    fn is_signed(self) -> bool {
+        matches!(self, Self::Absent { validator: Some(_) })
+    }
 }
 
 impl<T> Pending<T> {
@@ -71,6 +79,7 @@ impl<T> Pending<T> {
             last_refusal: None,
             agreed_refusal: None,
             denials: Vec::new(),
+            fruitless: 0,
         }
     }
 
@@ -86,7 +95,13 @@ impl<T> Pending<T> {
         let another =
             || unheard().find(|&node| Some(node) != self.last_node.or(self.order.avoided));
         let referrer = self.last_node.filter(|_| self.is_referred);
-        referrer.or_else(another).or_else(|| unheard().next()).unwrap_or(nodes[0])
+        // Behind one address there may be many validators. So once the unheard have all had a turn
+        // in vain, every second request goes to one that has given an absence.
+        let is_turn_of_heard = !self.denials.is_empty()
+            && self.fruitless.checked_sub(unheard().count()).is_some_and(|it| it.is_multiple_of(2));
+        let heard =
+            || nodes.iter().copied().find(|&node| is_turn_of_heard && self.is_absent_at(node));
+        referrer.or_else(heard).or_else(another).or_else(|| unheard().next()).unwrap_or(nodes[0])
     }
 
     /// Once look-ups have failed, every second one goes to the next of the `avoided` nodes. One of
@@ -113,6 +128,9 @@ impl<T> Pending<T> {
     /// Makes a request its own.
     pub fn enter(&mut self, id: RequestId, node: usize) {
         assert_eq!(self.request.replace(id), None, "a transfer was ready while in a request");
+        if !self.is_referred {
+            self.fruitless += 1;
+        }
         (self.last_node, self.is_referred) = (Some(node), false);
     }
 
@@ -158,7 +176,19 @@ impl<T> Pending<T> {
         };
     }
 
-    pub fn is_denied_by(&self, node: usize) -> bool {
+    /// Whether the denial is the node's first, or is signed by a validator that had not been heard.
+    pub fn is_news(&self, node: usize, denial: Denial) -> bool {
+        let is_new = || self.denials.iter().all(|&(_, known)| known != denial);
+        !self.is_denied_by(node) || (denial.is_signed() && is_new())
+    }
+
+    fn is_absent_at(&self, node: usize) -> bool {
+        self.denials
+            .iter()
+            .any(|&(by, denial)| by == node && matches!(denial, Denial::Absent { .. }))
+    }
+
+    fn is_denied_by(&self, node: usize) -> bool {
         self.denials.iter().any(|&(by, _)| by == node)
     }
 
@@ -172,10 +202,13 @@ impl<T> Pending<T> {
     ) -> Option<Outcome> {
         self.is_turned_away = true;
         let is_alike = |(_, known): &&(usize, Denial)| discriminant(known) == discriminant(&denial);
-        if self.denials.iter().filter(is_alike).any(|&(by, _)| by == node) {
+        let is_repeat = self.denials.iter().filter(is_alike).any(|&(by, _)| by == node);
+        if is_repeat && !self.is_news(node, denial) {
             return None;
         }
         self.denials.push((node, denial));
+        // An address that has brought another validator's word keeps its turn.
+        self.fruitless = if is_repeat { self.fruitless.saturating_sub(1) } else { 0 };
         let mut agreeing =
             Vec::from_iter(self.denials.iter().filter(is_alike).map(|known| known.1));
         if let Denial::Foreign(code) = denial {
@@ -185,7 +218,7 @@ impl<T> Pending<T> {
             }
             return (agreeing.len() == nodes).then(|| self.unknown());
         }
-        agreeing.retain(|&known| known != Denial::Absent { validator: None });
+        agreeing.retain(|known| known.is_signed());
         agreeing.sort_unstable();
         agreeing.dedup();
         (agreeing.len() > faults).then_some(Outcome::Expired { last_refusal: self.last_refusal })

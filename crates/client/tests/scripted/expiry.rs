@@ -20,21 +20,27 @@ enum Node {
     Mute,
     /// Accepts every submission and says no more, and is honest in look-ups.
     Dropper(u16),
+    /// Deals requests over a follower and four validators.
+    Balancer,
 }
 
 /// With blocks of 2 s: the outcome, how many milliseconds after the expiry, and the look-ups sent.
 fn outcome(nodes: &[Node], seed: u64) -> (Outcome, u64, usize) {
+    outcome_by(2 * LIFE_MS, nodes, seed)
+}
+
+fn outcome_by(deadline_ms: u64, nodes: &[Node], seed: u64) -> (Outcome, u64, usize) {
     let chain = Chain::new(4);
     let signed = chain.payment(AccountId(1), Timestamp(LIFE_MS));
     let mut genesis = chain.spec.genesis().clone();
     genesis.rules.block_interval_ms = 2000;
     let spec = Arc::new(ChainSpec::new(genesis).unwrap());
     let mut submitter = Submitter::new(spec, nodes.len(), &Policy::default(), seed);
-    let deadline = Duration::from_millis(2 * LIFE_MS);
+    let deadline = Duration::from_millis(deadline_ms);
     submitter.submit(Order { kind: Kind::Submit, deadline, avoided: None }, [(0_u64, signed)]);
 
-    let mut look_ups = 0;
-    for ms in (0..3 * LIFE_MS).step_by(STEP_MS) {
+    let (mut look_ups, mut dealt) = (0, 0);
+    for ms in (0..deadline_ms + LIFE_MS).step_by(STEP_MS) {
         let now = Now { elapsed: Duration::from_millis(ms), clock: Timestamp(ms) };
         submitter.poll(now);
         for action in Vec::from_iter(submitter.actions()) {
@@ -59,6 +65,10 @@ fn outcome(nodes: &[Node], seed: u64) -> (Outcome, u64, usize) {
                     expired(Some(absence(validator)))
                 }
                 (Kind::LookUp, Node::Follower) => expired(None),
+                (Kind::LookUp, Node::Balancer) => {
+                    dealt += 1;
+                    expired(((dealt - 1) % 5_u16).checked_sub(1).map(absence))
+                }
                 (Kind::LookUp, Node::Mute) => Answer::Refused(vec![]),
             };
             look_ups += usize::from(kind == Kind::LookUp);
@@ -84,6 +94,20 @@ fn neither_earlier_refusals_nor_followers_delay_the_news_of_an_expiry() {
             let (outcome, ms, _) = outcome(nodes, seed);
             assert_eq!(outcome, Outcome::Expired { last_refusal: Some(Code::InsufficientReserve) });
             assert!(ms <= ms_max, "{nodes:?} took {ms} ms with seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn the_absences_of_several_validators_count_though_they_come_through_one_address() {
+    use Node::*;
+    for nodes in
+        [&[Balancer][..], &[Balancer, Follower], &[Balancer, Mute], &[Balancer, Mute, Mute]]
+    {
+        for seed in 0..20 {
+            // Mute nodes make the pauses grow to 8 s.
+            let (outcome, ..) = outcome_by(4 * LIFE_MS, nodes, seed);
+            assert!(matches!(outcome, Outcome::Expired { .. }), "{nodes:?}, {seed}: {outcome:?}");
         }
     }
 }
