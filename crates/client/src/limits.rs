@@ -50,7 +50,7 @@ pub const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// each copy of it that is known to be slow.
 pub const READ_PATIENCE_FACTOR: u32 = 4;
 
-/// How long a node may take over a block's transfers or all balances.
+/// How long a node may take over a block's transfers, all balances, or a page of the feed or a statement.
 pub const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// On a faster chain than this, timings stop shrinking: they would mistake noise for faults.

@@ -216,7 +216,7 @@ impl Node {
     /// to leave no position out. What is at each position is the node's word.
     pub async fn feed(&self, cursor: Position, limit: Option<u32>) -> Result<api::FeedPage, Error> {
         let query = api::FeedQuery { height: cursor.height, index: cursor.index, limit };
-        let mut page: api::FeedPage = self.json(self.get("feed")?.query(&query)).await?;
+        let mut page: api::FeedPage = self.page(self.get("feed")?.query(&query)).await?;
         self.verify_block(&mut page.block, cursor.height).await?;
         require(page.is_unbroken_from(cursor), "it skips or repeats").map(|()| page)
     }
@@ -228,7 +228,7 @@ impl Node {
         query: api::StatementQuery,
     ) -> Result<api::Statement, Error> {
         let request = self.get(&format!("accounts/{account}/statement"))?.query(&query);
-        let statement: api::Statement = self.json(request).await?;
+        let statement: api::Statement = self.page(request).await?;
         require(statement.account == account, "it is about another account").map(|()| statement)
     }
 
@@ -291,11 +291,17 @@ impl Node {
     }
 
     async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
-        let response = send(request).await?;
+        let response = tokio::time::timeout(limits::READ_TIMEOUT, send(request)).await;
+        let response = response.map_err(|_| Error::TimedOut)??;
         if let Some(is_answering) = &self.is_answering {
             is_answering.store(true, Ordering::Relaxed);
         }
         parse(response).await
+    }
+
+    /// It must begin as soon as any answer, but can be megabytes long.
+    async fn page<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
+        self.json(request.timeout(limits::DOWNLOAD_TIMEOUT)).await
     }
 
     async fn download(&self, path: &str, bytes_max: usize) -> Result<Vec<u8>, Error> {

@@ -1,11 +1,14 @@
 //! Reads give a proven answer or none.
 
-use std::time::Duration;
+use std::{convert::Infallible, time::Duration};
 
-use tollway_protocol::{AccountId, Amount, Code};
+use axum::{Router, body::Body};
+use tokio::net::TcpListener;
+use tollway_client::{Client, Error};
+use tollway_protocol::{AccountId, Amount, Code, Height, Position};
 
 use crate::{
-    chain::{ACCOUNTS, OPENING_BALANCE},
+    chain::{ACCOUNTS, Chain, OPENING_BALANCE},
     server::{PLENTY, Script::*, Stage},
 };
 
@@ -134,4 +137,24 @@ async fn a_node_that_answers_slowly_is_not_asked_first_again() {
         first_asked.push(tokio::join!(client.balance(AccountId(1), None, PLENTY), dawdle).1);
     }
     assert_ne!(first_asked[0], first_asked[1]);
+}
+
+#[tokio::test]
+async fn a_page_may_take_longer_to_arrive_than_a_node_has_to_begin_its_answer() {
+    let slowly = async || {
+        let body = async {
+            tokio::time::sleep(Duration::from_secs(11)).await;
+            Ok::<_, Infallible>("{}")
+        };
+        Body::from_stream(futures::stream::once(body))
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, Router::new().fallback(slowly)).into_future());
+
+    let client = Client::new(Chain::new(4).spec, [url]).unwrap();
+    let cursor = Position { height: Height(1), index: 0 };
+    // Only an answer that has been read to its end is found to be no page.
+    let error = client.nodes()[0].feed(cursor, None).await.unwrap_err();
+    assert!(matches!(error, Error::Malformed(_)), "{error:?}");
 }
