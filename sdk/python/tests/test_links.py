@@ -142,6 +142,16 @@ def test_known_bug_a_backlog_is_paid_though_each_of_a_hundred_nodes_takes_second
     run(Link(1, 1.1, {}), 100, backlog_after(new))
 
 
+@pytest.mark.xfail(strict=True, raises=FaresExpiredError)
+def test_known_bug_a_backlog_is_paid_though_the_link_has_only_just_turned_slow(run: Run) -> None:
+    async def story(payer: Payer) -> None:
+        await payer.pay(20_000)
+        payer.link.mbit = 0.25
+        await payer.pay(payer.link.rows_per_second * 22)
+
+    run(Link(100, 0.01, {}), 4, story)
+
+
 def backlog_among(nodes: int, conduct: Conduct, past: Story) -> Story:
     async def story(payer: Payer) -> None:
         await past(payer)
