@@ -19,7 +19,12 @@ use tollway_protocol::{
 };
 
 use super::{Connection, ended, record::Record};
-use crate::{exit::Exit, output::note, state_proof::Proof};
+use crate::{
+    exit::Exit,
+    output::note,
+    setup::accounts::Accounts,
+    state_proof::{ACCOUNTS_FILE, Proof},
+};
 
 pub const HELP: &str = "\
 The signed transfer is saved before it is sent. If the command is interrupted, or ends with
@@ -112,12 +117,30 @@ pub async fn resolve(options: ResolveOptions) -> Result<Paid> {
     // A saved certificate settles nothing: it may be of a later block, or of another chain.
     let included = read_json::<Proof>(&proof)?.included(client.spec()).context(Exit::Unproven)?;
     let found = ended::find(&client, signed[0], &included, timeout).await.context(Exit::Unknown)?;
+    if found.is_none() {
+        ensure_signed(&record, &proof, client.spec()).context(Exit::Unknown)?;
+    }
     record.certificate = found.map(Hex);
     let absent =
         || format!("it is not in blocks 1 to {} (verified against genesis)", included.last);
     let position = record.position(client.spec())?.with_context(absent).context(Exit::Refused)?;
     let file = record.update(&file).context(Exit::Unknown)?;
     Ok(Paid { transfer: signed[0].into(), position, opened: record.opened, file })
+}
+
+/// A damaged copy is in no block, though the payment itself may be.
+fn ensure_signed(record: &Record, proof: &Path, spec: &ChainSpec) -> Result<()> {
+    if record.is_intact(spec) {
+        return Ok(());
+    }
+    let (doubt, signed) = ("the file may be damaged, so it may have been paid", record.signed());
+    let accounts = Accounts::read(&proof.with_file_name(ACCOUNTS_FILE)).context(doubt)?;
+    let key = accounts.key(signed.transfer.from);
+    ensure!(
+        key.is_some_and(|key| signed.is_signed_by(spec, &key)),
+        "{doubt}: its sender did not sign it"
+    );
+    Ok(())
 }
 
 pub fn verify(file: PathBuf, spec: &ChainSpec) -> Result<Paid> {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use serde::Deserialize;
 use tollway_ledger::State;
-use tollway_protocol::{Amount, Genesis, Hash, PublicKey, StateSummary};
+use tollway_protocol::{AccountId, Amount, Genesis, Hash, PublicKey, StateSummary};
 
 use crate::output::progress;
 
@@ -40,6 +40,10 @@ impl Accounts {
             Ok(Self { keys: keys.into_flattened().into(), balances })
         };
         read().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    pub fn key(&self, account: AccountId) -> Option<PublicKey> {
+        self.keys.as_chunks().0.get(account.0 as usize).copied().map(PublicKey)
     }
 
     /// The `account_keys` and the `state` of a genesis that has these accounts.

@@ -275,6 +275,18 @@ async fn a_lone_follower_proves_whether_a_payment_is_in_the_blocks_that_were_inc
         exit_with(root, &resolve(file, "short"), REFUSED, "not in blocks");
         assert_eq!(succeed(root, &resolve(file, "all"))["position"], paid);
     }
+    // Older programs saved no signer.
+    for has_signer in [true, false] {
+        if !has_signer {
+            in_doubt["signer"].take();
+        }
+        fs::write(root.join("intact.json"), in_doubt.to_string()).unwrap();
+        exit_with(root, &resolve("intact.json", "short"), REFUSED, "not in blocks");
+        let mut damaged = in_doubt.clone();
+        damaged["transfer"]["from"] = 3.into();
+        fs::write(root.join("damaged.json"), damaged.to_string()).unwrap();
+        exit_with(root, &resolve("damaged.json", "all"), UNKNOWN, "may be damaged");
+    }
 
     network.kill(FOLLOWER);
     network.start(3).unwrap();
