@@ -98,23 +98,32 @@ async fn no_older_state_is_exported_in_silence_for_a_block_that_cannot_be_read()
     fail(root.path(), "export-state --dir network/node-0 --out last", "cannot be read");
 }
 
-/// A kill also leaves empty files in the log, and the export does not look at `data/headers`.
+/// A kill also leaves empty files in the log, so the log alone cannot show this.
 #[tokio::test]
-#[should_panic(expected = "the export knows of the later commits")]
-async fn known_bug_an_export_notices_that_the_log_has_been_cut_back_to_its_files_headers() {
+async fn an_export_notices_that_the_logs_files_were_cut_back_or_deleted() {
     let root = tempdir().unwrap();
-    let (network, _) = stopped_network(root.path()).await;
-    let data = network.data_path(0);
+    let mut network = running_network(root.path(), "--snapshot-interval 1h").await;
+    let ledger = traffic::send(network.folder(), &traffic::client(network.folder(), [0]), 1).await;
+    (0..4).for_each(|node| network.kill(node));
+    let (data, certified) = (network.data_path(0), ledger.keys().last().unwrap().height);
     let _ = fs::remove_dir_all(data.join("snapshots"));
-    for (path, bytes) in files(&data.join("blocks")) {
+    for (out, is_deleted) in [("cut", false), ("deleted", true)] {
+        let log = files(&data.join("blocks")).into_iter();
         // That is "label", in hexadecimal.
-        if !path.ends_with("6c6162656c") {
-            fs::write(path, &bytes[..bytes.len().min(4096)]).unwrap();
+        for (path, bytes) in log.filter(|(path, _)| !path.ends_with("6c6162656c")) {
+            match is_deleted {
+                true => fs::remove_file(path).unwrap(),
+                false => fs::write(path, &bytes[..bytes.len().min(4096)]).unwrap(),
+            }
         }
+        let exported =
+            succeed(root.path(), &format!("export-state --dir network/node-0 --out {out}"));
+        let committed = exported["committed_height"].as_u64().unwrap();
+        assert!(committed >= certified.0, "the export knows of the later commits");
+        let proof = fs::read(root.path().join(out).join("proof.json")).unwrap();
+        let proof: serde_json::Value = serde_json::from_slice(&proof).unwrap();
+        assert_eq!(proof["leaves_out_transfers"], true);
     }
-    let exported = succeed(root.path(), "export-state --dir network/node-0 --out last");
-    let committed = exported["committed_height"].as_u64().unwrap();
-    assert!(committed > 0, "the export knows of the later commits");
 }
 
 #[tokio::test]

@@ -14,7 +14,11 @@ use tollway_ledger::{GenesisKeys, State};
 use tollway_protocol::{Amount, ChainSpec, Finality, Height};
 
 use super::{Config, Folder, data_files, os};
-use crate::{Host, Pools, Priority, Workers, store::Store, sync::Snapshots};
+use crate::{
+    Host, Pools, Priority, Workers,
+    store::Store,
+    sync::{Snapshots, highest_header},
+};
 
 pub struct LastState {
     pub spec: Arc<ChainSpec>,
@@ -59,6 +63,8 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
                 None => (genesis(&folder, &spec, keys)?, None),
             };
             let mut last = replay(&host, spec, &store, start, through).await?;
+            // The log cannot show that its newest file is gone.
+            let top = top.max(highest_header(folder_of, &host, &last.spec).await);
             last.committed_height = last.committed_height.max(top);
             if let Some(height) = snapshots.highest_passed_over().filter(|&it| it > last.settled_height) {
                 bail!(

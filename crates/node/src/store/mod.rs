@@ -326,11 +326,20 @@ impl Store {
         room.send(Job::Commit(commit));
     }
 
+    /// Makes every commit so far outlast the process, though not yet a power cut.
+    pub async fn flush(&self) {
+        self.until_done(Job::Flush).await;
+    }
+
     /// Makes every commit so far durable.
     pub async fn sync(&self) {
-        let (done, durable) = oneshot::channel();
-        let _ = self.jobs.send(Job::Sync(done)).await;
-        if durable.await.is_err() {
+        self.until_done(Job::Sync).await;
+    }
+
+    async fn until_done(&self, job: fn(oneshot::Sender<()>) -> Job) {
+        let (done, outcome) = oneshot::channel();
+        let _ = self.jobs.send(job(done)).await;
+        if outcome.await.is_err() {
             pending().await
         }
     }

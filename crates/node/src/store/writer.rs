@@ -25,6 +25,8 @@ const PAGE_CACHE_PAGE_BYTES: u32 = 4096;
 pub enum Job {
     Put(Arc<Block>, oneshot::Sender<()>),
     Commit(Arc<Commit>),
+    /// Makes every earlier job outlast the process, though not yet a power cut.
+    Flush(oneshot::Sender<()>),
     /// Makes every earlier job durable.
     Sync(oneshot::Sender<()>),
     Fingerprints {
@@ -51,6 +53,7 @@ struct Group {
     append: Append,
     edits: Vec<Edit>,
     commits: Vec<Arc<Commit>>,
+    flushing: Vec<oneshot::Sender<()>>,
     waiting: Vec<oneshot::Sender<()>>,
 }
 
@@ -117,7 +120,8 @@ impl Writer {
     /// Does this job and those queued behind it with one write, and at most one sync.
     async fn write_group(&mut self, first: Job) -> Result<(), DiskError> {
         let append = self.segment.append();
-        let mut group = Group { append, edits: vec![], commits: vec![], waiting: vec![] };
+        let mut group =
+            Group { append, edits: vec![], commits: vec![], flushing: vec![], waiting: vec![] };
         self.add(first, &mut group);
         while group.append.range().len() < STORE_WRITE_BYTES
             && let Ok(job) = self.jobs.try_recv()
@@ -125,6 +129,9 @@ impl Writer {
             self.add(job, &mut group);
         }
         self.write(group.append).await?;
+        for flushing in group.flushing {
+            let _ = flushing.send(());
+        }
         if !group.waiting.is_empty() {
             self.sync().await?;
         }
@@ -142,6 +149,7 @@ impl Writer {
                 self.add_block(&block, group);
                 group.waiting.push(done);
             }
+            Job::Flush(done) => group.flushing.push(done),
             Job::Sync(done) => group.waiting.push(done),
             Job::Commit(commit) => {
                 let header = &commit.header;

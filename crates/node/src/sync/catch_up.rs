@@ -191,7 +191,7 @@ impl Syncer {
         finality: Finality,
         own: Option<Finalization>,
     ) {
-        let BlockSource { host, store, chain, .. } = &self.source;
+        let BlockSource { host, store, chain, conflicts, .. } = &self.source;
         let Header { height, time, .. } = *valid.block.header();
         if height > self.position.ids_height.next() {
             // The skipped blocks are earlier than this one.
@@ -205,7 +205,7 @@ impl Syncer {
         store.commit(valid.block.header(), own).await;
         // Clients get certificates next. A node that is catching up copies what others have synced.
         if chain.snapshot().is_current() {
-            store.sync().await;
+            conflicts.lineage.sync_commit(valid.block.header()).await;
         }
         if self.position.start.is_some() || height > self.height() {
             chain.apply(Event::Finalized(valid.clone(), finality.clone())).await;

@@ -26,6 +26,7 @@ pub use finalized::Finalizations;
 pub use freshness::Freshness;
 pub use full_disk::FullDisk;
 pub use join::Joiner;
+pub use lineage::highest_header;
 pub use proofs::Proofs;
 pub use retention::Retention;
 pub use serve::Server;

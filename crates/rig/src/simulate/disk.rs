@@ -60,6 +60,12 @@ impl Image {
         self.0.keys().filter(move |path| path.0 == partition).map(|path| &path.1[..])
     }
 
+    #[cfg(test)]
+    pub fn contains(&self, partition: &str, wanted: &[u8]) -> bool {
+        let mut files = self.0.iter().filter(|(path, _)| path.0 == partition);
+        files.any(|(_, file)| file.windows(wanted.len()).any(|bytes| bytes == wanted))
+    }
+
     /// Flips a bit in a few files, or cuts them short.
     pub fn corrupt(&mut self, rng: &mut ChaCha8Rng) {
         let mut files: Vec<_> = self.0.values_mut().filter(|file| !file.is_empty()).collect();

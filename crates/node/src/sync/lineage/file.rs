@@ -7,6 +7,7 @@ use tollway_protocol::{ChainSpec, Hash, Header, Height, decode, encode};
 use crate::{
     Host, Priority,
     disk::{Cache, Disk, DiskError, File, is_bad_header, stop},
+    limits::FETCH_ANCESTORS_MAX,
 };
 
 const NAME: &[u8] = b"headers";
@@ -19,6 +20,8 @@ pub struct HeaderFile {
     host: Host,
     file: Arc<dyn File>,
     slot_bytes: usize,
+    /// When the file was opened.
+    slots: u64,
 }
 
 impl HeaderFile {
@@ -32,7 +35,9 @@ impl HeaderFile {
         };
         let slot_bytes = slot(&spec.genesis_header()).len();
         match open.await {
-            Ok((file, _)) => Self { host: host.clone(), file, slot_bytes },
+            Ok((file, length)) => {
+                Self { host: host.clone(), file, slot_bytes, slots: length / slot_bytes as u64 }
+            }
             Err(error) => stop(host, "open the file in data/headers", error).await,
         }
     }
@@ -50,6 +55,23 @@ impl HeaderFile {
             bytes.rchunks(slot_bytes).zip((1..=top.0).rev()).map(at).collect()
         };
         self.host.compute(Priority::Intake, check).await
+    }
+
+    /// The highest sound header that the file had when it was opened.
+    pub async fn highest(&self) -> Height {
+        let step = FETCH_ANCESTORS_MAX.into();
+        for top in (1..self.slots).rev().step_by(step) {
+            let slots = self.read(Height(top), step as u64).await;
+            if let Some(header) = slots.into_iter().flatten().next() {
+                return header.height;
+            }
+        }
+        Height::GENESIS
+    }
+
+    pub async fn write_durably(&self, header: &Header) {
+        let offset = self.offset(header.height).expect("no chain is that long");
+        self.or_stop(self.file.write_durably(offset, slot(header).into()).await).await;
     }
 
     /// `headers` are consecutive, with the highest first.

@@ -12,6 +12,7 @@ mod tests;
 
 use std::{future::pending, sync::Arc};
 
+use futures::future::join;
 use rangemap::RangeSet;
 use tollway_core::{
     chain::ancestry::{Ancestry, Anchor, proven},
@@ -54,6 +55,15 @@ impl State {
     }
 }
 
+/// The highest block of which a stopped node has the header, and so has seen committed.
+pub async fn highest_header(
+    folder_of: impl Fn(&str) -> Box<dyn Disk>,
+    host: &Host,
+    spec: &ChainSpec,
+) -> Height {
+    HeaderFile::open(host, spec, &*folder_of(PARTITION)).await.highest().await
+}
+
 impl Lineage {
     pub async fn start(
         host: &Host,
@@ -83,6 +93,16 @@ impl Lineage {
             file: HeaderFile::open(host, spec, &*disk).await,
             state: Watch::default(),
         }
+    }
+
+    /// Makes a commit durable in the log, and its header here, so that the loss of either file shows.
+    /// The log is written first, or else a kill would look like such a loss.
+    pub async fn sync_commit(&self, header: &Header) {
+        let keep_header = async {
+            self.store.flush().await;
+            self.file.write_durably(header).await;
+        };
+        join(keep_header, self.store.sync()).await;
     }
 
     /// The header of this node's chain at `height`, whether or not its block is kept.

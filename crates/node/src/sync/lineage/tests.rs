@@ -111,6 +111,24 @@ fn a_long_stretch_of_damaged_headers_is_not_repaired_one_at_a_time() {
 }
 
 #[test]
+fn the_highest_header_is_found_below_a_damaged_end() {
+    Testbed::run(4, 3, async |bed| {
+        let disk = |name: &str| {
+            assert_eq!(name, PARTITION);
+            partition(bed.context(), PARTITION)
+        };
+        assert_eq!(highest_header(disk, &bed.host, &bed.spec).await, Height::GENESIS);
+        earlier_run(&bed, &bed.headers(100, 0)).await;
+        assert_eq!(highest_header(disk, &bed.host, &bed.spec).await, Height(100));
+        {
+            let (file, length) = disk(PARTITION).open(b"headers").await.unwrap();
+            file.write_durably(length - 8, vec![7; 1 << 20].into()).await.unwrap();
+        }
+        assert_eq!(highest_header(disk, &bed.host, &bed.spec).await, Height(99));
+    });
+}
+
+#[test]
 fn headers_that_nobody_has_end_a_refill_though_new_blocks_keep_coming() {
     Testbed::run(4, 3, async |bed| {
         let chain = bed.headers(100, 0);

@@ -1,9 +1,9 @@
-//! What a node's block log alone says after a power cut, which is all that `export-state` reads.
+//! What a node's blocks and headers say after a power cut, which is what `export-state` goes by.
 
 use std::time::Duration;
 
 use commonware_runtime::{Runner, deterministic};
-use tollway_protocol::{Height, Rules};
+use tollway_protocol::{Height, Rules, encode};
 
 use super::calm_network;
 use crate::simulate::{Plan, start_time, world::World};
@@ -26,7 +26,10 @@ fn a_commit_that_clients_may_have_heard_of_outlives_a_power_cut() {
                 world.sleep(Duration::from_micros(200)).await;
             }
 
+            let tip = world.machines[0].gateway().unwrap().node.tip.get().unwrap();
+            let header = encode(tip.block.header());
             let mut disks = Vec::from_iter(world.machines.iter().map(|it| it.stop(&world, true)));
+            assert!(disks[0].contains("headers", &header), "seed {seed}: only the log has it");
             // A follower reads it, since a validator would also learn from its journal of votes.
             follower.start(&world, disks.remove(0).only("blocks"));
             world.sleep(Duration::from_secs(2)).await;
