@@ -30,6 +30,8 @@ pub const HELP: &str = "\
 The signed transfer is saved before it is sent. If the command is interrupted, or ends with
 exit code 4, run it again with --save naming that file: it can never pay twice.";
 
+const DAMAGED: &str = "the file may be damaged, so it may have been paid";
+
 /// Short, because a payment that is refused for want of funds has no certain outcome before then.
 const LIFETIME: Duration = Duration::from_secs(15);
 
@@ -133,12 +135,12 @@ fn ensure_signed(record: &Record, proof: &Path, spec: &ChainSpec) -> Result<()> 
     if record.is_intact(spec) {
         return Ok(());
     }
-    let (doubt, signed) = ("the file may be damaged, so it may have been paid", record.signed());
-    let accounts = Accounts::read(&proof.with_file_name(ACCOUNTS_FILE)).context(doubt)?;
+    let signed = record.signed();
+    let accounts = Accounts::read(&proof.with_file_name(ACCOUNTS_FILE)).context(DAMAGED)?;
     let key = accounts.key(signed.transfer.from);
     ensure!(
         key.is_some_and(|key| signed.is_signed_by(spec, &key)),
-        "{doubt}: its sender did not sign it"
+        "{DAMAGED}: its sender did not sign it"
     );
     Ok(())
 }
@@ -192,7 +194,12 @@ async fn finish(
                 file = record.update(&file).context(Exit::Unknown)?;
                 position
             }
-            Outcome::Refused(code) => return Err(anyhow!(code).context(Exit::Refused)),
+            Outcome::Refused(code) if record.is_intact(client.spec()) => {
+                return Err(anyhow!(code).context(Exit::Refused));
+            }
+            Outcome::Refused(code) => {
+                return Err(anyhow!(code).context(DAMAGED).context(Exit::Unknown));
+            }
             Outcome::Expired { last_refusal } => {
                 let why = because(last_refusal);
                 return Err(anyhow!("it expired unpaid{why}").context(Exit::Refused));

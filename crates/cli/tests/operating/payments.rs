@@ -112,6 +112,9 @@ async fn a_payment_from_an_account_that_does_not_exist_is_proved_unpaid() {
     let record = fs::read_to_string(root.join("fare.json")).unwrap();
     fs::write(root.join("fare.json"), record.replace("\"from\": 999", "\"from\": 998")).unwrap();
     exit_with(root, "resolve --dir network fare.json", UNKNOWN, "unknown_account");
+    // And so it may with terms that no network accepts.
+    fs::write(root.join("fare.json"), record.replace("\"from\": 999", "\"from\": 2")).unwrap();
+    exit_with(root, "resolve --dir network fare.json", UNKNOWN, "may be damaged");
 }
 
 #[test]
