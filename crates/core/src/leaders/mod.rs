@@ -142,11 +142,13 @@ struct Tenure {
     view: u64,
     /// Why this node is complaining, and until when if the cause has gone.
     complaint: Option<(Grievance, Option<SystemTime>)>,
-    /// Since when a majority has been complaining.
-    majority_since: Option<SystemTime>,
+    /// Since when a majority has been complaining, and the bound at that time.
+    majority: Option<(SystemTime, Duration)>,
     /// Whether one ever has. Those who reach the next term first stop complaining, so the majority may
     /// be gone by the time that this node follows.
     has_had_majority: bool,
+    /// The last view in which this node has voted to end the term, or 0.
+    evicted_in: u64,
 }
 
 impl Tenure {
@@ -157,8 +159,9 @@ impl Tenure {
             leads_from: now,
             view,
             complaint: None,
-            majority_since: None,
+            majority: None,
             has_had_majority: false,
+            evicted_in: 0,
         }
     }
 }
@@ -197,16 +200,18 @@ impl Watchdog {
             _ => Some(Grievance::NoCommit),
         };
 
-        let Tenure { term, entered_at, complaint, majority_since, has_had_majority, .. } =
+        let Tenure { term, entered_at, complaint, majority, has_had_majority, evicted_in, .. } =
             &mut self.tenure;
+        // That vote bars this node from finalizing, so the term may be dead unless others follow.
+        let has_voted = *evicted_in > facts.committed_view;
         *complaint = match (grievance, *complaint) {
             (Some(grievance), _) => Some((grievance, None)),
             (None, Some((old, None))) => Some((old, Some(now + COMPLAINT_LASTS))),
-            (None, lapsing) => lapsing.filter(|&(_, until)| Some(now) < until),
+            (None, lapsing) => lapsing.filter(|&(_, until)| has_voted || Some(now) < until),
         };
         let complaints = facts.complaints + complaint.iter().count();
-        *majority_since = (complaints >= self.majority).then(|| majority_since.unwrap_or(now));
-        *has_had_majority |= majority_since.is_some();
+        *majority = (complaints >= self.majority).then(|| majority.unwrap_or((now, bound)));
+        *has_had_majority |= majority.is_some();
         // A vote to end the term would waste that block, and so make a short delay a long one.
         // A leader that is still on its predecessor's work gets no grace, or each liar in a row would.
         let has_grace = facts.is_block_under_way && facts.owed.since >= *entered_at;
@@ -215,7 +220,12 @@ impl Watchdog {
             Some(Grievance::Silent) => frames_bound,
             _ => bound,
         };
-        let evict_at = majority_since.map(|since| since + grace);
+        // If the grace grew with the bound, those who had voted by then would be left to wait for the rest.
+        let evict_at = majority.map(|(since, first_bound)| since + grace.min(first_bound));
+        let evicts = evict_at.is_some_and(|at| now >= at);
+        if evicts {
+            *evicted_in = facts.view;
+        }
 
         // While this node waits for execution, the deadline moves with the clock.
         let deadline = self.waiting_since.is_none().then_some(deadline);
@@ -223,7 +233,7 @@ impl Watchdog {
         let review_at = times.into_iter().flatten().filter(|&at| at > now).min();
         Decision {
             stance: if complaint.is_some() { Stance::Complaining(*term) } else { Stance::Content },
-            evicts: evict_at.is_some_and(|at| now >= at),
+            evicts,
             review_at: review_at.unwrap_or(now + HEARTBEAT),
         }
     }

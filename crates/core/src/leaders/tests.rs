@@ -226,6 +226,30 @@ fn a_block_under_way_has_one_more_bound_to_commit() {
     }
 }
 
+/// Some have voted before they learned of the slow disks, so the block can no longer commit.
+#[test]
+fn the_grace_does_not_grow_with_the_bound() {
+    let mut validator = Validator::new(3);
+    validator.see(|facts| (facts.complaints, facts.is_block_under_way) = (MAJORITY, true));
+    validator.wait(BOUND_MS - 10);
+    validator.see(|facts| facts.delays.quorum_sync = Duration::from_millis(100));
+    assert!(validator.bound_ms() > 2000);
+    assert_eq!(validator.run(10_000, |decision| decision.evicts), Some(BOUND_MS));
+}
+
+#[test]
+fn a_vote_to_end_the_term_keeps_its_complaint_alive_until_the_view_commits_after_all() {
+    let mut validator = Validator::new(3);
+    validator.complains_at();
+    validator.see(|facts| facts.complaints = MAJORITY);
+    assert!(validator.decision.evicts);
+    validator
+        .see(|facts| (facts.complaints, facts.delays.quorum_sync) = (0, Duration::from_secs(1)));
+    assert_eq!(validator.run(10_000, |decision| decision.stance == Stance::Content), None);
+    validator.commit();
+    assert_eq!(validator.decision.stance, Stance::Content);
+}
+
 #[test]
 fn a_leader_that_has_not_cleared_what_it_inherited_gets_no_grace() {
     let mut validator = Validator::new(3);
