@@ -11,6 +11,7 @@ served on another network.
 The ruined files are left alone, and their blocks are fetched from peers. `data/first-block` was not used: it may be overwritten too, and a node that joined after a choice of chains has none.
 
 **Cost.** One more file, which earlier programs ignore. A folder that was ruined before its first start with this program is still refused, with the advice to move it aside. The ruined files stay until the
-operator removes them.
+operator removes them, since the node cannot tell them from another network's only copy. So an independent tester's disk, which was over half full, filled as the blocks came back, and the node
+stopped for that at every start. The log and the runbook for `DiskFilling` now say to move those files away.
 
 **Tests.** `a_node_whose_block_log_is_all_overwritten_starts`, once a `known_bug_` test, which also overwrites the whole of `data`, and `a_log_that_is_all_overwritten_is_opened_only_by_its_own_network_and_left_alone`.

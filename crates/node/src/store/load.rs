@@ -68,7 +68,10 @@ impl Log {
                         leftovers.has_foreign = true;
                         leftovers.unusable = Some(name);
                         let file = self.files.path(name);
-                        warn!(file, "a file holds no record of this network: leaving it alone");
+                        warn!(
+                            file,
+                            "a file holds no record of this network: leaving it alone. Move it off this disk to free its room"
+                        );
                     }
                     Err(error) if disk::is_bad_header(&error) => {
                         // Pruning removes only what is sealed.
