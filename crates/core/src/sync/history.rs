@@ -21,6 +21,16 @@ pub struct Archive {
 }
 
 impl Archive {
+    /// Of each run, the last block that a node with the ascending runs `own` has too, the highest first.
+    /// Hashes link a run, so if the two agree on that block, they agree on all that they share of it.
+    pub fn heights_to_compare(&self, own: &[RangeInclusive<Height>]) -> Vec<Height> {
+        let last_shared = |&(first, last): &(Height, Height)| {
+            let run = own.iter().rfind(|run| *run.start() <= last)?;
+            Some(last.min(*run.end())).filter(|&height| height >= first)
+        };
+        self.runs.iter().rev().filter_map(last_shared).collect()
+    }
+
     /// The lowest block from `height` up that it does not hold.
     fn first_lacking(&self, height: Height) -> Height {
         let run = self.runs.iter().find(|(first, last)| (*first..=*last).contains(&height));

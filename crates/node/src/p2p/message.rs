@@ -87,6 +87,7 @@ impl Request {
     /// must not be free to answer each with megabytes.
     pub(super) fn answer_bytes_max(&self) -> usize {
         match self {
+            Self::Headers { count: 1, .. } => limits::ROUTINE_ANSWER_BYTES_MAX,
             Self::CompactBlock(..)
             | Self::Batches { .. }
             | Self::Headers { .. }

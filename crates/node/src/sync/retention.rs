@@ -115,13 +115,7 @@ impl Retention {
         }
         let (validators, followers): (Vec<_>, Vec<_>) =
             peers.others().partition(|&peer| peers.is_validator(peer));
-        let ask_follower = async |peer: PeerId| match peers
-            .ask(peer, Request::Archive, limits::OFFERS_TIMEOUT)
-            .await?
-        {
-            Response::Archive(archive) => Some(archive),
-            _ => None,
-        };
+        let ask_follower = |peer| self.archive_of(peers, peer);
         let archives = join_all(followers.into_iter().map(ask_follower)).await;
         let first_from = |lowest| first_unarchived(lowest..=unexpired.minus(1), &archives);
         // No follower can get a block from this validator that it lacks too.
@@ -153,6 +147,24 @@ impl Retention {
             self.held_elsewhere.set(held_by_honest(claims, spec.faults()));
         }
         has_quorum
+    }
+
+    /// What a follower holds, if it shows that those blocks are this node's. One that returns on another
+    /// chain has the same heights, and answers for a while before it notices and halts.
+    async fn archive_of(&self, peers: &Peers, follower: PeerId) -> Option<Archive> {
+        let ask = |request| peers.ask(follower, request, limits::OFFERS_TIMEOUT);
+        let Response::Archive(archive) = ask(Request::Archive).await? else { return None };
+        let heights = archive.heights_to_compare(&self.store.runs(Height(1)));
+        for top in heights.into_iter().take(limits::ARCHIVE_RUNS_COMPARED) {
+            let Response::Headers(headers) = ask(Request::Headers { top, count: 1 }).await? else {
+                return None;
+            };
+            let ((theirs, _), (ours, _)) = (headers.first()?, self.store.header(top).await?);
+            if *theirs != ours {
+                return None;
+            }
+        }
+        Some(archive)
     }
 }
 
@@ -195,6 +207,41 @@ mod tests {
         });
     }
 
+    type Runs<'a> = &'a [(usize, usize)];
+
+    /// What a validator with the runs `own` of a chain of 40 blocks holds for its only follower, which
+    /// has the blocks `archived`.
+    async fn held_for(bed: &Testbed, own: Runs<'_>, archived: &[&[Header]]) -> Option<Height> {
+        let chain = bed.headers(40, 0);
+        let own = own.iter().flat_map(|&(first, last)| chain[first..=last].to_vec());
+        let store = bed.store_with(&Vec::from_iter(own)).await;
+        let ends = |run: &&[Header]| (run[0].height, run[run.len() - 1].height);
+        let runs = archived.iter().map(ends).collect();
+        let (archive, blocks) =
+            (Archive { floor: Height(1), runs, prunes: false }, archived.concat());
+        let peers = bed.peers_of(PeerId(0), true, move |_, request| {
+            std::future::ready(Some(match request {
+                Request::Archive => Response::Archive(archive.clone()),
+                Request::Headers { top, count: 1 } => {
+                    let found = blocks.iter().filter(|header| header.height == top);
+                    Response::Headers(found.map(|header| (header.clone(), None)).collect())
+                }
+                _ => Response::HeldFrom(None),
+            }))
+        });
+        let retention = Retention {
+            store,
+            period: Some(Duration::ZERO),
+            block_interval: Duration::from_secs(1),
+            first_height: Height(1),
+            held_here: Watch::default(),
+            held_elsewhere: Watch::default(),
+        };
+        assert!(retention.first_unexpired() > Some(Height(25)));
+        retention.ask_what_is_held(&peers, &bed.spec).await;
+        retention.held_from()
+    }
+
     #[test]
     fn a_validator_holds_nothing_for_a_follower_on_account_of_blocks_that_it_lacks_itself() {
         let whole = [(1, 5), (20, 40)];
@@ -203,27 +250,31 @@ mod tests {
         {
             Testbed::run(4, 3, async |bed| {
                 let chain = bed.headers(40, 0);
-                let store = bed.store_with(&[&chain[1..=5], &chain[20..]].concat()).await;
-                let peers = bed.peers_of(PeerId(0), true, move |_, request| {
-                    let runs = archived.map(|(first, last)| (Height(first), Height(last))).into();
-                    std::future::ready(Some(match request {
-                        Request::Archive => {
-                            Response::Archive(Archive { floor: Height(1), runs, prunes: false })
-                        }
-                        _ => Response::HeldFrom(None),
-                    }))
-                });
-                let retention = Retention {
-                    store,
-                    period: Some(Duration::ZERO),
-                    block_interval: Duration::from_secs(1),
-                    first_height: Height(1),
-                    held_here: Watch::default(),
-                    held_elsewhere: Watch::default(),
-                };
-                assert!(retention.first_unexpired() > Some(Height(25)));
-                retention.ask_what_is_held(&peers, &bed.spec).await;
-                assert_eq!(retention.held_from(), held.map(Height), "{archived:?}");
+                let runs = archived.map(|(first, last)| &chain[first..=last]);
+                assert_eq!(held_for(&bed, &whole, &runs).await, held.map(Height), "{archived:?}");
+            });
+        }
+    }
+
+    #[test]
+    fn a_follower_of_another_chain_releases_no_block() {
+        // The validator's blocks, the follower's runs each with the height of its fork, and what is held.
+        type Forked<'a> = &'a [(usize, usize, u64)];
+        let cases: [(Runs, Forked, Option<u64>); 7] = [
+            (&[(1, 40)], &[(1, 60, 0)], None),
+            (&[(1, 40)], &[(1, 60, 10)], Some(1)),
+            (&[(1, 40)], &[(1, 30, 30)], Some(1)),
+            (&[(15, 40)], &[(1, 60, 10)], Some(15)),
+            (&[(1, 12), (35, 40)], &[(1, 30, 10)], Some(1)),
+            (&[(1, 12), (20, 40)], &[(1, 12, 10), (20, 60, 0)], Some(1)),
+            (&[(20, 40)], &[(1, 12, 0), (20, 60, 0)], None),
+        ];
+        for (own, archived, held) in cases {
+            Testbed::run(4, 3, async |bed| {
+                let run = |&(first, last, fork)| bed.headers(last, fork).split_off(first);
+                let runs: Vec<_> = archived.iter().map(run).collect();
+                let runs: Vec<_> = runs.iter().map(Vec::as_slice).collect();
+                assert_eq!(held_for(&bed, own, &runs).await, held.map(Height), "{archived:?}");
             });
         }
     }
