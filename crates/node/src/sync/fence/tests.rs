@@ -337,7 +337,7 @@ fn a_journal_that_this_engine_did_not_write_counts_as_empty() {
             bed.write_journal(&artifacts).await;
             let written = bed.files(Journal::PARTITION).await;
             assert!(bed.journal().await.evidence.is_empty());
-            assert_eq!(bed.files(&journal::set_aside_partition(number)).await, written);
+            assert_eq!(bed.files(&Journal::set_aside_partition(number)).await, written);
         }
     });
 }
@@ -365,7 +365,7 @@ fn a_journal_that_was_found_old_is_kept_aside_and_is_no_loss_after_a_later_choic
             let written = bed.files(Journal::PARTITION).await;
             let shown = shows(&[Artifact::Notarization(bed.notarization(WITH_ME, lost_view))]);
             assert_eq!(bed.floor([shown.clone(), shown, None, None]).await, Some(lost_view + 2));
-            assert_eq!(bed.files(&journal::set_aside_partition(number)).await, written);
+            assert_eq!(bed.files(&Journal::set_aside_partition(number)).await, written);
 
             let mut journal = bed.journal().await;
             assert!(journal.votes.0.is_empty());
