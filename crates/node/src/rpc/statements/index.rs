@@ -195,7 +195,12 @@ impl Index {
         if let (None, Some(hole)) = (next, route.then) {
             return Ok(Err(hole));
         }
-        let (first_height, last_height) = route.covered.into_inner();
+        let (mut first_height, mut last_height) = route.covered.into_inner();
+        match query.until_height {
+            Some(until) if query.newest_first => first_height = first_height.max(until),
+            Some(until) => last_height = last_height.min(until),
+            None => {}
+        }
         Ok(Ok(Statement { account, first_height, last_height, lines, next }))
     }
 }
@@ -299,6 +304,21 @@ mod tests {
         }
         let beyond = StatementQuery { height: Some(Height(9)), ..Default::default() };
         assert_eq!(all_pages(&statements, beyond), []);
+    }
+
+    #[test]
+    fn a_statement_claims_no_block_beyond_the_one_that_it_was_to_end_with() {
+        let folder = tempfile::tempdir().unwrap();
+        let statements = filled(folder.path());
+        for (newest_first, until, claimed) in
+            [(false, 2, (1, 2)), (false, 9, (1, 3)), (true, 2, (2, 3)), (true, 0, (1, 3))]
+        {
+            let until_height = Some(Height(until));
+            let query = StatementQuery { newest_first, until_height, ..Default::default() };
+            let page = statements.read(AccountId(2), query, ALL).unwrap().unwrap();
+            assert_eq!((page.first_height.0, page.last_height.0), claimed, "{query:?}");
+            assert_eq!(page.lines.len() as u64, 2 * (claimed.1 + 1 - claimed.0), "{query:?}");
+        }
     }
 
     #[test]
