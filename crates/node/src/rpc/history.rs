@@ -147,23 +147,8 @@ impl History {
     }
 
     /// What the store says of each transfer, or `None` where that may yet change.
-    ///
-    /// It is final once the unbroken history reaches a block later than the transfer's expiry,
-    /// unless a block that could hold it may still be fetched.
     pub async fn search(&self, transfers: &[Transfer]) -> Vec<Option<Search>> {
-        // Read before the search, so that the search takes in every block up to this one.
-        let reach = self.node.store.history_reach().unwrap_or_default();
-        // The search may find damage, and a gap that it met may be filled before it ends.
-        let had_gaps = !self.node.retention.gaps().is_empty();
-        let found = self.node.store.find_all(transfers).await;
-        let has_gaps = had_gaps || !self.node.retention.gaps().is_empty();
-        let is_final = |(transfer, found): (&Transfer, Search)| {
-            let may_be_fetched = has_gaps
-                && found == Search::Pruned
-                && self.node.retention.covers_time(transfer.expires_at);
-            (transfer.expires_at < reach && !may_be_fetched).then_some(found)
-        };
-        transfers.iter().zip(found).map(is_final).collect()
+        self.node.retention.search(transfers, self.node.spec.rules().lifetime_max()).await
     }
 
     /// The chain comes first: the store cannot prove a block that a descendant's finalization

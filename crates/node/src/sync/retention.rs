@@ -7,13 +7,13 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use futures::future::join_all;
 use tollway_core::sync::{Archive, first_unarchived, held_by_honest};
-use tollway_protocol::{ChainSpec, Height, Timestamp};
+use tollway_protocol::{ChainSpec, Height, Timestamp, Transfer};
 
 use super::Snapshots;
 use crate::{
     Setup, Watch, limits,
     p2p::{PeerId, Peers, Request, Response},
-    store::Store,
+    store::{Search, Store},
 };
 
 #[derive(Clone)]
@@ -57,9 +57,31 @@ impl Retention {
     }
 
     /// Whether a block of this time or an earlier one may be among those to keep.
-    pub fn covers_time(&self, time: Timestamp) -> bool {
+    fn covers_time(&self, time: Timestamp) -> bool {
         let first_later = self.store.height_at(time.plus(Duration::from_millis(1)));
         first_later.is_none_or(|height| height > self.floor())
+    }
+
+    /// What the store says of each transfer, or `None` where that may yet change.
+    ///
+    /// It is final once the unbroken history reaches a block later than the transfer's expiry,
+    /// unless a block that could hold it may still be fetched.
+    pub async fn search(&self, transfers: &[Transfer], lifetime: Duration) -> Vec<Option<Search>> {
+        // Read before the search, so that the search takes in every block up to this one.
+        let reach = self.store.history_reach().unwrap_or_default();
+        let had_gaps = !self.gaps().is_empty();
+        let found = self.store.find_all(transfers).await;
+        let has_gaps = had_gaps || !self.gaps().is_empty();
+        let is_final = |(transfer, found): (&Transfer, Search)| {
+            // Damage may be found and repaired during the search, and show as a gap at neither end of it.
+            let is_above_floor =
+                || self.store.lowest_since(transfer.expires_at.minus(lifetime)) >= self.floor();
+            let may_be_fetched = found == Search::Pruned
+                && self.covers_time(transfer.expires_at)
+                && (has_gaps || is_above_floor());
+            (transfer.expires_at < reach && !may_be_fetched).then_some(found)
+        };
+        transfers.iter().zip(found).map(is_final).collect()
     }
 
     /// The lowest block that the node has to keep, whether or not it has it.

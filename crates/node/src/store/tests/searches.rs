@@ -5,21 +5,23 @@ use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 
 use allocation_counter::measure;
 use commonware_runtime::Supervisor;
+use commonware_utils::Probability;
 use proptest::{collection::vec, prelude::*};
-use tollway_protocol::{Height, Position, Timestamp, Transfer};
+use tollway_protocol::{Height, Position, Timestamp, Transfer, ValidatorSecret};
 
 use super::{
     Machine,
     chain::{batch, batches, chain, child, spec, spec_with, time, transfer},
-    host,
+    host, open,
 };
 use crate::{
-    Host, Workers,
+    Host, Setup, Workers,
     fuzz::repeatable,
     store::{
-        Search, Store,
+        Search, Sizes, Store,
         fingerprints::{Key, build},
     },
+    sync::Retention,
 };
 
 fn found(height: u64, index: u32) -> Search {
@@ -70,6 +72,61 @@ fn an_id_used_twice_is_found_by_its_expiry() {
         assert_eq!(store.find_all(&[early, late]).await, [found(1, 0), Search::Pruned]);
         store.keep(&[second]).await;
         assert_eq!(store.find_all(&[early, late]).await, [found(1, 0), found(2, 0)]);
+    });
+}
+
+/// Of a node that has to keep every block from `first_height` up.
+fn retention(store: &Store, first_height: u64) -> Retention {
+    let setup = Setup {
+        spec: spec(),
+        secret: ValidatorSecret::from_seed([0; 32]),
+        genesis_keys: bytes::Bytes::from(vec![0; 32]).into(),
+        genesis_balances: bytes::Bytes::new(),
+        retention: None,
+        room_wanted_bytes: 0,
+        first_height: Height(first_height),
+        snapshot_interval: 1,
+        may_begin: false,
+        choice: None,
+    };
+    Retention::new(store.clone(), &setup)
+}
+
+#[test]
+fn a_block_that_is_lost_and_repaired_during_a_search_is_not_called_pruned() {
+    for first_height in [1, 3] {
+        let (blocks, mut machine) = (chain(12, 1, 2), Machine::new());
+        machine.run(async |store| store.keep(&blocks).await);
+        machine.boot(async |context| {
+            let store = open(&context, Sizes::REAL).await;
+            store.settle().await;
+            let (retention, sought) = (retention(&store, first_height), [transfer(7, 0)]);
+            let lifetime = spec().rules().lifetime_max();
+            let faults = context.storage_fault_config();
+            faults.write().read_rate = Probability::new(1, 1);
+            let mut search = pin!(retention.search(&sought, lifetime));
+            assert!(futures::poll!(&mut search).is_pending());
+            store.settle().await;
+            assert!(!retention.gaps().is_empty());
+
+            faults.write().read_rate = None;
+            store.keep(&blocks).await;
+            assert!(retention.gaps().is_empty());
+            assert_eq!(search.await, [None]);
+            assert_eq!(retention.search(&sought, lifetime).await, [Some(found(7, 0))]);
+        });
+    }
+}
+
+/// The floor of such a node never rises, so "not ready" would be its answer for ever.
+#[test]
+fn a_transfer_that_could_be_on_either_side_of_the_first_height_is_called_pruned() {
+    Machine::new().run(async |store| {
+        store.keep(&chain(12, 1, 2)[4..]).await;
+        let sought = [3, 5, 6, 7, 8].map(|height| transfer(height, 99));
+        let answers = retention(&store, 5).search(&sought, spec().rules().lifetime_max()).await;
+        let [pruned, absent] = [Search::Pruned, Search::Absent].map(Some);
+        assert_eq!(answers, [pruned, pruned, pruned, pruned, absent]);
     });
 }
 
