@@ -6,13 +6,14 @@ Found by an independent tester. It broke C6 and P6.
 
 **Cause.** Every request left at once. They shared the link, none arrived within a node's 10 s, and hedged copies slowed them further.
 
-**Fix.** Requests of 256 rows or more wait for a window: four that are unanswered, or as many as were answered in the last 2.5 s. One at a silent node leaves the window once a later one is answered, or after 5 s.
+**Fix.** Requests of 256 rows or more wait for a window: four that are unanswered, or as many as were answered in the last 2.5 s. One at a silent node leaves the window once a later one is answered, or after a while.
 
 Four full requests were still too many below about 0.75 Mbit/s. The window is now counted in rows, and while it is narrow its requests are cut to as few as 256. A lone request still leaves whole.
 
-**Cost.** A sudden backlog on a fast link takes a round trip for each doubling beyond 1,024 transfers. That was not measured on a real network.
+Below about 0.2 Mbit/s even four requests of 256 took longer than that while, which was 5 s, so more followed them. It is now the 10 s that a node waits for a body, and a request that would overfill the window waits.
 
-**Open.** Below about 0.2 Mbit/s even four requests of 256 take over 5 s, more follow them, and a backlog of most of a lifetime can expire. Shorter requests would move that bound, at a round trip more
-for every sudden backlog each time that they are halved. That was not tried. The Python client begins with 256 rows in all.
+**Cost.** A sudden backlog on a fast link takes a round trip for each doubling beyond 1,024 transfers. That was not measured on a real network. If four large requests in a row all go to silent nodes, the next waits 10 s.
 
-**Tests.** `crates/client/tests/scripted/uplink.rs`. What is open is `known_bug_a_backlog_crosses_a_link_that_is_too_slow_for_the_least_window`.
+The least window still needs 0.1 Mbit/s, as the Python client's does. Requests of under 256 rows do not wait for the window, and any node's verdict counts as an arrival, even one given unread. Neither was tried on a slow link.
+
+**Tests.** `crates/client/tests/scripted/uplink.rs`. Its `a_backlog_crosses_a_link_that_takes_most_of_a_nodes_patience_over_the_least_window` was `known_bug_a_backlog_crosses_a_link_that_is_too_slow_for_the_least_window`.

@@ -284,3 +284,4 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `validators_that_restart_just_as_a_repeated_block_commits_go_on` | The outage lasted 30 s | It lasts until 32 blocks are uncommitted, and 30 s more | Leaders no longer run ahead, so 30 s might not have led to a repeat | Not yet checked. |
 | The rig's `false-freshness` liar | Every signed height had a bad signature | One in four has. The rest are false and validly signed | [It tested little](bug-liar-delays-proofs-of-freshness.md) | Not yet checked. |
 | `Scene::submit`, in the simulated tests of slow validators | A fare that was ordered between two tries was `duplicate` for good, and counted as unpaid | Its certificate is then looked up | `payments_go_on_while_every_quorum_has_a_very_slow_disk` failed once other random numbers were drawn, with its fare ordered after 3 s. Seed 9 did so before. Seeds, deadlines and the demand for a certificate are the same | Not yet checked. |
+| `known_bug_a_backlog_crosses_a_link_that_is_too_slow_for_the_least_window` | Expected to fail, at 140 rows a second | Renamed, and must pass. Also at 110 and 180, and with a silent node | Fixed | Not yet checked. |

@@ -13,8 +13,8 @@ pub const UPLOADS_MIN: usize = 4;
 pub const UPLOAD_MEMORY: Duration = Duration::from_millis(2500);
 
 /// After this long an upload no longer counts, in case all that are under way went to silent nodes.
-/// The least window takes as long at 0.19 Mbit/s.
-pub const UPLOAD_PATIENCE: Duration = Duration::from_secs(5);
+/// A node waits as long for a body, and the least window takes as long at 0.1 Mbit/s.
+pub const UPLOAD_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Submissions, and answers, that wait for the submitter's task.
 pub const CHANNEL_MESSAGES_MAX: usize = 4096;

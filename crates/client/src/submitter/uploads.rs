@@ -45,7 +45,7 @@ impl Uploads {
         let next = self.waiting.front_mut()?;
         let window: usize = self.arrivals.iter().map(|(_, rows)| rows).sum();
         let taken: usize = self.under_way.values().map(|(rows, _)| rows).sum();
-        if self.under_way.len() >= UPLOADS_MIN && taken >= window {
+        if self.under_way.len() >= UPLOADS_MIN && taken + UPLOAD_ROWS_MIN > window {
             return None;
         }
         let rows = (window / UPLOADS_MIN).clamp(UPLOAD_ROWS_MIN, REQUEST_ROWS_MAX);

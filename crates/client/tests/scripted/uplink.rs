@@ -64,11 +64,14 @@ fn a_backlog_crosses_a_link_that_cannot_carry_four_full_requests_before_nodes_gi
     }
 }
 
-/// An eighth of a megabit: `journal/bug-rust-client-slow-uplink.md`.
+/// From a tenth to a sixth of a megabit.
 #[test]
-#[should_panic(expected = "fares expire at 140 a second")]
-fn known_bug_a_backlog_crosses_a_link_that_is_too_slow_for_the_least_window() {
-    done_at_ms(18 * 140, 140.0, None);
+fn a_backlog_crosses_a_link_that_takes_most_of_a_nodes_patience_over_the_least_window() {
+    for rows_per_second in [110, 140, 180] {
+        for silent in [None, Some(0)] {
+            done_at_ms(18 * rows_per_second, rows_per_second.into(), silent);
+        }
+    }
 }
 
 #[test]
