@@ -41,11 +41,13 @@ This is what became of each. *Earlier* means that it went with the fix of a bug.
 | A wiped validator is one of the f until it holds a certificate | The promises say "until it has caught up", which is the same from the first block on. Before it, [a second lost disk is a second fault](vote-fence.md#the-model-check) |
 | The verdict on waiting did not bound the whole wait | It does |
 
+The documents were also read against the known issues. A few sentences in the pages on recovery, threats, leaders and integrating claimed more, and now name their exceptions.
+
 ## Leads
 
 | Lead | Outcome |
 |---|---|
-| A flipped bit in `accounts.balances` prevents a start | [A bug](bug-damaged-first-balances-stop-every-start.md) |
+| A flipped bit in `accounts.balances` prevents a start | [A bug, fixed](bug-damaged-first-balances-stop-every-start.md) |
 | Validators that wait for `begin` never notice a later follower | [Fixed earlier](bug-late-follower-is-not-heard.md) |
 | A timeout counted as agreement before a skip to a snapshot | [Fixed earlier](bug-returning-node-joins-another-chain.md): it takes a proof |
 | A program that was patched to execute wrongly gave false unsettled balances until its root was compared | No bug. Nothing can know sooner, and that node is one of the f. Its proved balances stay true |
