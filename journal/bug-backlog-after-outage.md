@@ -9,9 +9,18 @@ Two things hid it. `bury` and `scatter` liars dated a batch that replaced an exp
 
 **Fix.** The three causes were fixed with the change to long terms. Those liars now date such a batch as an honest gateway does, and only the ones behind it expire early. The last line of a report has `expired=`.
 
-**Not yet confirmed.** The outside check's `bury` kept P6 in the one run since. That command itself was last run 12 times before the liars' lanes were kept open, and [failed once](../docs/testing.md#a-failure-that-is-still-open).
+**That did not cure it.** With the lanes open the command broke P6 in **6 runs of 6**, by 23,694 to 42,322 fares, and we stopped short of twelve. The 8 cores ran nothing else, but the host took about 5 to 35% of their time.
+The outage leaves a backlog that needs about 8,000 a second, and they ordered about 5,000. With two harmless liars they ordered about 7,000. That run kept P6, though only because a slow restart left fewer fares owed: 13,803 expired in it too.
 
-**Cost.** None.
+**A fourth cause.** A lane may become ready five times as fast as full blocks take it, so most junk was checked only to expire. Checks took 1.9 cores and execution 1.2, where with harmless liars they took 0.8 and 2.2.
+Now, once two budgets are ready, no lane is checked deeper than two cuts would take it. Only what is ready counts, so junk that no cut can name holds no lane back.
+In one pair of dev builds, checks went from 1.7 cores to 1.3 and execution from 1.15 to 1.5, and 32,147 fares were starved against 51,171.
 
-**Tests.** `under_a_small_budget_a_lane_is_checked_and_made_ready_no_faster_than_an_honest_one_sends`, `under_a_small_budget_the_longest_batches_get_a_lane_little_more_than_its_equal_part`,
+**Open.** Junk still takes its lanes' equal parts of every full block, and the cores to receive and check it. So f liars take up to f / n of the capacity, and a client that needs more than the rest is starved, though the network
+would carry it without them. A leader could pass over lanes whose transfers were lately refused, but voters would take that for censorship, and anyone can have an honest lane's transfers refused by sending copies. That was not tried.
+`known_bug_a_lane_of_junk_starves_no_client_whose_rate_the_network_carries` shows it in simulation, with full blocks for full cores. Without the liar, the same rate starved nobody.
+
+**Cost.** A batch that lies more than two full blocks deep is checked later. Honest lanes are that deep only after the budget has fallen. The effect on speed was not measured.
+
+**Tests.** `no_lane_is_checked_much_deeper_than_the_next_two_blocks_can_take_it`, `under_a_small_budget_a_lane_is_checked_and_made_ready_no_faster_than_an_honest_one_sends`, `under_a_small_budget_the_longest_batches_get_a_lane_little_more_than_its_equal_part`,
 `while_a_block_is_late_nothing_is_taken_back_and_no_lane_is_sent_a_copy`, `a_row_that_was_signed_again_and_then_certified_still_counts_as_expired`. The joint lies' tests now demand that nothing expires, and that these liars' lanes stay open.

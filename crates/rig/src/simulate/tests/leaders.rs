@@ -157,6 +157,22 @@ fn slow_leaders_starve_no_client_whose_rate_the_network_carries() {
     }
 }
 
+/// A block's room stands for scarce cores here, since it is they that set the budget:
+/// `journal/bug-backlog-after-outage.md`.
+#[test]
+#[should_panic(expected = "junk has taken the room of funded fares")]
+fn known_bug_a_lane_of_junk_starves_no_client_whose_rate_the_network_carries() {
+    let rules = Rules { block_transfers_max: 1024, lifetime_max_ms: 12_000, ..Rules::default() };
+    let clients = vec![Bulk { address: 0, senders: 40, rate: 920 }];
+    let overload = Overload { during: INTERVAL * 2..Duration::from_secs(36), clients };
+    assert_eq!(overload.is_carried(&rules), [true]);
+    let (liars, lies, overload) = ([3].into(), vec![JunkFlood], Some(overload));
+    let plan = Plan { liars, lies, flood_rate: 800, overload, ..calm_network(0, rules) };
+    let failures = run(plan).failures;
+    assert!(failures.iter().all(|it| it.starts_with("P6 ")), "{failures:?}");
+    assert!(failures.is_empty(), "junk has taken the room of funded fares");
+}
+
 #[test]
 fn a_leader_that_censors_is_evicted_though_its_blocks_are_on_time() {
     let attacked = Attacked::by_evicted(Censor);
