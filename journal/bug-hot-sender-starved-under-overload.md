@@ -1,20 +1,34 @@
-# In a long overload a hot sender got a third of its connection, not half
+# In a long overload a hot sender's fares expired while it had less than its half
 
 Found by a comparison with the code at c475940. It broke P6.
 
-**How it showed.** In the outside check's `starved`, one client offers 6,500 a second to a core that carries about 4,500, and 31% of them are one sender's. At c475940, 7 and 162 of that sender's fares expired in two runs.
-With the fixes since, 23,847 and 30,313 did. In the second pair it had 42% of the fares that were ordered in time, and then 36%.
+**How it showed.** In the outside check's `starved`, one client offers 6,500 a second to a core that carries about 4,300, and 30% of them are one sender's. Every node is killed twice.
+Each row is two runs, with release programs and the same two seeds, on a machine whose host took some of the cores' time.
 
-**One cause.** [Overtaken riders got a flow of their own](bug-shared-connection.md), as a third beside a connection's riders and its hot senders. Once an overload has lasted for most of a fare's life, an honest client's oldest
-are always about to expire, so its newer ones fill that flow. The riders then had two thirds of the turns and of the room. A fair share is 80% of a half.
+| | The hot sender's fares that expired, of about 135,000 | Riders', of about 300,000 |
+|---|---|---|
+| c475940 | 7; 7 | 101,080; 122,494 |
+| With the first fix below | 23,069; 24,432 | 133,619; 136,369 |
+| With all three | 8,195; 4,810 | 121,433; 127,473 |
 
-**Fix.** The two flows of riders share the riders' half.
+The riders offer twice their half of what the core carries, so theirs have to expire.
 
-**Open: the fix did not show in `starved`.** Dev builds ran side by side on a crowded machine, with 5,000 offered a second and about 2,700 ordered in time. Without the fix 28,786 of the hot sender's 105,139 fares expired,
-and with it 31,505 of 104,378. It offered more than half of what was carried, so some had to. But it had 40% of the fares ordered in time in both runs. With the fix it had 49 or 50% of 30 blocks after the first outage,
-and only 36% of 20 blocks after the second. So there may be another cause, and no test shows it yet. Against the scripted tests' fair gateways the Rust client gives a hot sender its half.
-The load tool was short of CPU in those runs. Next we would count the hot sender's `sender_throttled` refusals: a fare that expires in a lane is charged to its sender as waste, which hardly touches riders.
+**Causes.** The throttle for waste was suspected, and was not one: the run that we traced had next to no `sender_throttled`.
 
-**Cost.** Beside a busy hot sender, each flow of riders gets a quarter of the connection, where it got a third. Without one nothing changes.
+1. [Overtaken riders got a flow of their own](bug-shared-connection.md), as a third beside a connection's riders and its hot senders. Any long overload fills it, so the riders had two thirds of the turns.
+2. [Clients' threads now give way](bug-backlog-slows-its-own-draining.md) on full cores, and the client sent hundreds of small requests a second. Up to 50,000 transfers waited for a first answer, in order of arrival, before they reached a fair queue.
+3. The client's [window for slow links](bug-rust-client-slow-uplink.md) took slow answers, above all to look-ups of expired fares, for a slow link, and shrank to about 300 rows. Up to 227,000 transfers waited behind it in one queue.
+   The hot sender's resends expired there, behind look-ups.
 
-**Test.** `a_hot_sender_keeps_half_of_its_connection_beside_riders_both_old_and_new`. Without the fix the hot sender gets 1,600 of 4,800 places.
+**Fix.** The two flows of riders share the riders' half. While the nodes are full or large requests wait, the Rust client gathers new transfers for a tick. And transfers that can still be paid wait apart from those that
+have expired or nearly, which no longer count against their window. From 5 s after the second restart until the load ended, the hot sender then had 44 to 51% of every ten blocks, where it had 37 to 47%. It is owed 40%.
+
+**Open.** A node that lags refuses old and new alike, so a hot sender's new fares pass its backlog, and the oldest can expire though its share would have carried them in order. In the first 5 s after a restart it had only 24 and 31%.
+We tried sending the sender's oldest in place of each new fare. That put them in order, but its share fell to about 40%, and 26,179 and 6,483 expired. So it was not kept. Counting small requests towards the window let more look-ups through, and did not help.
+`known_bug_a_hot_senders_new_fares_do_not_pass_its_backlog_at_gateways_that_lag` shows it.
+
+**Cost.** Beside a busy hot sender, each flow of riders gets a quarter of the connection, where it got a third. While the nodes are full, a transfer that closely follows another leaves up to 20 ms later.
+While live transfers fill the window, look-ups go one request at a time, so an expired fare is known to be so later. A slow link can briefly have two windows' worth on it.
+
+**Tests.** `a_hot_sender_keeps_half_of_its_connection_beside_riders_both_old_and_new`, `new_fares_share_a_request_for_a_tick_only_while_the_nodes_are_full_or_slow_to_answer`,
+`fares_that_can_still_be_paid_and_look_ups_of_expired_ones_do_not_hold_each_other_up`.

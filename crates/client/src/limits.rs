@@ -8,6 +8,10 @@ pub const REQUEST_ROWS_MAX: usize = tollway_protocol::limits::BATCH_TRANSFERS_MA
 /// A request of this many rows is an upload, and waits its turn for the link. A smaller one never does.
 pub const UPLOAD_ROWS_MIN: usize = 256;
 
+/// While the nodes are busy, new transfers are gathered for a tick or until there are so many. Gathering
+/// must not make an upload of them.
+pub const GATHERED_ROWS_MAX: usize = UPLOAD_ROWS_MIN / 2;
+
 /// So many uploads may be unanswered, or as many rows as were answered within [`UPLOAD_MEMORY`].
 pub const UPLOADS_MIN: usize = 4;
 pub const UPLOAD_MEMORY: Duration = Duration::from_millis(2500);

@@ -28,7 +28,8 @@ pub type Tag = u64;
 #[derive(Clone, Copy, Debug)]
 pub struct Policy {
     /// The least time between requests, unless one is full. A transfer waits at most this long
-    /// for others to share its request. Zero suits a caller that makes its own batches.
+    /// for others to share its request, or 20 ms more while the nodes are full or slow to answer.
+    /// Zero suits a caller that makes its own batches.
     pub linger: Duration,
     /// How long after it is handed over a transfer is given up as [`Outcome::Unknown`].
     pub timeout: Duration,

@@ -2,7 +2,7 @@
 //!
 //! A pending transfer is in one of four places:
 //!
-//! - **ready** to be sent. A new transfer leaves at once, unless it is one of many and `uploads` finds the link busy;
+//! - **ready** to be sent. A new transfer leaves at once, or within a tick if the nodes are busy. One of many may wait for `uploads`;
 //! - in a **request**, until its node answers or it is late. It is then *hedged*: sent to another as well;
 //! - **paused**, with exponential backoff, after a refusal that is about this transfer or that node;
 //! - in the **backlog**, if the whole network is full or down. That is resent oldest first.
@@ -39,11 +39,11 @@ use self::{
     overtaking::Overtaking,
     pending::{Denial, Key, Pending},
     request::{Evidence, Purpose, Request},
-    uploads::{Uploads, Waiting},
+    uploads::{Life, Uploads, Waiting},
 };
 use crate::{
     Answer, Outcome, Policy,
-    limits::{REQUEST_ROWS_MAX, SUBMISSION_WAIT, TICK, UPLOAD_ROWS_MIN},
+    limits::{GATHERED_ROWS_MAX, REQUEST_ROWS_MAX, SUBMISSION_WAIT, TICK, UPLOAD_ROWS_MIN},
     timing::Timing,
 };
 
@@ -57,7 +57,7 @@ pub struct Submitter<T> {
     pending: SlotMap<Key, Pending<T>>,
     requests: BTreeMap<RequestId, Request>,
     last_request: RequestId,
-    /// Ready for a first request, which leaves at `send_at`.
+    /// Ready for a first request, which leaves no sooner than `send_at`.
     fresh: Vec<Key>,
     /// Ready for another. They leave at the next tick, so that many share a request.
     ready: Vec<Key>,
@@ -248,7 +248,7 @@ impl<T: Ticket> Submitter<T> {
 
     /// Does what is due. Call it after any events, and at [`Self::wake_at`].
     pub fn poll(&mut self, now: Now) {
-        let is_due = !self.fresh.is_empty() && now.elapsed >= self.send_at;
+        let is_due = self.fresh_due_at().is_some_and(|at| now.elapsed >= at);
         if is_due || self.fresh.len() >= REQUEST_ROWS_MAX {
             self.send_at = now.elapsed + self.policy.linger;
             let fresh = take(&mut self.fresh);
@@ -258,19 +258,19 @@ impl<T: Ticket> Submitter<T> {
             self.tick_at = now.elapsed + TICK;
             self.tick(now);
         }
-        while let Some(Waiting { keys, purpose, .. }) = self.uploads.pop(now.elapsed) {
+        while let Some(Waiting { keys, purpose, life, .. }) = self.uploads.pop(now.elapsed) {
             let first = RequestId(self.last_request.0 + 1);
             self.dispatch(now, &keys, purpose);
             // Even those that came out short, or splitting an upload would get it past the window.
             for (&id, request) in self.requests.range(first..) {
-                self.uploads.on_sent(id, request.size, now.elapsed);
+                self.uploads.on_sent(id, life, request.size, now.elapsed);
             }
         }
     }
 
     pub fn wake_at(&self) -> Option<Duration> {
         let tick_at = (!self.is_idle() || !self.requests.is_empty()).then_some(self.tick_at);
-        tick_at.into_iter().chain((!self.fresh.is_empty()).then_some(self.send_at)).min()
+        tick_at.into_iter().chain(self.fresh_due_at()).min()
     }
 
     pub fn actions(&mut self) -> std::vec::Drain<'_, Action<T>> {
@@ -280,6 +280,19 @@ impl<T: Ticket> Submitter<T> {
     /// Whether every transfer has its outcome.
     pub fn is_idle(&self) -> bool {
         self.pending.is_empty()
+    }
+
+    /// When the new transfers leave, if there are any.
+    ///
+    /// While the nodes are full or slow to answer, those of a tick share a request. Hundreds of small
+    /// requests a second would queue for a busy node's cores, ahead of its fair queue and of the backlog.
+    fn fresh_due_at(&self) -> Option<Duration> {
+        let is_busy = || self.gateways.is_network_full() || self.uploads.is_any_waiting();
+        match self.fresh.len() {
+            0 => None,
+            1..GATHERED_ROWS_MAX if is_busy() => Some(self.send_at + TICK),
+            _ => Some(self.send_at),
+        }
     }
 
     /// Costs a step for each request and each transfer that moves, and none for those that wait.
@@ -460,10 +473,18 @@ impl<T: Ticket> Submitter<T> {
                 self.dispatch(now, keys, purpose);
                 continue;
             }
-            let deadlines =
-                keys.iter().filter_map(|&key| Some(self.pending.get(key)?.order.deadline));
-            let deadline = deadlines.min().unwrap_or(Duration::MAX);
-            self.uploads.push(Waiting { keys: keys.to_vec(), purpose, deadline });
+            let expiry_min = Backlog::expiry_min(now, self.timing);
+            let has_life = |key: &Key| {
+                self.pending.get(*key).is_none_or(|it| it.signed.transfer.expires_at >= expiry_min)
+            };
+            let (live, ending): (Vec<_>, Vec<_>) = keys.iter().copied().partition(has_life);
+            for (life, keys) in [(Life::Long, live), (Life::Ending, ending)] {
+                let deadlines =
+                    keys.iter().filter_map(|&key| Some(self.pending.get(key)?.order.deadline));
+                if let Some(deadline) = deadlines.min() {
+                    self.uploads.push(Waiting { keys, purpose, life, deadline });
+                }
+            }
         }
     }
 
@@ -515,7 +536,8 @@ impl<T: Ticket> Submitter<T> {
             self.overtaking.on_submitted(keys[0], now.elapsed);
         }
         if keys.len() >= UPLOAD_ROWS_MIN {
-            self.uploads.on_sent(id, keys.len(), now.elapsed);
+            let life = if kind == Kind::Submit { Life::Long } else { Life::Ending };
+            self.uploads.on_sent(id, life, keys.len(), now.elapsed);
         }
         let wait = if kind == Kind::Submit { SUBMISSION_WAIT } else { self.timing.hedge_delay };
         self.actions.push(Action::Send { id, node, kind, transfers, wait });

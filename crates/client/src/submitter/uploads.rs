@@ -4,6 +4,10 @@
 //! arrive before its node gave up on it. The window is as wide as the link has lately carried, so
 //! on a fast one it doubles with each round trip. A narrow window is filled with several short requests,
 //! so that one silent node cannot shut it.
+//!
+//! In a long overload thousands of transfers expire each second and have to be looked up, which takes a
+//! busy node seconds. That looks like a slow link. So transfers that can still be paid wait apart, go
+//! first, and are held back only by their like. The others may always have one request under way.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -17,58 +21,95 @@ use crate::limits::{
 
 #[derive(Default)]
 pub(super) struct Uploads {
-    /// Oldest first.
-    waiting: VecDeque<Waiting>,
-    /// Each with its number of rows, and when it left.
-    under_way: BTreeMap<RequestId, (usize, Duration)>,
+    /// By [`Life`], oldest first.
+    waiting: [VecDeque<Waiting>; 2],
+    under_way: BTreeMap<RequestId, Upload>,
     /// When each of the latest was answered, and its number of rows.
     arrivals: VecDeque<(Duration, usize)>,
+}
+
+struct Upload {
+    life: Life,
+    rows: usize,
+    sent_at: Duration,
+}
+
+/// What transfers had left when they began to wait.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Life {
+    Long,
+    /// They have expired, or are too near it for the backlog.
+    Ending,
 }
 
 pub(super) struct Waiting {
     pub keys: Vec<Key>,
     pub purpose: Purpose,
+    pub life: Life,
     /// The earliest of its transfers' deadlines.
     pub deadline: Duration,
 }
 
 impl Uploads {
     pub fn push(&mut self, waiting: Waiting) {
-        self.waiting.push_back(waiting);
+        self.waiting[waiting.life as usize].push_back(waiting);
+    }
+
+    pub fn is_any_waiting(&self) -> bool {
+        self.waiting.iter().any(|queue| !queue.is_empty())
     }
 
     /// The next that may leave.
     pub fn pop(&mut self, now: Duration) -> Option<Waiting> {
         while self.arrivals.pop_front_if(|(at, _)| now >= *at + UPLOAD_MEMORY).is_some() {}
-        self.under_way.retain(|_, (_, sent_at)| now < *sent_at + UPLOAD_PATIENCE);
-        let is_alone = self.under_way.is_empty() && self.waiting.len() == 1;
-        let next = self.waiting.front_mut()?;
-        let window: usize = self.arrivals.iter().map(|(_, rows)| rows).sum();
-        let taken: usize = self.under_way.values().map(|(rows, _)| rows).sum();
-        if self.under_way.len() >= UPLOADS_MIN && taken + UPLOAD_ROWS_MIN > window {
-            return None;
-        }
-        let rows = (window / UPLOADS_MIN).clamp(UPLOAD_ROWS_MIN, REQUEST_ROWS_MAX);
+        self.under_way.retain(|_, upload| now < upload.sent_at + UPLOAD_PATIENCE);
+        let life = [Life::Long, Life::Ending].into_iter().find(|&life| self.may_leave(life))?;
+        let waiting: usize = self.waiting.iter().map(VecDeque::len).sum();
+        let is_alone = self.under_way.is_empty() && waiting == 1;
+        let rows = (self.window() / UPLOADS_MIN).clamp(UPLOAD_ROWS_MIN, REQUEST_ROWS_MAX);
+        let queue = &mut self.waiting[life as usize];
+        let next = queue.front_mut()?;
         if is_alone || next.keys.len() <= rows {
-            return self.waiting.pop_front();
+            return queue.pop_front();
         }
         Some(Waiting { keys: next.keys.drain(..rows).collect(), ..*next })
     }
 
-    /// One that may wait no longer, since a transfer in it is owed its outcome.
-    pub fn pop_overdue(&mut self, now: Duration) -> Option<Waiting> {
-        self.waiting.remove(self.waiting.iter().position(|it| it.deadline <= now)?)
+    fn may_leave(&self, life: Life) -> bool {
+        let mut alike = self.under_way.values().filter(|upload| upload.life == life);
+        let has_room = match life {
+            Life::Long => self.has_room_beside(alike),
+            Life::Ending => alike.next().is_none() || self.has_room_beside(self.under_way.values()),
+        };
+        has_room && !self.waiting[life as usize].is_empty()
     }
 
-    pub fn on_sent(&mut self, id: RequestId, rows: usize, now: Duration) {
-        self.under_way.insert(id, (rows, now));
+    fn has_room_beside<'a>(&self, uploads: impl Iterator<Item = &'a Upload> + Clone) -> bool {
+        uploads.clone().count() < UPLOADS_MIN
+            || uploads.map(|upload| upload.rows).sum::<usize>() + UPLOAD_ROWS_MIN <= self.window()
+    }
+
+    fn window(&self) -> usize {
+        self.arrivals.iter().map(|(_, rows)| rows).sum()
+    }
+
+    /// One that may wait no longer, since a transfer in it is owed its outcome.
+    pub fn pop_overdue(&mut self, now: Duration) -> Option<Waiting> {
+        let overdue = |queue: &mut VecDeque<Waiting>| {
+            queue.remove(queue.iter().position(|it| it.deadline <= now)?)
+        };
+        self.waiting.iter_mut().find_map(overdue)
+    }
+
+    pub fn on_sent(&mut self, id: RequestId, life: Life, rows: usize, now: Duration) {
+        self.under_way.insert(id, Upload { life, rows, sent_at: now });
     }
 
     /// The link has then had time for every earlier one that was no larger. If such a one is still
     /// unanswered, its node is at fault, and it must not keep the window shut.
     pub fn on_arrived(&mut self, id: RequestId, now: Duration) {
-        let Some((rows, _)) = self.under_way.remove(&id) else { return };
-        self.under_way.retain(|&other, &mut (size, _)| other > id || size > rows);
+        let Some(Upload { rows, .. }) = self.under_way.remove(&id) else { return };
+        self.under_way.retain(|&other, upload| other > id || upload.rows > rows);
         self.arrivals.push_back((now, rows));
     }
 

@@ -54,7 +54,11 @@ impl ByHand {
 
     /// Lets 20 ms pass, and returns the requests that leave.
     pub fn step(&mut self) -> Vec<Sent> {
-        self.ms += 20;
+        self.step_by(20)
+    }
+
+    pub fn step_by(&mut self, ms: u64) -> Vec<Sent> {
+        self.ms += ms;
         self.submitter.poll(self.now());
         let number = |signed: &SignedTransfer| signed.transfer.from.0 - FIRST_RIDER;
         let sent = |action| match action {

@@ -1,5 +1,7 @@
 //! A backlog that is handed over at once, and the link that it has to cross.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use tollway_client::submitter::{End, Kind};
 use tollway_protocol::Code;
 
@@ -78,4 +80,74 @@ fn a_backlog_crosses_a_link_that_takes_most_of_a_nodes_patience_over_the_least_w
 fn on_a_fast_link_a_backlog_makes_the_next_block_and_a_silent_node_holds_up_only_its_own_part() {
     assert_eq!(done_at_ms(FARES, 1e6, None), 500);
     assert!(done_at_ms(FARES, 1e6, Some(0)) <= 2000);
+}
+
+/// How long `count` transfers take to leave, if 100,000 of the other kind came `lead_ms` before them. Look-ups
+/// are of expired fares. Nodes answer those after 4 s, and submissions after 200 ms.
+fn leaving_ms(kind: Kind, count: u32, lead_ms: u64) -> u64 {
+    const MANY: u32 = 100_000;
+    const START_MS: u64 = 1_000_000;
+    let other = if kind == Kind::Submit { Kind::LookUp } else { Kind::Submit };
+    let expiry_ms = |kind| if kind == Kind::Submit { 2 * START_MS } else { 0 };
+    let (mut client, mut answers, mut left) = (ByHand::new(0), BTreeMap::new(), BTreeSet::new());
+    client.ms = START_MS;
+    client.hand_over(other, 0..MANY, expiry_ms(other));
+    while left.len() < count as usize && client.ms < START_MS + lead_ms + 30_000 {
+        if client.ms == START_MS + lead_ms {
+            client.hand_over(kind, MANY..MANY + count, expiry_ms(kind));
+        }
+        for Sent { id, fares, .. } in client.step() {
+            let is_submission = (fares[0] >= MANY) == (kind == Kind::Submit);
+            let at = client.ms + if is_submission { 200 } else { 4000 };
+            answers.insert((at, id), fares.len() as u32);
+            left.extend(fares.into_iter().filter(|&fare| fare >= MANY));
+        }
+        while let Some(answer) = answers.first_entry().filter(|it| it.key().0 <= client.ms) {
+            let ((_, id), rows) = answer.remove_entry();
+            (0..rows).for_each(|row| client.certify(id, row));
+        }
+    }
+    client.ms - START_MS - lead_ms
+}
+
+#[test]
+fn fares_that_can_still_be_paid_and_look_ups_of_expired_ones_do_not_hold_each_other_up() {
+    let fares_ms = leaving_ms(Kind::Submit, FARES, 10_000);
+    assert!(fares_ms <= 2000, "fares waited {fares_ms} ms");
+    assert_eq!(leaving_ms(Kind::LookUp, 256, 100), 20);
+}
+
+/// The sizes of the requests in 100 ms, during which so many fares come each millisecond.
+fn requests_for_a_stream(client: &mut ByHand, at_a_time: u32) -> Vec<usize> {
+    let mut sizes = Vec::new();
+    for first in (FARES..).step_by(at_a_time as usize).take(100) {
+        client.hand_over(Kind::Submit, first..first + at_a_time, 30_000);
+        sizes.extend(client.step_by(1).iter().map(|sent| sent.fares.len()));
+    }
+    sizes
+}
+
+#[test]
+fn new_fares_share_a_request_for_a_tick_only_while_the_nodes_are_full_or_slow_to_answer() {
+    let full = || {
+        let mut client = ByHand::new(0);
+        for fare in 0..3 {
+            client.hand_over(Kind::Submit, [fare], 30_000);
+            let id = client.step()[0].id;
+            client.state_queue(id, 1000);
+        }
+        client
+    };
+    let slow = || {
+        let mut client = ByHand::new(0);
+        client.hand_over(Kind::Submit, 0..FARES, 30_000);
+        client.step();
+        client
+    };
+    assert_eq!(requests_for_a_stream(&mut ByHand::new(0), 1), [1; 100]);
+    for busy in [full, slow] {
+        assert_eq!(requests_for_a_stream(&mut busy(), 1), [21; 4]);
+        // They leave before they are so many that they would wait for the window.
+        assert_eq!(requests_for_a_stream(&mut busy(), 50), [150; 33]);
+    }
 }
