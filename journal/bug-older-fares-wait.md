@@ -20,3 +20,14 @@ Among 100, one gateway takes 0.3 blocks at first where it took two. Not measured
 
 **Open,** for a gateway that has just been using the other lanes' room, if they all fill at that moment. Capping its queue all the same [starved a client on an idle network](bug-one-gateway-starves-on-an-idle-network.md), which was worse.
 `known_bug_a_gateway_that_has_just_used_the_others_room_takes_no_backlog_that_would_expire` shows it.
+
+**Why it was left.** We looked at each way out, and built none.
+
+- *Accept less.* To fill idle blocks a gateway must hold a block's worth, which is n equal parts. It cannot know whether the other lanes are about to fill. If they do, what has under n blocks to live expires, and if they
+  do not, refusing it starves the client. So no rule for accepting keeps both promises.
+- *Hand transfers back.* That breaks R5.
+- *Forward them into the places that full lanes keep for validators.* Those come to one more equal part, which would carry about 720 of the test's 800, and restarted validators need them.
+- *Let a validator claim more of the cut, or of other lanes, for its old fares.* A liar would always claim it, and it chooses its expiries.
+
+A client can avoid it. The Rust client takes a transfer elsewhere after half of its life at the latest, and the Python client once a request is late. At another gateway it is the oldest, and goes first:
+`a_backlog_that_one_gateway_took_is_ordered_in_time_if_its_client_also_takes_it_to_the_others`. So it is those who send once, or know one gateway, whose fares can expire.

@@ -19,6 +19,11 @@ Shares by paying account would not have helped: the busy client paid from 19,900
 from as many clients, on a connection that names nobody.** One that fills both flows, and pays the fees, still takes most of that connection's share. That part is **Open.**
 `known_bug_a_hostile_client_with_many_accounts_holds_up_no_fare_on_a_connection_that_names_nobody` shows it.
 
+**No fix is possible without names or credentials.** Let the hostile client offer three times what blocks take, from fresh funded accounts, with the till's lives, amounts and retries. Whatever a gateway does,
+two thirds of those fares expire. Pick one that did, and call it the till's and all the others the hostile client's. The gateway has seen the same bytes at the same times, so it does the same, and the till is starved.
+If it draws lots, that happens to two of the till's fares in three. The fee is fixed, so none can outbid another, and a history of payments can be bought. The test's client is cruder, and one more flow would beat it,
+but only until it copied the till. So that was not built. The remedy is a proxy that names its clients.
+
 With nothing listed and no header, all 40 fares of the first case were ordered, within 2.6 s.
 
 **Cost.** A new, optional setting. A client that writes these headers can take a larger part of its own address's share without opening connections, and two of a proxy's clients share their turns once in 32.

@@ -398,6 +398,7 @@ fn no_gateway_takes_a_backlog_that_would_expire_there_while_the_others_order_new
     offer_a_backlog_as_every_lane_fills(network);
 }
 
+/// No rule for what it accepts can prevent this: `journal/bug-older-fares-wait.md`.
 #[test]
 #[should_panic(expected = "older fares expired while newer ones were ordered")]
 fn known_bug_a_gateway_that_has_just_used_the_others_room_takes_no_backlog_that_would_expire() {
@@ -406,6 +407,29 @@ fn known_bug_a_gateway_that_has_just_used_the_others_room_takes_no_backlog_that_
     assert_eq!(network.offer(0, TILL, &network.fares(500..900)), []);
     network.run();
     offer_a_backlog_as_every_lane_fills(network);
+}
+
+/// The same, but the client does not leave them at one gateway for more than half of their life.
+#[test]
+fn a_backlog_that_one_gateway_took_is_ordered_in_time_if_its_client_also_takes_it_to_the_others() {
+    let mut network = Network::new(10);
+    network.budget = 400;
+    assert_eq!(network.offer(0, TILL, &network.fares(500..900)), []);
+    network.run();
+    let old = network.fares(1000..1800).into_iter().map(|signed| network.expiring(signed, 10));
+    let mut waiting = Vec::from_iter(old);
+    assert_eq!(network.offer(0, TILL, &waiting), []);
+    for block in 0..12 {
+        (1..10).for_each(|gateway| network.flood(gateway, TILL, 10 * block + gateway as u32));
+        if block >= 4 {
+            for (gateway, rows) in (1..10).zip(waiting.chunks(waiting.len().div_ceil(9).max(1))) {
+                network.offer(gateway, TILL, rows);
+            }
+        }
+        let block = network.run();
+        waiting.retain(|fare| block.transfers().all(|ordered| ordered != fare));
+    }
+    assert_eq!((waiting.len(), network.released.len()), (0, 0));
 }
 
 fn offer_a_backlog_as_every_lane_fills(mut network: Network) {
