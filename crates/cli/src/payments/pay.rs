@@ -127,7 +127,7 @@ pub async fn resolve(options: ResolveOptions) -> Result<Paid> {
         || format!("it is not in blocks 1 to {} (verified against genesis)", included.last);
     let position = record.position(client.spec())?.with_context(absent).context(Exit::Refused)?;
     let file = record.update(&file).context(Exit::Unknown)?;
-    Ok(Paid { transfer: signed[0].into(), position, opened: record.opened, file })
+    Ok(Paid { transfer: signed[0].into(), position, opened: record.opened(), file })
 }
 
 /// A damaged copy is in no block, though the payment itself may be.
@@ -222,13 +222,13 @@ async fn finish(
             }
         },
     };
-    if matches!(signed.transfer.to, Payee::New(_)) && record.opened.is_none() {
+    if matches!(signed.transfer.to, Payee::New(_)) && record.opened().is_none() {
         let advice = || format!("it is open, but for its number `resolve {}`", file.display());
         let receipt = client.receipt(&signed, timeout).await;
-        record.opened = receipt.with_context(advice).context(Exit::Unknown)?.opened;
+        record.set_opened(receipt.with_context(advice).context(Exit::Unknown)?.opened);
         file = record.update(&file).context(Exit::Unknown)?;
     }
-    Ok(Paid { transfer: signed.into(), position, opened: record.opened, file })
+    Ok(Paid { transfer: signed.into(), position, opened: record.opened(), file })
 }
 
 /// Validators sign no absence for an unknown sender, whose bytes may be another network's. For an

@@ -36,7 +36,10 @@ pub struct Record {
     pub certificate: Option<Hex<Certificate>>,
     /// The account that it opened, from its verified receipt, which nodes may prune later.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub opened: Option<AccountId>,
+    opened: Option<AccountId>,
+    /// No signature covers `opened`, and a damaged number would be another owner's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    opened_checksum: Option<Hash>,
 }
 
 impl Record {
@@ -48,8 +51,14 @@ impl Record {
         signer: PublicKey,
     ) -> Result<Self> {
         let (network, transfer) = (spec.id(), signed.into());
-        let record =
-            Self { network, transfer, signer: Some(signer), certificate: None, opened: None };
+        let record = Self {
+            network,
+            transfer,
+            signer: Some(signer),
+            certificate: None,
+            opened: None,
+            opened_checksum: None,
+        };
         let cannot_write = || format!("cannot write {}", path.display());
         durable::create_folder(durable::folder_of(path)).with_context(cannot_write)?;
         match record.draft(path).map(NewFile::finish) {
@@ -82,6 +91,19 @@ impl Record {
 
     pub fn signed(&self) -> SignedTransfer {
         self.transfer.into()
+    }
+
+    pub fn opened(&self) -> Option<AccountId> {
+        self.opened.filter(|&account| self.opened_checksum == Some(self.checksum(account)))
+    }
+
+    pub fn set_opened(&mut self, opened: Option<AccountId>) {
+        (self.opened, self.opened_checksum) =
+            (opened, opened.map(|account| self.checksum(account)));
+    }
+
+    fn checksum(&self, opened: AccountId) -> Hash {
+        Hash::tagged("tollway/opened", &(self.transfer.id, opened))
     }
 
     /// Whether these are surely the bytes that were signed for this network.
@@ -185,7 +207,14 @@ mod tests {
             expires_at: Timestamp(0),
         };
         let transfer = SignedTransfer { transfer, signature: Signature([0; 64]) }.into();
-        Record { network: Hash([0; 32]), transfer, signer: None, certificate: None, opened: None }
+        Record {
+            network: Hash([0; 32]),
+            transfer,
+            signer: None,
+            certificate: None,
+            opened: None,
+            opened_checksum: None,
+        }
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::{
 
 use serde_json::Value;
 use tollway_node::process::{Folder, read_json};
-use tollway_protocol::{AccountId, Timestamp};
+use tollway_protocol::{AccountId, SecretKey, Timestamp};
 
 use crate::program::{
     ACCOUNTS, BALANCE, REFUSED, UNKNOWN, UNPROVEN, eventually, exit_with, fail, network,
@@ -115,6 +115,19 @@ async fn a_payment_from_an_account_that_does_not_exist_is_proved_unpaid() {
     // And so it may with terms that no network accepts.
     fs::write(root.join("fare.json"), record.replace("\"from\": 999", "\"from\": 2")).unwrap();
     exit_with(root, "resolve --dir network fare.json", UNKNOWN, "may be damaged");
+}
+
+#[tokio::test]
+async fn a_damaged_opening_does_not_name_another_owners_account() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, _network) = (root.path(), running_network(root.path(), "").await);
+    let owner = SecretKey::generate().public();
+    succeed(root, &format!("open --dir network --from 1 --owner {owner} --save new.json"));
+    let record = fs::read_to_string(root.join("new.json")).unwrap();
+    let damaged = record.replace(&format!("\"opened\": {ACCOUNTS}"), "\"opened\": 2");
+    assert_ne!(damaged, record);
+    fs::write(root.join("new.json"), damaged).unwrap();
+    assert_eq!(succeed(root, "resolve --dir network new.json")["opened"], ACCOUNTS);
 }
 
 #[test]
