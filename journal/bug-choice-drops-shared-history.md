@@ -21,3 +21,6 @@ descendant on the other chain, the new follower has them but no certificate for 
 **Tests.** `a_choice_keeps_the_history_that_only_the_other_chains_follower_has` follows the new recipe, which works with the old programs too. `after_a_choice_the_other_chain_is_reported_and_halts_only_the_node_that_has_it` demands the message.
 `a_choice_keeps_the_shared_history_though_the_chosen_chain_has_lost_its_beginning`, once a `known_bug_` test, runs the second case, and
 `after_a_choice_just_the_shared_blocks_are_taken_from_a_holder_of_the_other_chain` tries it with the fork at several heights.
+
+A tester who read that last fix saw that a liar could serve the last few shared headers without their finalizations, which no descendant makes up for below a gap. A node now asks for those again,
+at the cost of a request a second if nobody has them: `the_last_blocks_below_a_gap_get_their_proofs_however_few_came_without`.

@@ -48,11 +48,25 @@ impl Proofs {
     async fn shorten(&self) -> Option<()> {
         let runs = self.store.without_finalization(limits::PROOF_DESCENDANTS_TOLERATED + 1);
         let mut runs: Vec<_> = runs.iter().flat_map(split).collect();
+        runs.extend(self.unproven_ends().await);
         runs.sort_by_cached_key(|_| self.host.random());
         for run in runs {
             self.fetch(*self.peers.shuffled().first()?, run).await?;
         }
         Some(())
+    }
+
+    /// Below a gap no descendant proves a block, so there even a short run matters.
+    async fn unproven_ends(&self) -> Vec<Run> {
+        let mut ends = Vec::new();
+        for run in self.store.runs(Height(1)).iter().rev().skip(1) {
+            let end = *run.end();
+            if self.store.finality(end).await.is_none() {
+                let first = end.minus(limits::PROOF_DESCENDANTS_TOLERATED);
+                ends.push(first.max(*run.start())..=end);
+            }
+        }
+        ends
     }
 
     /// Stores the finalizations that `peer` has for `run`. `None` if it gives none.
@@ -90,7 +104,7 @@ fn split(run: &Run) -> impl Iterator<Item = Run> + use<> {
 mod tests {
     use std::future::ready;
 
-    use tollway_core::chain::ancestry::Ancestry;
+    use tollway_core::chain::{ValidBlock, ancestry::Ancestry};
     use tollway_protocol::Header;
 
     use super::*;
@@ -150,6 +164,36 @@ mod tests {
             let requests = testbed.requests_sent();
             proofs.shorten().await;
             assert_eq!(testbed.requests_sent(), requests, "short runs are left alone");
+        });
+    }
+
+    #[test]
+    fn the_last_blocks_below_a_gap_get_their_proofs_however_few_came_without() {
+        Testbed::run(4, 3, async |testbed| {
+            let chain = chain(&testbed, 30, |_| true);
+            let store = testbed.store_with(&[chain[29].0.clone()]).await;
+            for (header, _) in &chain[..3] {
+                store.put(ValidBlock::empty(header.clone()).block).await;
+                store.commit(header, None).await;
+            }
+            let peers = testbed.peers(move |peer, request| {
+                let Request::Headers { top, .. } = request else { panic!("{request:?}") };
+                let headers = chain[..top.0 as usize].iter().rev().cloned();
+                let answer =
+                    |(header, own): (_, Option<_>)| (header, own.filter(|_| peer == PeerId(3)));
+                ready(Some(Response::Headers(headers.map(answer).collect())))
+            });
+            let (host, spec) = (testbed.host.clone(), testbed.spec.clone());
+            let proofs = Proofs { host, spec, peers, store };
+            for _ in 0..30 {
+                proofs.shorten().await;
+            }
+            for height in (1..=3).map(Height) {
+                assert!(proofs.store.finality(height).await.is_some(), "block {height}");
+            }
+            let requests = testbed.requests_sent();
+            proofs.shorten().await;
+            assert_eq!(testbed.requests_sent(), requests);
         });
     }
 

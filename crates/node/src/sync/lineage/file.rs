@@ -57,11 +57,14 @@ impl HeaderFile {
         self.host.compute(Priority::Intake, check).await
     }
 
-    /// The highest sound header that the file had when it was opened.
+    /// The highest sound header that the file had when it was opened. A slot that cannot be read counts.
     pub async fn highest(&self) -> Height {
         let step = FETCH_ANCESTORS_MAX.into();
         for top in (1..self.slots).rev().step_by(step) {
             let slots = self.read(Height(top), step as u64).await;
+            if slots.is_empty() {
+                return Height(top);
+            }
             if let Some(header) = slots.into_iter().flatten().next() {
                 return header.height;
             }
