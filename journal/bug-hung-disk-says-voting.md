@@ -11,6 +11,8 @@ Over f were faulty, so only the status was wrong.
 and `activity` says `waiting for its disk`. The others' `tollway_validators_voting` falls with it. It votes again as soon as the write ends.
 In the tester's case, on real processes, both validators said so within 20 s, and the metric fell from 4 to 2.
 
+An independent tester then hung only the file of headers, which each commit syncs. That wait now counts too. The simulation cannot hang one file, so that has no test, and was checked on real processes.
+
 **Cost.** For its first 10 s a hang does not show. Nor does it while the validator has nothing to write. The bookkeeping was not measured.
 
 **Test.** `a_validator_whose_disk_hangs_does_not_say_that_it_votes_though_the_quorum_needs_it`, in simulation, which once began with `known_bug_`. It now also demands the reason, the others' count, and a payment afterwards.

@@ -54,6 +54,10 @@ Believing it after 2 s was tried. In simulation that saved from nothing to two f
 own timeouts, which saved nothing. From reading, a liar that leads under the long bound can also run ahead on purpose, by up to 32 blocks, and so bring such a pause back in its turn.
 `known_bug_payments_pause_as_a_liar_that_never_finalizes_first_meets_a_very_slow_disk` shows the first pause.
 
+**Also open,** and found by an independent tester: a liar that withholds only its votes to *notarize*. Every block then needs the slow disk, but its finalization is quick, which ends the belief in that disk.
+So terms fail until it is earned again, block after block. No fix was tried. The time to a notarization cannot simply stand in, since a lying leader controls it.
+`known_bug_payments_go_on_while_a_liar_never_notarizes_and_an_honest_disk_is_very_slow` shows it.
+
 **Cost.** The answer between peers has two more bytes, so all nodes need the new program. Nothing changes while a quorum syncs in under about 20 ms. Beyond that a leader that stalls on purpose keeps its term
 for up to 32 syncs. A dead one is passed over as soon as before. If over f whole terms fail for another reason while a liar claims a slow disk, its ally can hold one term up for 8 s, or after more such rounds for up to 160 s.
 Terms whose finalizations all took over half a second now count as failed for that. A leader that misses two finalizations in a row now waits for one. What that costs on quick disks was not measured.

@@ -280,7 +280,6 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `test_what_a_full_network_refused_is_sent_again_oldest_first_one_request_at_a_time` | | Also sets `PORTION_INTERVALS` to 600 | A full node now gets its next request after a time even if the last is unanswered, which a stalled machine could reach | Not yet checked. |
 | `known_bug_a_validator_whose_disk_hangs…` | Expected to fail. One hang of an hour, to be shown within 50 s | Renamed, and must pass. Eight hangs of 30 s, each to be shown within 15 s, and then a payment | [Fixed](bug-hung-disk-says-voting.md). The hang has to end for the recovery to be checked | Not yet checked. |
 | `known_bug_payments_stop_while_a_liar_never_finalizes…` | Expected to fail | Renamed, and must pass. The body is the same | [Fixed, but for a first pause](bug-slow-disks-outlast-every-view.md), which has a new such test | Not yet checked. |
-| `a_slow_disk_counts_only_if_every_quorum_of_voters_has_one` | A validator that was left out had answered that it was not voting | Without `of_voters`. It has not answered | [The old rule let a liar set the bound](bug-liar-sets-the-bound.md) | Not yet checked. |
 | `validators_that_restart_just_as_a_repeated_block_commits_go_on` | The outage lasted 30 s | It lasts until 32 blocks are uncommitted, and 30 s more | Leaders no longer run ahead, so 30 s might not have led to a repeat | Not yet checked. |
 | The rig's `false-freshness` liar | Every signed height had a bad signature | One in four has. The rest are false and validly signed | [It tested little](bug-liar-delays-proofs-of-freshness.md) | Not yet checked. |
 | `Scene::submit`, in the simulated tests of slow validators | A fare that was ordered between two tries was `duplicate` for good, and counted as unpaid | Its certificate is then looked up | `payments_go_on_while_every_quorum_has_a_very_slow_disk` failed once other random numbers were drawn, with its fare ordered after 3 s. Seed 9 did so before. Seeds, deadlines and the demand for a certificate are the same | Not yet checked. |

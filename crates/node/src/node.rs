@@ -227,6 +227,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         genesis_balances: setup.genesis_balances,
         is_behind: node.is_behind.clone(),
         metrics: metrics.clone(),
+        disk_waits: node.standing.disk_waits.clone(),
         position: Position::default(),
         fetch: None,
     };

@@ -86,6 +86,17 @@ mod tests {
         assert_eq!(wanted(&catch_up, 9000, 0), Some(Height(60)));
     }
 
+    /// With a burn of 400 us these blocks take a core 72 s, while new ones leave it almost no time to gain:
+    /// `journal/bug-slow-return-under-full-blocks.md`.
+    #[test]
+    #[should_panic(expected = "minutes of replay are worth a snapshot")]
+    fn known_bug_a_node_that_is_200_full_blocks_of_a_heavy_burn_behind_looks_for_a_snapshot() {
+        let mut top = header(210);
+        top.carried.accounts = 1_500_000;
+        let wanted = CatchUp::new(100).wants_snapshot(Height(10), &top, 200 * 900);
+        assert!(wanted.is_some(), "minutes of replay are worth a snapshot");
+    }
+
     #[test]
     fn a_quieter_chain_saves_fewer_snapshots_but_never_none() {
         let states: Vec<_> = (1..=64).map(|number| header(10 * number).carried).collect();

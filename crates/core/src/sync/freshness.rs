@@ -9,7 +9,9 @@ use std::time::{Duration, SystemTime};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollway_protocol::{Height, Rules};
 
-use super::limits::{LEASE_ROUNDS_A_PERIOD, QUORUM_TIMEOUT};
+use super::limits::{
+    LEASE_ROUNDS_A_PERIOD, LEFT_BEHIND_SYNC_FACTOR, LEFT_BEHIND_SYNC_MIN, QUORUM_TIMEOUT,
+};
 use crate::PeerId;
 
 /// A validator's answer.
@@ -153,13 +155,18 @@ impl Lease {
         self.by_validator(now).map(|answer| answer.is_some_and(|it| it.is_voting)).collect()
     }
 
-    /// By validator: how long its disk takes to sync, if it has lately answered.
+    /// By validator: how long its disk takes to sync, if it has lately answered and would vote when needed.
     ///
-    /// One that is not voting counts too. It may only have been left behind, by liars whose own figures would
-    /// otherwise take its place.
+    /// One that is not voting counts only if its disk explains that. Liars may then have left it behind, so
+    /// that their own figures would take its place. Any other would hide a slow disk that the quorum needs.
     pub fn syncs(&self, now: SystemTime) -> Vec<Option<Duration>> {
         let sync = |answer: Progress| Duration::from_millis(answer.sync_ms.into());
-        self.by_validator(now).map(|answer| answer.map(sync)).collect()
+        let mut of_voters = Vec::from_iter(self.answers(now).filter(|it| it.is_voting).map(sync));
+        of_voters.sort_unstable();
+        let usual = of_voters.get(of_voters.len() / 2).copied().unwrap_or_default();
+        let slow = LEFT_BEHIND_SYNC_MIN.max(usual * LEFT_BEHIND_SYNC_FACTOR);
+        let counts = |answer: &Progress| answer.is_voting || sync(*answer) >= slow;
+        self.by_validator(now).map(|answer| answer.filter(counts).map(sync)).collect()
     }
 
     /// Whether a quorum has answered questions of the last `span`, even too late for the lease.
@@ -168,8 +175,8 @@ impl Lease {
         answered.count() >= self.quorum
     }
 
-    /// How long a sync takes on the slowest disk of the quickest quorum, if one has answered. While
-    /// the honest validators answer, liars cannot make it longer than one of those takes.
+    /// How long a sync takes on the slowest disk of the quickest quorum of those, if there is one. While
+    /// the honest validators count, liars cannot make it longer than one of those takes.
     pub fn quorum_sync(&self, now: SystemTime) -> Option<Duration> {
         let mut syncs = Vec::from_iter(self.syncs(now).into_iter().flatten());
         syncs.sort_unstable();
@@ -201,8 +208,8 @@ mod tests {
         Progress { voted: Height(0), committed: Height(0), is_voting: true, sync_ms: 0 };
 
     #[test]
-    fn a_slow_disk_counts_only_if_every_quorum_has_one() {
-        // How long each validator says that it takes to sync, if it answers.
+    fn a_slow_disk_counts_only_if_every_quorum_of_voters_has_one() {
+        // How long each validator says that it takes to sync, if it is voting.
         for (case, said, expected) in [
             ("all slow", [Some(700), Some(900), Some(800), Some(600)], Some(800)),
             (
@@ -215,11 +222,22 @@ mod tests {
         ] {
             let (mut lease, now) = (Lease::new(&Rules::default(), 3, 1), SystemTime::UNIX_EPOCH);
             for (validator, said) in (0..).map(PeerId).zip(said) {
-                if let Some(sync_ms) = said {
-                    lease.record(validator, now, Progress { sync_ms, ..VOTER });
-                }
+                let (is_voting, sync_ms) = (said.is_some(), said.unwrap_or(0));
+                lease.record(validator, now, Progress { is_voting, sync_ms, ..VOTER });
             }
             assert_eq!(lease.quorum_sync(now), expected.map(Duration::from_millis), "{case}");
+        }
+    }
+
+    #[test]
+    fn a_validator_that_does_not_vote_for_another_reason_hides_no_slow_disk() {
+        for usual_ms in [0, 5, 100] {
+            let (mut lease, now) = (Lease::new(&Rules::default(), 3, 1), SystemTime::UNIX_EPOCH);
+            let said = [(usual_ms, true), (usual_ms, true), (usual_ms + 20, false), (600, true)];
+            for (validator, (sync_ms, is_voting)) in (0..).map(PeerId).zip(said) {
+                lease.record(validator, now, Progress { is_voting, sync_ms, ..VOTER });
+            }
+            assert_eq!(lease.quorum_sync(now), Some(Duration::from_millis(600)), "{usual_ms} ms");
         }
     }
 

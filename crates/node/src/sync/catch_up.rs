@@ -21,8 +21,8 @@ use tollway_protocol::{Amount, EngineFinalization, Finality, Finalization, Heade
 
 use super::{BlockSource, Finalizations, Snapshots, snapshots::Fetch, source::Missing};
 use crate::{
-    Host, Priority, Watch, chain::ChainHandle, limits, metrics::Metrics, p2p::Urgency,
-    watch::or_never,
+    Host, Priority, Watch, chain::ChainHandle, disk_waits::DiskWaits, limits, metrics::Metrics,
+    p2p::Urgency, watch::or_never,
 };
 
 const NO_STATE: &str = "accounts.balances is not the file that genesis was made from: waiting for a \
@@ -38,6 +38,7 @@ pub struct Syncer {
     pub genesis_balances: Bytes,
     /// Whether the node knows of a committed block that is more than a few above its own.
     pub is_behind: Watch<bool>,
+    pub disk_waits: DiskWaits,
     pub metrics: Metrics,
     pub position: Position,
     /// It runs beside catching up by blocks, and whichever gets ahead is used.
@@ -205,7 +206,7 @@ impl Syncer {
         store.commit(valid.block.header(), own).await;
         // Clients get certificates next. A node that is catching up copies what others have synced.
         if chain.snapshot().is_current() {
-            conflicts.lineage.sync_commit(valid.block.header()).await;
+            self.disk_waits.during(conflicts.lineage.sync_commit(valid.block.header())).await;
         }
         if self.position.start.is_some() || height > self.height() {
             chain.apply(Event::Finalized(valid.clone(), finality.clone())).await;

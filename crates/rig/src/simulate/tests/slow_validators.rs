@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tollway_core::leaders::Term;
+use tollway_node::p2p::Channel;
 use tollway_protocol::{Code, Rules};
 
 use super::{
@@ -275,5 +276,38 @@ fn known_bug_payments_pause_as_a_liar_that_never_finalizes_first_meets_a_very_sl
         world.machines[2].ailments.lock().sync_delay = seconds(2);
         world.sleep(seconds(10)).await;
         assert!(is_paid_within(scene, seconds(50), 0).await, "the fare outlives the pause");
+    });
+}
+
+/// Validator 3 votes to finalize and not to notarize, so every block needs validator 2.
+async fn assert_payments_go_on_once_a_needed_disk_is_slow(scene @ Scene(world): &Scene) {
+    world.sleep(seconds(5)).await;
+    world.machines[2].ailments.lock().sync_delay = seconds(1);
+    world.sleep(seconds(60)).await;
+    for gateway in [0, 1].repeat(3) {
+        assert!(is_paid_within(scene, seconds(25), gateway).await, "the slow disk is allowed for");
+    }
+}
+
+#[test]
+fn payments_go_on_while_one_clock_is_slow_and_another_validators_disk_is() {
+    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+        world.machines[3].ailments.lock().clock_ahead_ms = -600_000;
+        assert_payments_go_on_once_a_needed_disk_is_slow(scene).await;
+    });
+}
+
+/// Each finalization is quick, and ends the belief in the slow disk: `journal/bug-slow-disks-outlast-every-view.md`.
+#[test]
+#[should_panic(expected = "the slow disk is allowed for")]
+fn known_bug_payments_go_on_while_a_liar_never_notarizes_and_an_honest_disk_is_very_slow() {
+    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+        let [certificates, repairs] = [Channel::Certificates, Channel::Repairs].map(Traffic::On);
+        for traffic in [Traffic::NotarizeVotes, certificates, repairs] {
+            let (from, to, delay) = ([3].into(), (0..3).collect(), Duration::ZERO..=Duration::ZERO);
+            let obstacle = Obstacle { from, to, traffic, loss: 1.0, delay, keeps_order: false };
+            world.wires.obstruct(0, obstacle);
+        }
+        assert_payments_go_on_once_a_needed_disk_is_slow(scene).await;
     });
 }
