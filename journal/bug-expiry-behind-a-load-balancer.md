@@ -6,8 +6,9 @@ Found by an independent tester. It broke C3.
 
 **Cause.** Only the first absence from each address was kept, whoever had signed the others. And an address that had given one was not asked again while another was silent.
 
-**Fix.** An absence counts if its validator is new. Once the addresses that have not been heard have each had a turn in vain, every second request goes to one that has.
+**Fix.** An absence counts if its validator is new. Once the addresses that have not been heard have each had a turn in vain, one request in three, at random, goes to one that has.
+At first it was every second. A tester showed that those and the look-ups for avoided nodes could then take every turn, so that with one liar and one node down the healthy validators were never asked again.
 
-**Cost.** Where some listed nodes stay silent, they are asked half as often. A balancer that deals whole connections still shows the client one validator at a time.
+**Cost.** Where some listed nodes stay silent, they are asked a third less often. A balancer that deals whole connections still shows the client one validator at a time.
 
-**Test.** `the_absences_of_several_validators_count_though_they_come_through_one_address`, in `crates/client/tests/scripted/expiry.rs`.
+**Tests.** `the_absences_of_several_validators_count_though_they_come_through_one_address` and `healthy_validators_are_asked_again_though_one_node_has_denied_and_another_is_down`, in `crates/client/tests/scripted/expiry.rs`.

@@ -93,6 +93,9 @@ pub const HINT_MAX: Duration = Duration::from_secs(1);
 /// A transfer with less life than this leaves the backlog, and backs off by itself.
 pub const BACKLOG_LIFE_MIN_INTERVALS: u32 = 4;
 
+/// While other nodes bring nothing, one request in so many goes to one that has given an absence.
+pub const REVISIT_ONE_IN: u32 = 3;
+
 /// A sender with this many transfers in the backlog is hot.
 pub const HOT_TRANSFERS_MIN: u32 = 8;
 

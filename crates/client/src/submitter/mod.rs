@@ -505,7 +505,9 @@ impl<T: Ticket> Submitter<T> {
             let kind = transfer.next_kind(now.clock);
             let node = match trial.take_if(|_| !is_urgent) {
                 Some(node) => transfer.next_node(&[node]),
-                None => transfer.detour(kind, &avoided).unwrap_or(transfer.next_node(order)),
+                None => (transfer.revisit(order, &mut self.rng))
+                    .or_else(|| transfer.detour(kind, &avoided))
+                    .unwrap_or(transfer.next_node(order)),
             };
             requests.entry((node, kind, purpose)).or_default().push(key);
             if (kind, purpose) == (Kind::Submit, Purpose::Retry) {

@@ -2,13 +2,14 @@
 
 use std::mem::discriminant;
 
+use rand::{Rng, RngExt};
 use tollway_protocol::{Code, SignedTransfer, Timestamp};
 
 use super::{
     Action, Kind, Now, Order, RequestId,
     request::{Purpose, Request},
 };
-use crate::Outcome;
+use crate::{Outcome, limits::REVISIT_ONE_IN};
 
 slotmap::new_key_type! { pub(super) struct Key; }
 
@@ -39,7 +40,7 @@ pub(super) struct Pending<T> {
     agreed_refusal: Option<Code>,
     /// With the node that gave each.
     denials: Vec<(usize, Denial)>,
-    /// The nodes' turns that have brought nothing since a node last gave its first denial.
+    /// The nodes' turns that it has had since a node last gave its first denial.
     fruitless: usize,
 }
 
@@ -95,13 +96,19 @@ impl<T> Pending<T> {
         let another =
             || unheard().find(|&node| Some(node) != self.last_node.or(self.order.avoided));
         let referrer = self.last_node.filter(|_| self.is_referred);
-        // Behind one address there may be many validators. So once the unheard have all had a turn
-        // in vain, every second request goes to one that has given an absence.
-        let is_turn_of_heard = !self.denials.is_empty()
-            && self.fruitless.checked_sub(unheard().count()).is_some_and(|it| it.is_multiple_of(2));
-        let heard =
-            || nodes.iter().copied().find(|&node| is_turn_of_heard && self.is_absent_at(node));
-        referrer.or_else(heard).or_else(another).or_else(|| unheard().next()).unwrap_or(nodes[0])
+        referrer.or_else(another).or_else(|| unheard().next()).unwrap_or(nodes[0])
+    }
+
+    /// Behind one address there may be many validators. So once the unheard have all had a turn in
+    /// vain, some requests go to a node that has given an absence. They are drawn at random: a
+    /// fixed stride could fall on every turn that [`Self::detour`] leaves to the healthy nodes.
+    pub fn revisit(&self, nodes: &[usize], rng: &mut impl Rng) -> Option<usize> {
+        if self.denials.is_empty() || self.is_referred {
+            return None;
+        }
+        let unheard = nodes.iter().filter(|&&node| !self.is_denied_by(node)).count();
+        let node = nodes.iter().copied().find(|&node| self.is_absent_at(node))?;
+        (self.fruitless >= unheard && rng.random_ratio(1, REVISIT_ONE_IN)).then_some(node)
     }
 
     /// Once look-ups have failed, every second one goes to the next of the `avoided` nodes. One of
@@ -207,8 +214,9 @@ impl<T> Pending<T> {
             return None;
         }
         self.denials.push((node, denial));
-        // An address that has brought another validator's word keeps its turn.
-        self.fruitless = if is_repeat { self.fruitless.saturating_sub(1) } else { 0 };
+        if !is_repeat {
+            self.fruitless = 0;
+        }
         let mut agreeing =
             Vec::from_iter(self.denials.iter().filter(is_alike).map(|known| known.1));
         if let Denial::Foreign(code) = denial {

@@ -22,6 +22,9 @@ enum Node {
     Dropper(u16),
     /// Deals requests over a follower and four validators.
     Balancer,
+    /// Takes it for live until so many milliseconds after the expiry, as if the client's clock were fast.
+    Behind(u16, u64),
+    Down,
 }
 
 /// With blocks of 2 s: the outcome, how many milliseconds after the expiry, and the look-ups sent.
@@ -49,7 +52,13 @@ fn outcome_by(deadline_ms: u64, nodes: &[Node], seed: u64) -> (Outcome, u64, usi
                 Action::Done { outcome, .. } => return (outcome, ms - LIFE_MS, look_ups),
                 Action::Cancel(_) => continue,
             };
-            let code = if ms > LIFE_MS { Code::Expired } else { Code::InsufficientReserve };
+            if let Node::Down = node {
+                submitter.on_end(now, id, End::Unreachable);
+                continue;
+            }
+            let behind_ms = if let Node::Behind(_, by_ms) = node { by_ms } else { 0 };
+            let code =
+                if ms > LIFE_MS + behind_ms { Code::Expired } else { Code::InsufficientReserve };
             // The submitter checks no signature.
             let absence = |validator| Absence { validator, signature: Signature([0; 64]) };
             let expired = |absence| Answer::Expired { rows: vec![0], absence };
@@ -69,7 +78,12 @@ fn outcome_by(deadline_ms: u64, nodes: &[Node], seed: u64) -> (Outcome, u64, usi
                     dealt += 1;
                     expired(((dealt - 1) % 5_u16).checked_sub(1).map(absence))
                 }
-                (Kind::LookUp, Node::Mute) => Answer::Refused(vec![]),
+                (Kind::LookUp, Node::Behind(validator, by_ms)) if ms > LIFE_MS + by_ms => {
+                    expired(Some(absence(validator)))
+                }
+                (Kind::LookUp, Node::Mute | Node::Behind(..) | Node::Down) => {
+                    Answer::Refused(vec![])
+                }
             };
             look_ups += usize::from(kind == Kind::LookUp);
             submitter.on_answer(now, id, answer);
@@ -108,6 +122,18 @@ fn the_absences_of_several_validators_count_though_they_come_through_one_address
             // Mute nodes make the pauses grow to 8 s.
             let (outcome, ..) = outcome_by(4 * LIFE_MS, nodes, seed);
             assert!(matches!(outcome, Outcome::Expired { .. }), "{nodes:?}, {seed}: {outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn healthy_validators_are_asked_again_though_one_node_has_denied_and_another_is_down() {
+    use Node::*;
+    for by_ms in [1000, 3000, 8000] {
+        let nodes = [Validator(0), Down, Behind(1, by_ms), Behind(2, by_ms), Behind(3, by_ms)];
+        for seed in 0..40 {
+            let (outcome, ..) = outcome_by(10 * LIFE_MS, &nodes, seed);
+            assert!(matches!(outcome, Outcome::Expired { .. }), "{by_ms}, {seed}: {outcome:?}");
         }
     }
 }
