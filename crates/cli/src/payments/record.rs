@@ -60,8 +60,7 @@ impl Record {
             opened_checksum: None,
         };
         let cannot_write = || format!("cannot write {}", path.display());
-        durable::create_folder(durable::folder_of(path)).with_context(cannot_write)?;
-        match record.draft(path).map(NewFile::finish) {
+        match record.first_draft(path).map(NewFile::finish) {
             Ok(Ok(())) => Ok(record),
             _ if path.exists() => Self::read_to_send(path, spec),
             Ok(Err(error)) if error.kind() == ErrorKind::NotFound => {
@@ -160,6 +159,17 @@ impl Record {
         let index =
             index.context("the certificate is of another transfer").context(Exit::Unproven)?;
         Ok(Some(positions[index]))
+    }
+
+    /// Makes the folders too. Their names are synced only once there is a draft, since a run that
+    /// stalls before then cannot be stopped from paying again.
+    fn first_draft(&self, path: &Path) -> io::Result<NewFile> {
+        let is_new = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.is_dir();
+        let new_folders = Vec::from_iter(path.ancestors().skip(1).take_while(is_new));
+        fs::create_dir_all(durable::folder_of(path))?;
+        let draft = self.draft(path)?;
+        new_folders.into_iter().try_for_each(durable::sync_name)?;
+        Ok(draft)
     }
 
     fn draft(&self, path: &Path) -> io::Result<NewFile> {
