@@ -156,7 +156,7 @@ class BackEnd:
         match outcome:
             case Certified():
                 return "paid"
-            case Refused(code):
+            case Refused(code) if self.is_intact(signed):
                 return code
             case Expired():
                 return await self.decline(signed.transfer)
@@ -164,10 +164,15 @@ class BackEnd:
                 return Code.UNKNOWN_ACCOUNT
         return None
 
+    def is_intact(self, signed: SignedTransfer) -> bool:
+        """Damaged bytes are refused, though the fare that they were may have been paid."""
+        transfer = signed.transfer
+        return signed == transfer.sign(self.folder.spec, self.folder.test_key(transfer.sender))
+
     async def expired_without_rider(self, signed: SignedTransfer) -> bool:
         """Nodes have no key for such a rider, so only we can tell which network it is for."""
         transfer = signed.transfer
-        if signed != transfer.sign(self.folder.spec, self.folder.test_key(transfer.sender)):
+        if not self.is_intact(signed):
             return False
         try:
             block = await self.client.latest_block(self.timeout)

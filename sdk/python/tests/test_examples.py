@@ -178,6 +178,13 @@ def test_an_unknown_rider_is_declined_unless_another_network_may_have_charged_it
     assert verdicts == (1, ["open: 1", "unknown_account: 1"])
 
 
+def test_a_fare_whose_saved_bytes_are_damaged_stays_open(folder: Folder, tmp_path: Path) -> None:
+    assert charge(folder.path, tmp_path, "tap,rider,amount\n") == (0, [])
+    signed = Transfer.new(folder.spec, 37, 23, 256).sign(folder.spec, folder.test_key(37))
+    save_fares(tmp_path, {"a": replace(signed, transfer=replace(signed.transfer, amount=0))})
+    assert charge(folder.path, tmp_path, "tap,rider,amount\n") == (1, ["open: 1"])
+
+
 def test_fares_in_doubt_do_not_stop_the_others(folder: Folder, tmp_path: Path) -> None:
     assert charge(folder.path, tmp_path, "tap,rider,amount\n") == (0, [])
     # No node takes these or rules them out, since they expire tomorrow.
