@@ -8,6 +8,8 @@ Found by an independent tester, from reading. It broke no row of the promises, b
 
 **Fix.** A node still has 10 s to begin. The Python client then waits as long as something arrives every 10 s, and the Rust client gives a page the 120 s of a download. The caller's timeout bounds both, and other nodes are asked meanwhile as before.
 
-**Cost.** A call of `Node::feed` or `Node::statement` on a liar that trickles can take 120 s. Copies from other nodes still share the link, so on a slow one a smaller `limit` is quicker.
+**Cost.** A call of `Node::feed` or `Node::statement` on a liar that trickles can take 120 s.
+
+Copies from other nodes still share the link. With four nodes, a page that takes 12 s alone took the Python client 36 s, which is over its default timeout. So on a slow link give a smaller `limit`, or a longer timeout.
 
 **Tests.** `a_page_may_take_longer_to_arrive_than_a_node_has_to_begin_its_answer`, in `crates/client/tests/scripted/reads.rs`, and `test_a_page_gets_more_time_for_as_long_as_it_is_arriving`, in `sdk/python/tests/test_links.py`.

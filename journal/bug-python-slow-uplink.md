@@ -19,19 +19,20 @@ A node that gives its verdict at the last moment and then nothing can keep a tra
 
 **Two more causes,** both seen only in the model.
 
-- An idle connection was closed after 5 s. With 31 nodes in turn, every request paid for a new one, and at a round trip of 1.1 s the window opened too slowly. Connections are now kept for 45 s.
+- An idle connection was closed after 5 s. With 31 nodes in turn, every request paid for a new one, and at a round trip of 1.1 s the window opened too slowly. With over 12 nodes, connections are now kept longer, up to 12 s.
+  At first it was 45 s. A tester showed that a fare then expired on connections that a router had forgotten (`test_a_fare_is_paid_after_a_router_has_forgotten_the_idle_connections`). With many nodes those can still cost 12 s.
 - Once the honest nodes had all been late, they got one request at a time, and a liar that refused every row unread got the rest of the link: 1,501 of 2,765 fares were not paid.
   That rule now holds only for a node that gave no verdict, and not if most gave none, since then it is the link that is slow. While most nodes are late, a certificate also ends a node's avoidance.
+  An unread refusal still widens the window, but no fare expired in 204 runs with such liars. Before, 3 of 108 runs failed.
 
-**Open.** What is left of each, and a third case, again only in the model.
+**Open.** Two cases, again only in the model.
 
 - A new client with 100 nodes still connects anew for each of its first 100 requests. At 1 Mbit/s and a round trip of 1.1 s, over half of a backlog of 12 s of the link expires. List fewer nodes on such a link.
   A longer memory than 5 s would overrun the node's 10 s on the slowest links. Leaving the time to connect out of that memory was not tried.
-- An unread refusal still widens the window. Fares expired in 1 of 144 runs with such liars: two of seven nodes, at 0.1 Mbit/s. With no limit at all on a silent node none did, but then that node cost an overloaded client most of its share.
 - If a link turns slow within 5 s of carrying much, the window is too wide, and all that is sent is lost after the node's 10 s. A third of a backlog of 22 s of the link then expired, and none of one of 12 s. No fix was tried: the client learns of the change only by waiting.
 
 **Tests.** `sdk/python/tests/test_links.py` runs the whole client in virtual time, over links of 0.1 to 100 Mbit/s and round trips up to 1.5 s, with four pasts and five kinds of bad node.
 Its `test_a_backlog_is_paid_though_every_request_takes_seconds_to_connect` and `test_a_liar_that_refuses_rows_unread_does_not_take_a_slow_link` were expected to fail, as `test_known_bug_…`.
-What is open is `test_known_bug_a_backlog_is_paid_though_each_of_a_hundred_nodes_takes_seconds_to_connect`, `test_known_bug_two_liars_that_refuse_rows_unread_do_not_take_the_slowest_link` and `test_known_bug_a_backlog_is_paid_though_the_link_has_only_just_turned_slow`.
+What is open is `test_known_bug_a_backlog_is_paid_though_each_of_a_hundred_nodes_takes_seconds_to_connect` and `test_known_bug_a_backlog_is_paid_though_the_link_has_only_just_turned_slow`.
 Also `test_uplink.py`, and in `test_load.py` `test_a_backlog_does_not_all_go_on_a_link_that_has_yet_to_carry_anything`,
 `test_what_has_expired_waits_for_what_can_still_be_paid` and `test_the_rows_sent_at_once_follow_how_fast_they_arrive`.

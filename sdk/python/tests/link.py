@@ -75,11 +75,16 @@ class Link:
         self._advanced_at = 0.0
         self._timer: asyncio.TimerHandle | None = None
         self._idle_connections = Counter[Node]()
+        self._dead_connections = Counter[Node]()
         self._used_at: dict[Node, float] = {}
 
     @property
     def rows_per_second(self) -> float:
         return self.mbit * 1e6 / 8 / ROW_BYTES
+
+    def forget_connections(self) -> None:
+        """As a router does that restarts. What is sent on them is lost, and nobody is told."""
+        self._dead_connections, self._idle_connections = self._idle_connections, Counter()
 
     async def post(
         self,
@@ -129,7 +134,11 @@ class Link:
 
     async def _connect(self, node: Node) -> None:
         if asyncio.get_running_loop().time() - self._used_at.get(node, 0) > self.keep_alive:
-            self._idle_connections[node] = 0
+            self._idle_connections[node] = self._dead_connections[node] = 0
+        if self._dead_connections[node]:
+            self._dead_connections[node] -= 1
+            await asyncio.sleep(30)
+            raise NodeError("no answer")
         if self._idle_connections[node]:
             self._idle_connections[node] -= 1
         else:

@@ -152,6 +152,19 @@ def test_known_bug_a_backlog_is_paid_though_the_link_has_only_just_turned_slow(r
     run(Link(100, 0.01, {}), 4, story)
 
 
+@pytest.mark.parametrize("rest", [0, 6])
+@pytest.mark.parametrize("nodes", [4, 31, 100])
+def test_a_fare_is_paid_after_a_router_has_forgotten_the_idle_connections(
+    run: Run, nodes: int, rest: float
+) -> None:
+    async def story(payer: Payer) -> None:
+        await payer.flow(64, 10, 1 / 64)
+        payer.link.forget_connections()
+        await payer.pay(1, after=rest)
+
+    run(Link(100, 0.01, {}), nodes, story)
+
+
 def backlog_among(nodes: int, conduct: Conduct, past: Story) -> Story:
     async def story(payer: Payer) -> None:
         await past(payer)
@@ -177,8 +190,7 @@ def test_a_liar_that_refuses_rows_unread_does_not_take_a_slow_link(run: Run) -> 
     run(Link(0.25, 0.6, {}), 4, backlog_among(4, Conduct.REFUSES_UNREAD, new))
 
 
-@pytest.mark.xfail(strict=True, raises=FaresExpiredError)
-def test_known_bug_two_liars_that_refuse_rows_unread_do_not_take_the_slowest_link(run: Run) -> None:
+def test_two_liars_that_refuse_rows_unread_do_not_take_the_slowest_link(run: Run) -> None:
     random.seed(2)
     run(Link(0.1, 0.01, {}), 7, backlog_among(7, Conduct.REFUSES_UNREAD, after_a_light_flow))
 

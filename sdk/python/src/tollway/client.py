@@ -52,13 +52,14 @@ class Client:
         if not distinct:
             raise ValueError("a client needs the address of at least one node")
         self.spec = spec
+        keep_alive = max(limits.KEEP_ALIVE_PER_NODE * len(distinct), limits.KEEP_ALIVE_MIN)
         # A bare transport, since httpx's client acts on a node's cookies and redirections.
         self._http = httpx.AsyncHTTPTransport(
             # With a cap, requests stuck at a bad node would keep others from a good one.
             limits=httpx.Limits(
                 max_connections=None,
                 max_keepalive_connections=max(limits.REQUESTS_UNDER_WAY_MAX, len(distinct) * 8),
-                keepalive_expiry=limits.KEEP_ALIVE,
+                keepalive_expiry=min(keep_alive, limits.KEEP_ALIVE_MAX),
             ),
         )
         self._endpoints = Endpoints([Node(spec, self._http, url) for url in distinct], spec.rules)
@@ -159,6 +160,8 @@ class Client:
 
         Its block is verified, and no position is left out. What is at each is one node's word.
         Waits for a block that is yet to come, and raises `RefusedError` if no node keeps it.
+        A page that takes seconds to arrive is asked of other nodes too, and the copies share the
+        link. So on a slow one give a smaller `limit`, or a longer `timeout`.
         """
         check = partial(FeedPage.checked, self.spec, cursor)
         return await self._read("feed", _paging(cursor, limit), check, timeout, Code.PRUNED)

@@ -52,8 +52,11 @@ REMEMBERED_BLOCKS = 256
 CONNECT_TIMEOUT = 3.0
 
 #: How long an idle connection is kept. Nodes take turns, so with many each waits long for its next
-#: request, and a new connection costs two round trips. Nodes keep one for 120 s, proxies for less.
-KEEP_ALIVE = 45.0
+#: request, and a new connection costs two round trips. But those that a router has forgotten
+#: swallow requests for as long, which must be well under a transfer's life.
+KEEP_ALIVE_PER_NODE = 0.4
+KEEP_ALIVE_MIN = 5.0
+KEEP_ALIVE_MAX = 12.0
 
 #: How long a node is asked to wait for certificates, and how much longer it may take.
 SUBMISSION_WAIT = 20.0
