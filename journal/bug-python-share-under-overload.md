@@ -19,9 +19,12 @@ While most nodes are full or late, a certificate ends a node's avoidance. A tran
 
 Short requests no longer offer every transfer to a gateway, whose own turns kept a hot sender and riders apart. So the backlog now does that itself, as the Rust client's does.
 
-In the model every case now gets over 80%, and nearly all over 90%. The lowest are 81% with 31 nodes, and 82% at a round trip of 1.1 s with fares that live 10 s.
+On real nodes the first run, with fares that live 10 s, then gave 97% once, and 75% on a machine that stalled the client for seconds. In the model every case without liars on a slow link now gets over 80%, and nearly all over 90%. The lowest are 81% with 31 nodes, and 82% at a round trip of 1.1 s with fares that live 10 s.
 
 **Cost.** While others wait, a transfer loses the last moments in which a node might have taken it. Under overload a client holds more connections: about five to each node. Hot senders and riders are each served oldest first, but not the two together.
+
+**Open.** With one lying gateway and an uplink of 3 Mbit/s, a tester measured 58 to 74% on real nodes. By reading, a liar that never says `overloaded` gets whole requests at any rate, and takes the link.
+Giving every node portions while most are full was not tried. It is `test_known_bug_under_lasting_overload_a_liar_does_not_take_a_slow_link`.
 
 **Tests.** In `sdk/python/tests/test_links.py`, in virtual time: `test_under_lasting_overload_the_client_gets_a_fair_share`, `test_a_bad_node_does_not_cost_the_client_its_share_at_the_others` and `test_a_flood_from_a_hot_sender_or_from_riders_leaves_the_others_their_half`.
 The first replaces `test_known_bug_under_lasting_overload_the_client_gets_a_fair_share`, which ran real nodes, and could not tell the client's fault from a lack of CPU.

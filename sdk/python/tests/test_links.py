@@ -29,6 +29,10 @@ class FaresExpiredError(AssertionError):
     pass
 
 
+class UnfairShareError(AssertionError):
+    pass
+
+
 def fare(life: float, sender: int = 1) -> SignedTransfer:
     expires_at = int((time.time() + life) * 1000)
     transfer = replace(
@@ -255,6 +259,14 @@ def test_a_bad_node_does_not_cost_the_client_its_share_at_the_others(
     gateways = FullGateways(100, round_trip, 64)
     gateways.conducts = {URLS[0]: conduct}
     assert share_of(run, gateways, 4) >= 0.8
+
+
+@pytest.mark.xfail(strict=True, raises=UnfairShareError)
+def test_known_bug_under_lasting_overload_a_liar_does_not_take_a_slow_link(run: Run) -> None:
+    gateways = FullGateways(1, 0.05, 64)
+    gateways.conducts = {URLS[0]: Conduct.REFUSES_UNREAD}
+    if (share := share_of(run, gateways, 4)) < 0.8:
+        raise UnfairShareError(f"{share:.0%} of an equal share")
 
 
 @pytest.mark.parametrize("is_flood_hot", [True, False])

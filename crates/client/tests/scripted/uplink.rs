@@ -15,10 +15,22 @@ const RECEIVE_MS: u64 = 10_000;
 /// When the last fare is certified, if the requests under way share a link of so many rows a second.
 /// A silent node's requests take none of it.
 fn done_at_ms(fares: u32, rows_per_second: f64, silent: Option<usize>) -> u64 {
+    done_in_two_pieces_at_ms((fares, fares), rows_per_second, silent)
+}
+
+/// The `first` of the `fares` are handed over a step before the rest.
+fn done_in_two_pieces_at_ms(
+    (first, fares): (u32, u32),
+    rows_per_second: f64,
+    silent: Option<usize>,
+) -> u64 {
     let (mut client, mut next_block) = (ByHand::new(0), Vec::new());
     let mut on_link: Vec<(Sent, f64, u64)> = Vec::new();
-    client.hand_over(Kind::Submit, 0..fares, 30_000);
+    client.hand_over(Kind::Submit, 0..first, 30_000);
     while !client.submitter.is_idle() {
+        if client.ms == 20 {
+            client.hand_over(Kind::Submit, first..fares, 30_000);
+        }
         assert!(
             client.ms < 30_000,
             "fares expire at {rows_per_second} a second, with {silent:?} silent"
@@ -74,6 +86,14 @@ fn a_backlog_crosses_a_link_that_takes_most_of_a_nodes_patience_over_the_least_w
             done_at_ms(18 * rows_per_second, rows_per_second.into(), silent);
         }
     }
+}
+
+/// `journal/bug-rust-client-slow-uplink.md`.
+#[test]
+#[should_panic(expected = "fares expire at 140 a second")]
+fn known_bug_a_backlog_crosses_a_link_of_an_eighth_of_a_megabit_though_its_first_request_left_whole()
+ {
+    done_in_two_pieces_at_ms((1024, 18 * 140), 140.0, None);
 }
 
 #[test]
