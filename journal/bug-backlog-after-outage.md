@@ -15,6 +15,8 @@ The outage leaves a backlog that needs about 8,000 a second, and they ordered ab
 **A fourth cause.** A lane may become ready five times as fast as full blocks take it, so most junk was checked only to expire. Checks took 1.9 cores and execution 1.2, where with harmless liars they took 0.8 and 2.2.
 Now, once two budgets are ready, no lane is checked deeper than two cuts would take it. Only what is ready counts, so junk that no cut can name holds no lane back.
 In one pair of dev builds, checks went from 1.7 cores to 1.3 and execution from 1.15 to 1.5, and 32,147 fares were starved against 51,171.
+**Release builds with it still broke P6 in 2 runs of 2,** and no gain showed. One starved 61,355 fares while the host took 22 to 44% of the cores. The other starved 42,220, of 165,418 checks where the others had about 105,000,
+while it took under 6%. That one ordered about 4,500 a second in the ten seconds after the restart, and 7,000 later. So the host is not the whole cause, and why those seconds are slow was not found.
 
 **Open.** Junk still takes its lanes' equal parts of every full block, and the cores to receive and check it. So f liars take up to f / n of the capacity, and a client that needs more than the rest is starved, though the network
 would carry it without them. A leader could pass over lanes whose transfers were lately refused, but voters would take that for censorship, and anyone can have an honest lane's transfers refused by sending copies. That was not tried.
