@@ -1,16 +1,15 @@
-# One unreadable file in `data/votes`, or an unreadable `data/owner`, stopped the node at every start
+# One unreadable file in `data/votes`, or an unreadable `data/owner`, stops the node at every start
 
-Found by an independent tester. It broke R1 and R2.
+**Open.** Found by an independent tester. It breaks R1 and R2. No data is lost, and no answer is wrong.
 
-**How it showed.** Reads of one file failed with an I/O error, as on a bad sector. The node exited with 1 at each start, though it came back by itself when the same file had wrong bytes.
+**How it shows.** Reads of one file fail with an I/O error, as on a bad sector. The node exits with 1 at each start and says why, though it comes back by itself when the same file has wrong bytes.
+Its operator has to move `data/votes` or `data/owner` aside. A validator without its journal counts among the f.
 
-**Cause.** Only wrong bytes counted as damage. A journal is also set aside by copying it, which an unreadable file does not allow.
+**Cause.** Only wrong bytes count as damage. A read that fails says nothing of the bytes.
 
-**Fix.** Before anything else opens them, the process reads the label and each file of the journal. One that gives an I/O error three times, 2 s apart, counts as damaged. The label is then written again. For the journal,
-`data/not-voted` is removed for good, and then the folder is renamed to `data/votes-set-aside-N`. The validator is then exactly one that lost its journal, so [the fence](vote-fence.md) keeps it from voting twice. Other errors still stop
-the node: a lack of permission, a folder that cannot be listed, and a file that fails only after this check has read it.
+**Tried, and undone.** A file that gave an I/O error three times in 4 s counted as damaged: the label was written again, and the journal's folder was renamed. That brought the node back, with no risk of a double vote.
+But a node cannot tell a bad sector from a disk that is late. A second tester made reads fail for 4 s as two of four validators started. Both gave up sound journals, and the chain stood still until those were renamed
+back by hand. A node started on another's folder could also take it for its own. That is worse than an exit, after which the next start succeeds. A fix would have to take the journal back once it reads well, if the
+validator has not voted since.
 
-**Cost.** The journal is read once more at each start. Not measured. If reads fail for over 4 s on more than f validators as they start, while renaming works, the network waits until operators put those journals back.
-Before, each node would have exited, and tried again at its next start.
-
-**Tests.** `a_journal_that_cannot_be_read_is_kept_aside_whole_and_no_mark_vouches_for_the_next` and `a_label_that_cannot_be_read_is_written_again`.
+**Tests.** `known_bug_a_journal_that_cannot_be_read_counts_as_empty` and `known_bug_a_label_that_cannot_be_read_is_written_again`.

@@ -285,3 +285,4 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `Scene::submit`, in the simulated tests of slow validators | A fare that was ordered between two tries was `duplicate` for good, and counted as unpaid | Its certificate is then looked up | `payments_go_on_while_every_quorum_has_a_very_slow_disk` failed once other random numbers were drawn, with its fare ordered after 3 s. Seed 9 did so before. Seeds, deadlines and the demand for a certificate are the same | Not yet checked. |
 | `known_bug_a_backlog_crosses_a_link_that_is_too_slow_for_the_least_window` | Expected to fail, at 140 rows a second | Renamed, and must pass. Also at 110 and 180, and with a silent node | Fixed | Not yet checked. |
 | `test_known_bug_two_liars_that_refuse_rows_unread_do_not_take_the_slowest_link`, which is new | Expected to fail | Renamed, and must pass | It passes, as do 60 other seeds, since a small network's idle connections are closed after 5 s again | Not yet checked. |
+| `a_label_that_cannot_be_read_is_written_again`, `a_journal_that_cannot_be_read_is_kept_aside_whole_and_no_mark_vouches_for_the_next` | Passed | Two `known_bug_` tests, for the label and the journal | [Their fix was undone](bug-unreadable-journal-stops-every-start.md) | Not yet checked. |

@@ -72,9 +72,6 @@ pub const STORE_OPEN_PAUSE: Duration = Duration::from_millis(500);
 /// How often a read that fails is made, on any file, before its failure is believed.
 pub const DISK_READ_ATTEMPTS: usize = 3;
 
-/// The pause between those attempts for the vote journal and the folder's label, which are then given up.
-pub const START_READ_PAUSE: Duration = Duration::from_secs(2);
-
 /// The pause before the records and files that could not be read are tried again.
 pub const STORE_REREAD_PAUSE: Duration = Duration::from_secs(2);
 

@@ -3,16 +3,14 @@
 use std::{
     fs,
     io::{self, ErrorKind, Write},
-    path::{Path, PathBuf},
-    thread,
+    path::Path,
 };
 
 use anyhow::{Context, Result, bail};
-use rustix::io::Errno;
 use tollway_protocol::{Hash, PublicKey};
 
 use super::durable::{self, NewFile, Readers};
-use crate::{Journal, UnusedKey, limits};
+use crate::UnusedKey;
 
 /// Names the node that the folder belongs to. Its second line is a checksum, so that a flipped bit is
 /// not taken for another node.
@@ -47,8 +45,8 @@ pub(super) fn ensure_not_anothers(data: &Path, identity: PublicKey) -> Result<()
 /// Fails if the label is another node's.
 fn is_labelled(data: &Path, identity: PublicKey) -> Result<bool> {
     let path = data.join(OWNER);
-    let found = match read_patiently(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound || is_bad_sector(&error) => Vec::new(),
+    let found = match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         read => read.with_context(|| format!("cannot read {}", path.display()))?,
     };
     match owner_in(&String::from_utf8_lossy(&found)) {
@@ -61,56 +59,6 @@ fn is_labelled(data: &Path, identity: PublicKey) -> Result<bool> {
         ),
         None => Ok(false),
     }
-}
-
-/// Leaves a lost journal in place of one with a file that the disk cannot read, as [`Journal::inspect`]
-/// does for a damaged one. That has to copy each file, and this one can only be renamed.
-pub(super) fn set_aside_unreadable_journal(data: &Path) -> Result<()> {
-    let journal = data.join(Journal::PARTITION);
-    // Any other trouble is reported when the journal is opened.
-    let Ok(entries) = fs::read_dir(&journal) else { return Ok(()) };
-    let is_part = |entry: &fs::DirEntry| {
-        let name = hex::decode(entry.file_name().as_encoded_bytes());
-        name.is_ok_and(|name| !Journal::is_stray(Journal::PARTITION, &name))
-    };
-    let mut files = entries.flatten().filter(is_part).map(|entry| entry.path());
-    let is_unreadable = |file: &PathBuf| read_patiently(file).is_err_and(|it| is_bad_sector(&it));
-    let Some(file) = files.find(is_unreadable) else { return Ok(()) };
-    tracing::warn!(
-        file = %file.display(),
-        "the vote journal cannot be read: carrying on as if it were lost"
-    );
-    let set_aside = || {
-        // First, since the mark would make an empty journal pass for a whole one.
-        let marks = data.join(UnusedKey::PARTITION);
-        if marks.try_exists()? {
-            fs::remove_dir_all(&marks)?;
-            durable::sync_name(&marks)?;
-        }
-        let mut number = 1;
-        while data.join(Journal::set_aside_partition(number)).try_exists()? {
-            number += 1;
-        }
-        fs::rename(&journal, data.join(Journal::set_aside_partition(number)))?;
-        durable::sync_name(&journal)
-    };
-    set_aside().with_context(|| format!("cannot set {} aside", journal.display()))
-}
-
-/// A disk that many machines share may fail for a moment, and must not cost them all their journals.
-fn read_patiently(path: &Path) -> io::Result<Vec<u8>> {
-    for _ in 1..limits::DISK_READ_ATTEMPTS {
-        match fs::read(path) {
-            Err(error) if is_bad_sector(&error) => thread::sleep(limits::START_READ_PAUSE),
-            outcome => return outcome,
-        }
-    }
-    fs::read(path)
-}
-
-/// Unlike a lack of permission, which the operator can put right.
-fn is_bad_sector(error: &io::Error) -> bool {
-    Errno::from_io_error(error) == Some(Errno::IO)
 }
 
 fn label(owner: PublicKey) -> String {
@@ -132,41 +80,15 @@ fn replace(path: &Path, contents: &str) -> io::Result<()> {
 mod tests {
     use super::*;
 
-    /// Every read fails as one of a bad sector does, since nothing is mapped at address 0.
-    #[cfg(target_os = "linux")]
-    fn make_unreadable(path: &Path) {
-        std::os::unix::fs::symlink("/proc/self/mem", path).unwrap();
-    }
-
     #[cfg(target_os = "linux")]
     #[test]
-    fn a_label_that_cannot_be_read_is_written_again() {
+    #[should_panic(expected = "an unreadable label stops the node")]
+    fn known_bug_a_label_that_cannot_be_read_is_written_again() {
         let data = tempfile::tempdir().unwrap();
-        make_unreadable(&data.path().join(OWNER));
-        claim(data.path(), PublicKey([7; 32])).unwrap();
-        assert!(ensure_not_anothers(data.path(), PublicKey([8; 32])).is_err());
-    }
-
-    #[cfg(target_os = "linux")]
-    #[test]
-    fn a_journal_that_cannot_be_read_is_kept_aside_whole_and_no_mark_vouches_for_the_next() {
-        let data = tempfile::tempdir().unwrap();
-        let folders = ["votes", "not-voted", "votes-set-aside-1"];
-        let [votes, marks, earlier] = folders.map(|name| data.path().join(name));
-        let [sound, bad] = [1_u64, 2].map(|view| hex::encode(view.to_be_bytes()));
-        for folder in [&votes, &marks, &earlier] {
-            fs::create_dir(folder).unwrap();
-            fs::write(folder.join(&sound), "bytes").unwrap();
-        }
-        make_unreadable(&votes.join("stray"));
-        set_aside_unreadable_journal(data.path()).unwrap();
-        assert!(votes.exists() && marks.exists());
-
-        make_unreadable(&votes.join(&bad));
-        set_aside_unreadable_journal(data.path()).unwrap();
-        assert!(!votes.exists() && !marks.exists());
-        let aside = data.path().join("votes-set-aside-2");
-        assert!(aside.join(sound).is_file() && aside.join(bad).is_symlink());
+        // Every read fails as one of a bad sector does, since nothing is mapped at address 0.
+        std::os::unix::fs::symlink("/proc/self/mem", data.path().join(OWNER)).unwrap();
+        let claimed = claim(data.path(), PublicKey([7; 32]));
+        assert!(claimed.is_ok(), "an unreadable label stops the node");
     }
 
     #[test]

@@ -90,7 +90,6 @@ fn run_until_stopped(
     let _lock = os::lock_folder(&data)?;
     let identity = setup.secret.identity.public();
     data_folder::ensure_not_anothers(&data, identity)?;
-    data_folder::set_aside_unreadable_journal(&data)?;
     begin::forget(&data)?;
     // The transport binds its own port, and tries only once. So wait here until the port is free.
     drop(os::bind(config.listen, "listen")?);

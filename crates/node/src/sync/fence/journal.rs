@@ -42,6 +42,11 @@ pub(super) const LAST_VOTE_NAME: &[u8] = b"vote";
 const PAGE_BYTES: NonZeroU16 = NonZeroU16::new(4084).unwrap();
 const CACHED_PAGES: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 
+/// Where the journals that were set aside are, counting from 1. The node never reads them again.
+pub(super) fn set_aside_partition(number: u32) -> String {
+    format!("votes-set-aside-{number}")
+}
+
 #[derive(Default)]
 pub struct Journal {
     /// By view.
@@ -55,11 +60,6 @@ pub struct Journal {
 impl Journal {
     /// Where the engine must keep its journal.
     pub const PARTITION: &str = "votes";
-
-    /// Where the journals that were set aside are, counting from 1. The node never reads them again.
-    pub(crate) fn set_aside_partition(number: u32) -> String {
-        format!("votes-set-aside-{number}")
-    }
 
     /// Whether a file cannot be part of the journal, though it is in its folder. The engine would refuse
     /// the whole journal for it, and the validator would count among the f for nothing.
@@ -194,7 +194,7 @@ impl Journal {
     /// The runtime cannot rename a file, so each is copied to a new folder before any is removed.
     async fn move_files(context: &impl Runtime) -> Result<(), DiskError> {
         let mut number = 1;
-        while !names(context, &Self::set_aside_partition(number)).await?.is_empty() {
+        while !names(context, &set_aside_partition(number)).await?.is_empty() {
             number += 1;
         }
         for name in names(context, Self::PARTITION).await? {
@@ -204,7 +204,7 @@ impl Journal {
                 opened => opened?,
             };
             let bytes = file.read(0, length as usize, Cache::Keep).await?;
-            let (copy, _) = context.open(&Self::set_aside_partition(number), &name).await?;
+            let (copy, _) = context.open(&set_aside_partition(number), &name).await?;
             copy.write_durably(0, bytes).await?;
         }
         remove(context, Self::PARTITION, None).await?;

@@ -337,7 +337,7 @@ fn a_journal_that_this_engine_did_not_write_counts_as_empty() {
             bed.write_journal(&artifacts).await;
             let written = bed.files(Journal::PARTITION).await;
             assert!(bed.journal().await.evidence.is_empty());
-            assert_eq!(bed.files(&Journal::set_aside_partition(number)).await, written);
+            assert_eq!(bed.files(&journal::set_aside_partition(number)).await, written);
         }
     });
 }
@@ -365,7 +365,7 @@ fn a_journal_that_was_found_old_is_kept_aside_and_is_no_loss_after_a_later_choic
             let written = bed.files(Journal::PARTITION).await;
             let shown = shows(&[Artifact::Notarization(bed.notarization(WITH_ME, lost_view))]);
             assert_eq!(bed.floor([shown.clone(), shown, None, None]).await, Some(lost_view + 2));
-            assert_eq!(bed.files(&Journal::set_aside_partition(number)).await, written);
+            assert_eq!(bed.files(&journal::set_aside_partition(number)).await, written);
 
             let mut journal = bed.journal().await;
             assert!(journal.votes.0.is_empty());
@@ -406,6 +406,18 @@ fn a_journal_that_lost_its_last_file_is_noticed_though_no_peer_heard_that_vote()
             let said = [reached.clone(), reached.clone(), None, None];
             assert_eq!(bed.floor(said).await, Some(floor));
         }
+    });
+}
+
+#[test]
+#[should_panic(expected = "an unreadable journal stops the node")]
+fn known_bug_a_journal_that_cannot_be_read_counts_as_empty() {
+    Testbed::run(4, 3, async |bed| {
+        bed.write_journal(&bed.history()).await;
+        let faults = bed.context().storage_fault_config();
+        faults.write().read_rate = commonware_utils::Probability::new(1, 1);
+        let journal = bed.host.timeout(Duration::from_secs(60), bed.journal()).await;
+        assert!(journal.expect("an unreadable journal stops the node").evidence.is_empty());
     });
 }
 
