@@ -22,7 +22,8 @@ while it took under 6%. That one ordered about 4,500 a second in the ten seconds
 would carry it without them. A leader could pass over lanes whose transfers were lately refused, but voters would take that for censorship, and anyone can have an honest lane's transfers refused by sending copies. That was not tried.
 `known_bug_a_lane_of_junk_starves_no_client_whose_rate_the_network_carries` shows it in simulation, with full blocks for full cores. Without the liar, the same rate starved nobody.
 
-**Cost.** A batch that lies more than two full blocks deep is checked later. Honest lanes are that deep only after the budget has fallen. The effect on speed was not measured.
+**Cost.** A batch that lies more than two full blocks deep is checked later. An honest lane can be that deep after the budget has fallen, or if it was using idle room when junk came. The effect on speed was not measured.
+What came by repair is checked at any depth, or a false end could keep an honest lane from being ready. A reviewer saw that the first version lacked this, and no test shows it. Liars may be able to escape the bound that way.
 
 **Tests.** `no_lane_is_checked_much_deeper_than_the_next_two_blocks_can_take_it`, `under_a_small_budget_a_lane_is_checked_and_made_ready_no_faster_than_an_honest_one_sends`, `under_a_small_budget_the_longest_batches_get_a_lane_little_more_than_its_equal_part`,
 `while_a_block_is_late_nothing_is_taken_back_and_no_lane_is_sent_a_copy`, `a_row_that_was_signed_again_and_then_certified_still_counts_as_expired`. The joint lies' tests now demand that nothing expires, and that these liars' lanes stay open.
