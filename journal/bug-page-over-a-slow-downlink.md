@@ -10,6 +10,7 @@ Found by an independent tester, from reading. It broke no row of the promises, b
 
 **Cost.** A call of `Node::feed` or `Node::statement` on a liar that trickles can take 120 s.
 
-Copies from other nodes still share the link. With four nodes, a page that takes 12 s alone took the Python client 36 s, which is over its default timeout. So on a slow link give a smaller `limit`, or a longer timeout.
+**Open.** Copies from other nodes still share the link. With four nodes, a page that takes 12 s alone took the Python client 36 s, which is over its default timeout. So on a slow link give a smaller `limit`, or a longer timeout.
+Without copies, a liar that trickles could hold a read for its whole timeout, so they stay. `known_bug_copies_do_not_crowd_out_a_page_that_is_arriving` shows it.
 
 **Tests.** `a_page_may_take_longer_to_arrive_than_a_node_has_to_begin_its_answer`, in `crates/client/tests/scripted/reads.rs`, and `test_a_page_gets_more_time_for_as_long_as_it_is_arriving`, in `sdk/python/tests/test_links.py`.

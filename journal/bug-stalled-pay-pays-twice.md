@@ -7,10 +7,10 @@ Found by an independent tester. It broke C1.
 **Cause.** A file gets its name only once it is synced, so until then nothing showed that a run had begun.
 
 **Fix.** A draft's name now begins with a hash of the name that it is for. A run removes those drafts before it saves a certificate, so before any run can exit with 0. The stalled run then cannot name its file, sends nothing, and exits with 4.
-A tester then did the same with the sync of a new folder, so the draft is now begun before any sync. Nobody waits for a lock that a stalled run holds.
+A tester then did the same with the sync of a new folder, so the draft is now begun before any sync. That tester also read that the second run did not sync a folder which the first had just made, so that a power cut could take a sent payment's file. Each run now syncs every folder in the path. Nobody waits for a lock that a stalled run holds.
 
 A run that is stopped before it has begun its draft cannot be told from the next payment under that name. The guide now says so.
 
-**Cost.** Each payment lists its folder once. That was not measured.
+**Cost.** Each payment lists its folder once, and makes a sync for each folder in its path. That was not measured.
 
-**Test.** `a_run_that_stalls_before_its_file_has_a_name_saves_nothing_once_another_has_finished`, in `crates/cli/src/payments/record.rs`. The order of the syncs has no test of its own: it was checked by delaying the first with `strace`.
+**Test.** `a_run_that_stalls_before_its_file_has_a_name_saves_nothing_once_another_has_finished`, in `crates/cli/src/payments/record.rs`. `every_command_syncs_what_it_wrote_and_the_folders_that_list_it` has the folders. The order of the syncs has no test of its own: it was checked by delaying the first with `strace`.

@@ -16,8 +16,10 @@ from test_liars import TRANSFERS
 from test_vectors import VECTORS
 
 from tollway import ChainSpec, Client, SignedTransfer
+from tollway.endpoints import Endpoints
 from tollway.errors import NodeError
 from tollway.node import Node
+from tollway.reading import Reader
 
 LIFE = 30
 GENESIS = VECTORS["genesis"]
@@ -308,3 +310,23 @@ def test_a_page_gets_more_time_for_as_long_as_it_is_arriving() -> None:
         assert runner.run(read(9)) == [1, 2]
         with pytest.raises(NodeError):
             runner.run(read(11))
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError)
+def test_known_bug_copies_do_not_crowd_out_a_page_that_is_arriving(run: Run) -> None:
+    async def story(_payer: Payer) -> None:
+        link = asyncio.Lock()
+
+        async def body() -> AsyncIterator[bytes]:
+            """It takes 12 s of the link, in turns with any other."""
+            for chunk in [b" "] * 119 + [b"1"]:
+                async with link:
+                    await asyncio.sleep(0.1)
+                yield chunk
+
+        transport = httpx.MockTransport(lambda _: httpx.Response(200, content=body()))
+        for listed in (1, 4):
+            nodes = [Node(SPEC, transport, url) for url in URLS[:listed]]
+            assert await Reader(Endpoints(nodes, SPEC.rules)).read("feed", {}, int, 30) == 1
+
+    run(Link(100, 0.01, {}), 1, story)

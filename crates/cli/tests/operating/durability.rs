@@ -64,6 +64,17 @@ async fn every_command_syncs_what_it_wrote_and_the_folders_that_list_it() {
     missed.extend(unsynced(root, &export));
     missed
         .extend(unsynced(root, "pay --dir network --from 1 --to 2 --amount 1 --save out/a/b.json"));
+    // As a run leaves it that was killed before it synced them.
+    fs::create_dir_all(root.join("out/c/d")).unwrap();
+    missed.extend(unsynced(
+        root,
+        "pay --dir network --from 1 --to 2 --amount 1 --save out/c/d/e.json",
+    ));
+    let log = fs::read_to_string(root.join("syncs.log")).unwrap();
+    for (parent, name) in [("out", "c"), ("out/c", "d")] {
+        let line = format!("name {} {name}", root.join(parent).metadata().unwrap().ino());
+        missed.extend(Some(line).filter(|line| !log.lines().any(|logged| logged == line)));
+    }
     network.kill(0);
     for arguments in [
         "export-state --dir network/node-0 --out out/last --through 0",

@@ -128,6 +128,7 @@ async fn a_damaged_opening_does_not_name_another_owners_account() {
     assert_ne!(damaged, record);
     fs::write(root.join("new.json"), damaged).unwrap();
     assert_eq!(succeed(root, "resolve --dir network new.json")["opened"], ACCOUNTS);
+    assert_eq!(fs::read_to_string(root.join("new.json")).unwrap(), record);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File, Permissions},
     io::{self, BufWriter, ErrorKind, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
@@ -112,6 +112,22 @@ pub fn create_folder(path: &Path) -> io::Result<()> {
 /// A name is on disk only once the folder that lists it is synced.
 pub fn sync_name(path: &Path) -> io::Result<()> {
     File::open(folder_of(path))?.sync_all()
+}
+
+/// Syncs the name of each folder in the path, since whoever made one may have died before doing so.
+pub fn sync_folder_names(path: &Path) -> io::Result<()> {
+    let device = fs::metadata(folder_of(path))?.dev();
+    for folder in path.ancestors().skip(1).filter(|folder| folder.file_name().is_some()) {
+        // No new folder begins another file system, or lies in one that is closed to its maker.
+        if fs::metadata(folder_of(folder))?.dev() != device {
+            break;
+        }
+        match sync_name(folder) {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => break,
+            synced => synced?,
+        }
+    }
+    Ok(())
 }
 
 pub fn folder_of(path: &Path) -> &Path {

@@ -48,7 +48,7 @@ impl Proofs {
     async fn shorten(&self) -> Option<()> {
         let runs = self.store.without_finalization(limits::PROOF_DESCENDANTS_TOLERATED + 1);
         let mut runs: Vec<_> = runs.iter().flat_map(split).collect();
-        runs.extend(self.unproven_ends().await);
+        runs.extend(self.unproven_end().await);
         runs.sort_by_cached_key(|_| self.host.random());
         for run in runs {
             self.fetch(*self.peers.shuffled().first()?, run).await?;
@@ -56,17 +56,14 @@ impl Proofs {
         Some(())
     }
 
-    /// Below a gap no descendant proves a block, so there even a short run matters.
-    async fn unproven_ends(&self) -> Vec<Run> {
-        let mut ends = Vec::new();
-        for run in self.store.runs(Height(1)).iter().rev().skip(1) {
-            let end = *run.end();
-            if self.store.finality(end).await.is_none() {
-                let first = end.minus(limits::PROOF_DESCENDANTS_TOLERATED);
-                ends.push(first.max(*run.start())..=end);
-            }
-        }
-        ends
+    /// Below a gap no descendant proves a block, so there even a short run matters. Only one gap is
+    /// looked at, since that may open a page of the index.
+    async fn unproven_end(&self) -> Option<Run> {
+        let mut runs = self.store.runs(Height(1));
+        runs.pop();
+        let run = runs.into_iter().min_by_key(|_| self.host.random())?;
+        let (end, first) = (*run.end(), run.end().minus(limits::PROOF_DESCENDANTS_TOLERATED));
+        self.store.finality(end).await.is_none().then(|| first.max(*run.start())..=end)
     }
 
     /// Stores the finalizations that `peer` has for `run`. `None` if it gives none.

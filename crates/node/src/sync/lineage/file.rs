@@ -7,7 +7,6 @@ use tollway_protocol::{ChainSpec, Hash, Header, Height, decode, encode};
 use crate::{
     Host, Priority,
     disk::{Cache, Disk, DiskError, File, is_bad_header, stop},
-    limits::FETCH_ANCESTORS_MAX,
 };
 
 const NAME: &[u8] = b"headers";
@@ -57,19 +56,10 @@ impl HeaderFile {
         self.host.compute(Priority::Intake, check).await
     }
 
-    /// The highest sound header that the file had when it was opened. A slot that cannot be read counts.
-    pub async fn highest(&self) -> Height {
-        let step = FETCH_ANCESTORS_MAX.into();
-        for top in (1..self.slots).rev().step_by(step) {
-            let slots = self.read(Height(top), step as u64).await;
-            if slots.is_empty() {
-                return Height(top);
-            }
-            if let Some(header) = slots.into_iter().flatten().next() {
-                return header.height;
-            }
-        }
-        Height::GENESIS
+    /// The height of the last slot when the file was opened. Only a commit makes the file longer, so
+    /// that holds whatever has become of the slot's bytes.
+    pub fn highest(&self) -> Height {
+        Height(self.slots.saturating_sub(1))
     }
 
     pub async fn write_durably(&self, header: &Header) {

@@ -61,7 +61,7 @@ pub async fn highest_header(
     host: &Host,
     spec: &ChainSpec,
 ) -> Height {
-    HeaderFile::open(host, spec, &*folder_of(PARTITION)).await.highest().await
+    HeaderFile::open(host, spec, &*folder_of(PARTITION)).await.highest()
 }
 
 impl Lineage {

@@ -1,10 +1,8 @@
 use std::{future::ready, time::Duration};
 
-use bytes::Bytes;
-
 use super::*;
 use crate::{
-    disk::{Cache, DiskError, File, Io, partition},
+    disk::partition,
     testbed::{Testbed, ancestors_in},
 };
 
@@ -113,7 +111,7 @@ fn a_long_stretch_of_damaged_headers_is_not_repaired_one_at_a_time() {
 }
 
 #[test]
-fn the_highest_header_is_found_below_a_damaged_end() {
+fn the_file_shows_how_far_the_chain_went_though_its_end_is_damaged() {
     Testbed::run(4, 3, async |bed| {
         let disk = |name: &str| {
             assert_eq!(name, PARTITION);
@@ -124,54 +122,8 @@ fn the_highest_header_is_found_below_a_damaged_end() {
         assert_eq!(highest_header(disk, &bed.host, &bed.spec).await, Height(100));
         {
             let (file, length) = disk(PARTITION).open(b"headers").await.unwrap();
-            file.write_durably(length - 8, vec![7; 1 << 20].into()).await.unwrap();
+            file.write_durably(length - 4096, vec![0; 4096].into()).await.unwrap();
         }
-        assert_eq!(highest_header(disk, &bed.host, &bed.spec).await, Height(99));
-    });
-}
-
-/// A disk whose one file is so long, and cannot be read.
-#[derive(Clone)]
-struct Unreadable(u64);
-
-impl Disk for Unreadable {
-    fn open<'a>(&'a self, _: &'a [u8]) -> Io<'a, (Arc<dyn File>, u64)> {
-        Box::pin(ready(Ok((Arc::new(self.clone()) as Arc<dyn File>, self.0))))
-    }
-
-    fn remove<'a>(&'a self, _: &'a [u8]) -> Io<'a, ()> {
-        unreachable!()
-    }
-
-    fn names(&self) -> Io<'_, Vec<Vec<u8>>> {
-        unreachable!()
-    }
-}
-
-impl File for Unreadable {
-    fn read(&self, _: u64, _: usize, _: Cache) -> Io<'_, Bytes> {
-        Box::pin(ready(Err(DiskError::ReadFailed)))
-    }
-
-    fn write(&self, _: u64, _: Vec<Bytes>, _: Cache) -> Io<'_, ()> {
-        unreachable!()
-    }
-
-    fn write_durably(&self, _: u64, _: Bytes) -> Io<'_, ()> {
-        unreachable!()
-    }
-
-    fn sync(&self) -> Io<'_, ()> {
-        unreachable!()
-    }
-}
-
-#[test]
-fn headers_that_cannot_be_read_still_show_how_far_the_chain_went() {
-    Testbed::run(4, 3, async |bed| {
-        earlier_run(&bed, &bed.headers(100, 0)).await;
-        let (_, length) = partition(bed.context(), PARTITION).open(b"headers").await.unwrap();
-        let disk = |_: &str| Box::new(Unreadable(length)) as Box<dyn Disk>;
         assert_eq!(highest_header(disk, &bed.host, &bed.spec).await, Height(100));
     });
 }
