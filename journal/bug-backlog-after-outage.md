@@ -12,18 +12,16 @@ Two things hid it. `bury` and `scatter` liars dated a batch that replaced an exp
 **That did not cure it.** With the lanes open the command broke P6 in **6 runs of 6**, by 23,694 to 42,322 fares, and we stopped short of twelve. The 8 cores ran nothing else, but the host took about 5 to 35% of their time.
 The outage leaves a backlog that needs about 8,000 a second, and they ordered about 5,000. With two harmless liars they ordered about 7,000. That run kept P6, though only because a slow restart left fewer fares owed: 13,803 expired in it too.
 
-**A fourth cause.** A lane may become ready five times as fast as full blocks take it, so most junk was checked only to expire. Checks took 1.9 cores and execution 1.2, where with harmless liars they took 0.8 and 2.2.
-Now, once two budgets are ready, no lane is checked deeper than two cuts would take it. Only what is ready counts, so junk that no cut can name holds no lane back.
+**Tried, and undone.** A lane may become ready five times as fast as full blocks take it, so most junk was checked only to expire. Checks took 1.9 cores and execution 1.2, where with harmless liars they took 0.8 and 2.2.
+We tried checking no lane deeper than two cuts would take it, once two budgets were ready.
 In one pair of dev builds, checks went from 1.7 cores to 1.3 and execution from 1.15 to 1.5, and 32,147 fares were starved against 51,171.
 **Release builds with it still broke P6 in 2 runs of 2,** and no gain showed. One starved 61,355 fares while the host took 22 to 44% of the cores. The other starved 42,220, of 165,418 checks where the others had about 105,000,
 while it took under 6%. That one ordered about 4,500 a second in the ten seconds after the restart, and 7,000 later. So the host is not the whole cause, and why those seconds are slow was not found.
+The rule could also hold up an honest lane that was using idle room, and liars might have escaped it through repairs. With no gain to show for that, it was taken out.
 
 **Open.** Junk still takes its lanes' equal parts of every full block, and the cores to receive and check it. So f liars take up to f / n of the capacity, and a client that needs more than the rest is starved, though the network
 would carry it without them. A leader could pass over lanes whose transfers were lately refused, but voters would take that for censorship, and anyone can have an honest lane's transfers refused by sending copies. That was not tried.
 `known_bug_a_lane_of_junk_starves_no_client_whose_rate_the_network_carries` shows it in simulation, with full blocks for full cores. Without the liar, the same rate starved nobody.
 
-**Cost.** A batch that lies more than two full blocks deep is checked later. An honest lane can be that deep after the budget has fallen, or if it was using idle room when junk came. The effect on speed was not measured.
-What came by repair is checked at any depth, or a false end could keep an honest lane from being ready. A reviewer saw that the first version lacked this, and no test shows it. Liars may be able to escape the bound that way.
-
-**Tests.** `no_lane_is_checked_much_deeper_than_the_next_two_blocks_can_take_it`, `under_a_small_budget_a_lane_is_checked_and_made_ready_no_faster_than_an_honest_one_sends`, `under_a_small_budget_the_longest_batches_get_a_lane_little_more_than_its_equal_part`,
+**Tests.** `under_a_small_budget_a_lane_is_checked_and_made_ready_no_faster_than_an_honest_one_sends`, `under_a_small_budget_the_longest_batches_get_a_lane_little_more_than_its_equal_part`,
 `while_a_block_is_late_nothing_is_taken_back_and_no_lane_is_sent_a_copy`, `a_row_that_was_signed_again_and_then_certified_still_counts_as_expired`. The joint lies' tests now demand that nothing expires, and that these liars' lanes stay open.

@@ -6,7 +6,6 @@ use tollway_protocol::{Batch, BatchHeader, CompactBlock};
 
 use super::{
     Cut, Lanes, Load, Reach, Salt,
-    limits::CHECKED_BUDGETS,
     log::{Slot, Stage},
 };
 
@@ -73,26 +72,6 @@ impl Lanes {
             }
         }
         reaches
-    }
-
-    /// The most transfers that the next full blocks take from one lane, or `None` if too little is ready
-    /// to fill them. It is never less than an equal part of each.
-    ///
-    /// Only what is ready counts, so junk that no cut can name keeps no other lane from being checked.
-    pub(super) fn depth_of_next_cuts(&self, budget: u64) -> Option<u64> {
-        let open = self.lanes.iter().filter(|lane| !lane.is_closed_at(self.time));
-        let mut lengths =
-            Vec::from_iter(open.map(|lane| lane.log.transfers_between(0, lane.claims.ready())));
-        lengths.sort_unstable();
-        let mut left = CHECKED_BUDGETS * budget;
-        for (lanes_left, length) in (1..=lengths.len() as u64).rev().zip(lengths) {
-            let part = left.div_ceil(lanes_left).max(1);
-            if length >= part {
-                return Some(part);
-            }
-            left -= length;
-        }
-        None
     }
 
     /// `None` until all of them are here and checked. [`Event::Seek`](super::Event::Seek) gets them.

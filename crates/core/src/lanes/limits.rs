@@ -37,10 +37,6 @@ pub const ANSWER_TRANSFERS_MAX: u64 = 7 * BATCH_TRANSFERS_MAX as u64;
 /// Signatures checked in one go. More gain little, and keep the first waiting.
 pub const CHECK_TOGETHER_TRANSFERS: u64 = 1024;
 
-/// Once so many budgets are ready, no lane is checked further than they reach. Honest lanes together hold
-/// at most one and a half.
-pub const CHECKED_BUDGETS: u64 = 2;
-
 /// A batch waits for others to be checked with for the pause between frames over this.
 pub const CHECK_DELAY_DIVISOR: u32 = 4;
 

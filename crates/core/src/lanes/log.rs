@@ -129,11 +129,6 @@ impl Log {
         self.slots.range(count(after)..count(last.max(after)))
     }
 
-    /// In the slots that [`Self::between`] gives.
-    pub fn transfers_between(&self, after: u64, last: u64) -> u64 {
-        self.between(after, last).map(|slot| slot.batch.length()).sum()
-    }
-
     /// Whether there is room for a batch of any length.
     pub fn has_room(&self) -> bool {
         self.has_room_for(self.limits.batch_length)

@@ -286,7 +286,7 @@ impl Lanes {
                 self.request_missing(now);
             }
             while self.next_check_at().is_some_and(|at| at <= now) {
-                self.start_check(&self.load_to_receive(now));
+                self.start_check(self.load_to_receive(now).checked_ahead());
             }
             if self.next_frame_at() <= now {
                 self.send_frame(None, now);
@@ -386,28 +386,22 @@ impl Lanes {
     /// Beyond those it goes only a little way past what is ready. Otherwise a liar could keep this node
     /// checking two windows that nobody else has, and date them to expire at every block. What came
     /// by repair is always checked: it was asked for, and a false end would keep the lane from being ready.
-    ///
-    /// Repairs apart, it goes no deeper into a lane than the next blocks can. A lane may become ready five times as
-    /// fast as full blocks take it, so most of a liar's junk would be checked only to expire.
-    fn start_check(&mut self, load: &Load) {
+    fn start_check(&mut self, checked_ahead: u64) {
         let (mut jobs, mut transfers) = (Vec::new(), 0);
-        let (checked_ahead, depth) = (load.checked_ahead(), self.depth_of_next_cuts(load.budget));
         for is_any_taken in [false, true] {
             let mut idle_lanes = 0;
             while idle_lanes < self.lanes.len() && transfers < CHECK_TOGETHER_TRANSFERS {
                 self.check_turn = (self.check_turn + 1) % self.lanes.len();
                 let Lane { log, claims, sought, .. } = &mut self.lanes[self.check_turn];
                 let is_relayed = |slot: &Slot| slot.from.index() != self.check_turn;
-                let is_end_relayed = log.slot(log.end().number).is_some_and(is_relayed);
-                let is_near =
-                    |number| log.transfers_between(claims.ready(), number - 1) < checked_ahead;
-                let is_in_reach =
-                    |number| depth.is_none_or(|depth| log.transfers_between(0, number - 1) < depth);
+                let is_near = |number| {
+                    let ahead = log.between(claims.ready(), number - 1);
+                    ahead.map(|slot| slot.batch.length()).sum::<u64>() < checked_ahead
+                        || log.slot(log.end().number).is_some_and(is_relayed)
+                };
                 let is_due = |slot: &&Slot| {
                     sought.is_some_and(|sought| slot.tip.number <= sought.number)
-                        || (is_any_taken
-                            && (is_end_relayed
-                                || (is_near(slot.tip.number) && is_in_reach(slot.tip.number))))
+                        || (is_any_taken && is_near(slot.tip.number))
                 };
                 let next = log.next_unchecked(self.accounts).filter(is_due);
                 let Some(&Slot { ref batch, tip, from, .. }) = next else {

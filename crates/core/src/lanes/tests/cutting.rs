@@ -278,39 +278,6 @@ fn under_a_small_budget_a_lane_is_checked_and_made_ready_no_faster_than_an_hones
     assert!(network.held(0, 3) <= network.ready(0, 3) + 2);
 }
 
-/// The pace alone would have all of both lanes checked in these four seconds.
-#[test]
-fn no_lane_is_checked_much_deeper_than_the_next_two_blocks_can_take_it() {
-    const BUDGET: u64 = 128;
-    const LENGTH: u64 = 16;
-    let mut network = Network::new(4, 4);
-    (0..4).for_each(|node| network.apply(node, Event::Budget(BUDGET as u32)));
-    network.run(300);
-    for lane in [2, 3] {
-        let batches = network.batches(lane, BATCHES_KEPT as usize, LENGTH as usize);
-        (0..4).for_each(|node| network.send(lane, node, &batches));
-    }
-    network.run(4000);
-    // Each has half of two blocks. Half the pace may have been checked before that much was ready.
-    let most = BUDGET + 5 * BUDGET / 4 / 2;
-    for lane in [2, 3] {
-        let checked = LENGTH * network.held(0, lane);
-        assert!((BUDGET..=most).contains(&checked), "{checked} of lane {lane}");
-    }
-    // They keep no other lane from its equal part, and are checked further as blocks take them.
-    let batches = network.batches(1, 4, LENGTH as usize);
-    (0..4).for_each(|node| network.send(1, node, &batches));
-    for _ in 0..7 {
-        network.run(500);
-        let cut = network.choose(0, BUDGET);
-        network.commit(0, &cut);
-        assert_eq!(u64::from(network.top().header().transfers), BUDGET);
-        network.show_all();
-        (0..4).for_each(|node| network.apply(node, Event::Budget(BUDGET as u32)));
-        assert!(network.top().compact().lane(1).number >= 2);
-    }
-}
-
 /// Among 100, the liars' lanes are numbered in a row and full of the longest batches. Each is a sixteenth
 /// of a block, or a whole one.
 #[test]
