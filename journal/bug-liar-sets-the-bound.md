@@ -6,12 +6,12 @@ Found by an independent tester. It broke the rule in `docs/leaders.md` that liar
 
 **Cause.** The bound goes by the slowest disk of the quickest quorum, and only voters counted. The liar's votes left the slow validator behind, so the liar's own figure completed the quorum.
 
-**Fix.** A validator that is not voting counts too, if its disk explains that: its syncs take 40 ms or more, and twice the median voter's (`Lease::syncs`).
+**Fix.** A validator that is not voting counts too, if its disk explains that: its syncs take 40 ms or more (`Lease::syncs`). One whose clock is behind, whose disk hangs or that is unheard gives its figure as 0, and so does not count.
 
 **A bug that this fix caused.** At first every validator that answered counted. An independent tester showed that one with a slow clock and a quick disk then hid the slow disk that the quorum needed,
-and 92 fares of 100 expired. Hence the condition.
+and 92 fares of 100 expired. A second showed that guessing the reason from the figure was not enough: with its own syncs at 60 ms, 45 fares of 70 expired against 10. So the validator itself now says.
 
-**Cost.** That can still happen if the validator that does not vote for another reason also has such a slow disk, and the needed one is slower yet. That was not measured.
+**Cost.** One of the previous release does not, so until it is upgraded it can hide a slow disk in that way.
 A liar's figure can still count while an honest validator does not answer, or is behind for want of cores.
 
 **Tests.** `a_liar_that_leaves_an_honest_validator_behind_does_not_set_the_quorums_sync` and `a_validator_that_does_not_vote_for_another_reason_hides_no_slow_disk`. In simulation,

@@ -21,7 +21,7 @@ On real processes, with the default rules:
 | Syncs | Blocks apart | `tollway pay` |
 |---|---|---|
 | 400 ms on all four | 5.7 s | 4 of 4 |
-| 500 ms, 1 s and 3 s on one, with another down | 5.4, 9.4 and 27 s | 4 of 4 each |
+| 500 ms, 1 s and 3 s on one, with another down | 5.4, 9.4 and 27 s | 4 of 4 each, but with 3 s only about 4 of 10 in later runs |
 | 600 ms on one, with a liar that casts no votes | 6 s | 5 of 5 |
 | 1 s on all four | 13 s | 5 of 5 |
 | 2 s on all four | 27 s | 2 of 4. The others expired unpaid |

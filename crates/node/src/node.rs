@@ -521,6 +521,7 @@ impl Node {
             let is_voting = self.is_voting(&chain, ordered_height(&chain, &self.store));
             drop(chain);
             self.freshness.is_voting.set(is_voting);
+            self.freshness.is_unfit.set(self.standing.is_unfit());
             metrics.voting.set(is_voting.into());
             let clock_behind = self.standing.clock_behind().unwrap_or_default();
             metrics.clock_behind_ms.set(clock_behind.as_millis() as i64);

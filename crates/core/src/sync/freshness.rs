@@ -9,9 +9,7 @@ use std::time::{Duration, SystemTime};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollway_protocol::{Height, Rules};
 
-use super::limits::{
-    LEASE_ROUNDS_A_PERIOD, LEFT_BEHIND_SYNC_FACTOR, LEFT_BEHIND_SYNC_MIN, QUORUM_TIMEOUT,
-};
+use super::limits::{LEASE_ROUNDS_A_PERIOD, LEFT_BEHIND_SYNC_MIN, QUORUM_TIMEOUT};
 use crate::PeerId;
 
 /// A validator's answer.
@@ -23,7 +21,8 @@ pub struct Progress {
     pub committed: Height,
     /// What its status says.
     pub is_voting: bool,
-    /// How long its disk has lately taken to sync a vote.
+    /// How long its disk has lately taken to sync a vote. It says 0 while it could not vote however long
+    /// the others waited, so that its disk does not stand in a quorum for one that is needed.
     pub sync_ms: u16,
 }
 
@@ -161,11 +160,7 @@ impl Lease {
     /// that their own figures would take its place. Any other would hide a slow disk that the quorum needs.
     pub fn syncs(&self, now: SystemTime) -> Vec<Option<Duration>> {
         let sync = |answer: Progress| Duration::from_millis(answer.sync_ms.into());
-        let mut of_voters = Vec::from_iter(self.answers(now).filter(|it| it.is_voting).map(sync));
-        of_voters.sort_unstable();
-        let usual = of_voters.get(of_voters.len() / 2).copied().unwrap_or_default();
-        let slow = LEFT_BEHIND_SYNC_MIN.max(usual * LEFT_BEHIND_SYNC_FACTOR);
-        let counts = |answer: &Progress| answer.is_voting || sync(*answer) >= slow;
+        let counts = |answer: &Progress| answer.is_voting || sync(*answer) >= LEFT_BEHIND_SYNC_MIN;
         self.by_validator(now).map(|answer| answer.filter(counts).map(sync)).collect()
     }
 
@@ -233,7 +228,7 @@ mod tests {
     fn a_validator_that_does_not_vote_for_another_reason_hides_no_slow_disk() {
         for usual_ms in [0, 5, 100] {
             let (mut lease, now) = (Lease::new(&Rules::default(), 3, 1), SystemTime::UNIX_EPOCH);
-            let said = [(usual_ms, true), (usual_ms, true), (usual_ms + 20, false), (600, true)];
+            let said = [(usual_ms, true), (usual_ms, true), (20, false), (600, true)];
             for (validator, (sync_ms, is_voting)) in (0..).map(PeerId).zip(said) {
                 lease.record(validator, now, Progress { is_voting, sync_ms, ..VOTER });
             }
@@ -243,13 +238,15 @@ mod tests {
 
     #[test]
     fn a_liar_that_leaves_an_honest_validator_behind_does_not_set_the_quorums_sync() {
-        let (mut lease, now) = (Lease::new(&Rules::default(), 3, 1), SystemTime::UNIX_EPOCH);
-        let said = [(1, true), (2, true), (200, false), (u16::MAX, true)];
-        for (validator, (sync_ms, is_voting)) in (0..).map(PeerId).zip(said) {
-            lease.record(validator, now, Progress { is_voting, sync_ms, ..VOTER });
+        for usual_ms in [2, 150] {
+            let (mut lease, now) = (Lease::new(&Rules::default(), 3, 1), SystemTime::UNIX_EPOCH);
+            let said = [(1, true), (usual_ms, true), (200, false), (u16::MAX, true)];
+            for (validator, (sync_ms, is_voting)) in (0..).map(PeerId).zip(said) {
+                lease.record(validator, now, Progress { is_voting, sync_ms, ..VOTER });
+            }
+            assert_eq!(lease.quorum_sync(now), Some(Duration::from_millis(200)));
+            assert_eq!(lease.voting(now), [true, true, false, true]);
         }
-        assert_eq!(lease.quorum_sync(now), Some(Duration::from_millis(200)));
-        assert_eq!(lease.voting(now), [true, true, false, true]);
     }
 
     #[test]

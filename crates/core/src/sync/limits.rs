@@ -28,6 +28,5 @@ pub const READ_GAP_A_VALIDATOR: Duration = Duration::from_millis(1);
 pub const LEASE_ROUNDS_A_PERIOD: u32 = 3;
 
 /// A validator's disk explains its being left behind if its syncs take this long, which makes a view outlast the
-/// usual interval, and so many times as long as the median voter's.
+/// usual interval.
 pub const LEFT_BEHIND_SYNC_MIN: Duration = Duration::from_millis(40);
-pub const LEFT_BEHIND_SYNC_FACTOR: u32 = 2;

@@ -29,6 +29,8 @@ pub struct Freshness {
     pub voted: Watch<VotedHeight>,
     /// What this node's status lately said.
     pub is_voting: Watch<bool>,
+    /// Whether it could not vote however long the others waited.
+    pub is_unfit: Watch<bool>,
     /// How long this node's disk takes to sync a vote.
     pub sync: Watch<Delay>,
     lease: Watch<Lease>,
@@ -49,14 +51,27 @@ impl Freshness {
     ) -> Self {
         let lease = Watch::new(Lease::new(spec.rules(), spec.quorum(), spec.faults()));
         let (committed, voted, reads) = (Arc::new(committed), Watch::default(), Watch::default());
-        let (is_voting, sync, round_trip) = Default::default();
-        Self { host, peers, spec, committed, voted, is_voting, sync, lease, round_trip, reads }
+        let (is_voting, is_unfit, sync, round_trip) = Default::default();
+        Self {
+            host,
+            peers,
+            spec,
+            committed,
+            voted,
+            is_voting,
+            is_unfit,
+            sync,
+            lease,
+            round_trip,
+            reads,
+        }
     }
 
     /// This validator's own answer. It has none until it has joined.
     pub fn answer(&self) -> Option<Progress> {
         let (voted, committed) = (self.voted.get().get()?, (self.committed)()?);
-        let sync_ms = self.sync.read(Delay::median).as_millis().try_into().unwrap_or(u16::MAX);
+        let sync = if self.is_unfit.get() { Duration::ZERO } else { self.sync.read(Delay::median) };
+        let sync_ms = sync.as_millis().try_into().unwrap_or(u16::MAX);
         Some(Progress { voted, committed, is_voting: self.is_voting.get(), sync_ms })
     }
 

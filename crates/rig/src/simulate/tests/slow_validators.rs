@@ -291,10 +291,13 @@ async fn assert_payments_go_on_once_a_needed_disk_is_slow(scene @ Scene(world): 
 
 #[test]
 fn payments_go_on_while_one_clock_is_slow_and_another_validators_disk_is() {
-    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
-        world.machines[3].ailments.lock().clock_ahead_ms = -600_000;
-        assert_payments_go_on_once_a_needed_disk_is_slow(scene).await;
-    });
+    for own_sync in [0, 60].map(Duration::from_millis) {
+        Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+            world.machines[3].ailments.lock().clock_ahead_ms = -600_000;
+            world.machines[3].ailments.lock().sync_delay = own_sync;
+            assert_payments_go_on_once_a_needed_disk_is_slow(scene).await;
+        });
+    }
 }
 
 /// Each finalization is quick, and ends the belief in the slow disk: `journal/bug-slow-disks-outlast-every-view.md`.
