@@ -85,39 +85,43 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 | Open, in whole or in part | |
 |---|---|
-| [bug-choice-drops-shared-history.md](bug-choice-drops-shared-history.md) | Choosing one of two chains took the history from before the fork off the network |
-| [bug-damaged-first-balances-stop-every-start.md](bug-damaged-first-balances-stop-every-start.md) | One flipped bit in `accounts.balances` stopped every start |
-| [bug-export-hides-a-damaged-last-block.md](bug-export-hides-a-damaged-last-block.md) | `export-state` left out a damaged last block, and said that there was none |
+| [bug-backlog-after-outage.md](bug-backlog-after-outage.md) | With two liars on full cores, an outage's backlog never cleared |
 | [bug-fast-clocks-stop-the-chain.md](bug-fast-clocks-stop-the-chain.md) | A moment of fast clocks stopped the chain for as long as they were fast by |
-| [bug-hot-sender-starved-under-overload.md](bug-hot-sender-starved-under-overload.md) | In a long overload a hot sender got a third of its connection, not half |
-| [bug-hung-disk-says-voting.md](bug-hung-disk-says-voting.md) | A validator whose disk hangs says `voting`, if the quorum needs it |
+| [bug-hot-sender-starved-under-overload.md](bug-hot-sender-starved-under-overload.md) | In a long overload a hot sender's fares expired while it had less than its half |
 | [bug-old-disk-signs-twice.md](bug-old-disk-signs-twice.md) | A validator on an old disk can sign twice if nobody that reports has its later votes |
 | [bug-older-fares-wait.md](bug-older-fares-wait.md) | After an outage, older fares waited at one gateway while newer ones passed |
-| [bug-overwritten-block-log.md](bug-overwritten-block-log.md) | A node whose block log is all overwritten stops at every start |
+| [bug-page-over-a-slow-downlink.md](bug-page-over-a-slow-downlink.md) | Over a slow link neither client ever got a large page |
 | [bug-python-share-under-overload.md](bug-python-share-under-overload.md) | Under lasting overload the Python client fell to a third of its share |
 | [bug-python-slow-uplink.md](bug-python-slow-uplink.md) | On a slow uplink, the Python client's backlog collapsed |
-| [bug-rolling-wipe.md](bug-rolling-wipe.md) | Wiping validators one at a time lost certified transfers on every node |
 | [bug-rust-client-slow-uplink.md](bug-rust-client-slow-uplink.md) | On a slow uplink the Rust client's backlog expired |
 | [bug-shared-connection.md](bug-shared-connection.md) | Behind one proxy, a back end's short expiries starved the tills |
+| [bug-slow-disks-let-a-leader-ration.md](bug-slow-disks-let-a-leader-ration.md) | On slow disks a lying leader can ration every lane, and keep its term |
 | [bug-slow-disks-outlast-every-view.md](bug-slow-disks-outlast-every-view.md) | Disks that were slow, but worked, stopped payments |
+| [bug-slow-return-under-full-blocks.md](bug-slow-return-under-full-blocks.md) | With a heavy burn and full blocks, a validator that was stopped for 20 s needs minutes to vote again |
 | [bug-tills-behind-a-router-close-one-another.md](bug-tills-behind-a-router-close-one-another.md) | At the bound on connections, tills behind one router closed one another |
+| [bug-unreadable-journal-stops-every-start.md](bug-unreadable-journal-stops-every-start.md) | One unreadable file in `data/votes`, or an unreadable `data/owner`, stops the node at every start |
 
 | Fixed | |
 |---|---|
 | [bug-account-unknown-on-a-liars-word.md](bug-account-unknown-on-a-liars-word.md) | One liar could have an account that exists called unknown |
 | [bug-admitted-while-behind.md](bug-admitted-while-behind.md) | Within its lease, a node admitted transfers while it was more than k blocks behind |
 | [bug-another-nodes-folder-is-destroyed.md](bug-another-nodes-folder-is-destroyed.md) | One start on another node's data folder destroyed it |
-| [bug-backlog-after-outage.md](bug-backlog-after-outage.md) | With two liars on full cores, an outage's backlog never cleared |
 | [bug-backlog-slows-its-own-draining.md](bug-backlog-slows-its-own-draining.md) | On full cores a backlog slowed its own draining, and fares expired |
 | [bug-backup-ignored.md](bug-backup-ignored.md) | A backup that was copied into a used data folder was partly ignored, and kept blocks were called pruned |
 | [bug-blocks-under-an-interval-apart.md](bug-blocks-under-an-interval-apart.md) | A term's first block could be less than an interval after its parent |
 | [bug-busy-strangers-slow-others.md](bug-busy-strangers-slow-others.md) | Busy strangers slowed a back end, and the feed |
 | [bug-cancelled-reads.md](bug-cancelled-reads.md) | A cancelled read gave back its permit, and went on |
+| [bug-choice-drops-shared-history.md](bug-choice-drops-shared-history.md) | Choosing one of two chains took the history from before the fork off the network |
 | [bug-client-avoids-an-honest-gateway.md](bug-client-avoids-an-honest-gateway.md) | Under overload the Rust client avoided an honest gateway, and lost part of its share |
 | [bug-client-tied-to-its-first-runtime.md](bug-client-tied-to-its-first-runtime.md) | The Rust client worked only in its first runtime |
+| [bug-damaged-first-balances-stop-every-start.md](bug-damaged-first-balances-stop-every-start.md) | One flipped bit in `accounts.balances` stopped every start |
+| [bug-damaged-opening-names-another-account.md](bug-damaged-opening-names-another-account.md) | A saved opening with one flipped bit named another owner's account |
+| [bug-damaged-payment-called-absent-from-an-export.md](bug-damaged-payment-called-absent-from-an-export.md) | `resolve --in-export` called a paid payment unpaid, if its file was damaged |
 | [bug-devnet-misleads.md](bug-devnet-misleads.md) | `devnet` said that it was running when it was not, and `pay` hid why no node answered |
 | [bug-dripping-gateway.md](bug-dripping-gateway.md) | In a full network, one certificate a block let a liar keep a client's other transfers |
 | [bug-eviction-logged-as-a-warning.md](bug-eviction-logged-as-a-warning.md) | The test of a healthy node's log failed on a busy machine |
+| [bug-expiry-behind-a-load-balancer.md](bug-expiry-behind-a-load-balancer.md) | Behind a load balancer the Rust client never learned of an expiry |
+| [bug-export-hides-a-damaged-last-block.md](bug-export-hides-a-damaged-last-block.md) | `export-state` left out a damaged last block, and said that there was none |
 | [bug-export-misses-the-last-block.md](bug-export-misses-the-last-block.md) | After a power cut, the last resort dropped the last certified block |
 | [bug-export-replaces-an-archive.md](bug-export-replaces-an-archive.md) | `export` replaced an earlier archive, and commands did not sync what they wrote |
 | [bug-export-state-writes-to-its-source.md](bug-export-state-writes-to-its-source.md) | `export-state` wrote to the folder that it read, and could end early in silence |
@@ -125,7 +129,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-failed-read-deletes.md](bug-failed-read-deletes.md) | One failed read was taken for damage, and the only copy was deleted |
 | [bug-failed-write-not-logged.md](bug-failed-write-not-logged.md) | A node that stopped for a failed write did not always log it as an error |
 | [bug-fares-example-believes-a-liar.md](bug-fares-example-believes-a-liar.md) | `fares.py` declined funded riders on one node's word, and could hang for good |
+| [bug-fares-example-closes-a-damaged-fare.md](bug-fares-example-closes-a-damaged-fare.md) | `fares.py` closed a paid fare as refused, if its saved bytes were damaged |
 | [bug-fares-example-keeps-faulty-rows.md](bug-fares-example-keeps-faulty-rows.md) | `fares.py` kept a faulty row for good |
+| [bug-fares-example-reads-a-torn-line.md](bug-fares-example-reads-a-torn-line.md) | `fares.py` charged a tap twice if its file was being appended to |
 | [bug-few-addresses-end-slow-requests.md](bug-few-addresses-end-slow-requests.md) | Twenty addresses ended every request that took over 2 s |
 | [bug-five-connections-shut-the-feed.md](bug-five-connections-shut-the-feed.md) | One address with five connections shut the feed and pages of blocks |
 | [bug-foreign-segment.md](bug-foreign-segment.md) | A file from another network's backup was served as this ledger |
@@ -136,8 +142,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-full-disk.md](bug-full-disk.md) | The runbook could not free a full disk, a stray name stopped every start, and a failed removal was ignored |
 | [bug-gateways-framed-after-a-choice.md](bug-gateways-framed-after-a-choice.md) | After a choice of one chain, a liar could frame honest gateways for a fork |
 | [bug-genesis-takes-an-account.md](bug-genesis-takes-an-account.md) | Whoever assembled a genesis could take any account |
+| [bug-guessed-budget-never-tried.md](bug-guessed-budget-never-tried.md) | Among many slow validators, one gateway could never use the room that the others left |
+| [bug-half-finished-eviction.md](bug-half-finished-eviction.md) | An eviction that half of the validators had voted for stalled the chain for 4 s |
+| [bug-header-repairs-crawl.md](bug-header-repairs-crawl.md) | Damaged headers were repaired at one a second, and a failed comparison of chains began again |
 | [bug-history-pruned-by-default.md](bug-history-pruned-by-default.md) | By default, every block was gone after 12 minutes |
 | [bug-honest-http2-clients-meet-the-bounds.md](bug-honest-http2-clients-meet-the-bounds.md) | Two of the bounds on connections caught honest HTTP/2 clients |
+| [bug-hung-disk-says-voting.md](bug-hung-disk-says-voting.md) | A validator whose disk hung said `voting`, if the quorum needed it |
 | [bug-idle-connections-use-up-files.md](bug-idle-connections-use-up-files.md) | Idle connections ended a node that could open few files |
 | [bug-idle-payers-shut-out-newcomers.md](bug-idle-payers-shut-out-newcomers.md) | Idle tills that had paid shut a gateway to every new till |
 | [bug-index-grows.md](bug-index-grows.md) | The index of blocks grew in memory by 46 MB a day |
@@ -148,7 +158,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-last-resort-drops-payments.md](bug-last-resort-drops-payments.md) | The last resort left certified payments out of the new balances |
 | [bug-late-follower-is-not-heard.md](bug-late-follower-is-not-heard.md) | Validators that waited for `begin` never noticed a follower that was started later |
 | [bug-late-starter-stops-the-chain.md](bug-late-starter-stops-the-chain.md) | A validator that first started late was taken for a wiped one, and a launch could stop for good |
+| [bug-liar-delays-proofs-of-freshness.md](bug-liar-delays-proofs-of-freshness.md) | A liar that signed the next height delayed every proof of freshness by a block |
 | [bug-liar-floods-the-log.md](bug-liar-floods-the-log.md) | One liar could write 28 GB a day to every node's log |
+| [bug-liar-sets-the-bound.md](bug-liar-sets-the-bound.md) | A liar could set the leaders' bound, by leaving a slow validator behind |
 | [bug-light-client-waits-under-overload.md](bug-light-client-waits-under-overload.md) | Under overload, a light client now and then waited over its three blocks |
 | [bug-live-backup-cuts-a-file.md](bug-live-backup-cuts-a-file.md) | A snapshot of a running follower, copied into `data/`, cut the newest file of blocks short |
 | [bug-lone-validator.md](bug-lone-validator.md) | A validator that was started alone served no block, and export-state left files that the node could not open |
@@ -156,24 +168,29 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-one-batch-is-overfull.md](bug-one-batch-is-overfull.md) | One liar's legal batch made every honest block overfull, and stopped the chain |
 | [bug-one-gateway-starves-on-an-idle-network.md](bug-one-gateway-starves-on-an-idle-network.md) | On an idle network, half of a backlog that was sent through one gateway expired |
 | [bug-open-requests-fill-memory.md](bug-open-requests-fill-memory.md) | One anonymous connection made a node hold gigabytes |
+| [bug-other-chains-follower-releases-blocks.md](bug-other-chains-follower-releases-blocks.md) | A follower that returned on the other chain made validators prune their only copies |
 | [bug-outage-prunes-history.md](bug-outage-prunes-history.md) | After an outage longer than the retention, all earlier blocks were pruned at once |
 | [bug-overloaded-alert.md](bug-overloaded-alert.md) | The `Overloaded` alert missed the HTTP server's refusals |
+| [bug-overwritten-block-log.md](bug-overwritten-block-log.md) | A node whose block log was all overwritten stopped at every start |
 | [bug-paused-pay-overwrites.md](bug-paused-pay-overwrites.md) | A paused `pay` overwrote a later payment under the same name |
 | [bug-pay-exit-codes.md](bug-pay-exit-codes.md) | `pay` said "failed" of a payment that it made |
 | [bug-pay-on-slow-blocks.md](bug-pay-on-slow-blocks.md) | `pay` could not pay where blocks were over 5 s apart |
 | [bug-payment-in-doubt-after-a-new-genesis.md](bug-payment-in-doubt-after-a-new-genesis.md) | After a new genesis, nobody could show that a payment was unpaid, or check the export |
 | [bug-proxy-not-favoured.md](bug-proxy-not-favoured.md) | A listed proxy's HTTP/2 connection was closed for strangers, though its clients paid |
+| [bug-pruned-during-a-repair.md](bug-pruned-during-a-repair.md) | A node that prunes nothing said `pruned` of transfers in a block that it was repairing |
 | [bug-python-backlog-out-of-order.md](bug-python-backlog-out-of-order.md) | The Python client's backlog did not drain oldest first |
 | [bug-python-cookies-and-redirections.md](bug-python-cookies-and-redirections.md) | One liar made the Python client raise or fail, with a redirection or cookies |
 | [bug-python-silent-neighbours.md](bug-python-silent-neighbours.md) | With f nodes silent side by side, the Python client let a payment expire |
 | [bug-python-sixty-four-calls.md](bug-python-sixty-four-calls.md) | 64 riders without funds stopped a Python client |
 | [bug-python-sockets-and-read-copies.md](bug-python-sockets-and-read-copies.md) | The Python client leaked sockets, and copied a slow read until none finished |
+| [bug-python-threads-share-a-spec.md](bug-python-threads-share-a-spec.md) | Python threads that shared a `ChainSpec` could fail to verify a true proof |
 | [bug-refused-but-paid.md](bug-refused-but-paid.md) | The clients called a paid transfer `Refused` |
 | [bug-repeats-used-up.md](bug-repeats-used-up.md) | Twenty addresses used up a gateway's repeats, and held a fare back |
 | [bug-requests-delay-votes.md](bug-requests-delay-votes.md) | Three megabytes of anonymous requests stopped the chain |
 | [bug-returning-node-joins-another-chain.md](bug-returning-node-joins-another-chain.md) | A node that returned after its heights were pruned joined another chain, and served both as one ledger |
 | [bug-reused-id-unknown.md](bug-reused-id-unknown.md) | A settled transfer was briefly unknown while its id was used again |
 | [bug-rolling-restart-shuts-every-lane.md](bug-rolling-restart-shuts-every-lane.md) | A rolling restart by the guide shut every lane at once |
+| [bug-rolling-wipe.md](bug-rolling-wipe.md) | Wiping validators one at a time lost certified transfers on every node |
 | [bug-rust-client-copies-slow-reads.md](bug-rust-client-copies-slow-reads.md) | The Rust client copied a slow read until none finished |
 | [bug-rust-client-fast-clock.md](bug-rust-client-fast-clock.md) | With a fast clock, the Rust client stopped offering a live transfer |
 | [bug-rust-client-silent-neighbours.md](bug-rust-client-silent-neighbours.md) | With f nodes silent side by side, `tollway pay` let payments expire |
@@ -182,6 +199,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-silent-backlog.md](bug-silent-backlog.md) | The Rust client fell silent with a full backlog |
 | [bug-silent-connections.md](bug-silent-connections.md) | A stranger's silent connections shut every gateway |
 | [bug-slow-leaders-starve-fares.md](bug-slow-leaders-starve-fares.md) | Slow leaders starved fares while blocks were half full |
+| [bug-slow-peers-hold-up-a-refill.md](bug-slow-peers-hold-up-a-refill.md) | A peer that was down, or a liar that was just in time, held up a wiped validator |
 | [bug-slow-readers-hold-memory.md](bug-slow-readers-hold-memory.md) | A liar that read slowly held up to a gigabyte of an honest node's memory |
 | [bug-slow-validator-says-voting.md](bug-slow-validator-says-voting.md) | A validator with a slow disk fell ever further behind, and said that it was voting |
 | [bug-small-blocks-leave-lanes-out.md](bug-small-blocks-leave-lanes-out.md) | With very small blocks a lane was left out of 76 in a row |
@@ -189,6 +207,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-snapshots-wait-for-a-follower.md](bug-snapshots-wait-for-a-follower.md) | While a follower was down, validators skipped most snapshots, and so pruned little |
 | [bug-stale-balance-called-verified.md](bug-stale-balance-called-verified.md) | One liar could pass off an old balance, or a false receipt, as verified |
 | [bug-stale-node-signs-absence.md](bug-stale-node-signs-absence.md) | A node that was behind called a miscopied payment expired |
+| [bug-stalled-pay-pays-twice.md](bug-stalled-pay-pays-twice.md) | A `pay` that stalled while saving its new file paid a second time |
+| [bug-statement-claims-blocks-past-its-end.md](bug-statement-claims-blocks-past-its-end.md) | A statement with `until_height` claimed blocks whose lines it left out |
 | [bug-statement-flipped-bit.md](bug-statement-flipped-bit.md) | One flipped bit made a follower give a short statement as complete, or crash at every start |
 | [bug-statement-skips-lines.md](bug-statement-skips-lines.md) | A statement skipped lines between two honest followers |
 | [bug-statements-of-another-chain.md](bug-statements-of-another-chain.md) | A follower that lost its blocks went on serving the statements of the chain that it had been on |
@@ -200,5 +220,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-truncated-keys-kill-silently.md](bug-truncated-keys-kill-silently.md) | A `cp` over `accounts.keys` killed the node with no message |
 | [bug-uncommitted-blocks-pile-up.md](bug-uncommitted-blocks-pile-up.md) | While nothing could commit, blocks and open files piled up without bound |
 | [bug-unfunded-scout.md](bug-unfunded-scout.md) | Two riders without funds let one bad gateway expire a whole batch |
+| [bug-upgrade-leaves-payments-in-doubt.md](bug-upgrade-leaves-payments-in-doubt.md) | After an upgrade, the old validator that the guide said to keep could resolve no payment |
 | [bug-waiting-feed-requests-outgrow-their-charge.md](bug-waiting-feed-requests-outgrow-their-charge.md) | Requests that waited for the feed held far more than they were charged |
 | [bug-zeroed-key-signs-anything.md](bug-zeroed-key-signs-anything.md) | A zeroed page of `accounts.keys` let anyone sign for its accounts |

@@ -270,19 +270,22 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `a_dead_leader_is_soon_complained_of_though_the_last_syncs_were_very_slow`, which is new | Demanded a complaint | As `…soon_evicted…` it also demands the eviction | It passed while real nodes still waited | Accepted |
 | `known_bug_a_validator_that_is_not_heard_says_that_it_votes`, `known_bug_payments_stop_while_every_sync_takes_a_second` and `known_bug_a_connection_is_charged_only_for_what_its_table_can_keep` | Expected to fail | Renamed, and must pass | Fixed | Accepted. The bodies are the same or stricter |
 | `use_key`, in the two tests of damaged keys | One transfer reached the validator in a peer's batch | 20 do, one after another | [The validator need not check any one](bug-test-expects-a-key-to-be-used.md) | Accepted. The assertions are the same. A node that noticed only some of the batches that it checks could now pass, and the failure becomes unlikely, not impossible |
-| `known_bug_a_choice_keeps_the_shared_history…` | Expected to fail: block 1 is served after 150 more blocks | Renamed. It waits for the gap to begin above the shared blocks, stops their holder, and compares every hash | Fixed. A count of blocks is a speed | Not yet checked. |
-| `damaged_first_balances_stop_only_a_node_without_a_snapshot…` and `known_bug_a_node_with_damaged_first_balances…` | The first demanded that a node without a snapshot ends | One test, in which both nodes come to vote, and the log has the advice | The first pinned the bug | Not yet checked. |
-| `files_that_do_not_belong_to_genesis_are_refused` | Two kinds of wrong `accounts.balances` end the node | Moved to `first_balances_that_do_not_belong_to_genesis_are_not_used…`: four nodes say so, do not vote, and begin once the file is right | It pinned the bug | Not yet checked. |
-| `known_bug_a_node_whose_block_log_is_all_overwritten_starts` | Expected to fail: alone, it answers | Renamed. Among its peers it votes and has block 1 again, also with all of `data` overwritten | Fixed | Not yet checked. |
-| `known_bug_a_round_that_brings_nothing…` and `known_bug_a_liar_that_gives_one_header…` | Expected to fail | Renamed, with the same bounds. The second's chatter moved to the testbed | Fixed | Not yet checked. |
-| `test_known_bug_under_lasting_overload_the_client_gets_a_fair_share`, and its file `test_share.py` | Real nodes. Expected to fail, not strictly, and skipped on a slow machine | `test_under_lasting_overload_the_client_gets_a_fair_share`, against a model of full gateways in virtual time. The same 80%, in seven cases, and it must pass | [It could fail nothing](bug-python-share-under-overload.md), and on real nodes the share moves with the machine's load | Not yet checked. |
-| `test_known_bug_a_backlog_is_paid_though_every_request_takes_seconds_to_connect` and `test_known_bug_a_liar_that_refuses_rows_unread_does_not_take_a_slow_link` | Expected to fail. The model of the link closed an idle connection after 5 s | Renamed, and must pass. The model closes one when the client's transport is told to | Fixed. The 5 s were the transport's default, which the fix changes | Not yet checked. |
-| `test_what_a_full_network_refused_is_sent_again_oldest_first_one_request_at_a_time` | | Also sets `PORTION_INTERVALS` to 600 | A full node now gets its next request after a time even if the last is unanswered, which a stalled machine could reach | Not yet checked. |
-| `known_bug_a_validator_whose_disk_hangs…` | Expected to fail. One hang of an hour, to be shown within 50 s | Renamed, and must pass. Eight hangs of 30 s, each to be shown within 15 s, and then a payment | [Fixed](bug-hung-disk-says-voting.md). The hang has to end for the recovery to be checked | Not yet checked. |
-| `known_bug_payments_stop_while_a_liar_never_finalizes…` | Expected to fail | Renamed, and must pass. The body is the same | [Fixed, but for a first pause](bug-slow-disks-outlast-every-view.md), which has a new such test | Not yet checked. |
-| `validators_that_restart_just_as_a_repeated_block_commits_go_on` | The outage lasted 30 s | It lasts until 32 blocks are uncommitted, and 30 s more | Leaders no longer run ahead, so 30 s might not have led to a repeat | Not yet checked. |
-| The rig's `false-freshness` liar | Every signed height had a bad signature | One in four has. The rest are false and validly signed | [It tested little](bug-liar-delays-proofs-of-freshness.md) | Not yet checked. |
-| `Scene::submit`, in the simulated tests of slow validators | A fare that was ordered between two tries was `duplicate` for good, and counted as unpaid | Its certificate is then looked up | `payments_go_on_while_every_quorum_has_a_very_slow_disk` failed once other random numbers were drawn, with its fare ordered after 3 s. Seed 9 did so before. Seeds, deadlines and the demand for a certificate are the same | Not yet checked. |
-| `known_bug_a_backlog_crosses_a_link_that_is_too_slow_for_the_least_window` | Expected to fail, at 140 rows a second | Renamed, and must pass. Also at 110 and 180, and with a silent node | Fixed | Not yet checked. |
-| `test_known_bug_two_liars_that_refuse_rows_unread_do_not_take_the_slowest_link`, which is new | Expected to fail | Renamed, and must pass | It passes, as do 60 other seeds, since a small network's idle connections are closed after 5 s again | Not yet checked. |
-| `a_label_that_cannot_be_read_is_written_again`, `a_journal_that_cannot_be_read_is_kept_aside_whole_and_no_mark_vouches_for_the_next` | Passed | Two `known_bug_` tests, for the label and the journal | [Their fix was undone](bug-unreadable-journal-stops-every-start.md) | Not yet checked. |
+| `known_bug_a_choice_keeps_the_shared_history…` | Expected to fail: block 1 is served after 150 more blocks | Renamed. It waits for the gap to begin above the shared blocks, stops their holder, and compares every hash | Fixed. A count of blocks is a speed | Accepted. It demands every shared hash with their holder stopped, where it demanded block 1. |
+| `damaged_first_balances_stop_only_a_node_without_a_snapshot…` and `known_bug_a_node_with_damaged_first_balances…` | The first demanded that a node without a snapshot ends | One test, in which both nodes come to vote, and the log has the advice | The first pinned the bug | Accepted. The dropped demand was the bug, and the advice is still demanded. |
+| `files_that_do_not_belong_to_genesis_are_refused` | Two kinds of wrong `accounts.balances` end the node | Moved to `first_balances_that_do_not_belong_to_genesis_are_not_used…`: four nodes say so, do not vote, and begin once the file is right | It pinned the bug | Accepted. Both kinds of damage moved unchanged, and wrong balances must still never be used. |
+| `known_bug_a_node_whose_block_log_is_all_overwritten_starts` | Expected to fail: alone, it answers | Renamed. Among its peers it votes and has block 1 again, also with all of `data` overwritten | Fixed | Accepted. It demands more, of two kinds of damage. |
+| `known_bug_a_round_that_brings_nothing…` and `known_bug_a_liar_that_gives_one_header…` | Expected to fail | Renamed, with the same bounds. The second's chatter moved to the testbed | Fixed | Accepted. The bounds are the same. |
+| `test_known_bug_under_lasting_overload_the_client_gets_a_fair_share`, and its file `test_share.py` | Real nodes. Expected to fail, not strictly, and skipped on a slow machine | `test_under_lasting_overload_the_client_gets_a_fair_share`, against a model of full gateways in virtual time. The same 80%, in seven cases, and it must pass | [It could fail nothing](bug-python-share-under-overload.md), and on real nodes the share moves with the machine's load | Accepted. The old test could fail nothing, and the new one keeps 80% and fails on the old code. No test now runs it on real nodes. |
+| `test_known_bug_a_backlog_is_paid_though_every_request_takes_seconds_to_connect` and `test_known_bug_a_liar_that_refuses_rows_unread_does_not_take_a_slow_link` | Expected to fail. The model of the link closed an idle connection after 5 s | Renamed, and must pass. The model closes one when the client's transport is told to | Fixed. The 5 s were the transport's default, which the fix changes | Accepted. The bodies are the same, and both fail on the old code. |
+| `test_what_a_full_network_refused_is_sent_again_oldest_first_one_request_at_a_time` | | Also sets `PORTION_INTERVALS` to 600 | A full node now gets its next request after a time even if the last is unanswered, which a stalled machine could reach | Accepted, but not as strict: one request at a time now holds only with the clock off, since the fix gives that rule up. No test asserts the order with the real setting. |
+| `known_bug_a_validator_whose_disk_hangs…` | Expected to fail. One hang of an hour, to be shown within 50 s | Renamed, and must pass. Eight hangs of 30 s, each to be shown within 15 s, and then a payment | [Fixed](bug-hung-disk-says-voting.md). The hang has to end for the recovery to be checked | Accepted. The limit fell from 50 s to 15 s, and it demands more. It hangs the whole disk only. |
+| `known_bug_payments_stop_while_a_liar_never_finalizes…` | Expected to fail | Renamed, and must pass. The body is the same | [Fixed, but for a first pause](bug-slow-disks-outlast-every-view.md), which has a new such test | Accepted. Only the name and `should_panic` changed. Its first pause has a `known_bug_` test of its own. |
+| `validators_that_restart_just_as_a_repeated_block_commits_go_on` | The outage lasted 30 s | It lasts until 32 blocks are uncommitted, and 30 s more | Leaders no longer run ahead, so 30 s might not have led to a repeat | Accepted. It adds a wait, and keeps every check. |
+| The rig's `false-freshness` liar | Every signed height had a bad signature | One in four has. The rest are false and validly signed | [It tested little](bug-liar-delays-proofs-of-freshness.md) | Accepted. Bad signatures remain, and three signed lies are added. |
+| `Scene::submit`, in the simulated tests of slow validators | A fare that was ordered between two tries was `duplicate` for good, and counted as unpaid | Its certificate is then looked up | `payments_go_on_while_every_quorum_has_a_very_slow_disk` failed once other random numbers were drawn, with its fare ordered after 3 s. Seed 9 did so before. Seeds, deadlines and the demand for a certificate are the same | Accepted. A duplicate counts only if its look-up gives a certificate. |
+| `known_bug_a_backlog_crosses_a_link_that_is_too_slow_for_the_least_window` | Expected to fail, at 140 rows a second | Renamed, and must pass. Also at 110 and 180, and with a silent node | Fixed | Accepted as stricter, by two checkers. One rejected the reason: on real nodes it is not fixed. So the bug is open again, with a new `known_bug_` test. |
+| `test_known_bug_two_liars_that_refuse_rows_unread_do_not_take_the_slowest_link`, which is new | Expected to fail | Renamed, and must pass | It passes, as do 60 other seeds, since a small network's idle connections are closed after 5 s again | Accepted. Only the name and the mark changed. |
+| `a_label_that_cannot_be_read_is_written_again`, `a_journal_that_cannot_be_read_is_kept_aside_whole_and_no_mark_vouches_for_the_next` | Passed | Two `known_bug_` tests, for the label and the journal | [Their fix was undone](bug-unreadable-journal-stops-every-start.md) | Accepted. Both went with the code that they tested. The `known_bug_` test of the journal is weaker, since it fails reads below the process. |
+| `known_bug_an_export_notices_that_the_log_has_been_cut_back…` | Expected to fail: some later commit is known | Renamed. It also deletes the files, and demands the certified height and `leaves_out_transfers` | [Fixed](bug-export-hides-a-damaged-last-block.md) | Accepted as stricter. |
+| `a_validator_holds_nothing_for_a_follower_on_account…` | | Its follower also serves headers | [Validators now ask for them](bug-other-chains-follower-releases-blocks.md) | Accepted. The cases and the expected values are the same. |
+| The planted bug `stallers-asked-again` | Forgot who had stalled | Also turns off the preference for quick peers | That preference covers for the first fault | Noted by a checker: it no longer shows that the first alone is caught. |

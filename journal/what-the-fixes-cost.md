@@ -32,10 +32,10 @@ What clients sign is unchanged, all that they verified still holds, and genesis 
 |---|---|
 | Between nodes, now version 3 | Long terms. A leader may propose the last block again, so a finalization's view can be later than its header's. New requests about history, ancestors, first starts and signed heights. Answers for the lease say how slow the disk is. The block after a `choice` has another hash |
 | The block log, now format 4 | Its files are tied to their network, and its index is paged |
-| `data/` | New: `owner`, `not-voted/`, `debuts/`, `headers/` and `votes-set-aside-N/`. The index of statements has a new layout |
+| `data/` | New: `owner`, `blocks-label/`, `not-voted/`, `debuts/`, `headers/` and `votes-set-aside-N/`. The index of statements has a new layout |
 | A node's folder | `keygen` leaves `key-is-new` |
 | `export-state` | The second column is `exported_balance`, and `proof.json` has `leaves_out_transfers` |
-| A saved payment | It keeps `signer`, and an opening `opened` |
+| A saved payment | It keeps `signer`, and an opening `opened` with its checksum |
 | The API | New: `GET /v1/freshness`, and `lane_open` in the status. `/v1/certificates` answers `unknown_account` for an unknown sender |
 
 ## Defaults and behaviour
@@ -43,7 +43,7 @@ What clients sign is unchanged, all that they verified still holds, and genesis 
 | What | Was | Is |
 |---|---|---|
 | `retention` | 12 minutes | For ever. Pruning waits for a listed follower, and takes statements with it |
-| A payment's wait | | One more round trip to a quorum, and one more sync |
+| A payment's wait | | One more round trip to a quorum, and two more syncs side by side, of the log and of the header |
 | A wiped validator | Voted, and then fetched its history | Fetches it first |
 | `join` | Took any genesis | Needs the operator's own accounts, the validators' cards, and the fees if they are not the defaults. A copied or kept key needs `--first-time` |
 | `export` | Replaced an archive | Refuses |
@@ -53,6 +53,9 @@ What clients sign is unchanged, all that they verified still holds, and genesis 
 | The rolling restart's last step | Waited for `voting` | Also for `lane_open`, which takes 4 s more |
 | Headers | Pruned with their blocks | Kept for good: 52 MB a day |
 | A leader's bound, on disks slower than about 20 ms a sync | Seven of the validator's own syncs | Up to 32 of the quorum's |
+| A leader | | Builds on at most one block that is not finalized |
+| Wrong `accounts.balances`, with no snapshot | The node exited | It waits for a peer's snapshot, and says so |
+| A statement with `until_height` | Claimed every block of the index | Claims none beyond that height |
 | Clients' threads | | Have the priority of execution, so the API answers more slowly on full cores |
 | A client's first burst | Sent at once | Begins with 1,024 rows in Rust, and 256 in Python |
 | The Python client | Followed proxy variables | Ignores them |
