@@ -1,10 +1,10 @@
-//! One submitter among four nodes whose every answer a test gives, with blocks of 500 ms.
+//! One submitter among nodes whose every answer a test gives, with blocks of 500 ms.
 
 use std::{sync::Arc, time::Duration};
 
-use tollway_client::{Answer, Policy, submitter::*};
+use tollway_client::{Answer, Outcome, Policy, submitter::*};
 use tollway_protocol::{
-    AccountId, Certificate, ChainSpec, Code, Position, SignedTransfer, Timestamp,
+    Absence, AccountId, Certificate, ChainSpec, Code, Position, SignedTransfer, Timestamp,
     stream::{Refusal, Row},
 };
 
@@ -15,28 +15,39 @@ const FIRST_RIDER: u32 = 1000;
 pub struct ByHand {
     pub submitter: Submitter<u64>,
     pub ms: u64,
+    /// The fares that are known to have expired.
+    pub expired: Vec<u32>,
     /// The submitter checks no proof, so one serves for all.
     proof: (Position, Arc<Certificate>),
+    absence: Absence,
 }
 
 /// A request, with the numbers of its fares.
 pub struct Sent {
     pub id: RequestId,
     pub node: usize,
+    pub kind: Kind,
     pub fares: Vec<u32>,
 }
 
 impl ByHand {
+    /// Among four nodes.
     pub fn new(seed: u64) -> Self {
-        let mut chain = Chain::new(4);
+        Self::knowing(4, 4, seed)
+    }
+
+    /// It knows only so many `nodes` of the `validators`.
+    pub fn knowing(nodes: usize, validators: u16, seed: u64) -> Self {
+        let mut chain = Chain::new(validators);
         let signed = chain.payment(AccountId(1), Timestamp(0));
         chain.commit(Timestamp(0), vec![(vec![signed], vec![])]);
         let (position, mut genesis) =
             (chain.position(&signed).unwrap(), chain.spec.genesis().clone());
         genesis.rules.block_interval_ms = 500;
         let spec = Arc::new(ChainSpec::new(genesis).unwrap());
-        let submitter = Submitter::new(spec, 4, &Policy::default(), seed);
-        Self { submitter, ms: 0, proof: (position, chain.certificate(position).into()) }
+        let submitter = Submitter::new(spec, nodes, &Policy::default(), seed);
+        let proof = (position, chain.certificate(position).into());
+        Self { submitter, ms: 0, expired: vec![], proof, absence: chain.absence(0, &[signed]) }
     }
 
     /// Each fare has its own rider, and expires its number of milliseconds after `expiry_ms`.
@@ -62,8 +73,12 @@ impl ByHand {
         self.submitter.poll(self.now());
         let number = |signed: &SignedTransfer| signed.transfer.from.0 - FIRST_RIDER;
         let sent = |action| match action {
-            Action::Send { id, node, transfers, .. } => {
-                Some(Sent { id, node, fares: transfers.iter().map(number).collect() })
+            Action::Send { id, node, kind, transfers, .. } => {
+                Some(Sent { id, node, kind, fares: transfers.iter().map(number).collect() })
+            }
+            Action::Done { ticket, outcome: Outcome::Expired { .. }, .. } => {
+                self.expired.push(ticket as u32);
+                None
             }
             _ => None,
         };
@@ -88,6 +103,11 @@ impl ByHand {
         let (positions, certificate) = (vec![self.proof.0], self.proof.1.clone());
         let answer = Answer::Certified { rows: vec![row], positions, certificate };
         self.submitter.on_answer(self.now(), id, answer);
+    }
+
+    pub fn call_absent(&mut self, id: RequestId, row: Row, validator: u16) {
+        let absence = Some(Absence { validator, ..self.absence });
+        self.submitter.on_answer(self.now(), id, Answer::Expired { rows: vec![row], absence });
     }
 
     pub fn overload(&mut self, id: RequestId) {

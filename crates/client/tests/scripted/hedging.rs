@@ -62,7 +62,7 @@ fn in_a_full_network_a_node_with_a_long_queue_keeps_its_share_of_the_requests() 
                 20_020 => client.end(first.id, End::Finished),
                 _ => {}
             }
-            for Sent { id, node, fares } in client.step() {
+            for Sent { id, node, fares, .. } in client.step() {
                 requests[node] += if client.ms > 20_020 { fares.len() } else { 0 };
                 if fares == [1000] { client.certify(id, 0) } else { client.overload(id) }
             }
@@ -125,7 +125,7 @@ fn in_a_full_network_a_node_that_only_drips_certificates_does_not_keep_a_request
         }
         client.hand_over(Kind::Submit, next_fare..next_fare + 20, MINUTE_MS);
         next_fare += 20;
-        for Sent { id, node, fares } in client.step() {
+        for Sent { id, node, fares, .. } in client.step() {
             client.state_queue(id, 1000);
             client.accept(id);
             if node != dripped.node {
@@ -156,7 +156,7 @@ fn in_a_full_network_a_liar_that_keeps_the_pace_holds_chosen_fares_for_at_most_h
         }
         client.hand_over(Kind::Submit, next_fare..next_fare + 20, LIFE_MS + client.ms);
         next_fare += 20;
-        for Sent { id, node, fares } in client.step() {
+        for Sent { id, node, fares, .. } in client.step() {
             client.state_queue(id, 1000);
             client.accept(id);
             for (row, fare) in (0..).zip(fares) {

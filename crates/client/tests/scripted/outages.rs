@@ -1,0 +1,44 @@
+//! Nodes that fall silent, all for a while or most for good, and the fares that can still be paid.
+
+use crate::{
+    by_hand::ByHand,
+    link::{LIFE_MS, Link},
+};
+
+/// Half a megabit, of which the fares take a third. `journal/bug-rust-client-jams-after-an-outage.md`.
+#[test]
+#[should_panic(expected = "fares that came after the outage are unpaid")]
+fn known_bug_a_slow_link_carries_new_fares_again_after_an_outage_of_more_than_a_fares_life() {
+    const RATE: u64 = 182;
+
+    let mut link = Link::new(ByHand::new(0), 4, 550.0);
+    link.run(2000, RATE);
+    link.nodes.iter_mut().for_each(|node| node.is_paused = true);
+    link.run(27_000, RATE);
+    link.nodes.iter_mut().for_each(|node| node.is_paused = false);
+    link.run(21_000, RATE);
+    link.run(LIFE_MS, 0);
+    let unpaid = link.unpaid(40_000..50_000);
+    assert!(unpaid == 0, "{unpaid} fares that came after the outage are unpaid");
+}
+
+/// `journal/bug-rust-client-among-mostly-silent-nodes.md`.
+#[test]
+#[should_panic(expected = "fares never reached the node that answers")]
+fn known_bug_a_backlog_is_paid_through_the_only_one_of_three_known_nodes_that_answers() {
+    for seed in 0..10 {
+        let mut link = Link::new(ByHand::knowing(3, 7, seed), 3, 1e6);
+        link.nodes[0].delay_ms = 300;
+        link.nodes[1..].iter_mut().for_each(|node| node.is_paused = true);
+        for _ in 0..12 {
+            link.offer(1000);
+            link.run(20, 0);
+        }
+        link.run(LIFE_MS, 0);
+        let unpaid = link.unpaid(0..LIFE_MS);
+        assert!(
+            unpaid == 0,
+            "{unpaid} fares never reached the node that answers, with seed {seed}"
+        );
+    }
+}
