@@ -22,5 +22,5 @@ descendant on the other chain, the new follower has them but no certificate for 
 `a_choice_keeps_the_shared_history_though_the_chosen_chain_has_lost_its_beginning`, once a `known_bug_` test, runs the second case, and
 `after_a_choice_just_the_shared_blocks_are_taken_from_a_holder_of_the_other_chain` tries it with the fork at several heights.
 
-A tester who read that last fix saw that a liar could serve the last few shared headers without their finalizations, which no descendant makes up for below a gap. A node now asks for those again,
+A tester who read that last fix saw that a liar could serve the last few shared headers without their finalizations, which no descendant makes up for below a gap. A node now looks below one gap each second, and asks for those again,
 at the cost of a request a second if nobody has them: `the_last_blocks_below_a_gap_get_their_proofs_however_few_came_without`.

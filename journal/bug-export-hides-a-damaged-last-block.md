@@ -15,7 +15,7 @@ The export now also goes by the highest header in `data/headers`. That file was 
 Two more testers made that file unreadable too, or zeroed its end, and the export was silent again. It now goes by the length of the file alone.
 
 **Cost.** One more sync for each block, at the same time as the log's. The export reads the newest file twice. A file with no sound record has to be moved aside first, even if it is old, or a power cut tore its first write.
-A power cut can keep the header and lose the commit. The export then names a block that is committed, but that this node never certified. If both files are cut short or deleted, nothing is left to show it but another node's export.
+Junk at the end of `data/headers` makes it name blocks that never were, until that file is moved aside. A power cut can keep the header and lose the commit. The export then names a block that is committed, but that this node never certified. If both files are cut short or deleted, nothing is left to show it but another node's export.
 
 **Tests.** `no_flipped_bit_hides_the_last_commit_from_a_command_that_only_looks`, `a_command_that_only_looks_refuses_a_log_with_a_file_of_which_nothing_is_left` and `a_label_that_cannot_be_read_is_named`, in `crates/node/src/store/tests/loading.rs`.
 `an_export_notices_that_the_logs_files_were_cut_back_or_deleted`, which was `known_bug_an_export_notices_that_the_log_has_been_cut_back_to_its_files_headers`, `the_file_shows_how_far_the_chain_went_though_its_end_is_damaged`, and `a_commit_that_clients_may_have_heard_of_outlives_a_power_cut`.

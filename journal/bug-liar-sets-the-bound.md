@@ -6,7 +6,7 @@ Found by an independent tester. It broke the rule in `docs/leaders.md` that liar
 
 **Cause.** The bound goes by the slowest disk of the quickest quorum, and only voters counted. The liar's votes left the slow validator behind, so the liar's own figure completed the quorum.
 
-**Fix.** A validator that is not voting counts too, if its disk explains that: its syncs take 40 ms or more (`Lease::syncs`). One whose clock is behind, whose disk hangs or that is unheard gives its figure as 0, and so does not count.
+**Fix.** A validator that is not voting counts too, if its disk explains that: its syncs take 40 ms or more (`Lease::syncs`). One that is not voting for any other reason than being left behind gives its figure as 0, and so does not count.
 
 **A bug that this fix caused.** At first every validator that answered counted. An independent tester showed that one with a slow clock and a quick disk then hid the slow disk that the quorum needed,
 and 92 fares of 100 expired. A second showed that guessing the reason from the figure was not enough: with its own syncs at 60 ms, 45 fares of 70 expired against 10. So the validator itself now says.

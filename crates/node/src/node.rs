@@ -521,7 +521,8 @@ impl Node {
             let is_voting = self.is_voting(&chain, ordered_height(&chain, &self.store));
             drop(chain);
             self.freshness.is_voting.set(is_voting);
-            self.freshness.is_unfit.set(self.standing.is_unfit());
+            let is_left_behind = self.standing.hindrance() == Some(Hindrance::LeftBehind);
+            self.freshness.is_unfit.set(!is_voting && !is_left_behind);
             metrics.voting.set(is_voting.into());
             let clock_behind = self.standing.clock_behind().unwrap_or_default();
             metrics.clock_behind_ms.set(clock_behind.as_millis() as i64);

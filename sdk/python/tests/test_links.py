@@ -312,8 +312,7 @@ def test_a_page_gets_more_time_for_as_long_as_it_is_arriving() -> None:
             runner.run(read(11))
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError)
-def test_known_bug_copies_do_not_crowd_out_a_page_that_is_arriving(run: Run) -> None:
+def read_a_slow_page(run: Run, listed: int) -> None:
     async def story(_payer: Payer) -> None:
         link = asyncio.Lock()
 
@@ -325,8 +324,16 @@ def test_known_bug_copies_do_not_crowd_out_a_page_that_is_arriving(run: Run) -> 
                 yield chunk
 
         transport = httpx.MockTransport(lambda _: httpx.Response(200, content=body()))
-        for listed in (1, 4):
-            nodes = [Node(SPEC, transport, url) for url in URLS[:listed]]
-            assert await Reader(Endpoints(nodes, SPEC.rules)).read("feed", {}, int, 30) == 1
+        nodes = [Node(SPEC, transport, url) for url in URLS[:listed]]
+        assert await Reader(Endpoints(nodes, SPEC.rules)).read("feed", {}, int, 30) == 1
 
     run(Link(100, 0.01, {}), 1, story)
+
+
+def test_a_slow_page_arrives_from_a_lone_node(run: Run) -> None:
+    read_a_slow_page(run, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError)
+def test_known_bug_copies_do_not_crowd_out_a_page_that_is_arriving(run: Run) -> None:
+    read_a_slow_page(run, 4)

@@ -21,8 +21,8 @@ pub struct Progress {
     pub committed: Height,
     /// What its status says.
     pub is_voting: bool,
-    /// How long its disk has lately taken to sync a vote. It says 0 while it could not vote however long
-    /// the others waited, so that its disk does not stand in a quorum for one that is needed.
+    /// How long its disk has lately taken to sync a vote. One that is not voting says 0 unless it is
+    /// left behind, so that its disk does not stand in a quorum for one that is needed.
     pub sync_ms: u16,
 }
 

@@ -53,11 +53,6 @@ impl Standing {
         }
     }
 
-    /// Whether it could not vote however long the others waited.
-    pub fn is_unfit(&self) -> bool {
-        self.hindrance().is_some_and(|it| it != Hindrance::LeftBehind) || self.is_unheard()
-    }
-
     /// Returns once a vote for a block may be cast. A validator casts none while it says that it is not voting.
     pub async fn vouch(&self) {
         loop {

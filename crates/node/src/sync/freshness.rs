@@ -29,7 +29,7 @@ pub struct Freshness {
     pub voted: Watch<VotedHeight>,
     /// What this node's status lately said.
     pub is_voting: Watch<bool>,
-    /// Whether it could not vote however long the others waited.
+    /// Whether it is not voting, and not because the others have left it behind.
     pub is_unfit: Watch<bool>,
     /// How long this node's disk takes to sync a vote.
     pub sync: Watch<Delay>,
