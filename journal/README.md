@@ -93,6 +93,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-page-over-a-slow-downlink.md](bug-page-over-a-slow-downlink.md) | Over a slow link neither client ever got a large page |
 | [bug-python-share-under-overload.md](bug-python-share-under-overload.md) | Under lasting overload the Python client fell to a third of its share |
 | [bug-python-slow-uplink.md](bug-python-slow-uplink.md) | On a slow uplink, the Python client's backlog collapsed |
+| [bug-rust-client-among-mostly-silent-nodes.md](bug-rust-client-among-mostly-silent-nodes.md) | A Rust client that knows few nodes, most of them silent, lets fares expire on an idle network |
+| [bug-rust-client-jams-after-an-outage.md](bug-rust-client-jams-after-an-outage.md) | After an outage of more than a fare's life, the Rust client jams its own slow link |
 | [bug-rust-client-slow-uplink.md](bug-rust-client-slow-uplink.md) | On a slow uplink the Rust client's backlog expired |
 | [bug-shared-connection.md](bug-shared-connection.md) | Behind one proxy, a back end's short expiries starved the tills |
 | [bug-slow-disks-let-a-leader-ration.md](bug-slow-disks-let-a-leader-ration.md) | On slow disks a lying leader can ration every lane, and keep its term |
