@@ -6,8 +6,8 @@ Found by an independent tester, who was attacking the fix for [damaged payments]
 
 **Cause.** The number is saved because nodes may prune its receipt. It is the one field of the file that no signature or certificate covers, and it was believed.
 
-**Fix.** It is saved with a checksum. If that is wrong or missing, the number is not shown, and the receipt is asked for again. A second tester found that the file then kept the wrong number, so it is now mended too.
+**Fix.** It is saved with a checksum. If that is wrong or missing, the number is not shown, and the receipt is asked for again. A second tester found that the file then kept the wrong number, so a wrong one is now mended. A right one is left alone: a third found that rewriting it failed in a folder that is read-only.
 
-**Cost.** The file has one more field. An opening that was saved without it needs a node that still has the receipt, once.
+**Cost.** The file has one more field. An opening that was saved without it needs a node that still has the receipt, at each run.
 
 **Test.** `a_damaged_opening_does_not_name_another_owners_account`, in `crates/cli/tests/operating/payments.rs`.

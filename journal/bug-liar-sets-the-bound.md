@@ -10,8 +10,9 @@ Found by an independent tester. It broke the rule in `docs/leaders.md` that liar
 
 **A bug that this fix caused.** At first every validator that answered counted. An independent tester showed that one with a slow clock and a quick disk then hid the slow disk that the quorum needed,
 and 92 fares of 100 expired. A second showed that guessing the reason from the figure was not enough: with its own syncs at 60 ms, 45 fares of 70 expired against 10. So the validator itself now says.
+A third hung `data/blocks` while that validator caught up, so that it said `behind` for good and still counted. The block log now times its own writes, whoever asked for them: `a_sync_that_hangs_is_seen_whoever_asked_for_it`.
 
-**Cost.** One of the previous release does not, so until it is upgraded it can hide a slow disk in that way.
+**Cost.** One of the previous release does not, so until it is upgraded it can hide a slow disk in that way. So can one that stays behind for good for a reason that it cannot see.
 A liar's figure can still count while an honest validator does not answer, or is behind for want of cores.
 
 **Tests.** `a_liar_that_leaves_an_honest_validator_behind_does_not_set_the_quorums_sync` and `a_validator_that_does_not_vote_for_another_reason_hides_no_slow_disk`. In simulation,

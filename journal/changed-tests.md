@@ -291,5 +291,5 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | The planted bug `stallers-asked-again` | Forgot who had stalled | Also turns off the preference for quick peers | That preference covers for the first fault | Noted by a checker: it no longer shows that the first alone is caught. |
 | `no_lane_is_checked_much_deeper_than_the_next_two_blocks_can_take_it` | Tested a new rule | Deleted | [The rule was undone](bug-backlog-after-outage.md) | Accepted. The lanes are exactly as before it, and the bug has its `known_bug_` test. |
 | `the_highest_header_is_found_below_a_damaged_end` and `headers_that_cannot_be_read_still_show_how_far_the_chain_went` | The highest sound header, or the length if none can be read | `the_file_shows_how_far_the_chain_went_though_its_end_is_damaged` | The export goes by the length, and reads nothing | Accepted. The new answer is the safer one. The second test would still pass, and keeping it would have been better. |
-| `a_validator_that_does_not_vote_for_another_reason_hides_no_slow_disk` | That validator says 20 ms more than the voters, up to 120 | It says 20 ms | [Such a validator now says 0](bug-liar-sets-the-bound.md) | Rejected at first, since one that had diverged or lagged in execution still gave its figure. That was mended. Not yet checked. |
-| `blackbox/`: the start of a run with load | The first load had 2 to 3 s to get ready, and faults began at 5 s | It has 11 to 12 s, as later ones do, and faults begin at 14 s | It missed its start in every check, so that runs had no load. Faults still begin 2 to 3 s into it | Not yet checked. |
+| `a_validator_that_does_not_vote_for_another_reason_hides_no_slow_disk` | That validator says 20 ms more than the voters, up to 120 | It says 20 ms | [Such a validator now says 0](bug-liar-sets-the-bound.md) | Rejected at first, since one that had diverged or lagged in execution still gave its figure. That was mended, and a second checker accepted it by reading. No test has those two cases. |
+| `blackbox/`: the start of a run with load | The first load had 2 to 3 s to get ready, and faults began at 5 s | It has 11 to 12 s, as later ones do, and faults begin at 14 s | It missed its start in every check, so that runs had no load. Faults still begin 2 to 3 s into it | Accepted. Only the timing changes, and in a trial the faults began 2.6 s into the load. |

@@ -185,7 +185,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         earlier_view: Watch::default(),
         leaders: Leaders::new(&spec),
         oversight: Oversight::default(),
-        standing: Standing::new(host.clone(), chain.clone(), freshness.clone()),
+        standing: Standing::new(host.clone(), chain.clone(), freshness.clone(), store.disk_waits()),
         freshness: freshness.clone(),
         surveys: surveys.clone(),
         finalized: finalized.clone(),

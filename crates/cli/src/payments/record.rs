@@ -141,7 +141,7 @@ impl Record {
             return Ok(false);
         };
         let is_news = (saved.certificate.is_none() && self.certificate.is_some())
-            || (saved.opened().is_none() && self.opened().is_some());
+            || self.opened().is_some_and(|opened| saved.opened != Some(opened));
         if is_news {
             // A run that is still saving a transfer of its own would find the name free once this
             // file has been moved, and pay again.
@@ -164,8 +164,12 @@ impl Record {
     /// Makes the folders too. Their names are synced only once there is a draft, since a run that
     /// stalls before then cannot be stopped from paying again.
     fn first_draft(&self, path: &Path) -> io::Result<NewFile> {
+        let is_new = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.is_dir();
+        let new_folders = Vec::from_iter(path.ancestors().skip(1).take_while(is_new));
         fs::create_dir_all(durable::folder_of(path))?;
         let draft = self.draft(path)?;
+        // These have to succeed, whereas an old folder may lie in one that cannot be opened.
+        new_folders.into_iter().try_for_each(durable::sync_name)?;
         durable::sync_folder_names(path)?;
         Ok(draft)
     }

@@ -129,6 +129,12 @@ async fn a_damaged_opening_does_not_name_another_owners_account() {
     fs::write(root.join("new.json"), damaged).unwrap();
     assert_eq!(succeed(root, "resolve --dir network new.json")["opened"], ACCOUNTS);
     assert_eq!(fs::read_to_string(root.join("new.json")).unwrap(), record);
+
+    // An older program saved no checksum, and its file may be in an archive that cannot be written.
+    let older = record.replace("opened_checksum", "unknown_field");
+    fs::write(root.join("new.json"), &older).unwrap();
+    assert_eq!(succeed(root, "resolve --dir network new.json")["opened"], ACCOUNTS);
+    assert_eq!(fs::read_to_string(root.join("new.json")).unwrap(), older);
 }
 
 #[test]

@@ -24,10 +24,14 @@ pub struct Standing {
 }
 
 impl Standing {
-    pub fn new(host: Host, chain: ChainHandle, freshness: Freshness) -> Self {
+    pub fn new(
+        host: Host,
+        chain: ChainHandle,
+        freshness: Freshness,
+        disk_waits: DiskWaits,
+    ) -> Self {
         let clock = Watch::new(SteadyClock::new(host.now(), host.clock()));
         let [started_at, active_at] = [host.clock(); 2].map(Watch::new);
-        let disk_waits = DiskWaits::new(host.clone());
         Self { started_at, active_at, host, chain, freshness, clock, disk_waits }
     }
 

@@ -118,7 +118,7 @@ pub fn sync_name(path: &Path) -> io::Result<()> {
 pub fn sync_folder_names(path: &Path) -> io::Result<()> {
     let device = fs::metadata(folder_of(path))?.dev();
     for folder in path.ancestors().skip(1).filter(|folder| folder.file_name().is_some()) {
-        // No new folder begins another file system, or lies in one that is closed to its maker.
+        // No new folder begins another file system.
         if fs::metadata(folder_of(folder))?.dev() != device {
             break;
         }

@@ -55,6 +55,7 @@ pub use self::{find::Search, index::Hold};
 use crate::{
     Host, Runtime,
     disk::{self, Disk},
+    disk_waits::DiskWaits,
     limits::{
         STORE_DESCENDANTS_MAX, STORE_JOBS_MAX, STORE_NEWEST_HEIGHTS, STORE_PAGE_HEIGHTS,
         STORE_READS_MAX, STORE_RECENT_PAGES, STORE_SEGMENT_BYTES, STORE_STAGED_WRITE_BYTES,
@@ -84,6 +85,8 @@ struct Log {
     /// Limits concurrent reads of batches, and so the memory that they take.
     reads: Semaphore,
     found_unreadable: Notify,
+    /// The writer's, which every block and commit has to wait for.
+    waits: DiskWaits,
     /// Held while a page of the index is opened, so that readers of old blocks open one at a time.
     opening: tokio::sync::Mutex<()>,
 }
@@ -235,6 +238,7 @@ impl Store {
             ))),
             reads: Semaphore::new(STORE_READS_MAX),
             found_unreadable: Notify::new(),
+            waits: DiskWaits::new(host.clone()),
             opening: tokio::sync::Mutex::default(),
         });
         let leftovers = log.load(names).await?;
@@ -342,6 +346,10 @@ impl Store {
         if outcome.await.is_err() {
             pending().await
         }
+    }
+
+    pub(crate) fn disk_waits(&self) -> DiskWaits {
+        self.log.waits.clone()
     }
 
     /// The highest unbroken run of heights whose block and commit are both kept.

@@ -207,7 +207,7 @@ impl Writer {
                 Cache::Bypass
             }
         };
-        self.segment.write(append, cache).await?;
+        self.log.waits.during(self.segment.write(append, cache)).await?;
         let index = &mut self.log.state.lock().index;
         index.set_segment(self.segment.name, self.segment.length, false);
         self.log.bytes.set(index.bytes().cast_signed());
@@ -216,7 +216,7 @@ impl Writer {
 
     async fn sync(&mut self) -> Result<(), DiskError> {
         if self.synced_length < self.segment.length {
-            self.segment.file.sync().await?;
+            self.log.waits.during(self.segment.file.sync()).await?;
             self.synced_length = self.segment.length;
         }
         Ok(())

@@ -292,3 +292,58 @@ fn a_label_that_cannot_be_read_is_not_replaced() {
         assert_eq!(context.storage_audit(), before);
     });
 }
+
+/// A disk, or a file of it, whose syncs never end once `hangs` says so.
+struct Hanging<T>(T, crate::Watch<bool>);
+
+impl Disk for Hanging<Box<dyn Disk>> {
+    fn open<'a>(&'a self, name: &'a [u8]) -> Io<'a, (Arc<dyn File>, u64)> {
+        Box::pin(async {
+            let (file, length) = self.0.open(name).await?;
+            Ok((Arc::new(Hanging(file, self.1.clone())) as Arc<dyn File>, length))
+        })
+    }
+
+    fn remove<'a>(&'a self, name: &'a [u8]) -> Io<'a, ()> {
+        self.0.remove(name)
+    }
+
+    fn names(&self) -> Io<'_, Vec<Vec<u8>>> {
+        self.0.names()
+    }
+}
+
+impl File for Hanging<Arc<dyn File>> {
+    fn read(&self, offset: u64, length: usize, cache: Cache) -> Io<'_, bytes::Bytes> {
+        self.0.read(offset, length, cache)
+    }
+
+    fn write(&self, offset: u64, parts: Vec<bytes::Bytes>, cache: Cache) -> Io<'_, ()> {
+        self.0.write(offset, parts, cache)
+    }
+
+    fn write_durably(&self, offset: u64, bytes: bytes::Bytes) -> Io<'_, ()> {
+        self.0.write_durably(offset, bytes)
+    }
+
+    fn sync(&self) -> Io<'_, ()> {
+        if self.1.get() { Box::pin(std::future::pending()) } else { self.0.sync() }
+    }
+}
+
+#[test]
+fn a_sync_that_hangs_is_seen_whoever_asked_for_it() {
+    let blocks = chain(2, 1, 1);
+    Machine::new().boot(async |context| {
+        let (host, hangs) = (host(&context), crate::Watch::new(false));
+        let disk = Hanging(disk::partition(context.child("store"), PARTITION), hangs.clone());
+        let store = Store::on(Box::new(disk), TINY, host.clone(), spec()).await;
+        store.put(blocks[0].clone()).await;
+        store.settle().await;
+        assert!(store.disk_waits().longest().is_zero());
+        hangs.set(true);
+        let patience = Duration::from_secs(20);
+        assert_eq!(host.timeout(patience, store.put(blocks[1].clone())).await, None);
+        assert!(store.disk_waits().longest() > patience / 2);
+    });
+}
