@@ -88,6 +88,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-backlog-after-outage.md](bug-backlog-after-outage.md) | With two liars on full cores, an outage's backlog never cleared |
 | [bug-fast-clocks-stop-the-chain.md](bug-fast-clocks-stop-the-chain.md) | A moment of fast clocks stopped the chain for as long as they were fast by |
 | [bug-hot-sender-starved-under-overload.md](bug-hot-sender-starved-under-overload.md) | In a long overload a hot sender's fares expired while it had less than its half |
+| [bug-light-clients-wait-with-k-0.md](bug-light-clients-wait-with-k-0.md) | With k = 0, under overload, light clients can wait four blocks where three are allowed |
 | [bug-old-disk-signs-twice.md](bug-old-disk-signs-twice.md) | A validator on an old disk can sign twice if nobody that reports has its later votes |
 | [bug-older-fares-wait.md](bug-older-fares-wait.md) | After an outage, older fares waited at one gateway while newer ones passed |
 | [bug-page-over-a-slow-downlink.md](bug-page-over-a-slow-downlink.md) | Over a slow link neither client ever got a large page |

@@ -76,6 +76,22 @@ fn every_plan_that_once_failed_passes() {
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
 }
 
+/// It shows in about a third of the seeds: `journal/bug-light-clients-wait-with-k-0.md`.
+#[test]
+#[should_panic(expected = "light clients are served within three blocks")]
+fn known_bug_light_clients_are_served_promptly_under_overload_with_k_0() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/known-bugs/light-clients-at-k0.ron");
+    let plan = Plan::read(Path::new(path)).unwrap();
+    let late = Mutex::new(Vec::new());
+    simulate((0..24).map(|seed| Plan { seed, ..plan.clone() }), None, |outcome| {
+        for failure in &outcome.failures {
+            assert!(failure.contains("a light client is served promptly"), "{failure}");
+            late.lock().push(outcome.seed);
+        }
+    });
+    assert_eq!(late.into_inner(), [0; 0], "light clients are served within three blocks");
+}
+
 #[test]
 fn f_liars_hold_up_no_commit_and_no_payment_for_five_seconds() {
     let plans = (0..ATTACKS.len() as u64).map(|seed| Attack::default().plan(seed));
