@@ -9,8 +9,11 @@ before it halted, a pruning removed a certified payment's block from all three, 
 
 **Fix.** For each of the follower's newest 8 runs, the validator asks for the header of the last block that both have, and compares it with its own. If one differs or does not come, the follower counts
 as down, and releases nothing. A run that shares no height with the validator's blocks is not compared: it can release none of them, and to doubt it would hold blocks for good on account of old
-holes. A follower's own `first_height` or `retention` is still believed in that case, since it is a wish and not a holding.
+holes.
+
+That left a follower that prunes, and is so far ahead on the other chain that it shares no height. Its floor released every expired block. It now counts as down too (`Archive::has_pruned_past`), so a validator that is
+merely far behind holds its blocks until it has caught up. A follower's `first_height` is believed on any chain, since it is its operator's wish.
 
 **Cost.** One more request to each follower, as a rule, each time that a pruning validator asks what they hold. Not measured. No message changed, and followers of the last release answer it.
 
-**Test.** `a_follower_of_another_chain_releases_no_block`.
+**Tests.** `a_follower_of_another_chain_releases_no_block` and `a_follower_that_has_pruned_its_way_past_this_chain_releases_no_block`.

@@ -7,7 +7,8 @@ Found by an independent tester. It broke D2.
 **Cause.** A missing block counted as one to be fetched only if the node had a gap just before the search or just after it. The search itself found the damage, and the block was back before it ended.
 
 **Fix.** `pruned` is said only if a block below those that the node has to keep could hold the transfer (`Retention::search`). To go by the expiry alone would have been wrong: a transfer whose lifetime
-spans a follower's `first_height` would be `not_ready` for ever. Such a transfer is still `pruned` whenever it is not found and no gap shows, which is true of a part of its lifetime.
+spans a follower's `first_height` would be `not_ready` for ever. Such a transfer is `pruned` if it is not found, no gap shows, and the store found no damage during the search.
+The first fix lacked that last condition, so the fault remained in the lowest blocks that a node keeps.
 
 **Cost.** None.
 

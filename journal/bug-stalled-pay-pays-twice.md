@@ -9,7 +9,8 @@ Found by an independent tester. It broke C1.
 **Fix.** A draft's name now begins with a hash of the name that it is for. A run removes those drafts before it saves a certificate, so before any run can exit with 0. The stalled run then cannot name its file, sends nothing, and exits with 4.
 A tester then did the same with the sync of a new folder, so the draft is now begun before any sync. That tester also read that the second run did not sync a folder which the first had just made, so that a power cut could take a sent payment's file. Each run now syncs every folder in the path. Nobody waits for a lock that a stalled run holds.
 
-A run that is stopped before it has begun its draft cannot be told from the next payment under that name. The guide now says so.
+A run that is stopped before it has begun its draft cannot be told from the next payment under that name, and no program could tell it. Stopped before its first instruction, it wakes to the same
+arguments, files and chain as a run that the till starts then for the next fare. That one must pay, so this one does. A till has to end such a run before it moves the file, or give each payment its own name. The guide says so.
 
 **Cost.** Each payment lists its folder once, and makes a sync for each folder in its path. That was not measured.
 

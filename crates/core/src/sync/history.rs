@@ -31,6 +31,13 @@ impl Archive {
         self.runs.iter().rev().filter_map(last_shared).collect()
     }
 
+    /// Whether it prunes, and is so far ahead of a node with the runs `own` that they share no block.
+    /// Its floor then follows from a chain that cannot be compared, and says nothing of that node's.
+    pub fn has_pruned_past(&self, own: &[RangeInclusive<Height>]) -> bool {
+        let is_ahead = self.runs.last().map(|(_, last)| last) > own.last().map(|run| run.end());
+        self.prunes && is_ahead && self.heights_to_compare(own).is_empty()
+    }
+
     /// The lowest block from `height` up that it does not hold.
     fn first_lacking(&self, height: Height) -> Height {
         let run = self.runs.iter().find(|(first, last)| (*first..=*last).contains(&height));

@@ -362,6 +362,11 @@ impl Store {
         self.log.state.lock().index.lowest(from)
     }
 
+    /// How many records have been found damaged since the start, repaired or not.
+    pub fn losses(&self) -> u64 {
+        self.log.damaged.get()
+    }
+
     /// Whether a read has found the commit or a block at this height damaged or unreadable. That may
     /// be so of any height while a whole file cannot be read.
     pub fn may_have_lost(&self, height: Height) -> bool {

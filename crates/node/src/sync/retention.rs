@@ -69,11 +69,11 @@ impl Retention {
     pub async fn search(&self, transfers: &[Transfer], lifetime: Duration) -> Vec<Option<Search>> {
         // Read before the search, so that the search takes in every block up to this one.
         let reach = self.store.history_reach().unwrap_or_default();
-        let had_gaps = !self.gaps().is_empty();
+        let (losses, had_gaps) = (self.store.losses(), !self.gaps().is_empty());
         let found = self.store.find_all(transfers).await;
-        let has_gaps = had_gaps || !self.gaps().is_empty();
+        // Damage may be found and repaired during the search, and show as a gap at neither end of it.
+        let has_gaps = had_gaps || !self.gaps().is_empty() || self.store.losses() != losses;
         let is_final = |(transfer, found): (&Transfer, Search)| {
-            // Damage may be found and repaired during the search, and show as a gap at neither end of it.
             let is_above_floor =
                 || self.store.lowest_since(transfer.expires_at.minus(lifetime)) >= self.floor();
             let may_be_fetched = found == Search::Pruned
@@ -176,7 +176,11 @@ impl Retention {
     async fn archive_of(&self, peers: &Peers, follower: PeerId) -> Option<Archive> {
         let ask = |request| peers.ask(follower, request, limits::OFFERS_TIMEOUT);
         let Response::Archive(archive) = ask(Request::Archive).await? else { return None };
-        let heights = archive.heights_to_compare(&self.store.runs(Height(1)));
+        let own = self.store.runs(Height(1));
+        if archive.has_pruned_past(&own) {
+            return None;
+        }
+        let heights = archive.heights_to_compare(&own);
         for top in heights.into_iter().take(limits::ARCHIVE_RUNS_COMPARED) {
             let Response::Headers(headers) = ask(Request::Headers { top, count: 1 }).await? else {
                 return None;
@@ -234,13 +238,22 @@ mod tests {
     /// What a validator with the runs `own` of a chain of 40 blocks holds for its only follower, which
     /// has the blocks `archived`.
     async fn held_for(bed: &Testbed, own: Runs<'_>, archived: &[&[Header]]) -> Option<Height> {
+        held_with_floor(bed, own, archived, Height(1), false).await
+    }
+
+    async fn held_with_floor(
+        bed: &Testbed,
+        own: Runs<'_>,
+        archived: &[&[Header]],
+        floor: Height,
+        prunes: bool,
+    ) -> Option<Height> {
         let chain = bed.headers(40, 0);
         let own = own.iter().flat_map(|&(first, last)| chain[first..=last].to_vec());
         let store = bed.store_with(&Vec::from_iter(own)).await;
         let ends = |run: &&[Header]| (run[0].height, run[run.len() - 1].height);
         let runs = archived.iter().map(ends).collect();
-        let (archive, blocks) =
-            (Archive { floor: Height(1), runs, prunes: false }, archived.concat());
+        let (archive, blocks) = (Archive { floor, runs, prunes }, archived.concat());
         let peers = bed.peers_of(PeerId(0), true, move |_, request| {
             std::future::ready(Some(match request {
                 Request::Archive => Response::Archive(archive.clone()),
@@ -297,6 +310,23 @@ mod tests {
                 let runs: Vec<_> = archived.iter().map(run).collect();
                 let runs: Vec<_> = runs.iter().map(Vec::as_slice).collect();
                 assert_eq!(held_for(&bed, own, &runs).await, held.map(Height), "{archived:?}");
+            });
+        }
+    }
+
+    #[test]
+    fn a_follower_that_has_pruned_its_way_past_this_chain_releases_no_block() {
+        // The follower's floor and last block, the height of its fork, whether it prunes, and what is held.
+        for (first, last, fork, prunes, held) in [
+            (50, 60, 10, true, Some(1)),
+            (35, 60, 10, true, Some(1)),
+            (35, 60, 0, true, None),
+            (50, 60, 0, false, None),
+        ] {
+            Testbed::run(4, 3, async |bed| {
+                let (run, floor) = (bed.headers(last, fork).split_off(first), Height(first as u64));
+                let found = held_with_floor(&bed, &[(1, 40)], &[&run], floor, prunes).await;
+                assert_eq!(found, held.map(Height), "from {first}, forked at {fork}");
             });
         }
     }

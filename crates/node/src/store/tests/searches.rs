@@ -94,7 +94,8 @@ fn retention(store: &Store, first_height: u64) -> Retention {
 
 #[test]
 fn a_block_that_is_lost_and_repaired_during_a_search_is_not_called_pruned() {
-    for first_height in [1, 3] {
+    // From 5 on, blocks that the node does without could hold the transfer too.
+    for first_height in [1, 3, 5, 7] {
         let (blocks, mut machine) = (chain(12, 1, 2), Machine::new());
         machine.run(async |store| store.keep(&blocks).await);
         machine.boot(async |context| {
