@@ -112,7 +112,7 @@ A leader used to change with every view, and now stays for longer than any test 
 |---|---|---|---|---|
 | The plans of the verdict on waiting | Two liars in a row, anywhere, from genesis | Five in a row, first, from 3 s on. Liars with no leader's lie stall. Nine more attacks | The review asked for it | Stricter. All twelve old attacks remain, and no honest leader may lose its term |
 | `the_whole_wait_is_printed…`; `f_validators_lie…` | Both waits are printed; the longest row is as asked | Deleted; the row must also come first | Nothing is excused | The one wait that is printed is the one that is judged |
-| `Plan::draw` | Liars and twins led in turn | Liars lead first in three seeds of four, and start late in half. More faults are aimed at the leader | Leaders no longer rotate | A test demands that liars lead, and both kinds of leader must be replaced. Twins are not placed, but had a term in 23 of their 27 seeds below 200. Open votes are excused by the same rule, a little more often |
+| `Plan::draw` | Liars and twins led in turn | Liars lead first in three seeds of four, and start late in half. More faults are aimed at the leader | Leaders no longer rotate | A test demands that liars lead, and both kinds of leader must be replaced. Twins are not placed, but had a term in 23 of their 27 seeds below 200. Open votes were excused a little more often, until that rule was narrowed (f55c74a) |
 | Planted bugs | | One is new, and one has a renamed field | | The seven that seemed to depend most on who leads were run, and their own seeds still catch them: `too-many-twins`, `repair-refused`, `tags-alike`, `root-check-skipped`, `unchecked-batch-named`, `votes-not-synced` and `ancestors-by-height` |
 | Trials with leaders' lies, and `blocks_shown_to_a_minority…` | Liars led in turn | Honest leaders are paused until a liar leads | A liar would wait 1,000 views | The counts and verdicts are the same, and the pauses are not excused |
 | `stall`, `late`, `slow-proposal`, `slow-quorum`, `mixed` | Timed against the engine's timeouts. Two sent their cuts well after their proposals | Timed against the deadline. None holds its cut back for long | A leader with no cut gets no grace | Their costs now have lower bounds too, so a blunt lie fails. Only the simulation's delays now make a voter wait long for a cut |
@@ -121,7 +121,7 @@ A leader used to change with every view, and now stays for longer than any test 
 | `a_few_views_are_shortened…` | Short timeouts | Deleted | They are gone | `leaders/tests.rs` has the deadline, and `simulate/slowness.rs` the networks that suddenly slow |
 | `a_complaint_lapses…`, which is new | After a commit that is 3 s late | After one that is just late | Lateness adds up | It is still exactly 2 s, and another test has the adding up |
 | `lies_that_get_round_the_deadline…`, which is new | Waits and honest leaders' terms were not judged | The same plans under every verdict | The faults were fixed | Stricter |
-| `a_missing_block_is_taken_for_older…` | 1, 3, 4, 7, 11, 12, 13 | 1, 1, 4, 4, 4, 12, 13 | Blocks need not be an interval apart | Still exact, and each change is to the side that keeps and fetches more. The second and fifth are lower than they need be |
+| `a_missing_block_is_taken_for_older…` | 1, 3, 4, 7, 11, 12, 13 | 1, 1, 4, 4, 4, 12, 13 | For a while blocks did not need to be an interval apart. They do again (81287af), but every block of a gap still counts as recent, by choice | The values are exact, and err towards keeping and fetching more, so they hide no loss. Three are lower than they need be. A later check rejected the old reason and the test's comment, which had become untrue. Both are mended as it asked |
 | The times of cuts in `chain/tests.rs` | From `Turn` | The parent's and an interval | View 1 starts a term | The times are the same. The voter's test of a block that is 1 ms early is unchanged |
 | The fence's tests in `node` and `core` | Views below 100, and one to a leader | 5,000 views later, or with terms of one view. New tables have terms of 1,000 | The first two terms are blank | Every case and assertion remains |
 | The fence's model | `by_a_floor_of_c_plus_one` had one view to a term. The rule for terms was the model's own | It has three. Tests were merged and renamed, and they weaken the node's `Floor` | With one view, c + 1 is excluded anyway | Every weakening must still give a counterexample. The sound networks are larger, and have two more properties |
@@ -234,6 +234,18 @@ Almost no test was run for this. "Which is new" marks a test that was written wi
 | `known_bug_the_engine_keeps_every_view_for_as_long_as_nothing_commits` | Expected to fail: no file at all is added to the vote journal from 200 s to 400 s | `the_vote_journal_levels_off_while_nothing_commits…`: at most 55, 40, 25 and 16 in four such spans, where there were 112 in each, and payments go on within 20 s of a return. A table bounds a century at 1,000 terms | Terms cannot stop altogether, [or the chain might never go on](bug-uncommitted-blocks-pile-up.md) | Accepted by two checkers as a true record. One notes that the limits look fitted to one seed, and that the journal still grows, slowly |
 | The `steady` runs of `blackbox/` | The seed picked the liars | They are the first leaders | An independent tester saw that they led at most 1 block of over 400, and wrote this change | Accepted. As many liars, and no check changed |
 | `a_return_brings_a_round_of_usual_terms_and_a_finalization_ends_the_rest`, which is new | Jumped from term to term with the clock standing still | Goes through every term, in the usual time. The same results are demanded | Terms that are only run through no longer count | Accepted. Only the helper changed |
+
+## Found without a row
+
+Someone who wrote none of the code [compared the tests with c475940 file by file](changed-tests-by-file.md), and found these.
+
+| Test | Old | New | Reason | Verdict and state |
+|---|---|---|---|---|
+| Python: `test_top_ups_outspend_the_opening_balance…` (8a7dcd92, f346fe1e) | Ran the example as it is | Runs it with every balance saying that nothing can be spent | The example trusted one node's word for that figure | Accepted. The load and every assertion are the same, and the example no longer reads the figure. This test no longer has a run without the lie |
+| `a_closed_lane_is_not_kept_cut_or_counted_until_it_opens_again` (632bf1ba) | The lane opens 7,200 intervals after the block at which it closed | It opens 7,200 intervals after time zero | A lane now opens at a round time, the same at every node | Accepted. Both sides of the edge are still exact. A closing now lasts 3,600 to 7,200 intervals, which the row on `a_proof_that_is_about_to_lapse…` does not say. Both tests use a proof from early in its period, so neither has the shortest closing |
+| The lie `request-flood` (0f6fe3ce) | Asked for the newest block and its batches by hash | Gives no height for the block, and height 1 for its batches | Requests gained a height, by which old blocks are found | Accepted. The newest block is found by its hash, so the same answers are owed. The flood has none of the new kinds of request, such as those for ancestors and signed heights |
+| `a_slow_disk_counts_only_if_every_quorum_has_one`, which is new, now `…every_quorum_of_voters_has_one` (ea63bb70) | A validator with no figure was silent | It answers, and is not voting | The rule counts only voters | Accepted. The cases and the expected values are the same. This table no longer has a silent validator |
+| The simulation's excuse for open votes (f55c74ab) | Given after any old or damaged disk among other faults | Only if the journal differs and the validator did not notice | The wider excuse could hide bugs | Accepted as stricter |
 
 ## Names that went
 

@@ -284,7 +284,7 @@ fn gaps_are_told_apart_by_what_they_lack_and_outlast_a_restart() {
 fn a_missing_block_is_taken_for_older_than_a_time_only_if_it_must_be() {
     let blocks = chain(12, 0, 0);
     Machine::new().run(async |store| {
-        // The blocks are 1,000 ms apart, and by the rules could have been 1 ms apart.
+        // Every block of a gap counts as recent unless a later one is known to be old: that only keeps more.
         store.keep(&[2, 10, 11].map(|index| blocks[index].clone())).await;
         let lowest = [1, 3, 4, 9, 11, 12, 13].map(|height| store.lowest_since(time(height)).0);
         assert_eq!(lowest, [1, 1, 4, 4, 4, 12, 13]);
