@@ -103,6 +103,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-slow-disks-outlast-every-view.md](bug-slow-disks-outlast-every-view.md) | Disks that were slow, but worked, stopped payments |
 | [bug-slow-return-under-full-blocks.md](bug-slow-return-under-full-blocks.md) | With a heavy burn and full blocks, a validator that was stopped for 20 s needs minutes to vote again |
 | [bug-tills-behind-a-router-close-one-another.md](bug-tills-behind-a-router-close-one-another.md) | At the bound on connections, tills behind one router closed one another |
+| [bug-trickling-liars-time-out-reads.md](bug-trickling-liars-time-out-reads.md) | Liars that trickle timed out the Python client's reads |
 | [bug-unreadable-journal-stops-every-start.md](bug-unreadable-journal-stops-every-start.md) | One unreadable file in `data/votes`, or an unreadable `data/owner`, stops the node at every start |
 
 | Fixed | |
@@ -191,6 +192,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-refused-but-paid.md](bug-refused-but-paid.md) | The clients called a paid transfer `Refused` |
 | [bug-repeats-used-up.md](bug-repeats-used-up.md) | Twenty addresses used up a gateway's repeats, and held a fare back |
 | [bug-requests-delay-votes.md](bug-requests-delay-votes.md) | Three megabytes of anonymous requests stopped the chain |
+| [bug-rerun-calls-a-paid-fare-failed.md](bug-rerun-calls-a-paid-fare-failed.md) | A rerun of `pay` said "failed" of a payment that had been made |
 | [bug-returning-node-joins-another-chain.md](bug-returning-node-joins-another-chain.md) | A node that returned after its heights were pruned joined another chain, and served both as one ledger |
 | [bug-reused-id-unknown.md](bug-reused-id-unknown.md) | A settled transfer was briefly unknown while its id was used again |
 | [bug-rolling-restart-shuts-every-lane.md](bug-rolling-restart-shuts-every-lane.md) | A rolling restart by the guide shut every lane at once |
@@ -211,6 +213,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-snapshots-wait-for-a-follower.md](bug-snapshots-wait-for-a-follower.md) | While a follower was down, validators skipped most snapshots, and so pruned little |
 | [bug-stale-balance-called-verified.md](bug-stale-balance-called-verified.md) | One liar could pass off an old balance, or a false receipt, as verified |
 | [bug-stale-node-signs-absence.md](bug-stale-node-signs-absence.md) | A node that was behind called a miscopied payment expired |
+| [bug-stalled-pay-outlives-a-refusal.md](bug-stalled-pay-outlives-a-refusal.md) | `pay` said "nothing changed" while a stalled run could still pay |
 | [bug-stalled-pay-pays-twice.md](bug-stalled-pay-pays-twice.md) | A `pay` that stalled while saving its new file paid a second time |
 | [bug-statement-claims-blocks-past-its-end.md](bug-statement-claims-blocks-past-its-end.md) | A statement with `until_height` claimed blocks whose lines it left out |
 | [bug-statement-flipped-bit.md](bug-statement-flipped-bit.md) | One flipped bit made a follower give a short statement as complete, or crash at every start |
@@ -223,6 +226,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-top-ups-trust-one-node.md](bug-top-ups-trust-one-node.md) | One liar could stop the top-up example, or make it fail |
 | [bug-truncated-keys-kill-silently.md](bug-truncated-keys-kill-silently.md) | A `cp` over `accounts.keys` killed the node with no message |
 | [bug-uncommitted-blocks-pile-up.md](bug-uncommitted-blocks-pile-up.md) | While nothing could commit, blocks and open files piled up without bound |
+| [bug-undecodable-fare-stops-all.md](bug-undecodable-fare-stops-all.md) | One saved fare that did not decode stopped `fares.py` for good |
 | [bug-unfunded-scout.md](bug-unfunded-scout.md) | Two riders without funds let one bad gateway expire a whole batch |
 | [bug-upgrade-leaves-payments-in-doubt.md](bug-upgrade-leaves-payments-in-doubt.md) | After an upgrade, the old validator that the guide said to keep could resolve no payment |
 | [bug-waiting-feed-requests-outgrow-their-charge.md](bug-waiting-feed-requests-outgrow-their-charge.md) | Requests that waited for the feed held far more than they were charged |

@@ -25,6 +25,7 @@ from tollway import (
     Code,
     Expired,
     Folder,
+    MalformedError,
     Outcome,
     Refused,
     RefusedError,
@@ -136,7 +137,8 @@ class BackEnd:
     def sign(self, taps: list[str]) -> dict[str, SignedTransfer]:
         """The saved transfer of each tap that is still open."""
         spec, fares = self.folder.spec, {}
-        query = "SELECT rider, amount, signed FROM fares WHERE tap = ? AND verdict IS NULL"
+        columns = "rider, amount, CAST(signed AS BLOB)"
+        query = f"SELECT {columns} FROM fares WHERE tap = ? AND verdict IS NULL"
         with self.database:
             # Of two back ends on one database, only one may sign a tap.
             self.database.execute("BEGIN IMMEDIATE")
@@ -148,7 +150,10 @@ class BackEnd:
                         saved = transfer.sign(spec, self.folder.test_key(rider)).encode()
                         update = "UPDATE fares SET signed = ? WHERE tap = ?"
                         self.database.execute(update, [saved, tap])
-                    fares[tap] = SignedTransfer.decode(saved)
+                    try:
+                        fares[tap] = SignedTransfer.decode(saved)
+                    except MalformedError:
+                        print(f"tap {tap} is damaged, and may have been paid", file=sys.stderr)
         return fares
 
     async def verdict(self, signed: SignedTransfer, outcome: Outcome) -> str | None:

@@ -185,6 +185,17 @@ def test_a_fare_whose_saved_bytes_are_damaged_stays_open(folder: Folder, tmp_pat
     assert charge(folder.path, tmp_path, "tap,rider,amount\n") == (1, ["open: 1"])
 
 
+def test_a_saved_fare_that_does_not_decode_stops_no_other(folder: Folder, tmp_path: Path) -> None:
+    assert charge(folder.path, tmp_path, "tap,rider,amount\n") == (0, [])
+    signed = Transfer.new(folder.spec, 37, 23, 256).sign(folder.spec, folder.test_key(37))
+    save_fares(tmp_path, {"cut": signed, "text": signed})
+    with closing(sqlite3.connect(tmp_path / "fares.sqlite")) as database, database:
+        update = "UPDATE fares SET signed = ? WHERE tap = ?"
+        database.executemany(update, [(signed.encode()[:-1], "cut"), ("damaged", "text")])
+    verdicts = charge(folder.path, tmp_path, "tap,rider,amount\nlater,36,5\n")
+    assert verdicts == (1, ["open: 2", "paid: 1"])
+
+
 def test_fares_in_doubt_do_not_stop_the_others(folder: Folder, tmp_path: Path) -> None:
     assert charge(folder.path, tmp_path, "tap,rider,amount\n") == (0, [])
     # No node takes these or rules them out, since they expire tomorrow.

@@ -337,3 +337,40 @@ def test_a_slow_page_arrives_from_a_lone_node(run: Run) -> None:
 @pytest.mark.xfail(strict=True, raises=TimeoutError)
 def test_known_bug_copies_do_not_crowd_out_a_page_that_is_arriving(run: Run) -> None:
     read_a_slow_page(run, 4)
+
+
+def read_among_liars_that_trickle(run: Run, nodes: int, is_short: bool, reads: int) -> None:
+    """Before each read the f liars have earned the first ranks."""
+
+    async def body(is_liar: bool) -> AsyncIterator[bytes]:
+        while is_liar:
+            yield b" "
+            await asyncio.sleep(2)
+        yield b"1"
+
+    def answer(request: httpx.Request) -> httpx.Response:
+        return httpx.Response(200, content=body((request.url.port or 80) <= (nodes - 1) // 3))
+
+    async def story(_payer: Payer) -> None:
+        listed = [Node(SPEC, httpx.MockTransport(answer), url) for url in URLS[:nodes]]
+        honest = listed[(nodes - 1) // 3 :]
+        for _ in range(reads):
+            reader = Reader(Endpoints(listed, SPEC.rules))
+            reader._took = dict.fromkeys(honest, (0.1, time.monotonic()))
+            assert await reader.read("feed", {}, int, 30, is_short=is_short) == 1
+
+    run(Link(100, 0.01, {}), 1, story)
+
+
+@pytest.mark.parametrize("nodes", [31, 100])
+def test_liars_that_trickle_time_out_no_short_read(run: Run, nodes: int) -> None:
+    read_among_liars_that_trickle(run, nodes, is_short=True, reads=1000)
+
+
+def test_liars_that_trickle_seldom_time_out_a_page(run: Run) -> None:
+    read_among_liars_that_trickle(run, 31, is_short=False, reads=10)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError)
+def test_known_bug_liars_that_trickle_time_out_no_page(run: Run) -> None:
+    read_among_liars_that_trickle(run, 100, is_short=False, reads=3000)

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use serde::Serialize;
 use tollway_client::{Client, Node, Outcome};
-use tollway_node::process::{read_json, secret_file};
+use tollway_node::process::{durable, read_json, secret_file};
 use tollway_protocol::{
     AccountId, Amount, ChainSpec, Code, Payee, Position, PublicKey, SecretKey, SignedTransfer,
     Timestamp, Transfer,
@@ -28,7 +28,8 @@ use crate::{
 
 pub const HELP: &str = "\
 The signed transfer is saved before it is sent. If the command is interrupted, or ends with
-exit code 4, run it again with --save naming that file: it can never pay twice.";
+exit code 4, run it again with --save naming that file: it can never pay twice. Once there
+is a file, only exit code 3 says that its payment was not made.";
 
 const DAMAGED: &str = "the file may be damaged, so it may have been paid";
 
@@ -88,6 +89,30 @@ pub struct Paid {
 }
 
 pub async fn pay(to: Payee, amount: Amount, options: Options) -> Result<Paid> {
+    in_doubt_if_saved(options.save.clone(), send(to, amount, options)).await
+}
+
+pub async fn resolve(options: ResolveOptions) -> Result<Paid> {
+    in_doubt_if_saved(Some(options.file.clone()), look_up(options)).await
+}
+
+/// What a file holds may have been paid, whatever then stops this run. Plain failure would invite
+/// paying again.
+async fn in_doubt_if_saved(
+    file: Option<PathBuf>,
+    run: impl Future<Output = Result<Paid>>,
+) -> Result<Paid> {
+    let may_be_saved = || file.as_ref().is_some_and(|file| file.try_exists().unwrap_or(true));
+    let was_saved = may_be_saved();
+    match run.await {
+        Err(error) if !error.is::<Exit>() && (was_saved || may_be_saved()) => {
+            Err(error.context(Exit::Unknown))
+        }
+        outcome => outcome,
+    }
+}
+
+async fn send(to: Payee, amount: Amount, options: Options) -> Result<Paid> {
     let (client, timeout) = (options.connection.client()?, *options.connection.timeout);
     let (file, record) = match &options.save {
         Some(file) if file.try_exists()? => {
@@ -102,13 +127,20 @@ pub async fn pay(to: Payee, amount: Amount, options: Options) -> Result<Paid> {
         }
     };
     let saved = record.signed().transfer;
-    let is_same = (saved.from, saved.to, saved.amount) == (options.from, to, amount);
-    ensure!(is_same, "{} holds another payment", file.display());
+    if (saved.from, saved.to, saved.amount) != (options.from, to, amount) {
+        let another = anyhow!("{} holds another payment", file.display());
+        let is_intact = record.is_intact(client.spec());
+        return Err(if is_intact {
+            another.context(Exit::Failed)
+        } else {
+            another.context(DAMAGED)
+        });
+    }
     let signed = [record.signed()];
     finish(&client, file, record, timeout, client.deliver(&signed, timeout)).await
 }
 
-pub async fn resolve(options: ResolveOptions) -> Result<Paid> {
+async fn look_up(options: ResolveOptions) -> Result<Paid> {
     let ResolveOptions { file, in_export, connection } = options;
     let (client, timeout) = (connection.client()?, *connection.timeout);
     let mut record = Record::read(&file, client.spec())?;
@@ -195,21 +227,21 @@ async fn finish(
                 position
             }
             Outcome::Refused(code) if record.is_intact(client.spec()) => {
-                return Err(anyhow!(code).context(Exit::Refused));
+                return Err(unpaid(&file, anyhow!(code)));
             }
             Outcome::Refused(code) => {
                 return Err(anyhow!(code).context(DAMAGED).context(Exit::Unknown));
             }
             Outcome::Expired { last_refusal } => {
                 let why = because(last_refusal);
-                return Err(anyhow!("it expired unpaid{why}").context(Exit::Refused));
+                return Err(unpaid(&file, anyhow!("it expired unpaid{why}")));
             }
             Outcome::Unknown { last_refusal: Some(code @ Code::UnknownAccount), .. }
                 if record.is_intact(client.spec())
                     && expired_without_sender(client, &signed.transfer).await =>
             {
                 let why = because(Some(code));
-                return Err(anyhow!("it expired unpaid{why}").context(Exit::Refused));
+                return Err(unpaid(&file, anyhow!("it expired unpaid{why}")));
             }
             Outcome::Unknown { last_refusal, .. } => {
                 let why = match last_refusal {
@@ -229,6 +261,18 @@ async fn finish(
         file = record.update(&file).context(Exit::Unknown)?;
     }
     Ok(Paid { transfer: signed.into(), position, opened: record.opened(), file })
+}
+
+/// The file may now be removed. A run that is still saving a transfer of its own would then find the
+/// name free, and pay a fare that has been signed anew.
+fn unpaid(file: &Path, why: anyhow::Error) -> anyhow::Error {
+    match durable::remove_drafts(file) {
+        Ok(()) => why.context(Exit::Refused),
+        Err(error) => {
+            let doubt = format!("another run may still be saving {}: {error}", file.display());
+            why.context(doubt).context(Exit::Unknown)
+        }
+    }
 }
 
 /// Validators sign no absence for an unknown sender, whose bytes may be another network's. For an

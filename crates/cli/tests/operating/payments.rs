@@ -10,7 +10,11 @@ use std::{
 };
 
 use serde_json::Value;
-use tollway_node::process::{Folder, read_json};
+use tollway_node::process::{
+    Folder,
+    durable::{NewFile, Readers},
+    read_json,
+};
 use tollway_protocol::{AccountId, SecretKey, Timestamp};
 
 use crate::program::{
@@ -208,6 +212,41 @@ async fn a_finished_opening_gives_its_account_again_with_no_network() {
     let opened = succeed(root, &open);
     drop(network);
     assert_eq!(succeed(root, &format!("{open} --timeout 1s")), opened);
+}
+
+#[test]
+fn a_saved_payment_that_cannot_be_finished_is_in_doubt_and_not_failed() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, _network) = (root.path(), network(root.path(), ""));
+    let pay = "pay --dir network --from 1 --to 2 --amount 100 --save fare.json --timeout 1ms";
+    let resolve = "resolve --dir network fare.json --timeout 1ms";
+    fail(root, resolve, "cannot read fare.json");
+    fail(root, &pay.replace("network", "absent"), "absent");
+    exit_with(root, pay, UNKNOWN, "resolve fare.json");
+    fail(root, &pay.replace("100", "101"), "holds another payment");
+
+    let record = fs::read_to_string(root.join("fare.json")).unwrap();
+    for command in [pay, resolve] {
+        fs::write(root.join("fare.json"), &record).unwrap();
+        exit_with(root, &command.replace("network", "absent"), UNKNOWN, "absent");
+        fs::write(root.join("fare.json"), record.replace('}', "")).unwrap();
+        exit_with(root, command, UNKNOWN, "fare.json");
+    }
+    fs::write(root.join("fare.json"), record.replace("\"100\"", "\"900\"")).unwrap();
+    exit_with(root, pay, UNKNOWN, "may be damaged");
+}
+
+#[tokio::test]
+async fn a_run_that_is_still_saving_sends_nothing_once_another_has_called_the_payment_unpaid() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, _network) = (root.path(), running_network(root.path(), "").await);
+    let file = root.join("fare.json");
+    let stalled = NewFile::begin(&file, Readers::Owner).unwrap();
+    let pay =
+        format!("pay --dir network --from 1 --to 2 --amount {} --save fare.json", BALANCE + 1);
+    exit_with(root, &pay, REFUSED, "expired unpaid");
+    fs::remove_file(file).unwrap();
+    assert!(stalled.finish().is_err(), "it would be sent, though the fare may be signed anew");
 }
 
 #[test]

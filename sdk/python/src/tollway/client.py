@@ -119,7 +119,7 @@ class Client:
                 await asyncio.sleep(self._endpoints.interval)
             min_height = max(min_height, state.height)
             path, query = f"accounts/{account}", {"proof": True, "min_height": min_height}
-            return await self._read(path, query, check, timeout)
+            return await self._read(path, query, check, timeout, is_short=True)
 
     async def latest_block(self, timeout: float = 30) -> Header:
         """A committed block no lower than any certificate that existed when the call began.
@@ -136,7 +136,8 @@ class Client:
                     proof = FreshnessProof.decode(bytes.fromhex(answer["proof"]))
                     return proof.verify(self.spec, nonce)
 
-                header = await self._read("freshness", {"nonce": nonce.hex()}, check, timeout)
+                query = {"nonce": nonce.hex()}
+                header = await self._read("freshness", query, check, timeout, is_short=True)
                 self._latest = header, asked_at
             return header
 
@@ -151,7 +152,8 @@ class Client:
 
         transfer = signed.transfer
         path = f"transfers/{transfer.sender}/{transfer.id.hex()}"
-        return await self._read(path, {"expires_at": transfer.expires_at}, check, timeout)
+        query = {"expires_at": transfer.expires_at}
+        return await self._read(path, query, check, timeout, is_short=True)
 
     async def feed(
         self, cursor: Position, limit: int | None = None, timeout: float = 30

@@ -1,7 +1,7 @@
 """Getting one read answered, by whichever node can."""
 
 import asyncio
-import itertools
+import random
 import time
 from collections.abc import Callable, Mapping
 from typing import Any, TypeVar
@@ -34,10 +34,12 @@ class Reader:
         check: Callable[[Any], T],
         timeout: float,
         denial: Code | None = None,
+        is_short: bool = False,
     ) -> T:
         """Asks the next node whenever one fails or is slow, until one proves its answer.
 
-        `denial` ends the read early once enough nodes give it.
+        `denial` ends the read early once enough nodes give it. `is_short` is for any answer but a
+        page, since copies of those take little of the link.
         """
         endpoints = self._endpoints
         # One node alone may keep a block or statements.
@@ -65,7 +67,14 @@ class Reader:
             )
             return done
 
-        nodes = itertools.chain(sorted(endpoints.nodes, key=self._rank), endpoints.rounds())
+        unasked, rounds = sorted(endpoints.nodes, key=self._rank), endpoints.rounds()
+
+        def next_node() -> Node:
+            if not unasked:
+                return next(rounds)
+            # Liars can earn all the first ranks, and then trickle.
+            return unasked.pop(random.randrange(len(unasked)) if sending else 0)
+
         try:
             async with asyncio.timeout(timeout):
                 while True:
@@ -73,12 +82,13 @@ class Reader:
                     async with self._room:
                         asked_at = time.monotonic()
                         is_answered = any(reading.done() for reading in readings)
-                        if not is_answered and (node := next(nodes)) not in readings.values():
+                        if not is_answered and (node := next_node()) not in readings.values():
                             readings[asyncio.create_task(read(node))] = node
                         done = await wait(endpoints.interval)
                     # A copy would share the link with the answers that are arriving.
                     if not done:
-                        intervals = limits.ARRIVING_READ_INTERVALS * len(sending)
+                        arriving = min(len(sending), 1) if is_short else len(sending)
+                        intervals = limits.ARRIVING_READ_INTERVALS * arriving
                         done = await wait(
                             asked_at + endpoints.interval * intervals - time.monotonic()
                         )

@@ -1,0 +1,15 @@
+# Liars that trickle timed out the Python client's reads
+
+Found by an independent tester. No answer was wrong.
+
+**How it showed.** Among 31 validators, 10 liars answered quickly until they ranked first. Then each sent a byte every 2 s. `balance` timed out after its 30 s in 4 runs of 4, with 21 healthy validators.
+
+**Cause.** Nodes were asked in order of rank, and each answer that was arriving added 2 s to the wait before the next was asked. So five liars in a row cost 30 s.
+
+**Fix.** While an answer is arriving, the next node is drawn at random. For anything but a page the wait stays at 2 s, so 15 nodes are asked in 30 s. The Rust client has always asked in a shuffled order.
+
+**Cost.** A slow short read is copied every four intervals, where the gaps used to grow. The copy may go to a slower node than before. Neither was measured.
+
+**Open.** Copies of a page [crowd one another out](bug-page-over-a-slow-downlink.md), so there the wait still grows. If a third of the nodes trickle, about one page in a hundred meets five of them in a row, and times out. Ask again.
+
+**Tests.** In `sdk/python/tests/test_links.py`: `test_liars_that_trickle_time_out_no_short_read`, `test_liars_that_trickle_seldom_time_out_a_page` and `test_known_bug_liars_that_trickle_time_out_no_page`.
