@@ -95,6 +95,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-page-over-a-slow-downlink.md](bug-page-over-a-slow-downlink.md) | Over a slow link neither client ever got a large page |
 | [bug-python-share-under-overload.md](bug-python-share-under-overload.md) | Under lasting overload the Python client fell to a third of its share |
 | [bug-python-slow-uplink.md](bug-python-slow-uplink.md) | On a slow uplink, the Python client's backlog collapsed |
+| [bug-python-unfunded-take-the-link.md](bug-python-unfunded-take-the-link.md) | In the Python client, fares that could not be paid took a slow link from those that could |
 | [bug-rust-client-among-mostly-silent-nodes.md](bug-rust-client-among-mostly-silent-nodes.md) | A Rust client that knows few nodes, most of them silent, lets fares expire on an idle network |
 | [bug-rust-client-jams-after-an-outage.md](bug-rust-client-jams-after-an-outage.md) | After an outage of more than a fare's life, the Rust client jams its own slow link |
 | [bug-rust-client-slow-uplink.md](bug-rust-client-slow-uplink.md) | On a slow uplink the Rust client's backlog expired |

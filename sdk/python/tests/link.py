@@ -16,6 +16,9 @@ from tollway.stream import Answer, Refusal
 
 PAID = Certified(Position(1, 0), CERTIFICATE)
 
+#: What every sender can pay.
+BALANCE = 1000
+
 ROW_BYTES = 113
 HEAD_BYTES = 300
 #: How long a node waits for a body, and how long it takes to certify.
@@ -117,7 +120,8 @@ class Link:
         accepted = []
         if conduct != Conduct.SILENT:
             for row, signed in enumerate(rows):
-                if conduct in (Conduct.REFUSES, Conduct.REFUSES_UNREAD):
+                is_unfunded = signed.transfer.amount > BALANCE
+                if is_unfunded or conduct in (Conduct.REFUSES, Conduct.REFUSES_UNREAD):
                     hear(row, Refusal(Code.INSUFFICIENT_RESERVE, 0))
                 elif signed.transfer.expires_at < (loop.time() + CERTIFYING_TIME) * 1000:
                     hear(row, Refusal(Code.EXPIRY_TOO_NEAR, 0))

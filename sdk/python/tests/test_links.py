@@ -11,7 +11,7 @@ from typing import Any
 import httpx
 import pytest
 from full_gateways import FullGateways
-from link import PAID, Conduct, Link, VirtualLoop
+from link import BALANCE, PAID, Conduct, Link, VirtualLoop
 from test_liars import TRANSFERS
 from test_vectors import VECTORS
 
@@ -213,6 +213,60 @@ def test_a_steady_flow_is_paid(
         await payer.flow(per_second, 60, period)
 
     run(Link(mbit, round_trip, {}), 4, story)
+
+
+async def pay_beside_unfunded(payer: Payer, are_funded: list[bool], after: float = 0) -> None:
+    await asyncio.sleep(after)
+    # They were signed one after another.
+    fares = [fare(LIFE + row / len(are_funded)) for row in range(len(are_funded))]
+    for row, is_funded in enumerate(are_funded):
+        if not is_funded:
+            fares[row] = replace(
+                fares[row], transfer=replace(fares[row].transfer, amount=BALANCE + 1)
+            )
+    outcomes = await payer.client.deliver(fares, LIFE + 5)
+    if unpaid := sum(are_funded) - sum(outcome is PAID for outcome in outcomes):
+        raise FaresExpiredError(f"{unpaid} of {sum(are_funded)}")
+
+
+@pytest.mark.parametrize("nodes", [4, 31])
+@pytest.mark.parametrize("order", ["mixed", "unfunded first"])
+def test_fares_that_cannot_be_paid_do_not_take_the_link_from_those_that_can(
+    run: Run, order: str, nodes: int
+) -> None:
+    async def story(payer: Payer) -> None:
+        second = int(payer.link.rows_per_second)
+        mixed = [n % 10 >= 3 for n in range(18 * second)]
+        calls = {
+            "mixed": [(mixed, 0)],
+            "unfunded first": [([False] * 8 * second, 0), ([True] * 8 * second, 1)],
+        }
+        await asyncio.gather(*(pay_beside_unfunded(payer, *call) for call in calls[order]))
+
+    run(Link(0.25, 0.02, {}), nodes, story)
+
+
+@pytest.mark.xfail(strict=True, raises=FaresExpiredError)
+def test_known_bug_much_older_fares_that_cannot_be_paid_hold_up_no_long_backlog(run: Run) -> None:
+    async def story(payer: Payer) -> None:
+        second = int(payer.link.rows_per_second)
+        unfunded, funded = [False] * 8 * second, [True] * 20 * second
+        await asyncio.gather(
+            pay_beside_unfunded(payer, unfunded), pay_beside_unfunded(payer, funded, after=10)
+        )
+
+    run(Link(0.25, 0.02, {}), 4, story)
+
+
+@pytest.mark.parametrize("nodes", [4, 31])
+def test_false_refusals_do_not_put_old_fares_behind_a_long_line_of_new_ones(
+    run: Run, nodes: int
+) -> None:
+    async def story(payer: Payer) -> None:
+        rate = payer.link.rows_per_second
+        await asyncio.gather(payer.pay(10 * rate), payer.flow(0.6 * rate, 60, 1))
+
+    run(Link(0.25, 0.02, dict.fromkeys(URLS[: (nodes - 1) // 3], Conduct.REFUSES)), nodes, story)
 
 
 def share_of(run: Run, gateways: FullGateways, nodes: int) -> float:

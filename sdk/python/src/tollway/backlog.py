@@ -31,14 +31,16 @@ class Errand:
     #: How often it came back no nearer to its outcome, and how often a node was too slow.
     failures: int = 0
     stalls: int = 0
+    #: Seconds by which it counts as younger than it is, since nodes have refused its terms.
+    setback: float = 0
 
     @property
     def is_open(self) -> bool:
         return self.pending.outcome is None and not self.call.ended.done()
 
 
-#: Whether it is dying, its expiry, and a number that keeps the order of equals.
-_Place = tuple[bool, int, int, Errand]
+#: Whether it is dying, its expiry with any setback, and a number that keeps the order of equals.
+_Place = tuple[bool, float, int, Errand]
 
 
 class Backlog:
@@ -46,6 +48,9 @@ class Backlog:
 
     Those have expired, or have under `life_min` seconds left, so that nodes would refuse them.
     Each takes several requests to rule out, during which live ones would expire too.
+
+    One that was refused is set back, or fares that cannot be paid would take the link for as long
+    as they live. The refusal may be a lie, so the setback is bounded.
 
     Hot senders take turns with all the others, so that a flood of one kind leaves the other half.
     """
@@ -78,8 +83,8 @@ class Backlog:
     def _next_queue(self, now: float, life_min: float) -> list[_Place]:
         while self._paused and self._paused[0][0] <= now:
             _, number, errand = heapq.heappop(self._paused)
-            expires_at = errand.pending.signed.transfer.expires_at
-            heapq.heappush(self._due[errand.is_hot], (False, expires_at, number, errand))
+            rank = errand.pending.signed.transfer.expires_at + errand.setback * 1000
+            heapq.heappush(self._due[errand.is_hot], (False, rank, number, errand))
         expiry_min = (time.time() + life_min) * 1000
         in_turn, other = self._due[not self._was_last_hot], self._due[self._was_last_hot]
         if _has_live_head(in_turn, expiry_min):
@@ -90,7 +95,8 @@ class Backlog:
 def _has_live_head(queue: list[_Place], expiry_min: float) -> bool:
     """First drops from the head those that are done, and sends the dying to the back."""
     while queue:
-        is_dying, expires_at, number, errand = queue[0]
+        is_dying, _, number, errand = queue[0]
+        expires_at = errand.pending.signed.transfer.expires_at
         if not errand.is_open:
             heapq.heappop(queue)
         elif not is_dying and expires_at < expiry_min:

@@ -198,6 +198,8 @@ class _Visit:
             elif answer.code in _REASONS_TO_LOOK_UP and path == "transfers":
                 referred.append(errand)
             else:
+                if path == "transfers":
+                    errand.setback = min(errand.setback + limits.SETBACK, limits.SETBACK_MAX)
                 self._retry(errand, has_helped and not answer.retry_after, answer.retry_after)
 
         transfers = [errand.pending.signed for errand in errands]

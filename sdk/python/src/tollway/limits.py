@@ -35,6 +35,11 @@ UPLOAD_TIME_MAX = 8.0
 #: A transfer that would reach a node with less life than this goes last in the backlog.
 BACKLOG_LIFE_MIN_INTERVALS = 4
 
+#: How far each refusal sets a transfer back in the backlog, and the most. With more, liars'
+#: refusals made fares expire in a long backlog.
+SETBACK = 4
+SETBACK_MAX = 8
+
 #: A sender is hot if it has so many transfers waiting, and twice the mean: in a long backlog every
 #: rider may have many. The mean is over at least so many senders, so that a lone one is hot too.
 HOT_TRANSFERS_MIN = 8
