@@ -160,6 +160,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-invented-names-take-an-address-share.md](bug-invented-names-take-an-address-share.md) | One connection invented 65,536 clients, and held up the tills at its address |
 | [bug-join-needs-the-card.md](bug-join-needs-the-card.md) | `join` again needed a file that the backup omits |
 | [bug-journals-lost-as-chains-meet.md](bug-journals-lost-as-chains-meet.md) | Validators that started as two chains met lost their sound journals, and a choice then stopped the chain |
+| [bug-killed-follower-has-no-statements.md](bug-killed-follower-has-no-statements.md) | A follower that was killed as it made its index never served a statement again |
 | [bug-large-networks-share-the-cores.md](bug-large-networks-share-the-cores.md) | Tests of 31 validators ran three at a time, and beside simulations that took every core |
 | [bug-last-resort-drops-payments.md](bug-last-resort-drops-payments.md) | The last resort left certified payments out of the new balances |
 | [bug-late-follower-is-not-heard.md](bug-late-follower-is-not-heard.md) | Validators that waited for `begin` never noticed a follower that was started later |
@@ -194,6 +195,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-repeats-used-up.md](bug-repeats-used-up.md) | Twenty addresses used up a gateway's repeats, and held a fare back |
 | [bug-requests-delay-votes.md](bug-requests-delay-votes.md) | Three megabytes of anonymous requests stopped the chain |
 | [bug-rerun-calls-a-paid-fare-failed.md](bug-rerun-calls-a-paid-fare-failed.md) | A rerun of `pay` said "failed" of a payment that had been made |
+| [bug-restart-forgets-damage.md](bug-restart-forgets-damage.md) | A restart forgot known damage, so a repair seemed to succeed and repaired nothing |
+| [bug-restore-mends-nothing.md](bug-restore-mends-nothing.md) | The recipe for a live backup mended no damaged file |
 | [bug-returning-node-joins-another-chain.md](bug-returning-node-joins-another-chain.md) | A node that returned after its heights were pruned joined another chain, and served both as one ledger |
 | [bug-reused-id-unknown.md](bug-reused-id-unknown.md) | A settled transfer was briefly unknown while its id was used again |
 | [bug-rolling-restart-shuts-every-lane.md](bug-rolling-restart-shuts-every-lane.md) | A rolling restart by the guide shut every lane at once |

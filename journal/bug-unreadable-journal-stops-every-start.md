@@ -3,7 +3,7 @@
 **Open.** Found by an independent tester. It breaks R1 and R2. No data is lost, and no answer is wrong.
 
 **How it shows.** Reads of one file fail with an I/O error, as on a bad sector. The node exits with 1 at each start and says why, though it comes back by itself when the same file has wrong bytes.
-Its operator has to move `data/votes` or `data/owner` aside. A validator without its journal counts among the f.
+Its operator has to move `data/votes` or `data/owner` aside. A validator without its journal counts among the f. Another tester found the same of the block log's label, `data/blocks/6c6162656c`, which is written again once it is moved aside.
 
 **Cause.** Only wrong bytes count as damage. A read that fails says nothing of the bytes.
 
@@ -12,4 +12,4 @@ But a node cannot tell a bad sector from a disk that is late. A second tester ma
 back by hand. A node started on another's folder could also take it for its own. That is worse than an exit, after which the next start succeeds. A fix would have to take the journal back once it reads well, if the
 validator has not voted since.
 
-**Tests.** `known_bug_a_journal_that_cannot_be_read_counts_as_empty` and `known_bug_a_label_that_cannot_be_read_is_written_again`.
+**Tests.** `known_bug_a_journal_that_cannot_be_read_counts_as_empty`, `known_bug_a_label_that_cannot_be_read_is_written_again` and `known_bug_a_logs_label_that_cannot_be_read_is_written_again_from_its_copy`.

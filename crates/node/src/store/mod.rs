@@ -15,6 +15,7 @@
 //!
 //! `journal/block-log.md` has the reasons and the measurements.
 
+mod damage;
 mod files;
 mod find;
 mod fingerprints;
@@ -85,6 +86,7 @@ struct Log {
     /// Limits concurrent reads of batches, and so the memory that they take.
     reads: Semaphore,
     found_unreadable: Notify,
+    found_damage: Notify,
     /// The writer's, which every block and commit has to wait for.
     waits: DiskWaits,
     /// Held while a page of the index is opened, so that readers of old blocks open one at a time.
@@ -122,12 +124,14 @@ pub struct Unstarted {
     next_number: u32,
     /// Where to keep a copy of the label.
     copies: Option<Box<dyn Disk>>,
+    /// Where to mark the heights that are damaged.
+    marks: Option<Box<dyn Disk>>,
 }
 
 impl Unstarted {
     /// Never returns if the disk refuses.
     pub async fn start(self) -> Store {
-        let Self { store, leftovers, jobs, next_number, copies } = self;
+        let Self { store, leftovers, jobs, next_number, copies, marks } = self;
         let start = async {
             store.log.finish_loading(leftovers).await?;
             if let Some(copies) = copies {
@@ -135,10 +139,13 @@ impl Unstarted {
             }
             Writer::start(store.log.clone(), jobs, next_number).await
         };
-        match start.await {
-            Ok(()) => store,
-            Err(error) => disk::stop(&store.log.host, "write the block log", error).await,
+        if let Err(error) = start.await {
+            return disk::stop(&store.log.host, "write the block log", error).await;
         }
+        if let Some(marks) = marks {
+            store.recall_damage(marks).await;
+        }
+        store
     }
 }
 
@@ -176,11 +183,12 @@ impl Store {
         let sizes = Sizes { staging_credit_bytes, ..Sizes::REAL };
         let load = async {
             let copies = disk::partition(context.child("label"), open::COPY_PARTITION);
+            let marks = disk::partition(context.child("damage"), damage::PARTITION);
             let disk = disk::partition(context, PARTITION);
             open::restore_label(&*disk, &*copies, spec.id()).await?;
             let loaded = Self::try_load(disk, sizes, host.clone(), spec).await?;
             loaded.store.log.check_one_chain(&loaded.leftovers).await?;
-            Ok(Unstarted { copies: Some(copies), ..loaded })
+            Ok(Unstarted { copies: Some(copies), marks: Some(marks), ..loaded })
         };
         or_stop(&host, load).await
     }
@@ -238,6 +246,7 @@ impl Store {
             ))),
             reads: Semaphore::new(STORE_READS_MAX),
             found_unreadable: Notify::new(),
+            found_damage: Notify::new(),
             waits: DiskWaits::new(host.clone()),
             opening: tokio::sync::Mutex::default(),
         });
@@ -256,7 +265,7 @@ impl Store {
         let (queries, inbox) = Queries::new();
         let store = Self { log, jobs, unfingerprinted, queries };
         host.spawn("store_searches", store.clone().answer_queries(inbox));
-        Ok(Unstarted { store, leftovers, jobs: queue, next_number, copies: None })
+        Ok(Unstarted { store, leftovers, jobs: queue, next_number, copies: None, marks: None })
     }
 
     /// A hint that this lane's batch will be in a block. Writing it now shortens that [`Self::put`].

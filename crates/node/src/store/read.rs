@@ -73,8 +73,7 @@ impl Log {
         let record = committed.record?;
         let commit = self.read_commit(committed).await;
         if commit.is_none() && self.state.lock().index.lose_commit(height, record) {
-            self.damaged.inc();
-            self.found_unreadable.notify_one();
+            self.note_damage();
             warn!(%height, "the record of a commit is damaged on disk");
         }
         commit
@@ -145,8 +144,7 @@ impl Log {
             let mut state = self.state.lock();
             if state.index.lose_block(block, contents) {
                 state.staging.forget_written();
-                self.damaged.inc();
-                self.found_unreadable.notify_one();
+                self.note_damage();
                 warn!(%block, "a block is damaged on disk");
             }
         }

@@ -49,10 +49,10 @@ pub enum Failure {
 
 impl Failure {
     pub fn of(error: &anyhow::Error) -> Self {
-        use io::ErrorKind::{InvalidInput, IsADirectory, NotADirectory, NotFound};
+        use io::ErrorKind::{AlreadyExists, InvalidInput, IsADirectory, NotADirectory, NotFound};
         let is_refusal = |error: &io::Error| {
-            let is_lasting =
-                [NotFound, InvalidInput, IsADirectory, NotADirectory].contains(&error.kind());
+            let is_lasting = [NotFound, AlreadyExists, InvalidInput, IsADirectory, NotADirectory]
+                .contains(&error.kind());
             error.raw_os_error().is_some() && !is_lasting
         };
         match error.downcast_ref() {
@@ -378,6 +378,15 @@ mod tests {
         ] {
             assert_eq!(Failure::of(&error), expected, "{error:?}");
         }
+    }
+
+    #[test]
+    fn an_index_whose_making_was_cut_short_is_damaged() {
+        let folder = tempfile::tempdir().unwrap();
+        drop(Index::open(folder.path()).unwrap());
+        std::fs::remove_file(folder.path().join("version")).unwrap();
+        let error = Index::open(folder.path()).err().unwrap();
+        assert_eq!(Failure::of(&error), Failure::Damage, "{error:?}");
     }
 
     /// Every file under `folder` with its bytes, less the zeros that a journal is padded with.

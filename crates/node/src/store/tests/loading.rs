@@ -18,8 +18,8 @@ use super::{
 use crate::{
     disk::{self, Cache, Disk, DiskError, File, Io},
     store::{
-        PARTITION, Store,
-        open::{LABEL_NAME, check_label},
+        PARTITION, Store, damage,
+        open::{COPY_PARTITION, LABEL_NAME, OpenError, check_label, copy_label, restore_label},
     },
 };
 
@@ -157,6 +157,61 @@ fn what_could_not_be_read_for_a_while_is_back_once_it_can_be() {
         store.settle().await;
         assert_eq!(store.heights(), Some((1, 4)));
         assert!(holds_all(&store, &blocks).await);
+    });
+}
+
+#[test]
+fn damage_that_was_found_is_still_a_gap_after_a_restart_until_it_is_repaired() {
+    let (mut machine, blocks) = (Machine::new(), chain(6, 2, 3));
+    let open = async |context: &Context| {
+        Store::open(context.child("store"), host(context), spec(), None).await
+    };
+    machine.boot(async |context| open(&context).await.keep(&blocks).await);
+    machine.boot(async |context| {
+        let store = open(&context).await;
+        store.settle().await;
+        let places = {
+            let index = &store.log.state.lock().index;
+            let (block, commit) = (index.block(blocks[1].hash()), index.committed(Height(4)));
+            [block.unwrap().contents, commit.unwrap().record.unwrap()]
+                .map(|address| (index.segment(address.segment).unwrap(), address.range().end - 1))
+        };
+        for (name, offset) in places {
+            let (file, offset) = (store.log.file(name).await.unwrap(), offset as u64);
+            let byte = file.read(offset, 1, Cache::Keep).await.unwrap()[0];
+            file.write_durably(offset, vec![!byte].into()).await.unwrap();
+        }
+        assert!(!store.holds(&blocks[1]).await && store.header(Height(4)).await.is_none());
+        store.settle().await;
+    });
+    for _ in 0..2 {
+        machine.boot(async |context| {
+            let store = open(&context).await;
+            assert_eq!(store.gaps(Height(1)), [2, 4].map(|it| Height(it)..=Height(it)));
+            store.settle().await;
+        });
+    }
+    machine.boot(async |context| open(&context).await.keep(&blocks).await);
+    machine.boot(async |context| {
+        assert!(disk::names(&context, damage::PARTITION).await.unwrap().is_empty());
+        let store = open(&context).await;
+        assert!(holds_all(&store, &blocks).await && store.gaps(Height(1)).is_empty());
+    });
+}
+
+#[test]
+#[should_panic(expected = "its copy says whose log it is")]
+fn known_bug_a_logs_label_that_cannot_be_read_is_written_again_from_its_copy() {
+    Machine::new().boot(async |context| {
+        restore(&context, &image(&chain(1, 1, 1), 0)).await;
+        let copies = disk::partition(context.child("copies"), COPY_PARTITION);
+        copy_label(&*copies, spec().id()).await.unwrap();
+        let disk = disk::partition(context.child("store"), PARTITION);
+        let (name, fails) = (LABEL_NAME.into(), crate::Watch::new(true));
+        let disk = Failing { disk, name, error: DiskError::ReadFailed, fails };
+        let restored = restore_label(&disk, &*copies, spec().id()).await;
+        let is_refused = matches!(restored, Err(OpenError::UnreadableLabel(_)));
+        assert!(!is_refused, "its copy says whose log it is");
     });
 }
 
