@@ -269,6 +269,28 @@ def test_false_refusals_do_not_put_old_fares_behind_a_long_line_of_new_ones(
     run(Link(0.25, 0.02, dict.fromkeys(URLS[: (nodes - 1) // 3], Conduct.REFUSES)), nodes, story)
 
 
+@pytest.mark.parametrize("nodes", [4, 31])
+def test_a_long_resolve_leaves_the_link_to_new_fares(run: Run, nodes: int) -> None:
+    async def story(payer: Payer) -> None:
+        rate = payer.link.rows_per_second
+        resolving = asyncio.create_task(payer.client.resolve([fare(600)] * int(60 * rate), 300))
+        await asyncio.sleep(1)
+        await payer.flow(0.6 * rate, 40, 1)
+        assert all(outcome is PAID for outcome in await resolving)
+
+    run(Link(0.25, 0.02, {}), nodes, story)
+
+
+def test_a_resolve_is_answered_while_new_fares_fill_the_link(run: Run) -> None:
+    async def story(payer: Payer) -> None:
+        paying = asyncio.create_task(payer.pay(20 * payer.link.rows_per_second))
+        await asyncio.sleep(1)
+        assert await payer.client.resolve([fare(600)] * 100, 10) == [PAID] * 100
+        await paying
+
+    run(Link(0.25, 0.02, {}), 4, story)
+
+
 def share_of(run: Run, gateways: FullGateways, nodes: int) -> float:
     """What the client gets of its share at honest nodes, if it goes on offering twice that."""
     life, counted, paid = 10, range(60, 140), []

@@ -63,9 +63,9 @@ class Client:
             ),
         )
         self._endpoints = Endpoints([Node(spec, self._http, url) for url in distinct], spec.rules)
-        uplink = Uplink()
-        self._submissions = Delivery(self._endpoints, uplink, submits=True)
-        self._look_ups = Delivery(self._endpoints, uplink, submits=False)
+        uplink, sharers = Uplink(), list[Delivery]()
+        self._submissions = Delivery(self._endpoints, uplink, sharers, submits=True)
+        self._look_ups = Delivery(self._endpoints, uplink, sharers, submits=False)
         self._read = Reader(self._endpoints).read
         #: A block that is fresh for any read which began before the time beside it.
         self._latest: tuple[Header | None, float] = None, -math.inf

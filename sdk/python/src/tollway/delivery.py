@@ -24,7 +24,12 @@ _REASONS_TO_LOOK_UP = (Code.DUPLICATE, Code.EXPIRED, Code.FEE_LIMIT_TOO_LOW)
 class Delivery:
     """A transfer takes room only while a node has it, so a refused one holds up no other."""
 
-    def __init__(self, endpoints: Endpoints, uplink: Uplink, submits: bool) -> None:
+    def __init__(
+        self, endpoints: Endpoints, uplink: Uplink, sharers: list["Delivery"], submits: bool
+    ) -> None:
+        """`sharers` are those that use the same uplink. This one is among them until it closes."""
+        self._sharers = sharers
+        sharers.append(self)
         self.endpoints = endpoints
         self.uplink = uplink
         self.gateways = Gateways(endpoints)
@@ -67,6 +72,8 @@ class Delivery:
                         del self._senders[sender]
 
     async def close(self) -> None:
+        if self in self._sharers:
+            self._sharers.remove(self)
         self._is_due = True
         if self._timer:
             self._timer.cancel()
@@ -86,22 +93,32 @@ class Delivery:
 
     def _send(self) -> None:
         now, self._is_due = time.monotonic(), False
-        while self._under_way < self._under_way_max and (rows := self.uplink.room(now)):
-            first = self._backlog.first(now)
-            node = first and self.gateways.pick(first.tried)
-            if not node:
-                break
-            self._under_way += 1
-            rows = min(rows, self.gateways.rows_max(node))
-            visit = _Visit(self, node, self._backlog.take(now, rows))
-            task = asyncio.create_task(self._oversee(visit))
-            self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
+        while any(delivery._send_one(now) for delivery in self._in_turn()):
+            pass
         times = [self._backlog.next_due_at(), self.gateways.next_opening(now)]
         if self._backlog.first(now):
             times.append(now + self.endpoints.pause(0))
         if (next_at := min((at for at in times if at is not None), default=None)) is not None:
             self._timer = asyncio.get_running_loop().call_later(next_at - now, self._send)
+
+    def _in_turn(self) -> list["Delivery"]:
+        """Submissions get the link first, since they expire. Look-ups may always have a request."""
+        return sorted(self._sharers, key=lambda it: 1 if it.submits else 2 if it._under_way else 0)
+
+    def _send_one(self, now: float) -> bool:
+        if self._under_way >= self._under_way_max or not (rows := self.uplink.room(now)):
+            return False
+        first = self._backlog.first(now)
+        node = first and self.gateways.pick(first.tried)
+        if not node:
+            return False
+        self._under_way += 1
+        rows = min(rows, self.gateways.rows_max(node))
+        visit = _Visit(self, node, self._backlog.take(now, rows))
+        task = asyncio.create_task(self._oversee(visit))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return True
 
     async def _oversee(self, visit: "_Visit") -> None:
         request = asyncio.create_task(visit.run())
