@@ -5,9 +5,9 @@ mod look;
 mod pay;
 mod record;
 
-use std::{fmt, fs, path::PathBuf};
+use std::{env, fmt, fs, path::PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use tollway_client::Client;
@@ -96,6 +96,8 @@ fn verify(file: PathBuf, spec: &ChainSpec, output: Output) -> Result<()> {
     }
 }
 
+const GENESIS_VARIABLE: &str = "TOLLWAY_GENESIS";
+
 /// Where genesis is, which is all that these commands trust.
 #[derive(Args)]
 #[command(next_help_heading = "Network")]
@@ -104,7 +106,7 @@ pub struct Trust {
     #[arg(long, env = "TOLLWAY_DIR", required_unless_present = "genesis")]
     dir: Option<PathBuf>,
     /// The network's genesis.json, in place of a folder.
-    #[arg(long, env = "TOLLWAY_GENESIS", value_name = "FILE")]
+    #[arg(long, env = GENESIS_VARIABLE, value_name = "FILE")]
     genesis: Option<PathBuf>,
 }
 
@@ -114,10 +116,20 @@ impl Trust {
     }
 
     fn spec(&self) -> Result<ChainSpec> {
-        match &self.genesis {
-            Some(path) => Ok(ChainSpec::new(read_json(path)?)?),
-            None => self.folder().context("give --dir or --genesis")?.spec(),
+        let Some(path) = &self.genesis else {
+            return self.folder().context("give --dir or --genesis")?.spec();
+        };
+        let spec = ChainSpec::new(read_json(path)?)?;
+        // Whoever names a test network's folder may have forgotten the variable, and pay real money.
+        if env::var_os(GENESIS_VARIABLE).is_some_and(|variable| variable == *path)
+            && let Some(Ok(other)) = self.folder().map(|folder| folder.spec())
+        {
+            ensure!(
+                other.id() == spec.id(),
+                "--dir and {GENESIS_VARIABLE} name different networks"
+            );
         }
+        Ok(spec)
     }
 }
 

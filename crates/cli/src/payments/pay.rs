@@ -39,6 +39,9 @@ const LIFETIME: Duration = Duration::from_secs(15);
 /// Where blocks are slow it is this many of them, since gateways refuse what is about to expire.
 const LIFETIME_INTERVALS: u64 = 30;
 
+/// A block may be dated a little ahead, so a clock is called slow only by more than this.
+const CLOCK_SLOW_MIN: Duration = Duration::from_secs(2);
+
 /// How long a payment takes before the user is told what is going on.
 const QUIET_TIME: Duration = Duration::from_secs(3);
 
@@ -234,7 +237,8 @@ async fn finish(
             }
             Outcome::Expired { last_refusal } => {
                 let why = because(last_refusal);
-                return Err(unpaid(&file, anyhow!("it expired unpaid{why}")));
+                let clock = slow_clock(signed.transfer.expires_at, SystemTime::now().into());
+                return Err(unpaid(&file, anyhow!("it expired unpaid{why}{clock}")));
             }
             Outcome::Unknown { last_refusal: Some(code @ Code::UnknownAccount), .. }
                 if record.is_intact(client.spec())
@@ -307,6 +311,14 @@ async fn explaining_delay<T>(errand: impl Future<Output = T>, file: &Path) -> T 
     errand.await
 }
 
+/// The chain's time has passed the expiry. If this machine's has not, every payment may expire.
+fn slow_clock(expires_at: Timestamp, now: Timestamp) -> &'static str {
+    match now.plus(CLOCK_SLOW_MIN) < expires_at {
+        true => ", though not by this machine's clock, which is slow",
+        false => "",
+    }
+}
+
 fn because(refusal: Option<Code>) -> String {
     refusal.map(|code| format!(" ({}: {code})", code.name())).unwrap_or_default()
 }
@@ -328,5 +340,16 @@ impl fmt::Display for Paid {
              \x20 certificate  {} (verified against genesis)",
             self.file.display()
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_clock_is_blamed_only_if_it_is_well_short_of_an_expiry_that_has_passed() {
+        let is_blamed = |now| !slow_clock(Timestamp(15_000), Timestamp(now)).is_empty();
+        assert_eq!([0, 12_000, 14_800, 60_000].map(is_blamed), [true, true, false, false]);
     }
 }

@@ -250,6 +250,22 @@ async fn a_run_that_is_still_saving_sends_nothing_once_another_has_called_the_pa
 }
 
 #[test]
+fn a_genesis_in_the_environment_does_not_silently_replace_a_folders() {
+    let root = tempfile::tempdir().unwrap();
+    for name in ["test", "real"] {
+        succeed(root.path(), &format!("init --dir {name} --accounts 3 --burn-us 0"));
+    }
+    let pay = |folder: &str| {
+        let pay = format!("pay --dir {folder} --from 1 --to 2 --amount 1 --save {folder}.json");
+        let mut pay =
+            tollway(root.path(), &format!("{pay} --node http://127.0.0.1:1 --timeout 1ms"));
+        let output = pay.env("TOLLWAY_GENESIS", "real/genesis.json").output().unwrap();
+        (output.status.code(), root.path().join(format!("{folder}.json")).exists())
+    };
+    assert_eq!([pay("test"), pay("real")], [(Some(1), false), (Some(UNKNOWN), true)]);
+}
+
+#[test]
 fn a_file_that_is_not_there_is_not_called_a_false_proof() {
     let root = tempfile::tempdir().unwrap();
     let (root, _network) = (root.path(), network(root.path(), ""));
