@@ -236,5 +236,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-unfunded-scout.md](bug-unfunded-scout.md) | Two riders without funds let one bad gateway expire a whole batch |
 | [bug-upgrade-leaves-payments-in-doubt.md](bug-upgrade-leaves-payments-in-doubt.md) | After an upgrade, the old validator that the guide said to keep could resolve no payment |
 | [bug-variable-overrides-the-folder.md](bug-variable-overrides-the-folder.md) | `TOLLWAY_GENESIS` silently replaced the network of `--dir` |
+| [bug-verify-vouches-for-an-old-export.md](bug-verify-vouches-for-an-old-export.md) | `verify` said that an old export left out no transfer, when it could not know |
 | [bug-waiting-feed-requests-outgrow-their-charge.md](bug-waiting-feed-requests-outgrow-their-charge.md) | Requests that waited for the feed held far more than they were charged |
 | [bug-zeroed-key-signs-anything.md](bug-zeroed-key-signs-anything.md) | A zeroed page of `accounts.keys` let anyone sign for its accounts |

@@ -43,8 +43,8 @@ pub struct Proof {
     /// Proves the last block included.
     pub block: Option<Hex<Finality>>,
     /// Whether the node knew of a later committed block that has transfers, or that it lacked.
-    #[serde(default)]
-    pub leaves_out_transfers: bool,
+    /// Older programs did not say.
+    pub leaves_out_transfers: Option<bool>,
 }
 
 #[derive(Serialize)]
@@ -52,7 +52,7 @@ pub struct Proved {
     accounts: u32,
     height: Height,
     state_root: Hash,
-    leaves_out_transfers: bool,
+    leaves_out_transfers: Option<bool>,
 }
 
 impl Coverage {
@@ -81,8 +81,8 @@ impl Coverage {
             None => "the program that exported them did not record whether later blocks exist",
         };
         bail!(
-            "the accounts are those after block {height}, and {doubt}. Their certified transfers \
-             would be lost: have genesis made from an export `--through` the highest block. To go \
+            "the accounts are those after block {height}, and {doubt}. Any certified transfers \
+             in them would be lost: have genesis made from an export `--through` the highest block. To go \
              on without them, add --leave-out-above {height}"
         )
     }
@@ -143,9 +143,10 @@ impl fmt::Display for Proved {
             "{ACCOUNTS_FILE} has the {accounts} keys and balances after block {height} (verified \
              against genesis).\n  state root  {state_root}"
         )?;
-        if *leaves_out_transfers {
-            write!(formatter, "\nIts node held later transfers, which it leaves out.")?;
-        }
-        Ok(())
+        formatter.write_str(match leaves_out_transfers {
+            Some(false) => "",
+            Some(true) => "\nIts node held later transfers, which it leaves out.",
+            None => "\nIt does not say whether it leaves out later transfers.",
+        })
     }
 }

@@ -232,6 +232,12 @@ async fn exported_accounts_verify_against_genesis_and_changed_ones_do_not() {
     let top = stop(&mut network, 0, root);
     let verify = "verify --dir network settled-0/proof.json";
     assert_eq!(succeed(root, verify)["accounts"], ACCOUNTS + 2);
+    assert!(succeed(root, verify)["leaves_out_transfers"].is_boolean());
+    // An older program did not record that.
+    let proof = root.join("settled-0/proof.json");
+    let older = fs::read_to_string(&proof).unwrap().replace("leaves_out_transfers", "unknown");
+    fs::write(proof, older).unwrap();
+    assert_eq!(succeed(root, verify).get("leaves_out_transfers"), Some(&Value::Null));
 
     let path = root.join("settled-0/accounts.csv");
     let rows = fs::read_to_string(&path).unwrap();
