@@ -102,3 +102,8 @@ pub const REQUEST_COST_BYTES: usize = 16 << 10;
 /// A recovering node has caught up once it reaches a block that was the latest this long ago. It has
 /// to fetch every block, which can take longer than the next takes to commit.
 pub const CATCH_UP_TARGET_AGE: Duration = Duration::from_secs(1);
+
+/// On a slow link that block may be this many round trips old instead, up to the second bound. Each look at
+/// the top takes four, however little is missing, and only a current node gets blocks without asking.
+pub const CATCH_UP_TARGET_ROUND_TRIPS: u32 = 8;
+pub const CATCH_UP_TARGET_AGE_MAX: Duration = Duration::from_secs(6);

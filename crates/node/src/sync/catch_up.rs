@@ -14,6 +14,7 @@ use tollway_core::{
         Event, ValidBlock,
         ancestry::{Ancestry, finality},
     },
+    leaders::Delay,
     sync::{CatchUp, Join},
 };
 use tollway_ledger::{GenesisKeys, LiveIds, State};
@@ -38,6 +39,8 @@ pub struct Syncer {
     pub genesis_balances: Bytes,
     /// Whether the node knows of a committed block that is more than a few above its own.
     pub is_behind: Watch<bool>,
+    /// How long it has lately taken to get the latest header while recovering.
+    pub round_trip: Watch<Delay>,
     pub disk_waits: DiskWaits,
     pub metrics: Metrics,
     pub position: Position,
@@ -62,9 +65,10 @@ impl Syncer {
         self.restart_locally().await;
         // Replaying to an old top is wasted if the real one turns out to be far beyond it.
         host.timeout(limits::INFORMED_WAIT, join.until(Join::is_informed)).await;
+        let round_trip = self.round_trip.clone();
         host.spawn(
             "become_current",
-            become_current(host.clone(), chain.clone(), finalized.clone(), join),
+            become_current(host.clone(), chain.clone(), finalized.clone(), join, round_trip),
         );
         loop {
             let target = select! {
@@ -83,7 +87,11 @@ impl Syncer {
     }
 
     async fn advance(&mut self, target: EngineFinalization) -> Result<(), Missing> {
+        let asked_at = self.source.host.clock();
         let (view, mut ancestry) = (target.view().get(), self.source.top(&target).await?);
+        if !self.source.chain.snapshot().is_current() {
+            self.round_trip.update(|delay| delay.record(self.source.host.since(asked_at)));
+        }
         let (from, top) = (self.height(), ancestry[0].0.clone());
         self.is_behind.set(top.height.above(from) > limits::CATCH_UP_BLOCKS_AHEAD as u64);
         // A healthy node is one block behind, and skips nothing. One that is far behind tries a
@@ -337,18 +345,24 @@ impl Syncer {
 
 /// A recovering node is current once it knows where the chain is, has committed up to there, and
 /// has checked every root that those blocks carry.
+///
+/// The target's age keeps a long replay from ending at a block that is no longer near the top. No vote or
+/// answer rests on it, since a current node can fall behind by any amount, and each has a check of its own.
 async fn become_current(
     host: Host,
     chain: ChainHandle,
     finalized: Finalizations,
     join: Watch<Join>,
+    round_trip: Watch<Delay>,
 ) {
     chain.apply(Event::Progress("asking peers where the chain is".into())).await;
     join.until(Join::is_informed).await;
     loop {
         let view = finalized.view();
+        let age = (round_trip.read(Delay::median) * limits::CATCH_UP_TARGET_ROUND_TRIPS)
+            .clamp(limits::CATCH_UP_TARGET_AGE, limits::CATCH_UP_TARGET_AGE_MAX);
         select! {
-            _ = host.sleep(limits::CATCH_UP_TARGET_AGE) => {},
+            _ = host.sleep(age) => {},
             _ = chain.until(|chain| chain.has_reached(view)) => {
                 chain.apply(Event::CaughtUp(view)).await;
                 tracing::info!(view, "caught up");

@@ -66,6 +66,8 @@ struct State {
     under_way: BTreeMap<(SystemTime, u64), (Socket, PeerId, Bytes)>,
     /// When the last message that was kept in order arrives, by sender, receiver and channel.
     last_arrivals: BTreeMap<(usize, usize, usize), SystemTime>,
+    /// For a machine on a thin link: how long each byte takes to reach it, and when the link is next free.
+    downlinks: BTreeMap<usize, (Duration, SystemTime)>,
     sent: u64,
 }
 
@@ -82,10 +84,18 @@ impl Wires {
         identities: Vec<PeerId>,
         latency: Duration,
     ) -> Arc<Self> {
-        let (obstacles, bans, sockets, under_way, last_arrivals) = Default::default();
+        let (obstacles, bans, sockets, under_way, last_arrivals, downlinks) = Default::default();
         let rng = ChaCha8Rng::from_rng(&mut clock);
-        let state =
-            Mutex::new(State { rng, obstacles, bans, sockets, under_way, last_arrivals, sent: 0 });
+        let state = Mutex::new(State {
+            rng,
+            obstacles,
+            bans,
+            sockets,
+            under_way,
+            last_arrivals,
+            downlinks,
+            sent: 0,
+        });
         Arc::new(Self { clock, identities, latency, state, posted: Notify::new() })
     }
 
@@ -109,6 +119,12 @@ impl Wires {
 
     pub fn clear(&self, fault: usize) {
         self.state.lock().obstacles.retain(|&(cause, _)| cause != fault);
+    }
+
+    #[cfg(test)]
+    pub fn narrow(&self, machine: usize, bits_a_second: u32) {
+        let byte_time = Duration::from_secs(8) / bits_a_second;
+        self.state.lock().downlinks.insert(machine, (byte_time, self.clock.current()));
     }
 
     pub async fn deliver(self: Arc<Self>) {
@@ -135,7 +151,7 @@ impl Wires {
     }
 
     fn post(&self, from: usize, to: usize, kinds: [Traffic; 3], channel: Channel, bytes: &Bytes) {
-        let State { rng, obstacles, bans, sockets, under_way, last_arrivals, sent } =
+        let State { rng, obstacles, bans, sockets, under_way, last_arrivals, downlinks, sent } =
             &mut *self.state.lock();
         let (now, sender) = (self.clock.current(), self.identities[from]);
         let is_banned = |ban| bans.get(ban).is_some_and(|&until| now < until);
@@ -156,6 +172,10 @@ impl Wires {
                     *last = arrival;
                 }
             }
+        }
+        if let Some((byte_time, free_at)) = downlinks.get_mut(&to) {
+            *free_at = now.max(*free_at) + *byte_time * bytes.len() as u32;
+            arrival += free_at.duration_since(now).unwrap_or_default();
         }
         if let Some(sockets) = sockets.get(&to) {
             *sent += 1;

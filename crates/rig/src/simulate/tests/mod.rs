@@ -1,6 +1,7 @@
 //! Plans made by hand. They assert more than the verdicts do. Those in `tests/plans` need only pass.
 
 mod clocks;
+mod far_nodes;
 mod full_disks;
 mod leaders;
 mod old_disk;

@@ -93,6 +93,11 @@ impl Scene {
         }
     }
 
+    /// Submits without waiting to hear what comes of it.
+    pub async fn offer(&self, node: usize, transfers: Vec<SignedTransfer>) {
+        drop(self.gateway(node).submit(CALLER, transfers, Duration::ZERO).await);
+    }
+
     pub async fn look_up(&self, node: usize, signed: SignedTransfer) -> Said {
         Said::last_of(self.gateway(node).look_up(vec![signed], Duration::ZERO).await).await
     }

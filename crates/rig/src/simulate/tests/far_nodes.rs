@@ -1,0 +1,107 @@
+//! One node is a long way from the rest, or on a thin link. It keeps up, and is then restarted.
+
+use std::time::Duration;
+
+use futures::future::join;
+use tollway_protocol::Rules;
+
+use super::{Plan, calm_network, scene::Scene};
+use crate::simulate::{
+    wires::{Group, Obstacle, Traffic},
+    world::World,
+};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+const STEPS_A_SECOND: u64 = 6;
+
+#[derive(Clone, Copy, Debug)]
+enum Link {
+    RoundTripMs(u64),
+    /// Payments take under half of it. A little wider, and the node gets back by luck after some stops.
+    Thin,
+}
+
+impl Link {
+    fn lay(self, world: &World, node: usize) {
+        let Self::RoundTripMs(round_trip) = self else { return world.wires.narrow(node, 450_000) };
+        let (far, all): (Group, Group) = ([node].into(), (0..world.machines.len()).collect());
+        let one_way = Duration::from_millis(round_trip / 2);
+        for (from, to) in [(far.clone(), all.clone()), (all, far)] {
+            let (traffic, delay) = (Traffic::All, one_way..=one_way);
+            let obstacle = Obstacle { from, to, traffic, loss: 0.0, delay, keeps_order: true };
+            world.wires.obstruct(node, obstacle);
+        }
+    }
+
+    fn payments_a_step(self) -> usize {
+        match self {
+            Self::RoundTripMs(_) => 1,
+            Self::Thin => 25,
+        }
+    }
+}
+
+/// Payments go on throughout, so that every block has batches to fetch.
+fn restart_behind(link: Link, is_follower: bool, down_seconds: u64) {
+    let plan = Plan { has_follower: is_follower, ..calm_network(0, Rules::default()) };
+    Scene::play(plan, async |scene @ Scene(world)| {
+        let [near, .., last] = scene.by_turn();
+        let far = if is_follower { 4 } else { last };
+        let case = format!("node {far}, {link:?}, down for {down_seconds} s");
+        let pay_for = async |seconds| {
+            for _ in 0..seconds * STEPS_A_SECOND {
+                let fares = (0..link.payments_a_step()).map(|_| scene.fare());
+                scene.offer(near, fares.collect()).await;
+                world.sleep(Duration::from_secs(1) / STEPS_A_SECOND as u32).await;
+            }
+        };
+        let serves = async || {
+            let Some(gateway) = world.machines[far].gateway() else { return false };
+            let committed = scene.height(near);
+            let Ok(status) = gateway.ready().await else { return false };
+            assert!(status.executed_height.0 + world.plan.rules.k >= committed, "stale: {case}");
+            is_follower || status.voting
+        };
+        let serves_steadily = async || {
+            let (deadline, mut in_a_row) = (world.elapsed() + PATIENCE, 0);
+            while in_a_row < 5 && world.elapsed() < deadline {
+                let (is_serving, ()) = join(serves(), pay_for(1)).await;
+                in_a_row = if is_serving { in_a_row + 1 } else { 0 };
+            }
+            in_a_row == 5
+        };
+        link.lay(world, far);
+        pay_for(5).await;
+        assert!(serves_steadily().await, "it cannot keep up: {case}");
+
+        let disk = world.machines[far].stop(world, false);
+        pay_for(down_seconds).await;
+        world.machines[far].start(world, disk);
+        assert!(serves_steadily().await, "it never returns: {case}");
+    });
+}
+
+#[test]
+fn a_far_validator_returns_after_a_restart_while_payments_go_on() {
+    for (round_trip_ms, down_seconds) in [(400, 2), (500, 2), (400, 20)] {
+        restart_behind(Link::RoundTripMs(round_trip_ms), false, down_seconds);
+    }
+}
+
+#[test]
+fn a_far_follower_returns_after_a_restart_while_payments_go_on() {
+    restart_behind(Link::RoundTripMs(400), true, 20);
+}
+
+/// See `journal/bug-very-far-or-thinly-linked-node-stays-behind.md`, for the next test too.
+#[test]
+#[should_panic(expected = "it never returns")]
+fn known_bug_a_validator_800_ms_away_returns_after_a_restart_while_payments_go_on() {
+    restart_behind(Link::RoundTripMs(800), false, 2);
+}
+
+#[test]
+#[should_panic(expected = "it never returns")]
+fn known_bug_a_validator_on_a_thin_link_returns_after_a_restart_while_payments_go_on() {
+    restart_behind(Link::Thin, false, 20);
+}

@@ -1,0 +1,18 @@
+# A node that is very far away, or on a thin link, may stay behind for as long as the load lasts
+
+Found by an independent tester, with [the part that is fixed](bug-far-node-never-returns.md). It breaks R2 and O5. No wrong answer was seen, but the node counts among the f meanwhile.
+
+**Open.**
+
+**How it shows.** The node keeps level until it is restarted.
+
+- *On a thin link,* of which payments take 30% (4 Mbit/s, 1,000 a second), it becomes current but stays about six blocks behind, with its link full, and is seldom ready. A pause of 4 s left it so for 45 s.
+- *Very far away,* in the simulation, with 500 ms blocks: at 600 ms it was back 18 s after a stop of 2 s, and not within 40 s after one of 20 s. At 800 ms it was not back in a minute.
+
+**Cause.** A fetch asks one more peer every 80 ms, or every 800 ms for history, and lanes ask one more holder every 20 ms. On a thin link the wait is the node's own queue, so each block comes several times,
+which keeps the queue long. Far away, a recovering node fetches four blocks in two round trips, and so gains little on the chain, and nothing once a round trip takes two intervals.
+
+**Tried.** Waiting 800 ms for recent blocks too brought a simulated node back on a link of 600 kbit/s, where it sometimes returns anyway, but not on one of 450 kbit/s. It was not kept: the short delays are what bounds the time that each
+stalling liar costs. A fix has to tell a full link from a slow peer. Fetching more blocks at once for a far node was not tried, and would fill a thin link further.
+
+**Tests.** `known_bug_a_validator_on_a_thin_link_returns_after_a_restart_while_payments_go_on` and `known_bug_a_validator_800_ms_away_returns_after_a_restart_while_payments_go_on`.
