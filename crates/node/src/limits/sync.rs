@@ -12,6 +12,13 @@ pub const INFORMED_WAIT: Duration = Duration::from_secs(3);
 /// Blocks being fetched at once, and committed beyond k ahead of execution.
 pub const CATCH_UP_BLOCKS_AHEAD: usize = 4;
 
+/// Blocks that share their syncs when a current node has fallen behind. A group takes about two syncs,
+/// so this many keep up with blocks of 500 ms where a sync takes 5 s.
+pub const CATCH_UP_GROUP_BLOCKS: usize = 32;
+
+/// The transfers in a group of more than [`CATCH_UP_BLOCKS_AHEAD`] blocks. Two groups are in memory.
+pub const CATCH_UP_GROUP_TRANSFERS: usize = 1 << 17;
+
 /// The pause after catching up has failed.
 pub const CATCH_UP_RETRY: Duration = Duration::from_millis(250);
 

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use commonware_consensus::Viewable;
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, stream};
+use tokio::sync::Semaphore;
 use tollway_core::{
     chain::{
         Event, ValidBlock,
@@ -166,31 +167,65 @@ impl Syncer {
         source.conflicts.tie(&ancestry).await.map_err(|_| Missing)?;
         let top = ancestry[0].0.height;
         let below = source.urgency_below(top);
+        let fetches = Arc::new(Semaphore::new(limits::CATCH_UP_BLOCKS_AHEAD));
         let save = |index: usize| {
             let urgency = if index == 0 { Urgency::Recent } else { below };
-            source.save(&ancestry[index].0, urgency).map(move |valid| (index, valid))
+            let saved = source.save(&ancestry[index].0, urgency, fetches.clone());
+            saved.map(move |valid| (index, valid))
         };
-        let mut blocks = stream::iter((0..ancestry.len()).rev())
+        let group_max = self.group_max(&ancestry);
+        let mut groups = stream::iter((0..ancestry.len()).rev())
             .map(save)
-            .buffered(limits::CATCH_UP_BLOCKS_AHEAD);
-        while let Some((index, valid)) = blocks.next().await {
-            let (valid, finalization) = (valid.ok_or(Missing)?, ancestry[index].1.clone());
-            let (chain, height) = (&source.chain, valid.block.height());
-            self.commit_one(valid, finality(&ancestry[..=index]), finalization).await;
+            .buffered(group_max.max(limits::CATCH_UP_BLOCKS_AHEAD))
+            .ready_chunks(group_max);
+        while let Some(group) = groups.next().await {
+            let saved = group.iter().take_while(|(_, valid)| valid.is_some());
+            let saved = Vec::from_iter(saved.map(|&(index, _)| &ancestry[index]));
+            let is_synced = self.sync_group(&saved).await;
+            for (index, valid) in group {
+                let (valid, finalization) = (valid.ok_or(Missing)?, ancestry[index].1.clone());
+                let (chain, height) = (&source.chain, valid.block.height());
+                let finality = finality(&ancestry[..=index]);
+                self.commit_one(valid, finality, finalization, is_synced).await;
 
-            if !chain.snapshot().is_current() {
-                chain.apply(Event::Progress(format!("catching up: block {height} of {top}"))).await;
-            }
-            let lag_max = source.spec.rules().k + limits::CATCH_UP_BLOCKS_AHEAD as u64;
-            chain.until(|chain| chain.lag() <= lag_max || chain.divergence().is_some()).await;
-            if chain.snapshot().divergence().is_some() {
-                break;
-            }
-            if self.take_snapshot(self.height()).await {
-                return Ok(ControlFlow::Break(()));
+                if !chain.snapshot().is_current() {
+                    let activity = format!("catching up: block {height} of {top}");
+                    chain.apply(Event::Progress(activity)).await;
+                }
+                let lag_max = source.spec.rules().k + limits::CATCH_UP_BLOCKS_AHEAD as u64;
+                chain.until(|chain| chain.lag() <= lag_max || chain.divergence().is_some()).await;
+                if chain.snapshot().divergence().is_some() {
+                    return Ok(ControlFlow::Continue(()));
+                }
+                if self.take_snapshot(self.height()).await {
+                    return Ok(ControlFlow::Break(()));
+                }
             }
         }
         Ok(ControlFlow::Continue(()))
+    }
+
+    /// How many blocks may share a sync. With one for each, a slow disk would fall ever further behind.
+    /// A group puts the store ahead of the chain, so it is only for a node that is behind anyway.
+    fn group_max(&self, ancestry: &Ancestry) -> usize {
+        if !(self.is_behind.get() && self.source.chain.snapshot().is_current()) {
+            return 1;
+        }
+        let largest = ancestry.iter().fold(1, |most, (header, _)| most.max(header.transfers));
+        (limits::CATCH_UP_GROUP_TRANSFERS / largest as usize)
+            .clamp(limits::CATCH_UP_BLOCKS_AHEAD, limits::CATCH_UP_GROUP_BLOCKS)
+    }
+
+    /// Makes the commits of several saved blocks, the lowest first, durable together. False for a
+    /// single one, which is left to [`Self::commit_one`].
+    async fn sync_group(&self, group: &[&(Header, Option<Finalization>)]) -> bool {
+        let [_, .., (last, _)] = group else { return false };
+        let BlockSource { store, conflicts, .. } = &self.source;
+        for (header, own) in group {
+            store.commit(header, own.clone()).await;
+        }
+        self.disk_waits.during(conflicts.lineage.sync_commit(last)).await;
+        true
     }
 
     /// The store and the live ids come first, so that whoever hears of the commit finds it in both.
@@ -199,6 +234,7 @@ impl Syncer {
         valid: ValidBlock,
         finality: Finality,
         own: Option<Finalization>,
+        is_synced: bool,
     ) {
         let BlockSource { host, store, chain, conflicts, .. } = &self.source;
         let Header { height, time, .. } = *valid.block.header();
@@ -213,7 +249,7 @@ impl Syncer {
         }
         store.commit(valid.block.header(), own).await;
         // Clients get certificates next. A node that is catching up copies what others have synced.
-        if chain.snapshot().is_current() {
+        if !is_synced && chain.snapshot().is_current() {
             self.disk_waits.during(conflicts.lineage.sync_commit(valid.block.header())).await;
         }
         if self.position.start.is_some() || height > self.height() {

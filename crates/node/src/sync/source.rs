@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::Either;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use tollway_core::chain::{
     ValidBlock,
     ancestry::{Ancestry, Anchor, proven},
@@ -44,10 +44,12 @@ impl BlockSource {
     }
 
     /// Gets a committed block and saves it. It starts at once, so that several can be on their way.
+    /// It needs one of `fetches` until it has the block, but not while it waits for the disk.
     pub fn save(
         &self,
         header: &Header,
         urgency: Urgency,
+        fetches: Arc<Semaphore>,
     ) -> impl Future<Output = Option<ValidBlock>> + use<> {
         let (store, hash, height) = (self.store.clone(), header.hash(), header.height);
         let save = async move |valid: ValidBlock| {
@@ -61,8 +63,13 @@ impl BlockSource {
         let (host, fetcher, (done, saved)) =
             (self.host.clone(), self.fetcher.clone(), oneshot::channel());
         self.host.spawn("save_block", async move {
+            let permit = fetches.acquire().await;
+            if done.is_closed() {
+                return;
+            }
             let Some(block) = fetcher.block(hash, height, urgency).await else { return };
             let valid = host.compute(Priority::Vote, || ValidBlock::notarized(block)).await;
+            drop(permit);
             let _ = done.send(save(valid).await);
         });
         Either::Right(async { saved.await.ok().flatten() })

@@ -1,11 +1,12 @@
 //! What a node's blocks and headers say after a power cut, which is what `export-state` goes by.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use commonware_runtime::{Runner, deterministic};
+use tollway_node::Tip;
 use tollway_protocol::{Height, Rules, encode};
 
-use super::calm_network;
+use super::{calm_network, scene::Scene};
 use crate::simulate::{Plan, start_time, world::World};
 
 const FOLLOWER: usize = 4;
@@ -36,6 +37,35 @@ fn a_commit_that_clients_may_have_heard_of_outlives_a_power_cut() {
             let kept = follower.gateway().expect("it runs").node.store.history();
             assert_eq!(kept.map(|heights| *heights.end()), Some(certified), "seed {seed}");
             follower.stop(&world, false);
+        });
+    }
+}
+
+/// A node that has fallen behind syncs several commits at once, and publishes none of them before that.
+#[test]
+fn commits_that_a_slow_node_publishes_together_outlive_a_power_cut() {
+    for (seed, from) in [(0, 24), (1, 31), (2, 38), (3, 45)] {
+        let plan = Plan { has_follower: true, ..calm_network(seed, Rules::default()) };
+        Scene::play(plan, async |scene @ Scene(world)| {
+            let [.., slow] = scene.by_turn();
+            world.machines[slow].ailments.lock().sync_delay = Duration::from_secs(1);
+            let node = scene.gateway(slow).node;
+            let stored = || *node.store.history().expect("it has blocks").end();
+            let is_within_group = |tip: &Tip| stored() > tip.ordered.height.next();
+            let is_due = |tip: &Arc<Tip>| {
+                assert!(tip.ordered.height < Height(100), "seed {seed}: it made no group");
+                tip.ordered.height >= Height(from) && is_within_group(tip)
+            };
+            let published = node.tip.find(|tip| tip.clone().filter(is_due)).await.ordered.height;
+            let (last, _) = node.store.header(stored()).await.expect("it is stored");
+            let mut disks = Vec::from_iter(world.machines.iter().map(|it| it.stop(world, true)));
+            let disk = disks.remove(slow);
+
+            world.machines[FOLLOWER].start(world, disk.clone().only("blocks"));
+            world.sleep(Duration::from_secs(5)).await;
+            let kept = scene.gateway(FOLLOWER).node.store.history().expect("it has blocks");
+            assert!(kept.contains(&published), "seed {seed}: the log has {kept:?}");
+            assert!(disk.contains("headers", &encode(&last)), "seed {seed}: only the log has it");
         });
     }
 }

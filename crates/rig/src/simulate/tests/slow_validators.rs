@@ -40,6 +40,28 @@ fn a_validator_with_a_slow_disk_skips_ahead_and_is_there_when_another_crashes() 
     }
 }
 
+/// Blocks come faster than this validator could sync them one by one. The others wait for as long as it
+/// takes to catch up.
+#[test]
+fn a_validator_whose_syncs_outlast_a_block_falls_no_further_behind() {
+    for (sync_ms, lag_max, stop_max) in [(600, 30, seconds(30)), (2000, 120, seconds(90))] {
+        Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+            let [leader, next, crashed, slow] = scene.by_turn();
+            world.machines[slow].ailments.lock().sync_delay = Duration::from_millis(sync_ms);
+            for _ in 0..120 {
+                world.sleep(seconds(1)).await;
+                let lag = scene.height(leader).saturating_sub(scene.height(slow));
+                assert!(lag <= lag_max, "syncs of {sync_ms} ms: it is {lag} blocks behind");
+            }
+            world.machines[crashed].stop(world, true);
+            world.sleep(seconds(1)).await;
+            let stopped_at = scene.height(next);
+            let goes_on = scene.within(stop_max, || scene.height(next) > stopped_at);
+            assert!(goes_on.await, "syncs of {sync_ms} ms");
+        });
+    }
+}
+
 /// A view then takes longer than the engine's usual timeout.
 #[test]
 fn payments_go_on_while_every_quorum_has_a_very_slow_disk() {
