@@ -5,7 +5,8 @@ use std::{ops::RangeInclusive, time::Duration};
 /// Transfers in one request. Larger loads are dealt over several nodes.
 pub const REQUEST_ROWS_MAX: usize = tollway_protocol::limits::BATCH_TRANSFERS_MAX;
 
-/// A request of this many rows is an upload, and waits its turn for the link. A smaller one never does.
+/// A request of this many rows is an upload, and waits its turn for the link. A smaller one waits only if it
+/// is a retry, and at least so many rows of retries are unanswered.
 pub const UPLOAD_ROWS_MIN: usize = 256;
 
 /// While the nodes are busy, new transfers are gathered for a tick or until there are so many. Gathering

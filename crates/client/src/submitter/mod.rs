@@ -2,7 +2,8 @@
 //!
 //! A pending transfer is in one of four places:
 //!
-//! - **ready** to be sent. A new transfer leaves at once, or within a tick if the nodes are busy. One of many may wait for `uploads`;
+//! - **ready** to be sent. A new transfer leaves at once, or within a tick if the nodes are busy. One of many, or a retry
+//!   on a jammed link, may wait for `uploads`;
 //! - in a **request**, until its node answers or it is late. It is then *hedged*: sent to another as well;
 //! - **paused**, with exponential backoff, after a refusal that is about this transfer or that node;
 //! - in the **backlog**, if the whole network is full or down. That is resent oldest first.
@@ -133,6 +134,9 @@ impl<T: Ticket> Submitter<T> {
         let (kind, was_heard) = (request.kind, replace(&mut request.is_heard, true));
         self.gateways.on_answer(request.node);
         self.uploads.on_arrived(id, now.elapsed);
+        if !was_heard {
+            self.uploads.on_carried(request.size, now.elapsed);
+        }
         match answer {
             Answer::Refused(refusals) => {
                 if request.purpose == Purpose::Backlog && !was_heard {
@@ -192,6 +196,9 @@ impl<T: Ticket> Submitter<T> {
             _ => self.uploads.on_ended(id),
         }
         let Some(request) = self.requests.remove(&id) else { return };
+        if !request.is_heard && matches!(end, End::Refused { code: Code::Overloaded, .. }) {
+            self.uploads.on_carried(request.size, now.elapsed);
+        }
         let is_submission = request.kind == Kind::Submit;
         let has_outwaited =
             end == End::Finished && now.elapsed >= request.sent_at + SUBMISSION_WAIT;
@@ -469,7 +476,8 @@ impl<T: Ticket> Submitter<T> {
 
     fn send(&mut self, now: Now, keys: &[Key], purpose: Purpose) {
         for keys in keys.chunks(REQUEST_ROWS_MAX) {
-            if keys.len() < UPLOAD_ROWS_MIN {
+            let is_small = keys.len() < UPLOAD_ROWS_MIN;
+            if is_small && (purpose == Purpose::First || !self.is_jammed(now)) {
                 self.dispatch(now, keys, purpose);
                 continue;
             }
@@ -481,11 +489,17 @@ impl<T: Ticket> Submitter<T> {
             for (life, keys) in [(Life::Long, live), (Life::Ending, ending)] {
                 let deadlines =
                     keys.iter().filter_map(|&key| Some(self.pending.get(key)?.order.deadline));
-                if let Some(deadline) = deadlines.min() {
-                    self.uploads.push(Waiting { keys, purpose, life, deadline });
-                }
+                let Some(deadline) = deadlines.min() else { continue };
+                let waiting = Waiting { keys, purpose, life, deadline };
+                if is_small { self.uploads.gather(waiting) } else { self.uploads.push(waiting) }
             }
         }
+    }
+
+    fn is_jammed(&self, now: Now) -> bool {
+        let unanswered =
+            self.requests.values().filter(|it| !it.is_heard && it.purpose != Purpose::First);
+        self.uploads.is_jammed_by(unanswered.map(|it| it.size).sum(), now.elapsed)
     }
 
     /// Each request goes to the next node whole, since a node checks signatures in bulk.

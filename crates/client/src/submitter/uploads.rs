@@ -8,6 +8,10 @@
 //! In a long overload thousands of transfers expire each second and have to be looked up, which takes a
 //! busy node seconds. That looks like a slow link. So transfers that can still be paid wait apart, go
 //! first, and are held back only by their like. The others may always have one request under way.
+//!
+//! A small request does not wait, unless it is a retry and the link is *jammed*: more rows of retries are
+//! unanswered than it has lately carried. Once the link's queue is long, requests are late and are sent
+//! again, so a trickle of small retries would keep it long for good.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -26,6 +30,8 @@ pub(super) struct Uploads {
     under_way: BTreeMap<RequestId, Upload>,
     /// When each of the latest was answered, and its number of rows.
     arrivals: VecDeque<(Duration, usize)>,
+    /// The same for requests of any size.
+    carried: VecDeque<(Duration, usize)>,
 }
 
 struct Upload {
@@ -53,6 +59,30 @@ pub(super) struct Waiting {
 impl Uploads {
     pub fn push(&mut self, waiting: Waiting) {
         self.waiting[waiting.life as usize].push_back(waiting);
+    }
+
+    /// Adds a few transfers to the last that wait for the same purpose, since the least window counts requests and not rows.
+    pub fn gather(&mut self, waiting: Waiting) {
+        let queue = &mut self.waiting[waiting.life as usize];
+        match queue.iter_mut().rfind(|it| it.purpose == waiting.purpose) {
+            Some(last) if last.keys.len() + waiting.keys.len() <= REQUEST_ROWS_MAX => {
+                last.keys.extend(waiting.keys);
+                last.deadline = last.deadline.min(waiting.deadline);
+            }
+            _ => queue.push_back(waiting),
+        }
+    }
+
+    /// Whether so many rows without an answer are more than the link is known to carry in a short while.
+    pub fn is_jammed_by(&self, rows: usize, now: Duration) -> bool {
+        let recent = self.carried.iter().filter(|(at, _)| now < *at + UPLOAD_MEMORY);
+        rows >= UPLOAD_ROWS_MIN && rows > recent.map(|(_, rows)| rows).sum()
+    }
+
+    /// A node has begun to answer a request of any size.
+    pub fn on_carried(&mut self, rows: usize, now: Duration) {
+        while self.carried.pop_front_if(|(at, _)| now >= *at + UPLOAD_MEMORY).is_some() {}
+        self.carried.push_back((now, rows));
     }
 
     pub fn is_any_waiting(&self) -> bool {

@@ -5,10 +5,9 @@ use crate::{
     link::{LIFE_MS, Link},
 };
 
-/// Half a megabit, of which the fares take a third. `journal/bug-rust-client-jams-after-an-outage.md`.
+/// Half a megabit, of which the fares take a third.
 #[test]
-#[should_panic(expected = "fares that came after the outage are unpaid")]
-fn known_bug_a_slow_link_carries_new_fares_again_after_an_outage_of_more_than_a_fares_life() {
+fn a_slow_link_carries_new_fares_again_after_an_outage_of_more_than_a_fares_life() {
     const RATE: u64 = 182;
 
     let mut link = Link::new(ByHand::new(0), 4, 550.0);
@@ -22,7 +21,25 @@ fn known_bug_a_slow_link_carries_new_fares_again_after_an_outage_of_more_than_a_
     assert!(unpaid == 0, "{unpaid} fares that came after the outage are unpaid");
 }
 
-/// `journal/bug-rust-client-among-mostly-silent-nodes.md`.
+/// The old fares take the link a minute or so. Retries of live ones would jam it meanwhile, if only
+/// look-ups were held back.
+#[test]
+fn a_slow_link_clears_what_a_long_outage_left_while_new_fares_are_paid() {
+    const RATE: u64 = 182;
+
+    for seed in 0..3 {
+        let mut link = Link::new(ByHand::new(seed), 4, 550.0);
+        link.run(2000, RATE);
+        link.nodes.iter_mut().for_each(|node| node.is_paused = true);
+        link.run(45_000, RATE);
+        link.nodes.iter_mut().for_each(|node| node.is_paused = false);
+        link.run(100_000, RATE);
+        link.run(LIFE_MS, 0);
+        assert_eq!(link.unpaid(47_000..link.client.ms), 0, "with seed {seed}");
+        assert!(link.client.submitter.is_idle(), "some have no outcome, with seed {seed}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "fares never reached the node that answers")]
 fn known_bug_a_backlog_is_paid_through_the_only_one_of_three_known_nodes_that_answers() {

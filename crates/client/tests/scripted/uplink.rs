@@ -88,12 +88,17 @@ fn a_backlog_crosses_a_link_that_takes_most_of_a_nodes_patience_over_the_least_w
     }
 }
 
+#[test]
+fn a_backlog_crosses_a_link_of_an_eighth_of_a_megabit_though_its_first_request_left_whole() {
+    done_in_two_pieces_at_ms((1024, 18 * 140), 140.0, None);
+}
+
 /// `journal/bug-rust-client-slow-uplink.md`.
 #[test]
-#[should_panic(expected = "fares expire at 140 a second")]
-fn known_bug_a_backlog_crosses_a_link_of_an_eighth_of_a_megabit_though_its_first_request_left_whole()
+#[should_panic(expected = "fares expire at 160 a second, with None silent")]
+fn known_bug_a_backlog_crosses_a_link_of_a_seventh_of_a_megabit_though_its_first_request_left_whole()
  {
-    done_in_two_pieces_at_ms((1024, 18 * 140), 140.0, None);
+    done_in_two_pieces_at_ms((1024, 20 * 160), 160.0, None);
 }
 
 #[test]
