@@ -97,9 +97,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-python-slow-uplink.md](bug-python-slow-uplink.md) | On a slow uplink, the Python client's backlog collapsed |
 | [bug-python-unfunded-take-the-link.md](bug-python-unfunded-take-the-link.md) | In the Python client, fares that could not be paid took a slow link from those that could |
 | [bug-rust-client-among-mostly-silent-nodes.md](bug-rust-client-among-mostly-silent-nodes.md) | A Rust client that knows few nodes, most of them silent, lets fares expire on an idle network |
-| [bug-rust-client-jams-after-an-outage.md](bug-rust-client-jams-after-an-outage.md) | After an outage of more than a fare's life, the Rust client jams its own slow link |
 | [bug-rust-client-slow-uplink.md](bug-rust-client-slow-uplink.md) | On a slow uplink the Rust client's backlog expired |
 | [bug-shared-connection.md](bug-shared-connection.md) | Behind one proxy, a back end's short expiries starved the tills |
+| [bug-silent-nodes-shut-the-window.md](bug-silent-nodes-shut-the-window.md) | After an outage, nodes that stay silent can hold up the Rust client's backlog for 10 s |
 | [bug-slow-disks-let-a-leader-ration.md](bug-slow-disks-let-a-leader-ration.md) | On slow disks a lying leader can ration every lane, and keep its term |
 | [bug-slow-disks-outlast-every-view.md](bug-slow-disks-outlast-every-view.md) | Disks that were slow, but worked, stopped payments |
 | [bug-slow-return-under-full-blocks.md](bug-slow-return-under-full-blocks.md) | With a heavy burn and full blocks, a validator that was stopped for 20 s needs minutes to vote again |
@@ -205,6 +205,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-rolling-wipe.md](bug-rolling-wipe.md) | Wiping validators one at a time lost certified transfers on every node |
 | [bug-rust-client-copies-slow-reads.md](bug-rust-client-copies-slow-reads.md) | The Rust client copied a slow read until none finished |
 | [bug-rust-client-fast-clock.md](bug-rust-client-fast-clock.md) | With a fast clock, the Rust client stopped offering a live transfer |
+| [bug-rust-client-jams-after-an-outage.md](bug-rust-client-jams-after-an-outage.md) | After an outage of more than a fare's life, the Rust client jams its own slow link |
 | [bug-rust-client-silent-neighbours.md](bug-rust-client-silent-neighbours.md) | With f nodes silent side by side, `tollway pay` let payments expire |
 | [bug-search-queue.md](bug-search-queue.md) | One address kept everyone from resolving an expired transfer |
 | [bug-short-signature-shifts-rows.md](bug-short-signature-shifts-rows.md) | In Python, one signature of the wrong length gave other transfers false outcomes |

@@ -13,7 +13,7 @@ Holding back only expired transfers was tried first. In the model that cured a p
 
 In the same run on real nodes, no fare offered after the pause then missed its life, and all 11,061 reached the ledger, where 2,386 had.
 
-**Cost.** On a jammed link a retry may wait so long that its fare expires. Nodes that are slow to answer look like a slow link, so retries may wait for them too. That was not measured under overload.
+**Cost.** On a jammed link a retry may wait so long that its fare expires. Nodes that are slow to answer look like a slow link, so retries may wait for them too. A second tester found shares under overload within 2% of what they were, but [a stall after an outage](bug-silent-nodes-shut-the-window.md) two to four times as costly.
 In the model, on a fast link with 33 of 100 nodes silent, the worst wait after an outage grew from 1.5 s to 2.5 s.
 
 **Limit.** A load near the link's rate leaves little room for what the outage left behind. In the model, with 73% of the link in use, 5 to 6% of the fares of the next two minutes still expired.

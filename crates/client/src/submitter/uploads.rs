@@ -147,3 +147,28 @@ impl Uploads {
         self.under_way.remove(&id);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `journal/bug-silent-nodes-shut-the-window.md`
+    #[test]
+    #[should_panic(expected = "the backlog waits for silent nodes")]
+    fn known_bug_uploads_to_silent_nodes_hold_up_no_backlog_on_a_link_that_is_seen_to_be_fast() {
+        let mut uploads = Uploads::default();
+        for id in 0..UPLOADS_MIN as u64 {
+            uploads.on_sent(RequestId(id), Life::Long, UPLOAD_ROWS_MIN, Duration::ZERO);
+        }
+        let (keys, deadline) = (vec![Key::default(); UPLOAD_ROWS_MIN], Duration::MAX);
+        uploads.push(Waiting { keys, purpose: Purpose::Backlog, life: Life::Long, deadline });
+        // For 5 s other nodes answer 300 new fares a second.
+        let has_left = (1..=50).any(|tenth| {
+            let now = Duration::from_millis(100 * tenth);
+            uploads.on_arrived(RequestId(100 + tenth), now);
+            uploads.on_carried(30, now);
+            uploads.pop(now).is_some()
+        });
+        assert!(has_left, "the backlog waits for silent nodes");
+    }
+}
