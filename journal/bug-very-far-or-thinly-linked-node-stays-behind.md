@@ -7,6 +7,7 @@ Found by an independent tester, with [the part that is fixed](bug-far-node-never
 **How it shows.** The node keeps level until it is restarted.
 
 - *On a thin link,* of which payments take 30% (4 Mbit/s, 1,000 a second), it becomes current but stays about six blocks behind, with its link full, and is seldom ready. A pause of 4 s left it so for 45 s.
+  Pauses of 8 to 10 s did for the 80 to 106 s that were watched (3 runs of 3), and so did one at 100 Mbit/s with 36,000 a second. At 22,000 a second it was back in 5 s.
 - *Very far away,* in the simulation, with 500 ms blocks: at 600 ms it was back 18 s after a stop of 2 s, and not within 40 s after one of 20 s. At 800 ms it was not back in a minute.
 
 **Cause.** A fetch asks one more peer every 80 ms, or every 800 ms for history, and lanes ask one more holder every 20 ms. On a thin link the wait is the node's own queue, so each block comes several times,

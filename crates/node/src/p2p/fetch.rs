@@ -148,7 +148,9 @@ impl Peers {
 mod tests {
     use std::future::ready;
 
-    use futures::{FutureExt, stream};
+    use futures::{FutureExt, future::join_all, stream};
+    use parking_lot::Mutex;
+    use tollway_protocol::{Hash, Height};
 
     use super::*;
     use crate::testbed::Testbed;
@@ -216,6 +218,42 @@ mod tests {
             while peers.fetch(Urgency::History, || Request::Progress, is_kept).await.is_none() {
                 assert!(bed.host.since(began) < limits::FETCH_TIMEOUT, "it is never waited for");
             }
+        });
+    }
+
+    /// Honest peers behind one link, which takes `crossing` for each answer with batches. They take turns on it.
+    async fn peers_behind_a_link(bed: &Testbed, crossing: Duration) -> Peers {
+        let (host, others) = (bed.host.clone(), bed.spec.validators().len() - 1);
+        let free_at = Mutex::new(vec![host.clock(); others + 1]);
+        let peers = bed.peers(move |peer, request| {
+            let mut wait = Duration::ZERO;
+            if let Request::Batches { .. } = request {
+                let (now, free_at) = (host.clock(), &mut free_at.lock()[peer.index()]);
+                *free_at = now.max(*free_at) + crossing * others as u32;
+                wait = free_at.duration_since(now).unwrap();
+            }
+            host.sleep(wait).map(|()| Some(Response::Kept(Vec::new())))
+        });
+        bed.keep_in_touch(&peers);
+        bed.host.sleep(limits::PEER_SILENCE).await;
+        peers
+    }
+
+    fn batches() -> Request {
+        Request::Batches { block: Hash::ZERO, height: Height(1), wanted: vec![0] }
+    }
+
+    /// As many requests as catching up makes at once, each for half a megabyte, at 10 Mbit/s. A block is lost
+    /// with any one of its requests. See `journal/bug-large-blocks-never-cross-a-thin-link.md`.
+    #[test]
+    #[should_panic(expected = "answers that were on their way were given up")]
+    fn known_bug_large_blocks_are_fetched_over_a_thin_link() {
+        Testbed::run(4, 3, async |bed| {
+            let peers = peers_behind_a_link(&bed, Duration::from_millis(400)).await;
+            let requests = limits::CATCH_UP_BLOCKS_AHEAD * limits::FETCHES_A_BLOCK;
+            let fetches = (0..requests).map(|_| peers.fetch(Urgency::History, batches, is_kept));
+            let failed = join_all(fetches).await.iter().filter(|it| it.is_none()).count();
+            assert_eq!(failed, 0, "answers that were on their way were given up");
         });
     }
 }
