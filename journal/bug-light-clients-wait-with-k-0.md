@@ -1,10 +1,20 @@
-# With k = 0, under overload, light clients can wait four blocks where three are allowed
+# With k = 0, under overload, light clients could wait four blocks where three are allowed
 
-**Open.** Found by seed 9302799 of the simulation. It breaks the bound by which the simulation judges P6. No fare expires.
+Found by seed 9302799 of the simulation. It broke the bound by which the simulation judges P6. No fare expired.
 
-**How it shows.** Four validators and a follower have k = 0 and links of 40 ms, and three bulk clients offer twice what the blocks hold. With that plan, light clients waited over three blocks in 9 seeds of 24, and 4.1 at worst.
-The previous release did so in 8.
+**How it showed.** Four validators and a follower have k = 0 and links of 40 ms, and three bulk clients offer twice what the blocks hold. With that plan, light clients waited over three blocks in 9 seeds of 24, and 4.1 at worst.
 
-**Cause.** Not found, and no fix was tried.
+**Cause.** A node stores a commit, syncs its disk, and only then publishes the block. Meanwhile its disk is one block ahead of what it shows as executed, which with k = 0 counted as lag.
+So for a millisecond or two of every block, every node refused submissions as `overloaded`, and dropped what was forwarded to it. Either costs the client a block or more, and under overload a light
+client already waits two. The fare that waited longest in seed 3 was refused so twice, with hints of 448 and 645 ms. Of the 1,104 times that a node in touch with a quorum failed the check in those 24 seeds, all were in that state.
 
-**Test.** `known_bug_light_clients_are_served_promptly_under_overload_with_k_0`, in `crates/rig/tests/simulation.rs`.
+**Fix.** A submission that meets that state waits for the block to be published, up to an interval, and then faces the same check as before. So nothing is admitted that P4 forbids.
+Forwarded transfers are taken at once: nobody is told of it, and their channel has to be read all the time. With k above 0 nothing changes. The 24 seeds now pass, 23 of them within 2.3 blocks.
+
+**What is left.** Seed 17 passes narrowly, with 2.96 blocks, for another reason. As the flood began, the follower forwarded a fare to a lane that was already over its part, and took it back a block later.
+Seed 11 had failed in what looks like the same way, and its schedule has changed. Nothing was done about that, so other seeds may still pass three blocks.
+
+**Cost.** With k = 0, a node whose disk stalls at that point takes an interval longer to refuse, until it is two blocks behind. Speed was not measured.
+
+**Tests.** `with_k_0_a_node_that_is_publishing_a_block_turns_away_no_fare_and_drops_no_forwarded_one` fails without either half of the fix. `with_k_0_a_node_whose_disk_stalls_before_it_publishes_a_block_admits_nothing`
+holds the wait to its end. `light_clients_are_served_promptly_under_overload_with_k_0` was `known_bug_light_clients_are_served_promptly_under_overload_with_k_0`, and has the same plan and seeds.

@@ -76,20 +76,13 @@ fn every_plan_that_once_failed_passes() {
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
 }
 
-/// It shows in about a third of the seeds: `journal/bug-light-clients-wait-with-k-0.md`.
+/// About a third of the seeds once failed: `journal/bug-light-clients-wait-with-k-0.md`.
 #[test]
-#[should_panic(expected = "light clients are served within three blocks")]
-fn known_bug_light_clients_are_served_promptly_under_overload_with_k_0() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/known-bugs/light-clients-at-k0.ron");
+fn light_clients_are_served_promptly_under_overload_with_k_0() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/past-failures/light-clients-at-k0.ron");
     let plan = Plan::read(Path::new(path)).unwrap();
-    let late = Mutex::new(Vec::new());
-    simulate((0..24).map(|seed| Plan { seed, ..plan.clone() }), None, |outcome| {
-        for failure in &outcome.failures {
-            assert!(failure.contains("a light client is served promptly"), "{failure}");
-            late.lock().push(outcome.seed);
-        }
-    });
-    assert_eq!(late.into_inner(), [0; 0], "light clients are served within three blocks");
+    let tally = simulate((0..24).map(|seed| Plan { seed, ..plan.clone() }), None, |_| {});
+    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
 }
 
 #[test]

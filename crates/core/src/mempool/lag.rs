@@ -29,6 +29,13 @@ impl Lag {
             Ok(())
         }
     }
+
+    /// Whether the node fails the check only because it has yet to publish the block that it has just
+    /// stored. With k = 0 every node does for a moment of each block, however idle it is.
+    pub fn is_momentary(self, k: u64) -> bool {
+        let without_that_block = Self { stored: self.ordered, ..self };
+        k == 0 && self.check(k) == Err(Code::Overloaded) && without_that_block.check(k).is_ok()
+    }
 }
 
 #[cfg(test)]
@@ -55,6 +62,24 @@ mod tests {
             let [stored, ordered, executed] = [stored, ordered, executed].map(Height);
             let lag = Lag { quorum: quorum.map(Height), stored, ordered, executed };
             assert_eq!(lag.check(k), expected, "{case}");
+        }
+    }
+
+    #[test]
+    fn a_lag_is_momentary_only_with_k_0_and_one_block_to_publish() {
+        for (case, k, quorum, [stored, ordered, executed], expected) in [
+            ("stored and not yet published", 0, Some(50), [51, 50, 50], true),
+            ("and a quorum has it", 0, Some(51), [51, 50, 50], true),
+            ("level", 0, Some(50), [50, 50, 50], false),
+            ("two blocks to publish", 0, Some(50), [52, 50, 50], false),
+            ("behind the quorum", 0, Some(52), [51, 50, 50], false),
+            ("out of touch", 0, None, [51, 50, 50], false),
+            ("executing", 0, Some(50), [50, 50, 49], false),
+            ("k = 1, with no slack left", 1, Some(50), [51, 50, 49], false),
+        ] {
+            let [stored, ordered, executed] = [stored, ordered, executed].map(Height);
+            let lag = Lag { quorum: quorum.map(Height), stored, ordered, executed };
+            assert_eq!(lag.is_momentary(k), expected, "{case}");
         }
     }
 }

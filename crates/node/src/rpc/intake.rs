@@ -150,7 +150,7 @@ impl Intake {
 /// Fails if some client may hold a certificate that is over k blocks ahead of this node (P4). The lease
 /// cannot tell, since it is up to a period old, so this takes a round of questions as a read does.
 async fn check_freshness(node: &Node) -> Result<(), Code> {
-    check_lag(node)?;
+    check_lasting_lag(node)?;
     let bound = node.certified_bound().await.ok_or(Code::NotReady)?;
     let k = node.spec.rules().k;
     let lag_at = |tip: &Tip| {
@@ -161,11 +161,31 @@ async fn check_freshness(node: &Node) -> Result<(), Code> {
     let caught_up = node.tip.until(|tip| tip.as_deref().is_some_and(|tip| lag_at(tip).is_ok()));
     node.host.timeout(node.spec.rules().block_interval(), caught_up).await;
     lag_at(&*tips::current(node)?)?;
+
+    // A refusal would cost the client about a block, and the wait is for one sync of the disk.
+    let lag = lag_of(node)?;
+    if !lag.is_momentary(k) {
+        return lag.check(k);
+    }
+    let has_it = |tip: &Tip| tip.executed.height() >= lag.stored;
+    let published = node.tip.until(|tip| tip.as_deref().is_none_or(has_it));
+    node.host.timeout(node.spec.rules().block_interval(), published).await;
     check_lag(node)
 }
 
 /// Fails if this node should take nothing: it is recovering, cut off or too far behind.
 pub fn check_lag(node: &Node) -> Result<(), Code> {
+    lag_of(node)?.check(node.spec.rules().k)
+}
+
+/// As [`check_lag`], but passes a node that only has to publish a block. That is not enough to tell a
+/// client that its transfer is admitted.
+pub fn check_lasting_lag(node: &Node) -> Result<(), Code> {
+    let (lag, k) = (lag_of(node)?, node.spec.rules().k);
+    if lag.is_momentary(k) { Ok(()) } else { lag.check(k) }
+}
+
+fn lag_of(node: &Node) -> Result<Lag, Code> {
     // The tip is read last, so that a block that commits meanwhile is not taken for a lag.
     let quorum = node.quorum_height();
     let stored = node.store.history().map_or(Height::GENESIS, |kept| *kept.end());
@@ -173,5 +193,5 @@ pub fn check_lag(node: &Node) -> Result<(), Code> {
     let tip = node.tip.get().filter(|tip| tip.ordered.height > Height::GENESIS);
     let tip = tip.ok_or(Code::NotReady)?;
     let (ordered, executed) = (tip.ordered.height, tip.executed.height());
-    Lag { quorum, stored, ordered, executed }.check(node.spec.rules().k)
+    Ok(Lag { quorum, stored, ordered, executed })
 }

@@ -28,7 +28,7 @@ use tollway_protocol::{
 
 use super::{
     events::Notice,
-    intake::check_lag,
+    intake::check_lasting_lag,
     quota::{Permit, Quota},
 };
 use crate::{
@@ -90,7 +90,7 @@ impl MempoolHandle {
         let mut inbox = node.peers.take_inbox(Channel::Forwards);
         while let Some((peer, bytes)) = inbox.next().await {
             let Ok(transfers) = decode::<Vec<SignedTransfer>>(&bytes) else { continue };
-            if node.validator.is_none() || check_lag(&node).is_err() {
+            if node.validator.is_none() || check_lasting_lag(&node).is_err() {
                 continue;
             }
             let (verdicts, notices) = (unbounded().0, unbounded().0);
@@ -221,7 +221,7 @@ impl Task {
             match input {
                 Input::Update(update) => {
                     mempool = self.follow(mempool, update).await;
-                    is_taking = check_lag(node).is_ok();
+                    is_taking = check_lasting_lag(node).is_ok();
                 }
                 Input::Request(Request::Submit { submission, .. }) => {
                     decided.extend(mempool.submit(submission, &load(), host.now()));

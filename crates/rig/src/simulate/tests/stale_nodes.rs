@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tollway_protocol::{AccountId, Code, Payee, Rules, SecretKey, SignedTransfer, Transfer};
 
 use super::{
@@ -68,4 +69,48 @@ fn a_node_admits_nothing_once_a_certificate_is_more_than_k_blocks_ahead_of_it() 
             assert_eq!(said, Said::Refused(Code::NotReady), "k = {k}");
         });
     }
+}
+
+/// A node stores each block, syncs its disk, and only then publishes the block. Fares arrive all through that.
+#[test]
+fn with_k_0_a_node_that_is_publishing_a_block_turns_away_no_fare_and_drops_no_forwarded_one() {
+    let rules = Rules { k: 0, ..Rules::default() };
+    let plan = super::Plan { has_follower: true, ..calm_network(0, rules) };
+    Scene::play(plan, async |scene @ Scene(world)| {
+        for machine in &world.machines {
+            machine.ailments.lock().sync_delay = Duration::from_millis(20);
+        }
+        world.sleep(Duration::from_secs(5)).await;
+        for node in [0, 4] {
+            let pay = async |step: u32| {
+                world.sleep(world.interval() * step / 100).await;
+                let offered_at = world.elapsed();
+                let said = scene.submit(node, scene.fare()).await;
+                assert_eq!(said, Said::Certified, "node {node}, fare {step}");
+                world.elapsed() - offered_at
+            };
+            let longest = join_all((0..200).map(pay)).await.into_iter().max().unwrap();
+            assert!(longest < world.interval() * 7 / 4, "node {node}: a fare took {longest:?}");
+        }
+    });
+}
+
+/// The wait for a block to be published has an end, and admits nothing by itself.
+#[test]
+fn with_k_0_a_node_whose_disk_stalls_before_it_publishes_a_block_admits_nothing() {
+    Scene::play(
+        calm_network(0, Rules { k: 0, ..Rules::default() }),
+        async |scene @ Scene(world)| {
+            let [.., stalled] = scene.by_turn();
+            let node = scene.gateway(stalled).node;
+            let is_unpublished =
+                || scene.height(stalled) > node.tip.get().unwrap().ordered.height.0;
+            world.machines[stalled].ailments.lock().sync_delay = Duration::from_secs(3);
+            assert!(scene.within(PATIENCE, is_unpublished).await);
+            let offered_at = world.elapsed();
+            let said = scene.submit(stalled, scene.fare()).await;
+            assert!(matches!(said, Said::Refused(Code::Overloaded | Code::NotReady)), "{said:?}");
+            assert!(world.elapsed() - offered_at < world.interval() * 2);
+        },
+    );
 }
