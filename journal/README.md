@@ -89,7 +89,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-backlog-after-outage.md](bug-backlog-after-outage.md) | With two liars on full cores, an outage's backlog never cleared |
 | [bug-fast-clocks-stop-the-chain.md](bug-fast-clocks-stop-the-chain.md) | A moment of fast clocks stopped the chain for as long as they were fast by |
 | [bug-hot-sender-starved-under-overload.md](bug-hot-sender-starved-under-overload.md) | In a long overload a hot sender's fares expired while it had less than its half |
-| [bug-light-clients-wait-with-k-0.md](bug-light-clients-wait-with-k-0.md) | With k = 0, under overload, light clients can wait four blocks where three are allowed |
+| [bug-light-clients-wait-with-k-0.md](bug-light-clients-wait-with-k-0.md) | With k = 0, under overload, light clients could wait four blocks where three are allowed |
 | [bug-old-disk-signs-twice.md](bug-old-disk-signs-twice.md) | A validator on an old disk can sign twice if nobody that reports has its later votes |
 | [bug-older-fares-wait.md](bug-older-fares-wait.md) | After an outage, older fares waited at one gateway while newer ones passed |
 | [bug-page-over-a-slow-downlink.md](bug-page-over-a-slow-downlink.md) | Over a slow link neither client ever got a large page |
@@ -106,6 +106,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-tills-behind-a-router-close-one-another.md](bug-tills-behind-a-router-close-one-another.md) | At the bound on connections, tills behind one router closed one another |
 | [bug-trickling-liars-time-out-reads.md](bug-trickling-liars-time-out-reads.md) | Liars that trickle timed out the Python client's reads |
 | [bug-unreadable-journal-stops-every-start.md](bug-unreadable-journal-stops-every-start.md) | One unreadable file in `data/votes`, or an unreadable `data/owner`, stops the node at every start |
+| [bug-very-far-or-thinly-linked-node-stays-behind.md](bug-very-far-or-thinly-linked-node-stays-behind.md) | A node that is very far away, or on a thin link, may stay behind for as long as the load lasts |
 
 | Fixed | |
 |---|---|
@@ -134,6 +135,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-failed-node-never-asked-again.md](bug-failed-node-never-asked-again.md) | The Rust client never looked a transfer up again at a node that had failed once |
 | [bug-failed-read-deletes.md](bug-failed-read-deletes.md) | One failed read was taken for damage, and the only copy was deleted |
 | [bug-failed-write-not-logged.md](bug-failed-write-not-logged.md) | A node that stopped for a failed write did not always log it as an error |
+| [bug-far-node-never-returns.md](bug-far-node-never-returns.md) | A node with round trips of 300 ms never became current after a plain restart |
 | [bug-fares-example-believes-a-liar.md](bug-fares-example-believes-a-liar.md) | `fares.py` declined funded riders on one node's word, and could hang for good |
 | [bug-fares-example-closes-a-damaged-fare.md](bug-fares-example-closes-a-damaged-fare.md) | `fares.py` closed a paid fare as refused, if its saved bytes were damaged |
 | [bug-fares-example-keeps-faulty-rows.md](bug-fares-example-keeps-faulty-rows.md) | `fares.py` kept a faulty row for good |
@@ -214,6 +216,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-slow-leaders-starve-fares.md](bug-slow-leaders-starve-fares.md) | Slow leaders starved fares while blocks were half full |
 | [bug-slow-peers-hold-up-a-refill.md](bug-slow-peers-hold-up-a-refill.md) | A peer that was down, or a liar that was just in time, held up a wiped validator |
 | [bug-slow-readers-hold-memory.md](bug-slow-readers-hold-memory.md) | A liar that read slowly held up to a gigabyte of an honest node's memory |
+| [bug-slow-validator-falls-ever-further-behind.md](bug-slow-validator-falls-ever-further-behind.md) | A validator whose syncs took 400 ms fell ever further behind, and one crash then stopped the chain for minutes |
 | [bug-slow-validator-says-voting.md](bug-slow-validator-says-voting.md) | A validator with a slow disk fell ever further behind, and said that it was voting |
 | [bug-small-blocks-leave-lanes-out.md](bug-small-blocks-leave-lanes-out.md) | With very small blocks a lane was left out of 76 in a row |
 | [bug-snapshot-of-another-chain.md](bug-snapshot-of-another-chain.md) | A saved snapshot was never compared with the chain |

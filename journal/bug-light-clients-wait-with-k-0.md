@@ -11,8 +11,9 @@ client already waits two. The fare that waited longest in seed 3 was refused so 
 **Fix.** A submission that meets that state waits for the block to be published, up to an interval, and then faces the same check as before. So nothing is admitted that P4 forbids.
 Forwarded transfers are taken at once: nobody is told of it, and their channel has to be read all the time. With k above 0 nothing changes. The 24 seeds now pass, 23 of them within 2.3 blocks.
 
-**What is left.** Seed 17 passes narrowly, with 2.96 blocks, for another reason. As the flood began, the follower forwarded a fare to a lane that was already over its part, and took it back a block later.
-Seed 11 had failed in what looks like the same way, and its schedule has changed. Nothing was done about that, so other seeds may still pass three blocks.
+**Open.** Seed 17 passes narrowly, with 2.96 blocks, for another reason. As the flood began, the follower forwarded a fare to a lane that was already over its part, and took it back a block later.
+Seed 11 had failed in what looks like the same way, and its schedule has changed. No fix for that was tried. Of seeds 0 to 199 one still fails, with 3.1 blocks, and was not traced:
+`known_bug_no_light_client_loses_a_block_as_a_flood_begins_with_k_0`.
 
 **Cost.** With k = 0, a node whose disk stalls at that point takes an interval longer to refuse, until it is two blocks behind. Speed was not measured.
 

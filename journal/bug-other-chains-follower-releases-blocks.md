@@ -11,8 +11,8 @@ before it halted, a pruning removed a certified payment's block from all three, 
 as down, and releases nothing. A run that shares no height with the validator's blocks is not compared: it can release none of them, and to doubt it would hold blocks for good on account of old
 holes.
 
-That left a follower that prunes, and is so far ahead on the other chain that it shares no height. Its floor released every expired block. It now counts as down too (`Archive::has_pruned_past`), so a validator that is
-merely far behind holds its blocks until it has caught up. A follower's `first_height` is believed on any chain, since it is its operator's wish.
+That left a follower that prunes, and is so far ahead on the other chain that it shares no height. Its floor released every expired block. It is now asked for the header of the validator's last block, which it keeps
+though it has pruned the block. Counting it as down was tried first, and a second tester showed that a validator with a full disk then never started again. A follower's `first_height` is believed on any chain, since it is its operator's wish.
 
 **Cost.** One more request to each follower, as a rule, each time that a pruning validator asks what they hold. Not measured. No message changed, and followers of the last release answer it.
 

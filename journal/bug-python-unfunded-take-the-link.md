@@ -8,7 +8,8 @@ Found by an independent tester. It broke P6 and C6.
 
 **Fix.** Each refusal sets a fare back in that order by 4 s, up to 8 s. In the same run every funded fare was then paid.
 
-**Cost.** A fare that liars refuse can be passed by those up to 8 s younger. That matters only while there is a backlog.
+**Cost.** A fare that liars refuse can be passed by those up to 8 s younger. That matters only while there is a backlog. In a model with 31 nodes, a third of them refusing falsely,
+a backlog of 14 to 15 s then lost 50 to 283 fares where it had lost none, and a longer one mostly lost fewer than before. On real nodes, with one such liar of four, none was lost where 228 had been.
 
 **Open.** Unfunded fares that are more than 8 s older still go first until they are about to expire. Funded ones then have at least 8 s, which is too little for a long backlog.
 A setback of 12 s or more was tried, and so was giving refused fares a third of the link or less. With each, false refusals made over 1% of a backlog expire among 31 nodes, where none had.

@@ -7,8 +7,10 @@ though nothing had been fetched. Once the further follower was stopped, no runni
 
 **Cause.** Damage was noted only in memory, and a start reads catalogues and not records.
 
-**Fix.** Each height that is found damaged gets an empty file in `data/blocks-damaged`, until it is whole again. A start reads those heights before it serves. A mark proves nothing by itself, so a stale or copied one costs one read.
+**Fix.** Each height that is found damaged gets an empty file in `data/blocks-damaged`, until it is whole again. A start takes those heights for lost, and the node tries them again in the background, as it does any lost record.
 
-**Cost.** A new folder in `data/`, which older programs pass over. A start reads each damaged block once. Damage that no read has met is still unknown until one does.
+A second tester broke the first version twice. It read each marked block before the node served, which took minutes on bad sectors. And it dropped the marks of a file that could not be opened at that start.
 
-**Test.** `damage_that_was_found_is_still_a_gap_after_a_restart_until_it_is_repaired`.
+**Cost.** A new folder in `data/`, which older programs pass over. A stale or copied mark shows as a gap for about 2 s. Damage that no read has met is still unknown until one does.
+
+**Tests.** `damage_that_was_found_is_still_a_gap_after_a_restart_until_it_is_repaired` and `a_start_reads_no_marked_block_and_a_sound_one_is_soon_back`.

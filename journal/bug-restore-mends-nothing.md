@@ -6,8 +6,10 @@ Found by an independent tester. It broke O4. An [earlier fix](bug-live-backup-cu
 
 **Cause.** That recipe replaces nothing, so that it cannot cut the newest file short.
 
-**Fix.** The guide has a second step, for gaps that remain. It writes the backup over each file that differs, without shortening it, and first keeps a copy, since it may be the backup that is damaged.
+**Fix.** For gaps that remain, the guide says to run the backup as a further follower, from which the node fetches what it lacks. That needs a restart, and so [another fix](bug-restart-forgets-damage.md).
 
-**Cost.** None.
+A script that wrote the backup over each file that differed was tried first, and undone. A second tester showed that it kept a catalogue which the node had written of the damaged file, and that it spread a flipped bit of the backup to a sound file.
 
-**Test.** `the_recipe_for_mending_files_from_a_backup_cuts_none_short_and_keeps_what_it_replaces` runs the lines of the guide.
+**Cost.** Mending takes one more node for a while.
+
+**Test.** None of its own, since only the recipe changed. Fetching a gap from another follower is tested in `crates/cli/tests/operating/gaps.rs`.

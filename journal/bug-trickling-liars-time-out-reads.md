@@ -6,7 +6,7 @@ Found by an independent tester. No answer was wrong.
 
 **Cause.** Nodes were asked in order of rank, and each answer that was arriving added 2 s to the wait before the next was asked. So five liars in a row cost 30 s.
 
-**Fix.** While an answer is arriving, the next node is drawn at random. For anything but a page the wait stays at 2 s, so 15 nodes are asked in 30 s. The Rust client has always asked in a shuffled order.
+**Fix.** Once any node has begun an answer, the next is drawn at random. At first that held only while an answer was arriving, and a second tester's liars ended theirs just in time. For anything but a page the wait stays at 2 s, so 15 nodes are asked in 30 s. The Rust client has always asked in a shuffled order.
 
 **Cost.** A slow short read is copied every four intervals, where the gaps used to grow. The copy may go to a slower node than before. Neither was measured.
 

@@ -6,7 +6,7 @@ Found by an independent tester, as a lead.
 
 **Cause.** The variable stands for `--genesis`, which wins over the folder.
 
-**Fix.** If the folder has the genesis of another network than the variable's, the command refuses. `--genesis` on the command line still wins.
+**Fix.** Unless the folder has the genesis of the variable's network, the command refuses. At first it passed over a folder that had none, and a second tester paid with a mistyped one. `--genesis` on the command line still wins.
 
 **Cost.** None.
 

@@ -85,6 +85,16 @@ fn light_clients_are_served_promptly_under_overload_with_k_0() {
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
 }
 
+/// It shows in about one seed of 200. If a change of schedule hides it, look for another seed.
+#[test]
+#[should_panic(expected = "a light client is served promptly")]
+fn known_bug_no_light_client_loses_a_block_as_a_flood_begins_with_k_0() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/past-failures/light-clients-at-k0.ron");
+    let plan = Plan { seed: 124, ..Plan::read(Path::new(path)).unwrap() };
+    let tally = simulate([plan].into_iter(), None, |_| {});
+    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+}
+
 #[test]
 fn f_liars_hold_up_no_commit_and_no_payment_for_five_seconds() {
     let plans = (0..ATTACKS.len() as u64).map(|seed| Attack::default().plan(seed));

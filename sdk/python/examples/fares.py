@@ -130,7 +130,7 @@ class BackEnd:
                         taps.append(tap)
                     self.database.execute(
                         "UPDATE fares SET signed = ?, verdict = ?, certificate = ?"
-                        " WHERE tap = ? AND signed = ? AND verdict IS NULL",
+                        " WHERE tap = ? AND CAST(signed AS BLOB) = ? AND verdict IS NULL",
                         [*update, tap, saved],
                     )
 

@@ -415,13 +415,17 @@ def test_known_bug_copies_do_not_crowd_out_a_page_that_is_arriving(run: Run) -> 
     read_a_slow_page(run, 4)
 
 
-def read_among_liars_that_trickle(run: Run, nodes: int, is_short: bool, reads: int) -> None:
-    """Before each read the f liars have earned the first ranks."""
+def read_among_liars_that_trickle(
+    run: Run, nodes: int, is_short: bool, reads: int, ends: bool = False
+) -> None:
+    """Before each read the f liars have earned the first ranks. An answer that `ends` is junk."""
 
     async def body(is_liar: bool) -> AsyncIterator[bytes]:
         while is_liar:
             yield b" "
-            await asyncio.sleep(2)
+            await asyncio.sleep(1.9 if ends else 2)
+            if ends:
+                return
         yield b"1"
 
     def answer(request: httpx.Request) -> httpx.Response:
@@ -438,9 +442,10 @@ def read_among_liars_that_trickle(run: Run, nodes: int, is_short: bool, reads: i
     run(Link(100, 0.01, {}), 1, story)
 
 
+@pytest.mark.parametrize("ends", [False, True])
 @pytest.mark.parametrize("nodes", [31, 100])
-def test_liars_that_trickle_time_out_no_short_read(run: Run, nodes: int) -> None:
-    read_among_liars_that_trickle(run, nodes, is_short=True, reads=1000)
+def test_liars_that_trickle_time_out_no_short_read(run: Run, nodes: int, ends: bool) -> None:
+    read_among_liars_that_trickle(run, nodes, is_short=True, reads=1000, ends=ends)
 
 
 def test_liars_that_trickle_seldom_time_out_a_page(run: Run) -> None:

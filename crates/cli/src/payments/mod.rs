@@ -122,10 +122,10 @@ impl Trust {
         let spec = ChainSpec::new(read_json(path)?)?;
         // Whoever names a test network's folder may have forgotten the variable, and pay real money.
         if env::var_os(GENESIS_VARIABLE).is_some_and(|variable| variable == *path)
-            && let Some(Ok(other)) = self.folder().map(|folder| folder.spec())
+            && let Some(folder) = self.folder()
         {
             ensure!(
-                other.id() == spec.id(),
+                folder.spec()?.id() == spec.id(),
                 "--dir and {GENESIS_VARIABLE} name different networks"
             );
         }

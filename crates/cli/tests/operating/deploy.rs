@@ -1,6 +1,6 @@
 //! What is in `deploy/` and `docs/operating.md` must match what a node really serves.
 
-use std::{collections::BTreeSet, fs, process::Command};
+use std::collections::BTreeSet;
 
 use tempfile::tempdir;
 
@@ -41,34 +41,5 @@ fn every_alert_is_explained() {
     assert!(!alerts.is_empty());
     for alert in alerts {
         assert!(GUIDE.contains(&format!("`{alert}`")), "{alert} is not in docs/operating.md");
-    }
-}
-
-#[test]
-fn the_recipe_for_mending_files_from_a_backup_cuts_none_short_and_keeps_what_it_replaces() {
-    let root = tempdir().unwrap();
-    let path = |folder: &str, name: &str| root.path().join(folder).join(name);
-    // What the backup has of a file, what the node has, and what it should have afterwards.
-    let files = [
-        ("sound", "abc", "abcdef", "abcdef"),
-        ("flipped", "abc", "aXc", "abc"),
-        ("cut", "abc", "a", "abc"),
-        ("newest", "abc", "Xbcdef", "abcdef"),
-    ];
-    for (name, saved, kept, _) in files {
-        for (folder, bytes) in [("backup/blocks", saved), ("data/blocks", kept)] {
-            fs::create_dir_all(root.path().join(folder)).unwrap();
-            fs::write(path(folder, name), bytes).unwrap();
-        }
-    }
-    let recipe = &GUIDE[GUIDE.find("mkdir before-mending").unwrap()..];
-    let mut shell = Command::new("sh");
-    shell.current_dir(root.path()).env("BACKUP", "backup");
-    let output = shell.args(["-c", recipe.split("```").next().unwrap()]).output().unwrap();
-    assert!(output.status.success(), "{output:?}");
-    for (name, _, kept, mended) in files {
-        assert_eq!(fs::read_to_string(path("data/blocks", name)).unwrap(), mended);
-        let before = fs::read_to_string(path("before-mending", name)).ok();
-        assert_eq!(before.as_deref(), (kept != mended).then_some(kept), "{name}");
     }
 }

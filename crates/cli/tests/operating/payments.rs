@@ -262,7 +262,8 @@ fn a_genesis_in_the_environment_does_not_silently_replace_a_folders() {
         let output = pay.env("TOLLWAY_GENESIS", "real/genesis.json").output().unwrap();
         (output.status.code(), root.path().join(format!("{folder}.json")).exists())
     };
-    assert_eq!([pay("test"), pay("real")], [(Some(1), false), (Some(UNKNOWN), true)]);
+    assert_eq!([pay("test"), pay("mistyped")], [(Some(1), false); 2]);
+    assert_eq!(pay("real"), (Some(UNKNOWN), true));
 }
 
 #[test]

@@ -32,7 +32,7 @@ impl Archive {
     }
 
     /// Whether it prunes, and is so far ahead of a node with the runs `own` that they share no block.
-    /// Its floor then follows from a chain that cannot be compared, and says nothing of that node's.
+    /// Its floor then follows from its own chain, which has to be compared in another way.
     pub fn has_pruned_past(&self, own: &[RangeInclusive<Height>]) -> bool {
         let is_ahead = self.runs.last().map(|(_, last)| last) > own.last().map(|run| run.end());
         self.prunes && is_ahead && self.heights_to_compare(own).is_empty()

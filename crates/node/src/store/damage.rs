@@ -1,14 +1,14 @@
 //! Remembers across restarts which heights were found damaged.
 //!
 //! A start reads catalogues and not records, so it would take those blocks for whole: their gap would
-//! go from the status, and no peer would be asked for them. Each such height has an empty file, which
-//! says only that the height is to be read again.
+//! go from the status, and no peer would be asked for them. Each such height has an empty file, and
+//! counts as lost after a start until it has been read again.
 
-use std::{collections::BTreeSet, convert::Infallible};
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
 
 use tollway_protocol::Height;
 
-use super::{Log, Store};
+use super::{Log, index::Committed};
 use crate::{
     disk::{self, Disk, DiskError},
     limits::STORE_REREAD_PAUSE,
@@ -20,24 +20,6 @@ fn name(height: Height) -> [u8; 8] {
     height.0.to_be_bytes()
 }
 
-impl Store {
-    /// Reads the marked heights again, and keeps the marks up to date from then on.
-    pub(super) async fn recall_damage(&self, marks: Box<dyn Disk>) {
-        let names = marks.names().await.unwrap_or_default();
-        let height_of = |name: Vec<u8>| Some(Height(u64::from_be_bytes(name.try_into().ok()?)));
-        let marked: BTreeSet<_> = names.into_iter().filter_map(height_of).collect();
-        for &height in &marked {
-            self.block_at(height).await;
-            self.header(height).await;
-        }
-        let log = self.log.clone();
-        self.log.host.spawn("store_damage", async move {
-            let Err(error) = log.keep_marks(&*marks, marked).await;
-            disk::stop(&log.host, "note damage to the block log", error).await
-        });
-    }
-}
-
 impl Log {
     pub(super) fn note_damage(&self) {
         self.damaged.inc();
@@ -45,22 +27,56 @@ impl Log {
         self.found_damage.notify_one();
     }
 
+    /// Takes the marked heights for lost, and keeps the marks up to date from then on. It reads no
+    /// block, since each bad sector can take seconds.
+    pub(super) async fn recall_damage(self: Arc<Self>, marks: Box<dyn Disk>) {
+        let names = marks.names().await.unwrap_or_default();
+        let height_of = |name: Vec<u8>| Some(Height(u64::from_be_bytes(name.try_into().ok()?)));
+        let marked: BTreeSet<_> = names.into_iter().filter_map(height_of).collect();
+        let had_unread = !self.state.lock().unread.is_empty();
+        let mut absent = self.lose(marked.clone()).await;
+        // Otherwise they may be in a file that becomes readable later.
+        if !had_unread && self.state.lock().unread.is_empty() {
+            absent.clear();
+        }
+        self.host.clone().spawn("store_damage", async move {
+            let Err(error) = self.keep_marks(&*marks, marked, absent).await;
+            disk::stop(&self.host, "note damage to the block log", error).await
+        });
+    }
+
+    /// Leaves these heights to be read again. Returns those that the index does not have.
+    async fn lose(&self, heights: BTreeSet<Height>) -> BTreeSet<Height> {
+        let mut absent = BTreeSet::new();
+        for height in heights {
+            let _hold = self.hold(height..=height).await;
+            let index = &mut self.state.lock().index;
+            let Some(Committed { block, record, .. }) = index.committed(height) else {
+                absent.insert(height);
+                continue;
+            };
+            if let Some(stored) = index.block(block) {
+                index.lose_block(block, stored.contents);
+            }
+            if let Some(record) = record {
+                index.lose_commit(height, record);
+            }
+            self.note_damage();
+        }
+        absent
+    }
+
     async fn keep_marks(
         &self,
         marks: &dyn Disk,
         mut marked: BTreeSet<Height>,
+        mut absent: BTreeSet<Height>,
     ) -> Result<Infallible, DiskError> {
         loop {
-            let mut wanted = BTreeSet::new();
-            {
-                let state = self.state.lock();
-                let (commits, blocks) = state.index.lost();
-                wanted.extend(commits.into_keys().chain(blocks.values().map(|it| it.height)));
-                // What is in a file that cannot be opened has not been read again.
-                if !state.unread.is_empty() {
-                    wanted.extend(&marked);
-                }
-            }
+            absent = self.lose(absent).await;
+            let (commits, blocks) = self.state.lock().index.lost();
+            let mut wanted = absent.clone();
+            wanted.extend(commits.into_keys().chain(blocks.values().map(|it| it.height)));
             for &height in wanted.difference(&marked) {
                 marks.open(&name(height)).await?.0.sync().await?;
             }

@@ -143,7 +143,7 @@ impl Unstarted {
             return disk::stop(&store.log.host, "write the block log", error).await;
         }
         if let Some(marks) = marks {
-            store.recall_damage(marks).await;
+            store.log.clone().recall_damage(marks).await;
         }
         store
     }

@@ -177,14 +177,13 @@ impl Retention {
         let ask = |request| peers.ask(follower, request, limits::OFFERS_TIMEOUT);
         let Response::Archive(archive) = ask(Request::Archive).await? else { return None };
         let own = self.store.runs(Height(1));
-        if archive.has_pruned_past(&own) {
-            return None;
-        }
-        let heights = archive.heights_to_compare(&own);
-        for top in heights.into_iter().take(limits::ARCHIVE_RUNS_COMPARED) {
-            let Response::Headers(headers) = ask(Request::Headers { top, count: 1 }).await? else {
-                return None;
-            };
+        let heights = archive.heights_to_compare(&own).into_iter();
+        let shared = heights.map(|top| (top, Request::Headers { top, count: 1 }));
+        // It still has the headers of what it has pruned.
+        let pruned = own.last().filter(|_| archive.has_pruned_past(&own)).map(|run| *run.end());
+        let pruned = pruned.map(|top| (top, Request::Ancestors { top, count: 1 }));
+        for (top, request) in shared.take(limits::ARCHIVE_RUNS_COMPARED).chain(pruned) {
+            let Response::Headers(headers) = ask(request).await? else { return None };
             let ((theirs, _), (ours, _)) = (headers.first()?, self.store.header(top).await?);
             if *theirs != ours {
                 return None;
@@ -201,7 +200,7 @@ mod tests {
     use tollway_protocol::{Block, Header};
 
     use super::*;
-    use crate::testbed::Testbed;
+    use crate::testbed::{Testbed, ancestors_in};
 
     #[test]
     fn time_for_which_the_chain_stood_still_expires_no_block() {
@@ -238,13 +237,15 @@ mod tests {
     /// What a validator with the runs `own` of a chain of 40 blocks holds for its only follower, which
     /// has the blocks `archived`.
     async fn held_for(bed: &Testbed, own: Runs<'_>, archived: &[&[Header]]) -> Option<Height> {
-        held_with_floor(bed, own, archived, Height(1), false).await
+        held_with_floor(bed, own, archived, &[], Height(1), false).await
     }
 
+    /// The follower also has the headers of its `whole_chain`.
     async fn held_with_floor(
         bed: &Testbed,
         own: Runs<'_>,
         archived: &[&[Header]],
+        whole_chain: &[Header],
         floor: Height,
         prunes: bool,
     ) -> Option<Height> {
@@ -254,6 +255,7 @@ mod tests {
         let ends = |run: &&[Header]| (run[0].height, run[run.len() - 1].height);
         let runs = archived.iter().map(ends).collect();
         let (archive, blocks) = (Archive { floor, runs, prunes }, archived.concat());
+        let whole_chain = whole_chain.to_vec();
         let peers = bed.peers_of(PeerId(0), true, move |_, request| {
             std::future::ready(Some(match request {
                 Request::Archive => Response::Archive(archive.clone()),
@@ -261,7 +263,7 @@ mod tests {
                     let found = blocks.iter().filter(|header| header.height == top);
                     Response::Headers(found.map(|header| (header.clone(), None)).collect())
                 }
-                _ => Response::HeldFrom(None),
+                _ => ancestors_in(&whole_chain, &request).unwrap_or(Response::HeldFrom(None)),
             }))
         });
         let retention = Retention {
@@ -319,13 +321,15 @@ mod tests {
         // The follower's floor and last block, the height of its fork, whether it prunes, and what is held.
         for (first, last, fork, prunes, held) in [
             (50, 60, 10, true, Some(1)),
+            (50, 60, 0, true, None),
             (35, 60, 10, true, Some(1)),
             (35, 60, 0, true, None),
             (50, 60, 0, false, None),
         ] {
             Testbed::run(4, 3, async |bed| {
-                let (run, floor) = (bed.headers(last, fork).split_off(first), Height(first as u64));
-                let found = held_with_floor(&bed, &[(1, 40)], &[&run], floor, prunes).await;
+                let (chain, floor) = (bed.headers(last, fork), Height(first as u64));
+                let runs = [&chain[first..]];
+                let found = held_with_floor(&bed, &[(1, 40)], &runs, &chain, floor, prunes).await;
                 assert_eq!(found, held.map(Height), "from {first}, forked at {fork}");
             });
         }

@@ -48,11 +48,17 @@ class Reader:
         readings: dict[asyncio.Task[T], Node] = {}
         #: The nodes whose answers are arriving.
         sending: set[Node] = set()
+        has_any_begun = False
+
+        def on_head(node: Node) -> None:
+            nonlocal has_any_begun
+            has_any_begun = True
+            sending.add(node)
 
         async def read(node: Node) -> T:
             began_at, least = time.monotonic(), endpoints.interval
             try:
-                answer = check(await node.get(path, query, lambda: sending.add(node)))
+                answer = check(await node.get(path, query, lambda: on_head(node)))
                 least = 0
                 return answer
             except SHAPE_ERRORS as error:
@@ -72,8 +78,8 @@ class Reader:
         def next_node() -> Node:
             if not unasked:
                 return next(rounds)
-            # Liars can earn all the first ranks, and then trickle.
-            return unasked.pop(random.randrange(len(unasked)) if sending else 0)
+            # Liars can earn all the first ranks, and then take their time over each answer.
+            return unasked.pop(random.randrange(len(unasked)) if has_any_begun else 0)
 
         try:
             async with asyncio.timeout(timeout):

@@ -18,7 +18,7 @@ use super::{
 use crate::{
     disk::{self, Cache, Disk, DiskError, File, Io},
     store::{
-        PARTITION, Store, damage,
+        PARTITION, Sizes, Store, Unstarted, damage,
         open::{COPY_PARTITION, LABEL_NAME, OpenError, check_label, copy_label, restore_label},
     },
 };
@@ -191,11 +191,45 @@ fn damage_that_was_found_is_still_a_gap_after_a_restart_until_it_is_repaired() {
             store.settle().await;
         });
     }
+    // Each file in turn cannot be read as the node starts.
+    for (name, _) in machine.boot(async |context| segments(&context).await) {
+        machine.boot(async |context| {
+            let (fails, error) = (crate::Watch::new(true), DiskError::ReadFailed);
+            let disk = disk::partition(context.child("store"), PARTITION);
+            let disk = Box::new(Failing { disk, name, error, fails: fails.clone() });
+            let loaded = Store::try_load(disk, Sizes::REAL, host(&context), spec()).await.unwrap();
+            let marks = Some(disk::partition(context.child("marks"), damage::PARTITION));
+            let store = Unstarted { marks, ..loaded }.start().await;
+            store.settle().await;
+            fails.set(false);
+            store.settle().await;
+            store.settle().await;
+            assert_eq!(store.gaps(Height(1)), [2, 4].map(|it| Height(it)..=Height(it)));
+        });
+    }
     machine.boot(async |context| open(&context).await.keep(&blocks).await);
     machine.boot(async |context| {
         assert!(disk::names(&context, damage::PARTITION).await.unwrap().is_empty());
         let store = open(&context).await;
         assert!(holds_all(&store, &blocks).await && store.gaps(Height(1)).is_empty());
+    });
+}
+
+/// Each read of a bad sector can take seconds.
+#[test]
+fn a_start_reads_no_marked_block_and_a_sound_one_is_soon_back() {
+    let (mut machine, blocks) = (Machine::new(), chain(6, 2, 3));
+    machine.run(async |store| store.keep(&blocks).await);
+    machine.boot(async |context| {
+        let marks = disk::partition(context.child("marks"), damage::PARTITION);
+        for name in [&3_u64.to_be_bytes()[..], &99_u64.to_be_bytes(), b"stray"] {
+            marks.open(name).await.unwrap();
+        }
+        let store = Store::open(context.child("store"), host(&context), spec(), None).await;
+        assert_eq!(store.gaps(Height(1)), [Height(3)..=Height(3)], "it cannot know yet");
+        store.settle().await;
+        assert!(store.gaps(Height(1)).is_empty() && holds_all(&store, &blocks).await);
+        assert_eq!(marks.names().await.unwrap(), [b"stray"]);
     });
 }
 
