@@ -89,6 +89,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-backlog-after-outage.md](bug-backlog-after-outage.md) | With two liars on full cores, an outage's backlog never cleared |
 | [bug-fast-clocks-stop-the-chain.md](bug-fast-clocks-stop-the-chain.md) | A moment of fast clocks stopped the chain for as long as they were fast by |
 | [bug-hot-sender-starved-under-overload.md](bug-hot-sender-starved-under-overload.md) | In a long overload a hot sender's fares expired while it had less than its half |
+| [bug-large-blocks-never-cross-a-thin-link.md](bug-large-blocks-never-cross-a-thin-link.md) | A node on a thin link cannot fetch a few large blocks, and fills its link trying |
 | [bug-light-clients-wait-with-k-0.md](bug-light-clients-wait-with-k-0.md) | With k = 0, under overload, light clients could wait four blocks where three are allowed |
 | [bug-old-disk-signs-twice.md](bug-old-disk-signs-twice.md) | A validator on an old disk can sign twice if nobody that reports has its later votes |
 | [bug-older-fares-wait.md](bug-older-fares-wait.md) | After an outage, older fares waited at one gateway while newer ones passed |
@@ -98,6 +99,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-python-unfunded-take-the-link.md](bug-python-unfunded-take-the-link.md) | In the Python client, fares that could not be paid took a slow link from those that could |
 | [bug-rust-client-among-mostly-silent-nodes.md](bug-rust-client-among-mostly-silent-nodes.md) | A Rust client that knows few nodes, most of them silent, lets fares expire on an idle network |
 | [bug-rust-client-slow-uplink.md](bug-rust-client-slow-uplink.md) | On a slow uplink the Rust client's backlog expired |
+| [bug-rust-unfunded-take-the-link.md](bug-rust-unfunded-take-the-link.md) | In the Rust client, fares that cannot be paid take a slow link from those that can |
 | [bug-shared-connection.md](bug-shared-connection.md) | Behind one proxy, a back end's short expiries starved the tills |
 | [bug-silent-nodes-shut-the-window.md](bug-silent-nodes-shut-the-window.md) | After an outage, nodes that stay silent can hold up the Rust client's backlog for 10 s |
 | [bug-slow-disks-let-a-leader-ration.md](bug-slow-disks-let-a-leader-ration.md) | On slow disks a lying leader can ration every lane, and keep its term |

@@ -32,7 +32,7 @@ What clients sign is unchanged, all that they verified still holds, and genesis 
 |---|---|
 | Between nodes, now version 3 | Long terms. A leader may propose the last block again, so a finalization's view can be later than its header's. New requests about history, ancestors, first starts and signed heights. Answers for the lease say how slow the disk is. The block after a `choice` has another hash |
 | The block log, now format 4 | Its files are tied to their network, and its index is paged |
-| `data/` | New: `owner`, `blocks-label/`, `not-voted/`, `debuts/`, `headers/` and `votes-set-aside-N/`. The index of statements has a new layout |
+| `data/` | New: `owner`, `blocks-label/`, `not-voted/`, `debuts/`, `headers/`, `blocks-damaged/` and `votes-set-aside-N/`. The index of statements has a new layout |
 | A node's folder | `keygen` leaves `key-is-new` |
 | `export-state` | The second column is `exported_balance`, and `proof.json` has `leaves_out_transfers` |
 | A saved payment | It keeps `signer`, and an opening `opened` with its checksum |
@@ -48,6 +48,8 @@ What clients sign is unchanged, all that they verified still holds, and genesis 
 | `join` | Took any genesis | Needs the operator's own accounts, the validators' cards, and the fees if they are not the defaults. A copied or kept key needs `--first-time` |
 | `export` | Replaced an archive | Refuses |
 | A bad signature | `Refused`, exit code 3 | `Unknown`, exit code 4 |
+| A failure of `pay` or `resolve` beside a saved payment | Exit code 1 | Exit code 4 |
+| `TOLLWAY_GENESIS` with a `--dir` of another network | The variable won | Refused |
 | A balance | One node | Any one node, which relays a quorum's signed heights |
 | The rolling restart, and `QuorumAtRisk` | `tollway_validators_heard` | `tollway_validators_voting` |
 | The rolling restart's last step | Waited for `voting` | Also for `lane_open`, which takes 4 s more |

@@ -26,6 +26,8 @@ pub struct Link {
     pub nodes: Vec<Node>,
     /// By number.
     pub fares: Vec<Fare>,
+    /// Of each ten fares, so many are of riders who cannot pay.
+    pub unfunded_tenths: usize,
     /// Connections share it evenly.
     rows_per_second: f64,
 }
@@ -52,6 +54,7 @@ struct Held {
 
 pub struct Fare {
     pub offered_ms: u64,
+    is_funded: bool,
     /// When its block is made, once a node has accepted it.
     pub ordered_ms: Option<u64>,
 }
@@ -59,14 +62,15 @@ pub struct Fare {
 impl Link {
     pub fn new(client: ByHand, nodes: usize, rows_per_second: f64) -> Self {
         let nodes = (0..nodes).map(|_| Node::default()).collect();
-        Self { client, nodes, fares: vec![], rows_per_second }
+        Self { client, nodes, fares: vec![], unfunded_tenths: 0, rows_per_second }
     }
 
     pub fn offer(&mut self, count: usize) {
         for _ in 0..count {
             let (number, offered_ms) = (self.fares.len() as u32, self.client.ms);
             self.client.hand_over(Kind::Submit, [number], offered_ms + LIFE_MS - u64::from(number));
-            self.fares.push(Fare { offered_ms, ordered_ms: None });
+            let is_funded = self.fares.len() % 10 >= self.unfunded_tenths;
+            self.fares.push(Fare { offered_ms, is_funded, ordered_ms: None });
         }
     }
 
@@ -84,11 +88,11 @@ impl Link {
         }
     }
 
-    /// How many of the fares that were offered during `ms` no node has accepted.
+    /// How many of the funded fares that were offered during `ms` no node has accepted.
     pub fn unpaid(&self, ms: Range<u64>) -> usize {
         self.fares
             .iter()
-            .filter(|it| ms.contains(&it.offered_ms) && it.ordered_ms.is_none())
+            .filter(|it| it.is_funded && ms.contains(&it.offered_ms) && it.ordered_ms.is_none())
             .count()
     }
 
@@ -125,7 +129,7 @@ impl Link {
         }
         self.nodes[number].held.retain_mut(|Held { id, rows, kind, read_ms }| {
             rows.retain(|&(row, fare)| {
-                let Fare { offered_ms, ordered_ms } = self.fares[fare as usize];
+                let Fare { offered_ms, ordered_ms, .. } = self.fares[fare as usize];
                 match ordered_ms {
                     Some(ms) if now_ms >= ms => self.client.certify(*id, row),
                     None if now_ms >= offered_ms + LIFE_MS + BLOCK_MS => {
@@ -159,6 +163,9 @@ impl Link {
                 }
                 (Kind::Submit, _) if now_ms + 2 * BLOCK_MS > expiry_ms => {
                     self.client.refuse(id, row, Code::ExpiryTooNear);
+                }
+                (Kind::Submit, _) if !fare.is_funded => {
+                    self.client.refuse(id, row, Code::InsufficientReserve);
                 }
                 (Kind::Submit, _) => {
                     fare.ordered_ms.get_or_insert((now_ms + 1).next_multiple_of(BLOCK_MS));

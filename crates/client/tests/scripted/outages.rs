@@ -59,3 +59,26 @@ fn known_bug_a_backlog_is_paid_through_the_only_one_of_three_known_nodes_that_an
         );
     }
 }
+
+#[test]
+fn retries_of_fares_that_cannot_be_paid_do_not_jam_a_slow_link() {
+    let mut link = Link::new(ByHand::new(0), 4, 550.0);
+    link.unfunded_tenths = 3;
+    link.run(40_000, 250);
+    link.run(LIFE_MS, 0);
+    let unpaid = link.unpaid(0..40_000);
+    assert!(unpaid == 0, "{unpaid} funded fares are unpaid");
+}
+
+#[test]
+#[should_panic(expected = "funded fares are unpaid beside 3 in 10 that are not")]
+fn known_bug_unfunded_fares_do_not_keep_a_backlog_from_crossing_a_slow_link() {
+    for tenths in [0, 3] {
+        let mut link = Link::new(ByHand::new(0), 4, 1100.0);
+        link.unfunded_tenths = tenths;
+        link.run(1000, 18_000);
+        link.run(LIFE_MS, 0);
+        let unpaid = link.unpaid(0..1000);
+        assert!(unpaid == 0, "{unpaid} funded fares are unpaid beside {tenths} in 10 that are not");
+    }
+}
