@@ -88,9 +88,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 |---|---|
 | [bug-backlog-after-outage.md](bug-backlog-after-outage.md) | With two liars on full cores, an outage's backlog never cleared |
 | [bug-fast-clocks-stop-the-chain.md](bug-fast-clocks-stop-the-chain.md) | A moment of fast clocks stopped the chain for as long as they were fast by |
+| [bug-first-vote-while-not-voting.md](bug-first-vote-while-not-voting.md) | A validator that is paused as it joins can cast its first vote while it says that it is not voting |
 | [bug-hot-sender-starved-under-overload.md](bug-hot-sender-starved-under-overload.md) | In a long overload a hot sender's fares expired while it had less than its half |
 | [bug-large-blocks-never-cross-a-thin-link.md](bug-large-blocks-never-cross-a-thin-link.md) | A node on a thin link cannot fetch a few large blocks, and fills its link trying |
 | [bug-light-clients-wait-with-k-0.md](bug-light-clients-wait-with-k-0.md) | With k = 0, under overload, light clients could wait four blocks where three are allowed |
+| [bug-long-bound-after-slow-disks.md](bug-long-bound-after-slow-disks.md) | After a spell of slow disks, a term that fails can hold the chain for a minute and a half |
+| [bug-never-in-time-to-vote.md](bug-never-in-time-to-vote.md) | With blocks of 50 ms and a liar, one validator may vote for no block, and says `voting` |
 | [bug-old-disk-signs-twice.md](bug-old-disk-signs-twice.md) | A validator on an old disk can sign twice if nobody that reports has its later votes |
 | [bug-older-fares-wait.md](bug-older-fares-wait.md) | After an outage, older fares waited at one gateway while newer ones passed |
 | [bug-page-over-a-slow-downlink.md](bug-page-over-a-slow-downlink.md) | Over a slow link neither client ever got a large page |

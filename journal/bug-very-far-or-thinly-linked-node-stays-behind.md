@@ -14,6 +14,6 @@ Found by an independent tester, with [the part that is fixed](bug-far-node-never
 which keeps the queue long. Far away, a recovering node fetches four blocks in two round trips, and so gains little on the chain, and nothing once a round trip takes two intervals.
 
 **Tried.** Waiting 800 ms for recent blocks too brought a simulated node back on a link of 600 kbit/s, where it sometimes returns anyway, but not on one of 450 kbit/s. It was not kept: the short delays are what bounds the time that each
-stalling liar costs. A fix has to tell a full link from a slow peer. Fetching more blocks at once for a far node was not tried, and would fill a thin link further.
+stalling liar costs. A fix has to tell a full link from a slow peer, and [one that did](bug-large-blocks-never-cross-a-thin-link.md) helped liars too. Fetching more blocks at once for a far node was not tried, and would fill a thin link further.
 
 **Tests.** `known_bug_a_validator_on_a_thin_link_returns_after_a_restart_while_payments_go_on` and `known_bug_a_validator_800_ms_away_returns_after_a_restart_while_payments_go_on`.

@@ -95,6 +95,32 @@ fn known_bug_no_light_client_loses_a_block_as_a_flood_begins_with_k_0() {
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
 }
 
+/// If a change of schedule hides one of these bugs, look for another seed of its plan.
+fn run_known_bug(name: &str, seeds: impl Iterator<Item = u64> + Send) {
+    let path = format!("{}/tests/known-bugs/{name}.ron", env!("CARGO_MANIFEST_DIR"));
+    let plan = Plan::read(Path::new(&path)).unwrap();
+    let tally = simulate(seeds.map(|seed| Plan { seed, ..plan.clone() }), None, |_| {});
+    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+}
+
+#[test]
+#[should_panic(expected = "while it said it was not voting")]
+fn known_bug_a_validator_that_is_paused_as_it_joins_casts_no_vote_until_it_says_so() {
+    run_known_bug("paused-as-it-joins", 0..12);
+}
+
+#[test]
+#[should_panic(expected = "did not vouch for a new block")]
+fn known_bug_the_chain_goes_on_within_a_minute_after_a_spell_of_slow_disks() {
+    run_known_bug("long-bound-after-slow-disks", std::iter::once(9_400_972));
+}
+
+#[test]
+#[should_panic(expected = "did not vouch for a new block")]
+fn known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar() {
+    run_known_bug("never-in-time-to-vote", [1, 5, 7].into_iter());
+}
+
 #[test]
 fn f_liars_hold_up_no_commit_and_no_payment_for_five_seconds() {
     let plans = (0..ATTACKS.len() as u64).map(|seed| Attack::default().plan(seed));
