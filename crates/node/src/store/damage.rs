@@ -27,22 +27,42 @@ impl Log {
         self.found_damage.notify_one();
     }
 
-    /// Takes the marked heights for lost, and keeps the marks up to date from then on. It reads no
-    /// block, since each bad sector can take seconds.
+    /// Takes the marked heights for lost, and keeps the marks up to date from then on. It reads only
+    /// the last block, since each bad sector can take seconds.
     pub(super) async fn recall_damage(self: Arc<Self>, marks: Box<dyn Disk>) {
         let names = marks.names().await.unwrap_or_default();
         let height_of = |name: Vec<u8>| Some(Height(u64::from_be_bytes(name.try_into().ok()?)));
         let marked: BTreeSet<_> = names.into_iter().filter_map(height_of).collect();
-        let had_unread = !self.state.lock().unread.is_empty();
-        let mut absent = self.lose(marked.clone()).await;
+        let had_unread = self.state.lock().any_unread().is_some();
+        let sound_end = self.read_marked_end(&marked).await;
+        let doubtful = marked.iter().copied().filter(|&height| Some(height) != sound_end);
+        let mut absent = self.lose(doubtful.collect()).await;
         // Otherwise they may be in a file that becomes readable later.
-        if !had_unread && self.state.lock().unread.is_empty() {
+        if !had_unread && self.state.lock().any_unread().is_none() {
             absent.clear();
         }
         self.host.clone().spawn("store_damage", async move {
             let Err(error) = self.keep_marks(&*marks, marked, absent).await;
             disk::stop(&self.host, "note damage to the block log", error).await
         });
+    }
+
+    /// The end of the history, once it is unmarked or has read well. A start decides by it whether
+    /// the node may give up a chain, so a mark alone must not lower it.
+    async fn read_marked_end(&self, marked: &BTreeSet<Height>) -> Option<Height> {
+        let end = || self.state.lock().index.history().map(|kept| *kept.end());
+        loop {
+            let height = end()?;
+            if marked.contains(&height) {
+                let _hold = self.hold(height..=height).await;
+                if let Some(commit) = self.commit(height).await {
+                    self.block(commit.header.hash()).await;
+                }
+            }
+            if end()? >= height {
+                return Some(height);
+            }
+        }
     }
 
     /// Leaves these heights to be read again. Returns those that the index does not have.

@@ -229,7 +229,11 @@ impl Log {
 
     /// True if there was nothing to try.
     async fn reread_once(&self) -> bool {
-        let unread = std::mem::take(&mut self.state.lock().unread);
+        let unread = {
+            let state = &mut *self.state.lock();
+            state.rereading = std::mem::take(&mut state.unread);
+            state.rereading.clone()
+        };
         let (commits, blocks) = self.state.lock().index.lost();
         let is_idle = unread.is_empty() && commits.is_empty() && blocks.is_empty();
         for name in unread {
@@ -253,6 +257,7 @@ impl Log {
                 }
             }
         }
+        self.state.lock().rereading.clear();
         for (height, committed) in commits {
             match self.read_commit(committed).await {
                 Some(_) => self.state.lock().index.regain_commit(height),

@@ -205,7 +205,7 @@ impl Store {
             let Unstarted { store, leftovers, .. } =
                 Self::try_load(folder_of(PARTITION), Sizes::REAL, host.clone(), spec).await?;
             store.log.check_one_chain(&leftovers).await?;
-            let unread = store.log.state.lock().unread.first().copied();
+            let unread = store.log.state.lock().any_unread();
             if let Some(name) = unread {
                 return Err(OpenError::Unreadable(store.log.files.path(name)));
             }
@@ -381,7 +381,7 @@ impl Store {
     pub fn may_have_lost(&self, height: Height) -> bool {
         let state = self.log.state.lock();
         let (commits, blocks) = state.index.lost();
-        !state.unread.is_empty()
+        state.any_unread().is_some()
             || commits.contains_key(&height)
             || blocks.values().any(|stored| stored.height == height)
     }

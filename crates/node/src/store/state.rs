@@ -23,6 +23,8 @@ pub struct State {
     pub unwritten: BTreeMap<Height, Arc<Commit>>,
     /// The segments that could not be loaded because a read failed.
     pub unread: Vec<SegmentName>,
+    /// Those that were taken from there, and are being tried again.
+    pub rereading: Vec<SegmentName>,
 }
 
 impl State {
@@ -33,7 +35,13 @@ impl State {
             recent: Recent::default(),
             unwritten: BTreeMap::new(),
             unread: Vec::new(),
+            rereading: Vec::new(),
         }
+    }
+
+    /// A segment whose records are missing from the index, until a read of it succeeds.
+    pub fn any_unread(&self) -> Option<SegmentName> {
+        self.unread.first().or(self.rereading.first()).copied()
     }
 
     /// Where the batch is, if it was written already and will be kept as long as `height`.

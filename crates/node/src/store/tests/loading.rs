@@ -233,6 +233,62 @@ fn a_start_reads_no_marked_block_and_a_sound_one_is_soon_back() {
     });
 }
 
+/// A `choice` that gives up the last block would otherwise be signed.
+#[test]
+fn stale_marks_do_not_hide_the_last_blocks_from_a_start() {
+    let (mut machine, blocks) = (Machine::new(), chain(6, 2, 3));
+    machine.run(async |store| store.keep(&blocks).await);
+    machine.boot(async |context| {
+        let marks = disk::partition(context.child("marks"), damage::PARTITION);
+        for height in 4..=6_u64 {
+            marks.open(&height.to_be_bytes()).await.unwrap();
+        }
+        let store = Store::open(context.child("store"), host(&context), spec(), None).await;
+        assert_eq!(store.history().map(|kept| *kept.end()), Some(Height(6)));
+        assert_eq!(store.header(Height(6)).await.unwrap().0, *blocks[5].header());
+    });
+}
+
+/// A disk that takes a second to open a file.
+struct Slow(Box<dyn Disk>, crate::Host);
+
+impl Disk for Slow {
+    fn open<'a>(&'a self, name: &'a [u8]) -> Io<'a, (Arc<dyn File>, u64)> {
+        Box::pin(async {
+            self.1.sleep(Duration::from_secs(1)).await;
+            self.0.open(name).await
+        })
+    }
+
+    fn remove<'a>(&'a self, name: &'a [u8]) -> Io<'a, ()> {
+        self.0.remove(name)
+    }
+
+    fn names(&self) -> Io<'_, Vec<Vec<u8>>> {
+        self.0.names()
+    }
+}
+
+#[test]
+fn a_file_counts_as_unreadable_while_it_is_tried_again() {
+    let image = image(&chain(8, 3, 3), 0);
+    Machine::new().boot(async |context| {
+        restore(&context, &image).await;
+        let (name, fails, host) = (image[0].0.clone(), crate::Watch::new(true), host(&context));
+        let disk = disk::partition(context.child("store"), PARTITION);
+        let disk = Failing { disk, name, error: DiskError::ReadFailed, fails: fails.clone() };
+        let disk = Box::new(Slow(Box::new(disk), host.clone()));
+        let store = Store::on(disk, TINY, host.clone(), spec()).await;
+        for _ in 0..100 {
+            assert!(store.may_have_lost(Height(1)));
+            host.sleep(Duration::from_millis(100)).await;
+        }
+        fails.set(false);
+        store.settle().await;
+        assert!(!store.may_have_lost(Height(1)));
+    });
+}
+
 #[test]
 #[should_panic(expected = "its copy says whose log it is")]
 fn known_bug_a_logs_label_that_cannot_be_read_is_written_again_from_its_copy() {
