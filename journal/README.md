@@ -88,7 +88,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 |---|---|
 | [bug-backlog-after-outage.md](bug-backlog-after-outage.md) | With two liars on full cores, an outage's backlog never cleared |
 | [bug-fast-clocks-stop-the-chain.md](bug-fast-clocks-stop-the-chain.md) | A moment of fast clocks stopped the chain for as long as they were fast by |
-| [bug-first-vote-while-not-voting.md](bug-first-vote-while-not-voting.md) | A validator that is paused as it joins can cast its first vote while it says that it is not voting |
 | [bug-hot-sender-starved-under-overload.md](bug-hot-sender-starved-under-overload.md) | In a long overload a hot sender's fares expired while it had less than its half |
 | [bug-large-blocks-never-cross-a-thin-link.md](bug-large-blocks-never-cross-a-thin-link.md) | A node on a thin link cannot fetch a few large blocks, and fills its link trying |
 | [bug-light-clients-wait-with-k-0.md](bug-light-clients-wait-with-k-0.md) | With k = 0, under overload, light clients could wait four blocks where three are allowed |
@@ -146,6 +145,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-fares-example-keeps-faulty-rows.md](bug-fares-example-keeps-faulty-rows.md) | `fares.py` kept a faulty row for good |
 | [bug-fares-example-reads-a-torn-line.md](bug-fares-example-reads-a-torn-line.md) | `fares.py` charged a tap twice if its file was being appended to |
 | [bug-few-addresses-end-slow-requests.md](bug-few-addresses-end-slow-requests.md) | Twenty addresses ended every request that took over 2 s |
+| [bug-first-vote-while-not-voting.md](bug-first-vote-while-not-voting.md) | A validator that was paused as it joined cast its first vote while it said that it was not voting |
 | [bug-five-connections-shut-the-feed.md](bug-five-connections-shut-the-feed.md) | One address with five connections shut the feed and pages of blocks |
 | [bug-foreign-segment.md](bug-foreign-segment.md) | A file from another network's backup was served as this ledger |
 | [bug-forked-workers-draw-the-same-ids.md](bug-forked-workers-draw-the-same-ids.md) | Workers that were forked from one Rust client drew the same ids |

@@ -1,13 +1,16 @@
-# A validator that is paused as it joins can cast its first vote while it says that it is not voting
+# A validator that was paused as it joined cast its first vote while it said that it was not voting
 
-**Open.** Found by seed 9402982 of the simulation. It breaks P5, as the simulation judges it. The vote was for a valid block with the right root, and conflicted with none.
+Found by seed 9402982 of the simulation. It broke P5, as the simulation judges it. The vote was for a valid block with the right root, and conflicted with none.
 
-**How it shows.** A wiped validator has caught up and is fetching its history when it is paused for 4 s. On waking it starts its engine, and votes for the proposal that follows its own last block, which the others
-have long left behind. Its status has not yet said `voting`. With that plan 14 seeds of 60 fail, and 17 did at 197c563. It has not been shown on real processes.
+**How it showed.** A wiped validator had caught up and was fetching its history when it was paused for 4 s. On waking it started its engine, and voted for the proposal that followed its own last block, which the others
+had long left behind. With that plan 14 seeds of 60 failed.
 
-**Cause,** by reading. The check before the engine starts goes by the finalizations that the node has seen, and after a pause those that show it behind are still unread. Any paused validator may send such a late vote,
-but one that was voting before is allowed 2 s for it.
+**Cause.** The check before the engine starts goes by the finalizations that the node has seen, and after a pause those that show it behind are still unread.
 
-**No fix was tried.** To wait for a quorum's signed heights is not safe as it stands: they count blocks that are not committed, which may need this validator's vote.
+**Fix.** If its last block is over two intervals old once its history is back, a validator reads on for half a second, and then catches up with what it has heard. None of those 60 seeds fails now.
+Of 180 other runs, with the pause at six moments, 12 failed before and none does. It cannot wait for a quorum's signed heights: they count blocks that are not committed, which may need its vote.
+A pause in the instant between the last check and the vote still makes that vote late, as it does any validator's.
 
-**Test.** `known_bug_a_validator_that_is_paused_as_it_joins_casts_no_vote_until_it_says_so`.
+**Cost.** A validator that has lost data joins half a second later, if the chain stands still or its blocks are slow.
+
+**Test.** `a_validator_that_is_paused_as_it_joins_casts_no_vote_until_it_says_so`.

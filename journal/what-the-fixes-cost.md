@@ -4,7 +4,7 @@ The [bugs](README.md#bugs) were fixed after c475940, together with the change to
 
 ## Speed
 
-c475940 against the code with all but the last few fixes, alternately, three runs each, on one idle machine of 32 cores with 12 million accounts:
+c475940 against the code with most of the fixes, alternately, three runs each, on one idle machine of 32 cores with 12 million accounts:
 
     tollway-rig bench --validators 4 --round-trip-ms 20 --rate RATE --seconds SECONDS --init-arg=--burn-rounds=12000
 
@@ -20,6 +20,19 @@ c475940 against the code with all but the last few fixes, alternately, three run
 | 300,000/s offered for 15 s | Transfers a second | 130,188; 126,055; 135,769 | 127,287; 127,344; 125,929 |
 
 So the p99 rose by about 30 ms, and CPU by 7% at the lower rate. The other ranges overlap. Which fix costs the 30 ms was not isolated, but each payment now waits for one more round trip and one more sync.
+
+The same was timed again at 6f886dd, a few small fixes before the end, with much the same result, but 9% more CPU at the lower rate:
+
+| Load | Figure | Before | After |
+|---|---|---|---|
+| 30,000/s | p99, ms | 595; 592; 593 | 622; 625; 621 |
+| | CPU a transfer, µs | 58.6; 56.7; 57.1 | 63.3; 64.1; 61.3 |
+| | Private memory, MB | 703; 723; 695 | 722; 715; 715 |
+| 90,000/s | p99, ms | 633; 642; 635 | 672; 671; 665 |
+| | CPU a transfer, µs | 55.0; 56.8; 54.8 | 58.0; 57.4; 55.8 |
+| | Private memory, MB | 1,104; 1,088; 1,071 | 1,133; 1,104; 1,024 |
+| 300,000/s offered | Transfers a second | 129,880; 125,000; 123,175 | 124,506; 129,661; 122,491 |
+
 The last row is the rate under overload, not the highest that is held. No run was long enough for the old default to prune: by arithmetic, a day at 30,000/s now takes about 300 GB on each node, where 12 minutes took 2.4 GB.
 Nothing was measured with 100 validators, or on separate machines.
 
@@ -44,7 +57,7 @@ What clients sign is unchanged, all that they verified still holds, and genesis 
 |---|---|---|
 | `retention` | 12 minutes | For ever. Pruning waits for a listed follower, and takes statements with it |
 | A payment's wait | | One more round trip to a quorum, and two more syncs side by side, of the log and of the header |
-| A wiped validator | Voted, and then fetched its history | Fetches it first |
+| A wiped validator | Voted, and then fetched its history | Fetches it first, and waits half a second more if its last block is not recent |
 | `join` | Took any genesis | Needs the operator's own accounts, the validators' cards, and the fees if they are not the defaults. A copied or kept key needs `--first-time` |
 | `export` | Replaced an archive | Refuses |
 | A bad signature | `Refused`, exit code 3 | `Unknown`, exit code 4 |

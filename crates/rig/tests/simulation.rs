@@ -85,6 +85,15 @@ fn light_clients_are_served_promptly_under_overload_with_k_0() {
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
 }
 
+/// About a quarter of the seeds once failed: `journal/bug-first-vote-while-not-voting.md`.
+#[test]
+fn a_validator_that_is_paused_as_it_joins_casts_no_vote_until_it_says_so() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/past-failures/paused-as-it-joins.ron");
+    let plan = Plan::read(Path::new(path)).unwrap();
+    let tally = simulate((0..12).map(|seed| Plan { seed, ..plan.clone() }), None, |_| {});
+    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+}
+
 /// It shows in about one seed of 200. If a change of schedule hides it, look for another seed.
 #[test]
 #[should_panic(expected = "a light client is served promptly")]
@@ -101,12 +110,6 @@ fn run_known_bug(name: &str, seeds: impl Iterator<Item = u64> + Send) {
     let plan = Plan::read(Path::new(&path)).unwrap();
     let tally = simulate(seeds.map(|seed| Plan { seed, ..plan.clone() }), None, |_| {});
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
-}
-
-#[test]
-#[should_panic(expected = "while it said it was not voting")]
-fn known_bug_a_validator_that_is_paused_as_it_joins_casts_no_vote_until_it_says_so() {
-    run_known_bug("paused-as-it-joins", 0..12);
 }
 
 #[test]

@@ -9,6 +9,9 @@ use super::{FETCH_BATCHES_MAX, FETCH_TIMEOUT};
 /// How long a starting node waits to hear where the chain is before it replays its own blocks.
 pub const INFORMED_WAIT: Duration = Duration::from_secs(3);
 
+/// How long a validator that is about to join waits for newer blocks, if its last one is not recent.
+pub const UNREAD_WAIT: Duration = Duration::from_millis(500);
+
 /// Blocks being fetched at once, and committed beyond k ahead of execution.
 pub const CATCH_UP_BLOCKS_AHEAD: usize = 4;
 

@@ -15,7 +15,7 @@ use super::{
     BlockSource, Debuts, Finalizations, Freshness, Journal, Resumer, Upkeep, Witness, fence,
 };
 use crate::{
-    Priority, Runtime, Watch,
+    Priority, Runtime, Watch, limits,
     p2p::{Channel, Inbox},
 };
 
@@ -110,11 +110,30 @@ impl Joiner {
             self.stage.set(Join::Refilling);
             self.debuts.until_exchanged().await;
             self.upkeep.until_refilled().await;
+            self.hear_what_was_missed().await;
             ordered = self.catch_up(Join::CatchingUp(finalized.view())).await;
         }
         let height = async |hash| Some(store.compact(hash).await?.header.height);
         let open = join_all(journal.open_votes().into_iter().map(height)).await;
         self.freshness.voted.update(|voted| voted.recover(Join::voted_height(ordered, &open)));
+    }
+
+    /// A node that was paused takes itself for current until it has read what waited for it. It cannot
+    /// tell that from a chain that stands still and needs its vote, so it waits only a moment.
+    async fn hear_what_was_missed(&self) {
+        let BlockSource { host, spec, chain, .. } = &self.source;
+        let age = chain.snapshot().ordered().map(|header| host.now().since(header.time));
+        if age.is_none_or(|age| age <= 2 * spec.rules().block_interval()) {
+            return;
+        }
+        loop {
+            let began = host.clock();
+            host.sleep(limits::UNREAD_WAIT).await;
+            let was_paused = host.since(began) >= 2 * limits::UNREAD_WAIT;
+            if !was_paused {
+                return;
+            }
+        }
     }
 
     /// Goes through the stages from `stage` up to the last before voting. Returns the height reached.
