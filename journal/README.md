@@ -119,6 +119,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-another-nodes-folder-is-destroyed.md](bug-another-nodes-folder-is-destroyed.md) | One start on another node's data folder destroyed it |
 | [bug-backlog-slows-its-own-draining.md](bug-backlog-slows-its-own-draining.md) | On full cores a backlog slowed its own draining, and fares expired |
 | [bug-backup-ignored.md](bug-backup-ignored.md) | A backup that was copied into a used data folder was partly ignored, and kept blocks were called pruned |
+| [bug-bad-sector-in-a-small-file.md](bug-bad-sector-in-a-small-file.md) | One bad sector in the proof of the first block, or in the copy of the last vote, stopped every start |
+| [bug-bad-sector-in-the-statements.md](bug-bad-sector-in-the-statements.md) | One bad sector left a follower without statements for good |
 | [bug-blocks-under-an-interval-apart.md](bug-blocks-under-an-interval-apart.md) | A term's first block could be less than an interval after its parent |
 | [bug-busy-strangers-slow-others.md](bug-busy-strangers-slow-others.md) | Busy strangers slowed a back end, and the feed |
 | [bug-cancelled-reads.md](bug-cancelled-reads.md) | A cancelled read gave back its permit, and went on |
@@ -133,6 +135,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-eviction-logged-as-a-warning.md](bug-eviction-logged-as-a-warning.md) | The test of a healthy node's log failed on a busy machine |
 | [bug-expiry-behind-a-load-balancer.md](bug-expiry-behind-a-load-balancer.md) | Behind a load balancer the Rust client never learned of an expiry |
 | [bug-export-hides-a-damaged-last-block.md](bug-export-hides-a-damaged-last-block.md) | `export-state` left out a damaged last block, and said that there was none |
+| [bug-export-ignores-the-vote-journal.md](bug-export-ignores-the-vote-journal.md) | The last resort dropped a certified block that the same folder held and proved |
 | [bug-export-misses-the-last-block.md](bug-export-misses-the-last-block.md) | After a power cut, the last resort dropped the last certified block |
 | [bug-export-replaces-an-archive.md](bug-export-replaces-an-archive.md) | `export` replaced an earlier archive, and commands did not sync what they wrote |
 | [bug-export-state-writes-to-its-source.md](bug-export-state-writes-to-its-source.md) | `export-state` wrote to the folder that it read, and could end early in silence |
@@ -177,6 +180,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-liar-sets-the-bound.md](bug-liar-sets-the-bound.md) | A liar could set the leaders' bound, by leaving a slow validator behind |
 | [bug-light-client-waits-under-overload.md](bug-light-client-waits-under-overload.md) | Under overload, a light client now and then waited over its three blocks |
 | [bug-live-backup-cuts-a-file.md](bug-live-backup-cuts-a-file.md) | A snapshot of a running follower, copied into `data/`, cut the newest file of blocks short |
+| [bug-lone-validator-dates-ahead.md](bug-lone-validator-dates-ahead.md) | A network of one validator committed blocks that were dated ahead of its clock |
 | [bug-lone-validator.md](bug-lone-validator.md) | A validator that was started alone served no block, and export-state left files that the node could not open |
 | [bug-lured-into-a-slow-snapshot.md](bug-lured-into-a-slow-snapshot.md) | One liar could stop the chain for minutes, by luring a validator into a slow snapshot |
 | [bug-one-batch-is-overfull.md](bug-one-batch-is-overfull.md) | One liar's legal batch made every honest block overfull, and stopped the chain |

@@ -4,7 +4,7 @@ Found by an independent tester. It broke O7 and P1.
 
 **How it showed.** A payment was certified in block 8, and every node lost power with its disk intact. Every `export-state` knew of no block above 7, and `join` accepted that.
 
-**Cause.** A block was synced before anyone heard of its commit, but the record of the commit was not, for up to a second. A running validator learns of it again from its journal of votes. `export-state` reads only the block log.
+**Cause.** A block was synced before anyone heard of its commit, but the record of the commit was not, for up to a second. A running validator learns of it again from its journal of votes. `export-state` read only the block log, until [a later fix](bug-export-ignores-the-vote-journal.md).
 
 **Fix.** A node that is current syncs the commit before it publishes it, so whichever node gave the certificate has it on disk. One that is catching up does not wait, since it copies commits that others have synced.
 

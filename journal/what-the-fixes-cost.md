@@ -47,7 +47,7 @@ What clients sign is unchanged, all that they verified still holds, and genesis 
 | The block log, now format 4 | Its files are tied to their network, and its index is paged |
 | `data/` | New: `owner`, `blocks-label/`, `not-voted/`, `debuts/`, `headers/`, `blocks-damaged/` and `votes-set-aside-N/`. The index of statements has a new layout |
 | A node's folder | `keygen` leaves `key-is-new` |
-| `export-state` | The second column is `exported_balance`, and `proof.json` has `leaves_out_transfers` |
+| `export-state` | The second column is `exported_balance`, and `proof.json` has `leaves_out_transfers`. It reads `data/votes` too |
 | A saved payment | It keeps `signer`, and an opening `opened` with its checksum |
 | The API | New: `GET /v1/freshness`, and `lane_open` in the status. `/v1/certificates` answers `unknown_account` for an unknown sender |
 

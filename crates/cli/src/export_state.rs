@@ -39,6 +39,8 @@ pub struct Exported {
     left_out: Vec<LeftOut>,
     /// The highest block that the node knows to be committed.
     committed_height: Height,
+    /// Whether it has seen a later block finalized, and does not hold it.
+    lacks_later_block: bool,
 }
 
 #[derive(Serialize)]
@@ -49,8 +51,16 @@ struct LeftOut {
 
 pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
     ensure!(is_vacant(&out)?, "{} is not empty", out.display());
-    let LastState { spec, state, carrier, block, settled_height, later_blocks, committed_height } =
-        last_state::read(&dir, through.map(Height))?;
+    let LastState {
+        spec,
+        state,
+        carrier,
+        block,
+        settled_height,
+        later_blocks,
+        committed_height,
+        lacks_later_block,
+    } = last_state::read(&dir, through.map(Height))?;
 
     create_folder(&out)?;
     let mut accounts = Table::create(&out, ACCOUNTS_FILE, EXPORT_HEADER)?;
@@ -79,6 +89,7 @@ pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
         settled_height,
         left_out: left_out.collect(),
         committed_height,
+        lacks_later_block,
     })
 }
 
@@ -113,6 +124,13 @@ impl fmt::Display for Exported {
                  node lacks the first or its proof. Try another node.",
                 held.next()
             )?;
+        }
+        if self.lacks_later_block && *committed_height <= held {
+            return write!(
+                formatter,
+                "This node has no block above {committed_height}, but saw a later one finalized. \
+                 Look for that on another."
+            );
         }
         write!(formatter, "This node knows of no block above {committed_height}. Another may.")
     }

@@ -169,16 +169,20 @@ pub async fn remove(
 }
 
 /// The start of a file that the node can do without. It is empty if the file is missing, or has a
-/// bad header, in which case it is removed.
+/// bad header or sector, in which case it is removed.
 pub async fn read_small(disk: &dyn Disk, name: &[u8], limit: usize) -> Result<Bytes, DiskError> {
     if disk.names().await?.is_empty() {
         return Ok(Bytes::new());
     }
     match disk.open(name).await {
-        Ok((file, length)) => file.read(0, limit.min(length as usize), Cache::Keep).await,
-        Err(error) if is_bad_header(&error) => disk.remove(name).await.map(|()| Bytes::new()),
-        Err(error) => Err(error),
+        Ok((file, length)) => match file.read(0, limit.min(length as usize), Cache::Keep).await {
+            Err(DiskError::ReadFailed | DiskError::Io(_)) => {}
+            read => return read,
+        },
+        Err(error) if is_bad_header(&error) => {}
+        Err(error) => return Err(error),
     }
+    disk.remove(name).await.map(|()| Bytes::new())
 }
 
 #[cfg(test)]
@@ -211,6 +215,54 @@ mod tests {
         async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, DiskError> {
             self.0.scan(partition).await
         }
+    }
+
+    /// Its files open, and every read of them fails.
+    struct BadSectors(Box<dyn Disk>);
+
+    struct BadFile;
+
+    impl Disk for BadSectors {
+        fn open<'a>(&'a self, _: &'a [u8]) -> Io<'a, (Arc<dyn File>, u64)> {
+            Box::pin(async { Ok((Arc::new(BadFile) as Arc<dyn File>, 100)) })
+        }
+
+        fn remove<'a>(&'a self, name: &'a [u8]) -> Io<'a, ()> {
+            self.0.remove(name)
+        }
+
+        fn names(&self) -> Io<'_, Vec<Vec<u8>>> {
+            self.0.names()
+        }
+    }
+
+    impl File for BadFile {
+        fn read(&self, _: u64, _: usize, _: Cache) -> Io<'_, Bytes> {
+            Box::pin(async { Err(io::Error::from(rustix::io::Errno::IO).into()) })
+        }
+
+        fn write(&self, _: u64, _: Vec<Bytes>, _: Cache) -> Io<'_, ()> {
+            unreachable!()
+        }
+
+        fn write_durably(&self, _: u64, _: Bytes) -> Io<'_, ()> {
+            unreachable!()
+        }
+
+        fn sync(&self) -> Io<'_, ()> {
+            unreachable!()
+        }
+    }
+
+    #[test]
+    fn a_small_file_on_a_bad_sector_is_done_without() {
+        deterministic::Runner::default().start(|context| async {
+            let disk = partition(context, "folder");
+            disk.open(b"small").await.unwrap();
+            let disk = BadSectors(disk);
+            assert!(read_small(&disk, b"small", 100).await.unwrap().is_empty());
+            assert!(disk.names().await.unwrap().is_empty(), "it can be written again");
+        });
     }
 
     #[test]

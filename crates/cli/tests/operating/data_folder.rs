@@ -3,18 +3,22 @@
 use std::{
     collections::BTreeMap,
     fs,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, symlink},
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use tempfile::tempdir;
 use tollway_client::{Answer, Node};
-use tollway_protocol::Height;
-use tollway_rig::local::LocalNetwork;
+use tollway_node::process::read_json;
+use tollway_protocol::{AccountId, Finality, Height, api::Hex, encode};
+use tollway_rig::{
+    funding::Funding,
+    local::{LocalNetwork, Setup},
+};
 
 use crate::{
-    program::{eventually, fail, running_network, succeed},
+    program::{ACCOUNTS, BALANCE, eventually, fail, running_network, succeed},
     traffic::{self, Ledger},
 };
 
@@ -124,6 +128,63 @@ async fn an_export_notices_that_the_logs_files_were_cut_back_or_deleted() {
         let proof: serde_json::Value = serde_json::from_slice(&proof).unwrap();
         assert_eq!(proof["leaves_out_transfers"], true);
     }
+}
+
+/// On a slow disk, a kill often comes between the journal's finalization and the log's commit.
+#[tokio::test]
+async fn an_export_has_the_block_that_only_the_journal_of_votes_proves() {
+    let root = tempdir().unwrap();
+    let init_arguments = vec!["--snapshot-interval".into(), "1h".into()];
+    let setup = Setup { validators: 1, init_arguments, ..Setup::default() };
+    let funding = Funding::uniform(ACCOUNTS, BALANCE);
+    let mut network = LocalNetwork::launch(root.path(), &setup, &funding).await.unwrap();
+    let client = traffic::client(network.folder(), [0]);
+    let paid = traffic::send(network.folder(), &client, 1).await.into_keys().last().unwrap().height;
+    network.wait_for(0, |status| status.executed_height > paid).await.unwrap();
+    network.kill(0);
+    let export = |out: &str, more: &str| {
+        succeed(root.path(), &format!("export-state --dir network/node-0 --out {out} {more}"))
+    };
+    let through = format!("--through {paid}");
+    let whole = export("whole", &through);
+    let proof: serde_json::Value = read_json(&root.path().join("whole/proof.json")).unwrap();
+    let Hex::<Finality>(block) = serde_json::from_value(proof["block"].clone()).unwrap();
+
+    let (data, header) = (network.data_path(0), encode(&block.header));
+    let _ = fs::remove_dir_all(data.join("snapshots"));
+    fs::remove_dir_all(data.join("headers")).unwrap();
+    // The header is in the block's record, and then in its commit's.
+    let cut_last_record = || {
+        let cuts = files(&data.join("blocks")).into_iter().filter_map(|(path, bytes)| {
+            let at = bytes.windows(header.len()).rposition(|window| window == header)?;
+            Some(fs::write(path, &bytes[..at]).unwrap())
+        });
+        assert_eq!(cuts.count(), 1);
+    };
+    cut_last_record();
+    assert!(export("settled", "")["committed_height"].as_u64().unwrap() >= paid.0);
+    assert_eq!(export("journaled", &through)["state_root"], whole["state_root"]);
+
+    cut_last_record();
+    let without = export("without", "");
+    assert_eq!(without["committed_height"], paid.0 - 1);
+    assert_eq!(without["lacks_later_block"], true);
+}
+
+#[tokio::test]
+async fn statements_on_a_bad_sector_are_written_afresh() {
+    let root = tempdir().unwrap();
+    let mut network = running_network(root.path(), "--followers 1").await;
+    let (follower, client) = (4, traffic::client(network.folder(), [4]));
+    let statement = async || client.nodes()[0].statement(AccountId(1), <_>::default()).await.ok();
+    eventually("a statement is given", statement).await;
+    network.kill(follower);
+    let file = network.data_path(follower).join("statements/version");
+    fs::remove_file(&file).unwrap();
+    // Reads of its first page fail with an I/O error.
+    symlink("/proc/self/mem", &file).unwrap();
+    network.start(follower).unwrap();
+    eventually("a statement is given again", statement).await;
 }
 
 #[tokio::test]

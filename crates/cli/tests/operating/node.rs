@@ -2,13 +2,21 @@ use std::{
     fs,
     net::{Ipv4Addr, TcpListener},
     process::Command,
+    time::{Duration, Instant, SystemTime},
 };
 
 use tempfile::tempdir;
 use tollway_node::process::{self, Config, Folder, Options, TlsFiles};
 use tollway_protocol::{Hash, Height, SecretKey, api::Status, encode};
+use tollway_rig::{
+    funding::Funding,
+    local::{LocalNetwork, Setup, TIMEOUT},
+};
 
-use crate::program::{UNKNOWN, eventually, exit_of, exit_with, fail, network, running_network};
+use crate::{
+    program::{UNKNOWN, eventually, exit_of, exit_with, fail, network, running_network},
+    traffic,
+};
 
 const NODE: &str = "node --dir network/node-0";
 
@@ -281,4 +289,30 @@ async fn a_node_that_cannot_start_logs_that_as_an_error() {
 fn has_logged_error(log: &str, words: &str) -> bool {
     let lines = log.lines().filter(|line| line.contains(words));
     lines.flat_map(serde_json::from_str::<serde_json::Value>).any(|line| line["level"] == "ERROR")
+}
+
+/// A term's first block is proposed early, and a term begins after a restart.
+#[tokio::test]
+async fn a_lone_validator_commits_no_block_ahead_of_its_clock() {
+    let root = tempdir().unwrap();
+    let (setup, funding) = (Setup { validators: 1, ..Setup::default() }, Funding::uniform(2, 1));
+    let mut network = LocalNetwork::launch(root.path(), &setup, &funding).await.unwrap();
+    let tolerance = network.folder().spec().unwrap().rules().clock_tolerance();
+    for round in 0..8 {
+        network.kill(0);
+        tokio::time::sleep(Duration::from_millis(1000 + 60 * round)).await;
+        network.start(0).unwrap();
+        let first = network.wait_for(0, |status| status.voting).await.unwrap().ordered_height;
+        let (node, mut height) = (traffic::client(network.folder(), [0]).nodes()[0].clone(), first);
+        let started = Instant::now();
+        while height < first.plus(4) {
+            height = node.status().await.unwrap().ordered_height;
+            if let Ok(block) = node.block(height).await {
+                let ahead = block.time_ms.since(SystemTime::now().into());
+                assert!(ahead <= tolerance, "block {height} is {ahead:?} ahead");
+            }
+            assert!(started.elapsed() < TIMEOUT, "the chain stands still");
+            tokio::time::sleep(Duration::from_millis(3)).await;
+        }
+    }
 }

@@ -74,6 +74,11 @@ impl Proposer {
         let verdict = |ballot: &Ballot, chain: &_| ballot.verdict(spec, chain);
         let hash = deriver.decide(&mut deriver.ballot(view).await, verdict).await.ok()?;
         metrics.stages.observe("propose", host.since(started));
+        // A lone validator has no other voter to wait for the block's time.
+        let early_by = || time.since(standing.now().plus(spec.rules().clock_tolerance()));
+        while spec.quorum() == 1 && !early_by().is_zero() {
+            host.sleep(early_by().min(spec.rules().block_interval())).await;
+        }
         Some(hash)
     }
 

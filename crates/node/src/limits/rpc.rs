@@ -211,6 +211,8 @@ pub const STATEMENT_SWEEP_LINES: usize = 16_384;
 
 /// Statements whose background work fails so many times, each soon after the last, count as damaged.
 pub const STATEMENT_FAILURES_MAX: u32 = 5;
+/// The same for errors of the medium, which are given a minute to pass.
+pub const STATEMENT_MEDIUM_FAILURES_MAX: u32 = 30;
 pub const STATEMENT_FAILURE_MEMORY: Duration = Duration::from_mins(10);
 
 /// The pause before statements that have failed are opened again, or written afresh.

@@ -5,19 +5,31 @@
 //! The disk is not believed: the snapshot is checked against its root, each block against a finalization,
 //! and each state against any root that is committed for it.
 
-use std::{collections::VecDeque, num::NonZeroUsize, path::Path, sync::Arc, thread};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fs::{self, File},
+    io,
+    num::NonZeroUsize,
+    path::Path,
+    sync::Arc,
+    thread,
+};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use commonware_consensus::Viewable;
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
 use tollway_core::{chain::unsigned, sync::Conflict};
 use tollway_ledger::{GenesisKeys, State};
-use tollway_protocol::{Amount, ChainSpec, Finality, Height};
+use tollway_protocol::{
+    Amount, Block, ChainSpec, CompactBlock, EngineFinalization, Finality, Finalization, Header,
+    Height,
+};
 
 use super::{Config, Folder, data_files, os};
 use crate::{
     Host, Pools, Priority, Workers,
     store::Store,
-    sync::{Snapshots, highest_header},
+    sync::{Journal, Snapshots, highest_header},
 };
 
 pub struct LastState {
@@ -33,6 +45,8 @@ pub struct LastState {
     pub later_blocks: Vec<(Height, u32)>,
     /// The highest block that the node knows to be committed, whether or not it can execute it.
     pub committed_height: Height,
+    /// Whether its journal of votes proves a later block, which it does not hold.
+    pub lacks_later_block: bool,
 }
 
 /// The state after the block `through`, or else the last settled one.
@@ -47,6 +61,7 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
     let workers = Workers::Pools(Arc::new(Pools::start(threads)?));
     // The runtime locks its folder by writing a file there, and the node's disk may be read-only.
     let scratch = tempfile::tempdir().context("cannot make a temporary folder")?;
+    copy_journal(&data, scratch.path())?;
     let runtime = runtime::Config::new().with_storage_directory(scratch.path());
     runtime::Runner::new(runtime).start(async |context| {
         let host = Host::new(context.child("host"), workers);
@@ -62,7 +77,10 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
                 }
                 None => (genesis(&folder, &spec, keys)?, None),
             };
-            let mut last = replay(&host, spec, &store, start, through).await?;
+            let journal = Journal::finalizations(&context, &host, &spec).await;
+            let journal = journal.context("cannot read the copy of data/votes")?;
+            let journaled = Journaled::read(&spec, &store, &journal).await;
+            let mut last = replay(&host, spec, &store, &journaled, start, through).await?;
             // The log cannot show that its newest file is gone.
             let top = top.max(highest_header(folder_of, &host, &last.spec).await);
             last.committed_height = last.committed_height.max(top);
@@ -82,6 +100,68 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
             result = read => result,
         }
     })
+}
+
+fn copy_journal(data: &Path, scratch: &Path) -> Result<()> {
+    let [from, to] = [data, scratch].map(|folder| folder.join(Journal::PARTITION));
+    let copy = || {
+        fs::create_dir(&to)?;
+        if !from.try_exists()? {
+            return Ok(());
+        }
+        for entry in fs::read_dir(&from)? {
+            let path = entry?.path();
+            let name = path.file_name().unwrap_or_default();
+            let is_part = |name: Vec<u8>| !Journal::is_stray(Journal::PARTITION, &name);
+            if hex::decode(name.as_encoded_bytes()).is_ok_and(is_part) && !path.is_dir() {
+                // Not `fs::copy`, which would keep a read-only file so.
+                io::copy(&mut File::open(&path)?, &mut File::create(to.join(name))?)?;
+            }
+        }
+        io::Result::Ok(())
+    };
+    copy().context("cannot copy data/votes. Try again. To do without it, move it aside")
+}
+
+/// What a validator's journal proves. A finalization is there before its commit is in the log, and a
+/// start would commit the block from it.
+#[derive(Default)]
+struct Journaled {
+    /// The stored blocks that the log has no proof of.
+    proofs: BTreeMap<Height, Finality>,
+    /// The latest view that finalized a block which is not stored.
+    lacking_view: Option<u64>,
+}
+
+impl Journaled {
+    async fn read(spec: &ChainSpec, store: &Store, journal: &[EngineFinalization]) -> Self {
+        let mut journaled = Self::default();
+        for decoded in journal.iter().rev() {
+            let finalization = Finalization::from(decoded);
+            let Ok(mut hash) = spec.finalized(&finalization) else { continue };
+            let mut descendants = VecDeque::new();
+            while let Some(CompactBlock { header, .. }) = store.compact(hash).await {
+                if journaled.proofs.contains_key(&header.height) {
+                    break;
+                }
+                if store.finality(header.height).await.is_some() {
+                    return journaled;
+                }
+                let finality = Finality {
+                    header: header.clone(),
+                    descendants: descendants.iter().cloned().collect(),
+                    finalization: finalization.clone(),
+                };
+                journaled.proofs.insert(header.height, finality);
+                hash = header.parent;
+                descendants.push_front(header);
+            }
+            if journaled.proofs.is_empty() {
+                journaled.lacking_view.get_or_insert(decoded.view().get());
+            }
+        }
+        journaled
+    }
 }
 
 /// A snapshot's proof holds on any chain that the same validators have signed.
@@ -120,16 +200,21 @@ async fn replay(
     host: &Host,
     spec: Arc<ChainSpec>,
     store: &Store,
+    journaled: &Journaled,
     mut settled: (State, Option<Finality>),
     through: Option<Height>,
 ) -> Result<LastState> {
-    let proof = async |height| store.finality(height).await.filter(|it| it.verify(&spec).is_ok());
+    let proof = async |height| {
+        let logged = store.finality(height).await.filter(|it| it.verify(&spec).is_ok());
+        logged.or_else(|| journaled.proofs.get(&height).cloned())
+    };
     let (rules, first_height) = (*spec.rules(), settled.0.height());
     let mut state = settled.0.clone();
     let mut wanted = (through == Some(first_height)).then(|| settled.clone());
     let (mut unsettled, mut executed) = (VecDeque::new(), Vec::new());
-    while let Some(block) = store.block_at(state.height().next()).await
-        && let Some(finality) = proof(block.height()).await
+    let mut last = store.header(first_height).await.map(|(header, _)| header);
+    while let Some(finality) = proof(state.height().next()).await
+        && let Some(block) = block_of(store, &finality.header, last.as_ref()).await
     {
         let (height, header) = (block.height(), block.header().clone());
         ensure!(finality.header == header, "block {height} is not the one that is committed");
@@ -137,6 +222,7 @@ async fn replay(
         let after = host.compute(Priority::Background, execute).await;
         state = after.with_context(|| format!("cannot execute block {height}"))?;
         executed.push((height, header.transfers));
+        last = Some(header.clone());
         unsettled.push_back(state.clone());
         if through == Some(height) {
             wanted = Some((state.clone(), None));
@@ -158,6 +244,8 @@ async fn replay(
     );
     let stored = store.history().map(|kept| *kept.end());
     let committed_height = stored.max(settled.1.as_ref().map(|carrier| carrier.header.height));
+    let proved_height = journaled.proofs.keys().next_back().copied();
+    let last_view = last.map_or(0, |header| header.view);
     let (state, carrier) = match through {
         None => settled,
         Some(_) => wanted.with_context(|| {
@@ -167,11 +255,21 @@ async fn replay(
     executed.retain(|&(height, _)| height > state.height());
     Ok(LastState {
         block: proof(state.height()).await,
-        committed_height: committed_height.unwrap_or_default(),
+        committed_height: committed_height.max(proved_height).unwrap_or_default(),
+        lacks_later_block: journaled.lacking_view.is_some_and(|view| view > last_view),
         later_blocks: executed,
         settled_height,
         carrier,
         state,
         spec,
     })
+}
+
+/// The committed block at the header's height, or else the header's own if it follows `parent`.
+async fn block_of(store: &Store, header: &Header, parent: Option<&Header>) -> Option<Arc<Block>> {
+    if let Some(block) = store.block_at(header.height).await {
+        return Some(block);
+    }
+    let follows = parent.is_some_and(|parent| parent.hash() == header.parent);
+    store.block(header.hash()).await.filter(|_| follows)
 }

@@ -4,6 +4,7 @@ use std::{fs, io, ops::Bound, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, config::FilterPolicy};
+use rustix::io::Errno;
 use tollway_protocol::{
     AccountId, Hash, Height, Position, Timestamp,
     api::{Movement, STATEMENT_LINES_MAX, Statement, StatementLine, StatementQuery},
@@ -63,6 +64,12 @@ impl Failure {
             _ => Self::Damage,
         }
     }
+}
+
+/// Whether the disk itself failed, as it does for good at a bad sector.
+pub fn is_medium_error(error: &anyhow::Error) -> bool {
+    let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
+    causes.any(|cause| Errno::from_io_error(cause) == Some(Errno::IO))
 }
 
 pub struct Index {
@@ -237,7 +244,6 @@ fn position(key: &[u8]) -> Option<Position> {
 mod tests {
     use std::path::PathBuf;
 
-    use rustix::io::Errno;
     use tollway_protocol::Amount;
 
     use super::*;

@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::task::spawn_blocking;
 use tollway_protocol::{
@@ -25,7 +25,7 @@ use tollway_protocol::{
 
 use self::{
     covered::{Extent, Hole},
-    index::{Failure, Index},
+    index::{Failure, Index, is_medium_error},
 };
 use super::{
     Gateway, Rejection,
@@ -36,7 +36,7 @@ use crate::{
     Node, Watch,
     limits::{
         STATEMENT_FAILURE_MEMORY, STATEMENT_FAILURES_MAX, STATEMENT_LAG_MAX,
-        STATEMENT_REBUILD_PAUSE,
+        STATEMENT_MEDIUM_FAILURES_MAX, STATEMENT_REBUILD_PAUSE,
     },
 };
 
@@ -44,6 +44,8 @@ use crate::{
 pub struct Statements {
     /// `None` while it is being opened, and once a read has found it damaged.
     index: Watch<Option<Arc<Index>>>,
+    /// Why a read gave it up.
+    read_error: Watch<Option<anyhow::Error>>,
     /// The node's height when it last came to be current, or `None` while it is not.
     caught_up_at: Watch<Option<Height>>,
     /// No block below this is entered again, since a sweep may be deleting its lines.
@@ -54,6 +56,7 @@ impl Statements {
     pub fn start(gateway: Gateway, folder: PathBuf) -> Self {
         let statements = Self {
             index: Watch::default(),
+            read_error: Watch::default(),
             caught_up_at: Watch::default(),
             forgotten: Watch::default(),
         };
@@ -61,28 +64,31 @@ impl Statements {
         let help = "The highest block in the account statements";
         let height = host.metric("statements_height", help, Gauge::default());
         host.clone().spawn("statements", async move {
-            let mut failures = 0;
+            let (mut failures, mut medium_failures) = (0, 0);
             loop {
                 let opened_at = host.clock();
                 let Err(error) = keeper.keep(&gateway, &folder, &height).await;
                 keeper.index.set(None);
                 keeper.caught_up_at.set(None);
                 if host.since(opened_at) > STATEMENT_FAILURE_MEMORY {
-                    failures = 0;
+                    (failures, medium_failures) = (0, 0);
                 }
                 let failure = Failure::of(&error);
                 if failure == Failure::Background {
                     failures += 1;
                 }
+                medium_failures += u32::from(is_medium_error(&error));
+                let is_lasting = failures >= STATEMENT_FAILURES_MAX
+                    || medium_failures >= STATEMENT_MEDIUM_FAILURES_MAX;
                 let error = format!("{error:#}");
                 // Reads in flight let go of the old index meanwhile.
                 host.sleep(STATEMENT_REBUILD_PAUSE).await;
-                if failure != Failure::Damage && failures < STATEMENT_FAILURES_MAX {
+                if failure != Failure::Damage && !is_lasting {
                     tracing::warn!(error, "opening the statements again");
                     continue;
                 }
                 tracing::warn!(error, "writing the statements afresh");
-                failures = 0;
+                (failures, medium_failures) = (0, 0);
                 if let Err(error) = tokio::fs::remove_dir_all(&folder).await {
                     tracing::warn!(%error, "could not remove the old statements");
                 }
@@ -118,7 +124,8 @@ impl Statements {
             }
             Err(error) => {
                 tracing::warn!(error = format!("{error:#}"), "could not read a statement");
-                if Failure::of(&error) == Failure::Damage {
+                if Failure::of(&error) == Failure::Damage || is_medium_error(&error) {
+                    self.read_error.set(Some(error));
                     self.index.set(None);
                 }
                 Err(not_ready())
@@ -181,7 +188,7 @@ impl Statements {
                 spawn_blocking(write).await??;
             }
         }
-        anyhow::bail!("a read found damage")
+        Err(self.read_error.update(Option::take).unwrap_or_else(|| anyhow!("a read found damage")))
     }
 }
 

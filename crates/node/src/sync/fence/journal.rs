@@ -18,7 +18,7 @@ use tollway_core::{
     leaders::TermLength,
     sync::{Kind, Signed, VoteLog},
 };
-use tollway_protocol::{ChainSpec, Hash};
+use tollway_protocol::{ChainSpec, EngineFinalization, Hash};
 
 use super::{
     UnusedKey,
@@ -212,12 +212,33 @@ impl Journal {
         remove(context, REMOVAL_MARK, None).await
     }
 
-    async fn read(
+    /// The finalizations that come before any damage, by view. Their signatures are not checked.
+    /// Reading repairs a journal, so `context` must hold a copy.
+    pub async fn finalizations(
         context: &impl Runtime,
         host: &Host,
         spec: &ChainSpec,
-        me: PeerId,
-    ) -> Result<Self, journal::Error> {
+    ) -> Result<Vec<EngineFinalization>, DiskError> {
+        let mut artifacts = Vec::new();
+        if let Err(journal::Error::Runtime(error)) =
+            Self::replay(context, host, spec, &mut artifacts).await
+            && !is_damage(&error)
+        {
+            return Err(error);
+        }
+        let finalization = |artifact| match artifact {
+            Artifact::Finalization(finalization) => Some(finalization),
+            _ => None,
+        };
+        Ok(artifacts.into_iter().filter_map(finalization).collect())
+    }
+
+    async fn replay(
+        context: &impl Runtime,
+        host: &Host,
+        spec: &ChainSpec,
+        artifacts: &mut Vec<Artifact>,
+    ) -> Result<(), journal::Error> {
         let config = variable::Config {
             partition: Self::PARTITION.into(),
             compression: None,
@@ -229,7 +250,6 @@ impl Journal {
         let storage = Reclocked::with_few_files(context.child("votes"), syncs, waits);
         let log = variable::Journal::<_, Artifact>::init(storage, config).await?;
         let mut replay = log.replay(0, 0, JOURNAL_BUFFER_BYTES, ReadOptions::default()).await?;
-        let mut artifacts = Vec::new();
         while let Some(item) = replay.next().await {
             let (section, _, _, artifact) = item?;
             if artifact.view().get() != section {
@@ -239,6 +259,17 @@ impl Journal {
         }
         // A killed process leaves writes that read back but are not yet on the disk.
         replay.finish()?.sync_all().await?;
+        Ok(())
+    }
+
+    async fn read(
+        context: &impl Runtime,
+        host: &Host,
+        spec: &ChainSpec,
+        me: PeerId,
+    ) -> Result<Self, journal::Error> {
+        let mut artifacts = Vec::new();
+        Self::replay(context, host, spec, &mut artifacts).await?;
         let evidence: Vec<_> = artifacts.iter().cloned().filter_map(Evidence::new).collect();
         let mut votes = VoteLog(evidence.iter().map(|evidence| evidence.signed).collect());
         let mark = UnusedKey::read(context, spec, me).await?;
