@@ -127,6 +127,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-choice-drops-shared-history.md](bug-choice-drops-shared-history.md) | Choosing one of two chains took the history from before the fork off the network |
 | [bug-client-avoids-an-honest-gateway.md](bug-client-avoids-an-honest-gateway.md) | Under overload the Rust client avoided an honest gateway, and lost part of its share |
 | [bug-client-tied-to-its-first-runtime.md](bug-client-tied-to-its-first-runtime.md) | The Rust client worked only in its first runtime |
+| [bug-damaged-backup-replaces-sound-blocks.md](bug-damaged-backup-replaces-sound-blocks.md) | Restoring a backup with one flipped bit replaced the follower's sound copy |
 | [bug-damaged-first-balances-stop-every-start.md](bug-damaged-first-balances-stop-every-start.md) | One flipped bit in `accounts.balances` stopped every start |
 | [bug-damaged-opening-names-another-account.md](bug-damaged-opening-names-another-account.md) | A saved opening with one flipped bit named another owner's account |
 | [bug-damaged-payment-called-absent-from-an-export.md](bug-damaged-payment-called-absent-from-an-export.md) | `resolve --in-export` called a paid payment unpaid, if its file was damaged |
@@ -158,6 +159,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-full-disk.md](bug-full-disk.md) | The runbook could not free a full disk, a stray name stopped every start, and a failed removal was ignored |
 | [bug-gateways-framed-after-a-choice.md](bug-gateways-framed-after-a-choice.md) | After a choice of one chain, a liar could frame honest gateways for a fork |
 | [bug-genesis-takes-an-account.md](bug-genesis-takes-an-account.md) | Whoever assembled a genesis could take any account |
+| [bug-grown-disk-not-noticed.md](bug-grown-disk-not-noticed.md) | A validator that waited on a full disk did not notice that the disk was grown |
 | [bug-guessed-budget-never-tried.md](bug-guessed-budget-never-tried.md) | Among many slow validators, one gateway could never use the room that the others left |
 | [bug-half-finished-eviction.md](bug-half-finished-eviction.md) | An eviction that half of the validators had voted for stalled the chain for 4 s |
 | [bug-header-repairs-crawl.md](bug-header-repairs-crawl.md) | Damaged headers were repaired at one a second, and a failed comparison of chains began again |
@@ -251,4 +253,5 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-variable-overrides-the-folder.md](bug-variable-overrides-the-folder.md) | `TOLLWAY_GENESIS` silently replaced the network of `--dir` |
 | [bug-verify-vouches-for-an-old-export.md](bug-verify-vouches-for-an-old-export.md) | `verify` said that an old export left out no transfer, when it could not know |
 | [bug-waiting-feed-requests-outgrow-their-charge.md](bug-waiting-feed-requests-outgrow-their-charge.md) | Requests that waited for the feed held far more than they were charged |
+| [bug-wipes-lose-blocks-with-unequal-retentions.md](bug-wipes-lose-blocks-with-unequal-retentions.md) | With unequal retentions, wiping validators one by one lost blocks that no follower held |
 | [bug-zeroed-key-signs-anything.md](bug-zeroed-key-signs-anything.md) | A zeroed page of `accounts.keys` let anyone sign for its accounts |

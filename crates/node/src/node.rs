@@ -49,7 +49,7 @@ pub struct Setup {
     /// Missing blocks below this height are not fetched, whatever the retention.
     pub first_height: Height,
     /// How many bytes to try to free before anything is written, if the disk is nearly full.
-    pub room_wanted_bytes: u64,
+    pub room_wanted_bytes: Box<dyn Fn() -> u64 + Send + Sync>,
     /// The fewest blocks between two snapshots. Nodes that agree on it can share a download.
     pub snapshot_interval: u64,
     /// Whether a validator may begin from genesis without [`Node::consent_to_begin`].
@@ -107,12 +107,20 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     let snapshots =
         Snapshots::open(context.child("snapshots"), host.clone(), spec.clone(), keys).await;
     let retention = Retention::new(log.store.clone(), &setup);
-    if setup.room_wanted_bytes > 0 {
+    let room_wanted_bytes = &*setup.room_wanted_bytes;
+    if room_wanted_bytes() > 0 {
         let (store, snapshots, retention) = (&log.store, &snapshots, &retention);
-        let disk =
-            FullDisk { host: &host, spec: &spec, peers: &peers, store, snapshots, retention };
+        let disk = FullDisk {
+            host: &host,
+            spec: &spec,
+            peers: &peers,
+            store,
+            snapshots,
+            retention,
+            room_wanted_bytes,
+        };
         let folder = |name| disk::partition(context.child("full_disk"), name);
-        disk.make_room(setup.room_wanted_bytes, folder).await;
+        disk.make_room(folder).await;
     }
     let store = log.start().await;
     if let Some(choice) = setup.choice {

@@ -58,7 +58,7 @@ pub enum Request {
     Cut(u64),
     /// Which blocks a follower holds and wants, so that the asker may prune them.
     Archive,
-    /// The lowest block that a validator keeps only because no follower holds it.
+    /// The lowest block that a pruning validator keeps for the followers, or else its lowest.
     HeldFrom,
     /// How far the peer has voted, signed together with this challenge.
     SignedHeight(Hash),

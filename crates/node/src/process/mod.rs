@@ -189,6 +189,7 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
     let secret = ValidatorSecret::from_seed(secret_file::read(&dir.join(&config.key))?);
     let mistake = || format!("a mistake in {}", Config::path(dir).display());
     config.check(&spec, secret.identity.public()).with_context(mistake)?;
+    let data = dir.join("data");
     let History { retention, first_height, snapshot_interval, .. } = config.history;
     // Only a node without a snapshot needs them, and that one can do with a peer's.
     let genesis_balances = folder.account_balances(spec.genesis()).unwrap_or_else(|error| {
@@ -204,7 +205,7 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
             Retention::Forever => None,
         },
         first_height,
-        room_wanted_bytes: os::room_wanted_bytes(&dir.join("data")),
+        room_wanted_bytes: Box::new(move || os::room_wanted_bytes(&data)),
         snapshot_interval: (snapshot_interval.as_millis() as u64)
             .div_ceil(spec.rules().block_interval_ms),
         may_begin: config.test_network,

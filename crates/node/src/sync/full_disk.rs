@@ -33,11 +33,13 @@ pub struct FullDisk<'a> {
     pub store: &'a Store,
     pub snapshots: &'a Snapshots,
     pub retention: &'a Retention,
+    pub room_wanted_bytes: &'a (dyn Fn() -> u64 + Send + Sync),
 }
 
 impl FullDisk<'_> {
-    /// Returns once so many bytes are freed, or all that can be.
-    pub async fn make_room(&self, bytes: u64, folder: impl Fn(&'static str) -> Box<dyn Disk>) {
+    /// Returns once the disk has room, or all is freed that can be.
+    pub async fn make_room(&self, folder: impl Fn(&'static str) -> Box<dyn Disk>) {
+        let bytes = (self.room_wanted_bytes)();
         let headers = folder(lineage::PARTITION);
         let mut requests = self.peers.take_inbox(Channel::Requests);
         select! {
@@ -48,7 +50,7 @@ impl FullDisk<'_> {
     }
 
     async fn prune_until(&self, goal_bytes: u64) {
-        let Self { host, spec, peers, store, snapshots, retention } = *self;
+        let Self { host, spec, peers, store, snapshots, retention, room_wanted_bytes } = *self;
         let Some(top) = self.highest_proof().await else { return };
         let Ok(finalization) = spec.decode_finalization(&top.finalization) else { return };
         let announcement =
@@ -58,7 +60,9 @@ impl FullDisk<'_> {
         loop {
             retention.prune(peers, spec, snapshots).await;
             let held = retention.held_from().filter(|&held| held <= top.header.height);
-            let Some(from) = held.filter(|_| store.bytes() > goal_bytes) else { return };
+            // The operator may have grown the disk, or cleared it of other files.
+            let is_full = store.bytes() > goal_bytes && room_wanted_bytes() > 0;
+            let Some(from) = held.filter(|_| is_full) else { return };
             if !std::mem::replace(&mut has_warned, true) {
                 tracing::warn!(%from, "the disk is full: waiting for a follower to fetch old blocks");
             }

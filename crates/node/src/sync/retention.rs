@@ -109,6 +109,12 @@ impl Retention {
         self.held_here.get()
     }
 
+    /// What it tells other validators that it would keep for the followers. Unexpired blocks count, since
+    /// the asker's retention may be shorter. One that keeps all says nothing: no pruning disk has room for that.
+    pub fn claim(&self) -> Option<Height> {
+        self.held_here.get().or_else(|| self.period.and(self.store.lowest(Height(1))))
+    }
+
     pub fn archive(&self) -> Archive {
         let runs = self.store.runs(Height(1)).into_iter().take(limits::ARCHIVE_RUNS_MAX);
         Archive {
@@ -166,7 +172,7 @@ impl Retention {
         let has_quorum = answers.len() + 1 >= spec.quorum();
         if has_quorum {
             let claims = answers.into_iter().flatten().collect();
-            self.held_elsewhere.set(held_by_honest(claims, spec.faults()));
+            self.held_elsewhere.set(held_by_honest(claims, spec.faults()).and_then(first_from));
         }
         has_quorum
     }
@@ -289,6 +295,39 @@ mod tests {
                 let chain = bed.headers(40, 0);
                 let runs = archived.map(|(first, last)| &chain[first..=last]);
                 assert_eq!(held_for(&bed, &whole, &runs).await, held.map(Height), "{archived:?}");
+            });
+        }
+    }
+
+    #[test]
+    fn a_wiped_validator_wants_the_unarchived_blocks_that_others_have_not_yet_expired() {
+        // The last block that the follower has, if it answers, and the lowest that the wiped one wants.
+        for (archived, floor) in [(None, 1), (Some(9), 10)] {
+            Testbed::run(4, 3, async |bed| {
+                let chain = bed.headers(40, 0);
+                let keeping = |store, seconds| Retention {
+                    store,
+                    period: Some(Duration::from_secs(seconds)),
+                    block_interval: Duration::from_secs(1),
+                    first_height: Height(1),
+                    held_here: Watch::default(),
+                    held_elsewhere: Watch::default(),
+                };
+                let store = bed.store_with(&chain[1..]).await;
+                let claim = keeping(store.clone(), 100).claim();
+                store.prune(Height(38)).await;
+                let peers = bed.peers_of(PeerId(0), true, move |_, request| {
+                    std::future::ready(match request {
+                        Request::Archive => archived.map(|last| {
+                            let runs = vec![(Height(1), Height(last))];
+                            Response::Archive(Archive { floor: Height(1), runs, prunes: false })
+                        }),
+                        _ => Some(Response::HeldFrom(claim)),
+                    })
+                });
+                let wiped = keeping(store, 0);
+                assert!(wiped.ask_what_is_held(&peers, &bed.spec).await);
+                assert_eq!(wiped.floor(), Height(floor));
             });
         }
     }

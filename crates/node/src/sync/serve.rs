@@ -130,7 +130,7 @@ impl Server {
             // Its blocks may be of another chain than the asker's.
             Request::Archive if conflicts.is_halted() => None,
             Request::Archive => Some(Response::Archive(self.retention.archive())),
-            Request::HeldFrom => Some(Response::HeldFrom(self.retention.held_from())),
+            Request::HeldFrom => Some(Response::HeldFrom(self.retention.claim())),
             Request::Debut(theirs) => Some(self.debuts.answer(theirs).await),
             Request::Choice => Some(self.resumer.answer()),
             Request::VoteReport

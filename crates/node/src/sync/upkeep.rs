@@ -353,7 +353,7 @@ mod tests {
             genesis_keys: Bytes::from(vec![0; 32]).into(),
             genesis_balances: Bytes::new(),
             retention: None,
-            room_wanted_bytes: 0,
+            room_wanted_bytes: Box::new(|| 0),
             first_height: Height(1),
             snapshot_interval: 1,
             may_begin: false,

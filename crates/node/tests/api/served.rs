@@ -124,7 +124,7 @@ fn setup(rules: Rules, validators: u16) -> Setup {
         genesis_keys: keys.into(),
         genesis_balances: encode(&balances).into(),
         retention: None,
-        room_wanted_bytes: 0,
+        room_wanted_bytes: Box::new(|| 0),
         first_height: tollway_protocol::Height(1),
         snapshot_interval: 32,
         may_begin: true,

@@ -37,8 +37,8 @@ pub struct Machine {
     pub ailments: Arc<Mutex<Ailments>>,
     /// While a liar runs on it.
     pub liar: Mutex<Weak<Liar>>,
-    /// What a node that starts on it is told that its disk lacks.
-    pub room_wanted_bytes: Mutex<u64>,
+    /// What a node on it is told that its disk lacks.
+    pub room_wanted_bytes: Arc<Mutex<u64>>,
     /// Whether it next starts without the plan's retention.
     pub keeps_all: Mutex<bool>,
     /// Of the process that runs, or that starts next.
@@ -70,7 +70,7 @@ impl Machine {
             peer,
             ailments: Arc::default(),
             liar: Mutex::default(),
-            room_wanted_bytes: Mutex::default(),
+            room_wanted_bytes: Arc::default(),
             keeps_all: Mutex::default(),
             blind_spot: Mutex::default(),
             running: Mutex::default(),
@@ -172,13 +172,14 @@ async fn run_node(
     let process = context.process.clone();
     let host = Host::with_wall_clock(context.child("host"), workers, move || process.wall_clock());
     let machine = &world.machines[context.process.machine];
+    let room_wanted_bytes = machine.room_wanted_bytes.clone();
     let setup = Setup {
         spec: world.spec.clone(),
         secret: ValidatorSecret::from_seed(world.seed.node_seed(peer.0)),
         genesis_keys: world.genesis_keys.clone().into(),
         genesis_balances: world.genesis_balances.clone(),
         retention: world.plan.retention.filter(|_| !*machine.keeps_all.lock()),
-        room_wanted_bytes: *machine.room_wanted_bytes.lock(),
+        room_wanted_bytes: Box::new(move || *room_wanted_bytes.lock()),
         first_height: tollway_protocol::Height(1),
         snapshot_interval: world.plan.snapshot_interval,
         may_begin: true,

@@ -83,7 +83,7 @@ fn retention(store: &Store, first_height: u64) -> Retention {
         genesis_keys: bytes::Bytes::from(vec![0; 32]).into(),
         genesis_balances: bytes::Bytes::new(),
         retention: None,
-        room_wanted_bytes: 0,
+        room_wanted_bytes: Box::new(|| 0),
         first_height: Height(first_height),
         snapshot_interval: 1,
         may_begin: false,

@@ -55,6 +55,26 @@ fn snapshots_are_saved_while_a_follower_is_down() {
     });
 }
 
+#[test]
+fn a_validator_that_waits_on_a_full_disk_goes_on_once_the_disk_is_grown() {
+    let rules = Rules { lifetime_max_ms: 4000, ..Rules::default() };
+    let (retention, snapshot_interval) = (Some(Duration::ZERO), 4);
+    let plan = Plan { has_follower: true, retention, snapshot_interval, ..calm_network(0, rules) };
+    Scene::play(plan, async |Scene(world)| {
+        let machine = &world.machines[0];
+        world.machines[4].stop(world, false);
+        world.sleep(Duration::from_secs(40)).await;
+        *machine.room_wanted_bytes.lock() = u64::MAX;
+        machine.start(world, machine.stop(world, false));
+        world.sleep(Duration::from_secs(10)).await;
+        assert!(machine.gateway().is_none(), "it writes to its full disk");
+
+        *machine.room_wanted_bytes.lock() = 0;
+        world.sleep(Duration::from_secs(15)).await;
+        assert!(machine.gateway().expect("it has started").status().voting);
+    });
+}
+
 fn go_on_after(disk: Disk) {
     let rules = Rules { lifetime_max_ms: 4000, ..Rules::default() };
     let (retention, snapshot_interval) = (Some(Duration::ZERO), 4);
