@@ -191,6 +191,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-pay-on-slow-blocks.md](bug-pay-on-slow-blocks.md) | `pay` could not pay where blocks were over 5 s apart |
 | [bug-pay-with-a-slow-clock.md](bug-pay-with-a-slow-clock.md) | With a slow clock `pay` never paid, and did not say why |
 | [bug-payment-in-doubt-after-a-new-genesis.md](bug-payment-in-doubt-after-a-new-genesis.md) | After a new genesis, nobody could show that a payment was unpaid, or check the export |
+| [bug-pipeline-gives-up-unsent.md](bug-pipeline-gives-up-unsent.md) | A long flow in one `Intake::send` was given up unsent, after one timeout |
 | [bug-proxy-not-favoured.md](bug-proxy-not-favoured.md) | A listed proxy's HTTP/2 connection was closed for strangers, though its clients paid |
 | [bug-pruned-during-a-repair.md](bug-pruned-during-a-repair.md) | A node that prunes nothing said `pruned` of transfers in a block that it was repairing |
 | [bug-python-backlog-out-of-order.md](bug-python-backlog-out-of-order.md) | The Python client's backlog did not drain oldest first |

@@ -72,5 +72,6 @@ What clients sign is unchanged, all that they verified still holds, and genesis 
 | Wrong `accounts.balances`, with no snapshot | The node exited | It waits for a peer's snapshot, and says so |
 | A statement with `until_height` | Claimed every block of the index | Claims none beyond that height |
 | Clients' threads | | Have the priority of execution, so the API answers more slowly on full cores |
+| A pipeline's timeout | Began with the call to `send` | Begins once there is capacity for the transfer |
 | A client's first burst | Sent at once | Begins with 1,024 rows in Rust, and 256 in Python |
 | The Python client | Followed proxy variables | Ignores them |

@@ -13,8 +13,11 @@ use tollway_protocol::{
 };
 
 use crate::{
-    Error, Intake, Node, Outcome, Outcomes, Policy, per_runtime::PerRuntime, pipeline::Handle,
-    reader::Reader, submitter::Kind,
+    Error, Intake, Node, Outcome, Outcomes, Policy,
+    per_runtime::PerRuntime,
+    pipeline::{Handle, Timeout},
+    reader::Reader,
+    submitter::Kind,
 };
 
 /// Cheap to clone. Within one Tokio runtime, clones share connections, batches and what is known of
@@ -93,7 +96,7 @@ impl Client {
     /// # Panics
     /// Outside a Tokio runtime.
     pub fn pipeline(&self, policy: Policy) -> (Intake, Outcomes) {
-        Handle::start(self, policy).open(Kind::Submit, policy.timeout)
+        Handle::start(self, policy).open(Kind::Submit, Timeout::PerTransfer(policy.timeout))
     }
 
     /// A settled balance, verified against genesis. `key` and `spendable` are the node's word.
@@ -197,7 +200,7 @@ impl Client {
         timeout: Duration,
     ) -> Vec<Outcome> {
         let driver = self.driver.get_or_make(|| Handle::start(self, Policy::default()));
-        let (intake, mut outcomes) = driver.open(kind, timeout);
+        let (intake, mut outcomes) = driver.open(kind, Timeout::PerCall(timeout));
         let send = async move { intake.send((0..).zip(transfers.iter().copied())).await };
         let unknown = Outcome::Unknown { last_refusal: None, always_refused: false };
         let mut results = vec![unknown; transfers.len()];

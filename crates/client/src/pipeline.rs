@@ -31,7 +31,8 @@ pub struct Policy {
     /// for others to share its request, or 20 ms more while the nodes are full or slow to answer.
     /// Zero suits a caller that makes its own batches.
     pub linger: Duration,
-    /// How long after it is handed over a transfer is given up as [`Outcome::Unknown`].
+    /// How long after it is handed over a transfer is given up as [`Outcome::Unknown`]. A wait for
+    /// capacity does not count.
     pub timeout: Duration,
     /// How many transfers may be under way, or have unread outcomes, before sending waits.
     pub capacity: usize,
@@ -65,7 +66,16 @@ pub struct Intake {
     driver: Handle,
     kind: Kind,
     reports: Reports,
-    timeout: Duration,
+    timeout: Timeout,
+}
+
+/// What a timeout is counted from.
+#[derive(Clone, Copy)]
+pub(crate) enum Timeout {
+    /// When there is capacity for the transfer. One call to send may go on for ever.
+    PerTransfer(Duration),
+    /// When the call to send began.
+    PerCall(Duration),
 }
 
 /// Where outcomes come out, in no particular order. Dropping it ends the retries.
@@ -83,13 +93,17 @@ impl Intake {
         avoided: Option<usize>,
         transfers: impl IntoIterator<Item = (Tag, SignedTransfer)>,
     ) {
-        let deadline = self.driver.started_at.elapsed().saturating_add(self.timeout);
-        let order = Order { kind: self.kind, deadline, avoided };
+        let called_at = self.driver.started_at.elapsed();
         let mut transfers = transfers.into_iter().peekable();
         while transfers.peek().is_some() {
             let rows = Vec::from_iter(transfers.by_ref().take(REQUEST_ROWS_MAX));
             let permits = self.driver.capacity.clone().acquire_many_owned(rows.len() as u32).await;
             let permits = permits.expect("the semaphore is never closed");
+            let deadline = match self.timeout {
+                Timeout::PerTransfer(time) => self.driver.started_at.elapsed().saturating_add(time),
+                Timeout::PerCall(time) => called_at.saturating_add(time),
+            };
+            let order = Order { kind: self.kind, deadline, avoided };
             let command = Command::Submit(order, self.reports.clone(), rows, permits);
             _ = self.driver.commands.send(command).await;
         }
@@ -150,7 +164,7 @@ impl Handle {
         Self { commands, capacity: Arc::new(Semaphore::new(capacity)), started_at }
     }
 
-    pub fn open(self, kind: Kind, timeout: Duration) -> (Intake, Outcomes) {
+    pub fn open(self, kind: Kind, timeout: Timeout) -> (Intake, Outcomes) {
         let (reports, outcomes) = mpsc::unbounded_channel();
         (Intake { driver: self, kind, reports: Arc::new(reports), timeout }, Outcomes(outcomes))
     }

@@ -89,6 +89,21 @@ async fn a_transfer_short_of_reserve_waits_for_funds_and_holds_no_other_up() {
 }
 
 #[tokio::test]
+async fn a_transfer_that_waited_a_whole_timeout_for_capacity_is_still_sent() {
+    let stage = Stage::new(&[Honest; 4]).await;
+    stage.world().unfunded.insert(AccountId(2));
+    let capacity = tollway_protocol::limits::BATCH_TRANSFERS_MAX;
+    let mut transfers = Vec::from_iter((0..capacity).map(|_| stage.payment(2, PLENTY)));
+    let last = stage.payment(1, PLENTY);
+    transfers.push(last);
+    let policy = Policy { timeout: BRIEF, capacity, ..Policy::default() };
+    let (intake, mut outcomes) = stage.client().pipeline(policy);
+    let send = async move { intake.send((0..).zip(transfers)).await };
+    tokio::join!(send, async { while outcomes.next().await.is_some() {} });
+    stage.until(|world| world.chain.position(&last).is_some()).await;
+}
+
+#[tokio::test]
 async fn a_large_load_is_spread_over_the_nodes_and_found_again_after_a_crash() {
     let stage = Stage::new(&[Honest; 4]).await;
     let transfers = stage.payments(4096);
