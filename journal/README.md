@@ -196,6 +196,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-pruned-during-a-repair.md](bug-pruned-during-a-repair.md) | A node that prunes nothing said `pruned` of transfers in a block that it was repairing |
 | [bug-python-backlog-out-of-order.md](bug-python-backlog-out-of-order.md) | The Python client's backlog did not drain oldest first |
 | [bug-python-cookies-and-redirections.md](bug-python-cookies-and-redirections.md) | One liar made the Python client raise or fail, with a redirection or cookies |
+| [bug-python-deliver-never-looks-up.md](bug-python-deliver-never-looks-up.md) | In an outage, Python's `deliver` said `Unknown` of a paid transfer |
 | [bug-python-resolve-shuts-out-new-fares.md](bug-python-resolve-shuts-out-new-fares.md) | In the Python client, a long `resolve` shut out new fares |
 | [bug-python-silent-neighbours.md](bug-python-silent-neighbours.md) | With f nodes silent side by side, the Python client let a payment expire |
 | [bug-python-sixty-four-calls.md](bug-python-sixty-four-calls.md) | 64 riders without funds stopped a Python client |

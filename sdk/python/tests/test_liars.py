@@ -10,6 +10,7 @@ from dataclasses import replace
 from functools import partial
 from typing import Any
 
+import httpx
 import pytest
 from test_vectors import SPEC, VECTORS, signed
 
@@ -92,6 +93,21 @@ async def test_a_bad_node_neither_stops_a_payment_nor_falsifies_it(lie: bytes | 
         for _ in range(2):
             [outcome] = await client.deliver(TRANSFERS)
             assert isinstance(outcome, Certified) and outcome.position == (1, 2)
+
+
+async def test_a_paid_transfer_is_found_at_a_node_that_takes_no_submissions(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    def answer(request: httpx.Request) -> httpx.Response:
+        if request.url.path == "/v1/transfers":
+            return httpx.Response(503, stream=httpx.ByteStream(b'{"code": "not_ready"}'))
+        return httpx.Response(200, stream=httpx.ByteStream(CERTIFIED))
+
+    monkeypatch.setattr(httpx, "AsyncHTTPTransport", lambda limits: httpx.MockTransport(answer))
+    monkeypatch.setattr(time, "time", lambda: TRANSFERS[0].transfer.expires_at / 1000 + 1)
+    async with Client(SPEC, ["http://127.0.0.1:1"]) as client:
+        [outcome] = await client.deliver(TRANSFERS)
+        assert isinstance(outcome, Certified)
 
 
 async def test_an_expiry_takes_more_validators_than_can_lie() -> None:

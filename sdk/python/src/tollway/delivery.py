@@ -175,14 +175,13 @@ class _Visit:
         errands = self.errands
         try:
             if self._delivery.submits:
-                errands = await self._ask("transfers", errands, limits.SUBMISSION_WAIT)
+                errands = await self._submit()
                 if errands:
                     self._upload = self._delivery.uplink.begin(len(errands))
             if errands:
                 await self._ask("certificates", errands, self._look_up_wait())
         except TollwayError:
-            self._delivery.endpoints.avoid(self._node)
-            self._is_broken = True
+            self._break()
 
     def end(self, is_late: bool) -> None:
         self._delivery.uplink.certified(self._left_at, self._certified_rows)
@@ -196,8 +195,32 @@ class _Visit:
         for errand in self.errands:
             if is_late and errand in self._held:
                 errand.stalls += 1
-            has_untried = len(errand.tried | {self._node}) < len(self._delivery.endpoints.nodes)
-            self._retry(errand, goes_now=is_late or (self._is_broken and has_untried))
+            self._retry(errand, is_late or (self._is_broken and self._has_untried(errand)))
+
+    def _break(self) -> None:
+        self._delivery.endpoints.avoid(self._node)
+        self._is_broken = True
+
+    def _has_untried(self, errand: Errand) -> bool:
+        return len(errand.tried | {self._node}) < len(self._delivery.endpoints.nodes)
+
+    async def _submit(self) -> list[Errand]:
+        """Returns those to look up."""
+        try:
+            return await self._ask("transfers", self.errands, limits.SUBMISSION_WAIT)
+        except RefusedError as refusal:
+            if refusal.code != Code.NOT_READY:
+                raise
+        # A node without a quorum takes no submission, but still serves the certificates it has.
+        # Those that may yet be ordered must not wait for that answer.
+        self._break()
+        expired, clock_ms = [], time.time() * 1000
+        for errand in self.errands:
+            if errand.pending.signed.transfer.expires_at < clock_ms:
+                expired.append(errand)
+            else:
+                self._retry(errand, goes_now=self._has_untried(errand))
+        return expired
 
     async def _ask(self, path: str, errands: list[Errand], wait: float) -> list[Errand]:
         """Returns those of which the node says that it has an answer to look up."""
