@@ -132,6 +132,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-dripping-gateway.md](bug-dripping-gateway.md) | In a full network, one certificate a block let a liar keep a client's other transfers |
 | [bug-eviction-logged-as-a-warning.md](bug-eviction-logged-as-a-warning.md) | The test of a healthy node's log failed on a busy machine |
 | [bug-expiry-behind-a-load-balancer.md](bug-expiry-behind-a-load-balancer.md) | Behind a load balancer the Rust client never learned of an expiry |
+| [bug-expiry-behind-a-tcp-balancer.md](bug-expiry-behind-a-tcp-balancer.md) | Through a balancer of TCP connections, neither client learned of an expiry |
 | [bug-export-hides-a-damaged-last-block.md](bug-export-hides-a-damaged-last-block.md) | `export-state` left out a damaged last block, and said that there was none |
 | [bug-export-misses-the-last-block.md](bug-export-misses-the-last-block.md) | After a power cut, the last resort dropped the last certified block |
 | [bug-export-replaces-an-archive.md](bug-export-replaces-an-archive.md) | `export` replaced an earlier archive, and commands did not sync what they wrote |

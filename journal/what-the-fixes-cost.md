@@ -73,6 +73,7 @@ What clients sign is unchanged, all that they verified still holds, and genesis 
 | A statement with `until_height` | Claimed every block of the index | Claims none beyond that height |
 | Clients' threads | | Have the priority of execution, so the API answers more slowly on full cores |
 | A pipeline's timeout | Began with the call to `send` | Begins once there is capacity for the transfer |
+| Asking an address for another absence | Used the same connection | Uses a new one. Rust opens up to four more to a node |
 | A client's first burst | Sent at once | Begins with 1,024 rows in Rust, and 256 in Python |
 | Python's `deliver`, at a node that is `not_ready` | Only submitted | Also looks up what has expired |
 | The Python client | Followed proxy variables | Ignores them |

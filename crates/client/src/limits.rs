@@ -97,6 +97,10 @@ pub const BACKLOG_LIFE_MIN_INTERVALS: u32 = 4;
 /// While other nodes bring nothing, one request in so many goes to one that has given an absence.
 pub const REVISIT_ONE_IN: u32 = 3;
 
+/// So many look-ups at one node may have a connection of their own at once. The rest use the shared
+/// one, or a liar that kept them waiting could use up the client's sockets.
+pub const SINGLE_USE_CONNECTIONS_MAX: usize = 4;
+
 /// A sender with this many transfers in the backlog is hot.
 pub const HOT_TRANSFERS_MIN: u32 = 8;
 

@@ -10,6 +10,7 @@ use std::{
 
 use reqwest::{RequestBuilder, Response, Url, header};
 use serde::de::DeserializeOwned;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tollway_protocol::{
     AccountId, Amount, ChainSpec, Header, Height, Malformed, Nonce, Position, SignedTransfer,
     StateSummary, Timestamp, TransferId,
@@ -29,27 +30,50 @@ pub struct Node {
     verifier: Arc<Verifier>,
     /// Set when the node begins to answer a read.
     is_answering: Option<Arc<AtomicBool>>,
+    single_use_permits: Arc<Semaphore>,
+    /// While it has one, it posts over a connection that ends with the request.
+    single_use: Option<Arc<OwnedSemaphorePermit>>,
 }
 
 /// The pools of connections that a client's nodes share.
 struct Connections {
     needs_tls: bool,
     pools: PerRuntime<reqwest::Client>,
+    /// These keep no connection.
+    single_use: PerRuntime<reqwest::Client>,
 }
 
 impl Connections {
     fn new(needs_tls: bool) -> Result<Arc<Self>, Error> {
         // Certificate roots that cannot be loaded are reported now, and not as a node's failure.
-        http_client(needs_tls)?;
-        Ok(Arc::new(Self { needs_tls, pools: PerRuntime::new() }))
+        http_client(needs_tls).build()?;
+        Ok(Arc::new(Self { needs_tls, pools: PerRuntime::new(), single_use: PerRuntime::new() }))
     }
 
     fn pool(&self) -> Result<reqwest::Client, Error> {
-        Ok(self.pools.get_or_try(|| http_client(self.needs_tls))?)
+        Ok(self.pools.get_or_try(|| http_client(self.needs_tls).build())?)
+    }
+
+    fn single_use(&self) -> Result<reqwest::Client, Error> {
+        // The pings end a connection whose peer holds up its closing by not reading.
+        let builder = || http_client(self.needs_tls).http2_keep_alive_while_idle(true);
+        Ok(self.single_use.get_or_try(|| builder().pool_max_idle_per_host(0).build())?)
     }
 }
 
 impl Node {
+    fn new(url: Arc<str>, connections: Arc<Connections>, verifier: Arc<Verifier>) -> Self {
+        let single_use_permits = Arc::new(Semaphore::new(limits::SINGLE_USE_CONNECTIONS_MAX));
+        Self {
+            url,
+            connections,
+            verifier,
+            is_answering: None,
+            single_use_permits,
+            single_use: None,
+        }
+    }
+
     /// One for each distinct address.
     pub(crate) fn list(
         spec: Arc<ChainSpec>,
@@ -67,12 +91,7 @@ impl Node {
         }
         let connections = Connections::new(urls.iter().any(|url| url.starts_with("https")))?;
         let verifier = Verifier::new(spec);
-        let node = |url| Self {
-            url,
-            connections: connections.clone(),
-            verifier: verifier.clone(),
-            is_answering: None,
-        };
+        let node = |url| Self::new(url, connections.clone(), verifier.clone());
         Ok(urls.into_iter().map(node).collect())
     }
 
@@ -83,12 +102,19 @@ impl Node {
         let request = connections.pool()?.get(format!("{url}/v1/genesis"));
         let genesis = parse(send(request.timeout(limits::READ_TIMEOUT)).await?).await?;
         let spec = ChainSpec::new(genesis).map_err(|_| Malformed("genesis"))?;
-        Ok(Self { url, connections, verifier: Verifier::new(spec.into()), is_answering: None })
+        Ok(Self::new(url, connections, Verifier::new(spec.into())))
     }
 
     /// The same node, which sets the flag when it begins to answer a read.
     pub(crate) fn watched(&self, is_answering: Arc<AtomicBool>) -> Self {
         Self { is_answering: Some(is_answering), ..self.clone() }
+    }
+
+    /// The same node for one look-up, over a new connection unless too many are open. Keep it
+    /// until the answer has ended.
+    pub(crate) fn over_new_connection(&self) -> Self {
+        let permit = self.single_use_permits.clone().try_acquire_owned();
+        Self { single_use: permit.ok().map(Arc::new), ..self.clone() }
     }
 
     pub fn spec(&self) -> &ChainSpec {
@@ -269,9 +295,11 @@ impl Node {
         wait: Duration,
     ) -> Result<Attempt, Error> {
         let submission = Submission { network: self.spec().id(), transfers };
-        let request = self
-            .connections
-            .pool()?
+        let http = match self.single_use {
+            Some(_) => self.connections.single_use()?,
+            None => self.connections.pool()?,
+        };
+        let request = http
             .post(format!("{}/v1/{path}?wait_ms={}", self.url, wait.as_millis()))
             .header(header::CONTENT_TYPE, stream::CONTENT_TYPE)
             .timeout(wait.saturating_add(limits::ANSWER_GRACE))
@@ -319,7 +347,7 @@ fn base_url(address: &str) -> Result<Arc<str>, Error> {
     Ok(url.ok_or_else(|| Error::Address(address.into()))?.as_str().trim_end_matches('/').into())
 }
 
-fn http_client(needs_tls: bool) -> reqwest::Result<reqwest::Client> {
+fn http_client(needs_tls: bool) -> reqwest::ClientBuilder {
     let builder = reqwest::Client::builder()
         .http2_prior_knowledge()
         .http2_initial_stream_window_size(limits::STREAM_WINDOW_BYTES)
@@ -332,7 +360,7 @@ fn http_client(needs_tls: bool) -> reqwest::Result<reqwest::Client> {
         // A liar could otherwise have another node's word counted as its own.
         .redirect(reqwest::redirect::Policy::none());
     // The system's roots are slow to load, and a bare machine has none.
-    if needs_tls { builder } else { builder.tls_certs_only([]) }.build()
+    if needs_tls { builder } else { builder.tls_certs_only([]) }
 }
 
 async fn send(request: RequestBuilder) -> Result<Response, Error> {

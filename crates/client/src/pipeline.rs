@@ -19,7 +19,9 @@ use tollway_protocol::{SignedTransfer, Transfer};
 use crate::{
     Client, Error, Node, Outcome,
     limits::{CHANNEL_MESSAGES_MAX, REQUEST_ROWS_MAX},
-    submitter::{Action, End, Kind, Now, Order, Progress, RequestId, Submitter, Ticket},
+    submitter::{
+        Action, Connection, End, Kind, Now, Order, Progress, RequestId, Submitter, Ticket,
+    },
 };
 
 /// The caller's own number for a transfer, handed back with its outcome.
@@ -231,8 +233,12 @@ impl Driver {
         let mut runs: Vec<(Reports, Vec<Delivered>)> = Vec::new();
         for action in self.submitter.actions() {
             match action {
-                Action::Send { id, node, kind, transfers, wait } => {
-                    let (node, responses) = (self.nodes[node].clone(), self.responses.clone());
+                Action::Send { id, node, kind, transfers, wait, connection } => {
+                    let node = match connection {
+                        Connection::Shared => self.nodes[node].clone(),
+                        Connection::New => self.nodes[node].over_new_connection(),
+                    };
+                    let responses = self.responses.clone();
                     let task = tokio::spawn(request(id, node, kind, transfers, wait, responses));
                     self.tasks.insert(id, task.abort_handle());
                 }

@@ -1,8 +1,10 @@
 """The SDK against scripted nodes that replay, withhold or bend the test vectors."""
 
 import asyncio
+import itertools
 import json
 import math
+import re
 import time
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
@@ -115,6 +117,23 @@ async def test_an_expiry_takes_more_validators_than_can_lie() -> None:
         assert await client.deliver(TRANSFERS, timeout=2) == [Unknown(None)]
     async with client_of(*map(expired, [0, 1, 2, 3])) as client:
         assert await client.deliver(TRANSFERS) == [Expired(None)]
+
+
+async def test_an_expiry_is_learned_through_a_balancer_of_connections() -> None:
+    bodies = itertools.cycle(map(expired, range(4)))
+
+    async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        body = next(bodies)
+        with suppress(asyncio.IncompleteReadError, ConnectionResetError):
+            while length := re.search(rb"(?i)length: (\d+)", await reader.readuntil(b"\r\n\r\n")):
+                await reader.readexactly(int(length[1]))
+                writer.write(b"HTTP/1.1 200 OK\r\ncontent-length: %d\r\n\r\n" % len(body) + body)
+        writer.close()
+
+    async with await asyncio.start_server(serve, "127.0.0.1") as server:
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        async with Client(SPEC, [url]) as client:
+            assert await client.deliver(TRANSFERS) == [Expired(None)]
 
 
 @pytest.mark.parametrize("code", [code for code in Code if code.is_certain])

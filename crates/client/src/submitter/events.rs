@@ -30,6 +30,14 @@ pub enum Kind {
     LookUp,
 }
 
+/// What a request goes over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Connection {
+    Shared,
+    /// One of its own, if possible. A balancer that deals connections gives it to another validator.
+    New,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Order {
     pub kind: Kind,
@@ -73,6 +81,7 @@ pub enum Action<T> {
         kind: Kind,
         transfers: Vec<SignedTransfer>,
         wait: Duration,
+        connection: Connection,
     },
     /// Stop listening to the request. Anything more about it is ignored.
     Cancel(RequestId),

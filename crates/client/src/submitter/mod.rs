@@ -33,7 +33,7 @@ use tollway_protocol::{
     stream::{Refusal, Row},
 };
 
-pub use self::events::{Action, End, Kind, Now, Order, Progress, RequestId, Ticket};
+pub use self::events::{Action, Connection, End, Kind, Now, Order, Progress, RequestId, Ticket};
 use self::{
     backlog::Backlog,
     gateways::{Gateways, Turn},
@@ -556,7 +556,10 @@ impl<T: Ticket> Submitter<T> {
             self.uploads.on_sent(id, life, keys.len(), now.elapsed);
         }
         let wait = if kind == Kind::Submit { SUBMISSION_WAIT } else { self.timing.hedge_delay };
-        self.actions.push(Action::Send { id, node, kind, transfers, wait });
+        let asks_again =
+            kind == Kind::LookUp && keys.iter().any(|&key| self.pending[key].is_absent_at(node));
+        let connection = if asks_again { Connection::New } else { Connection::Shared };
+        self.actions.push(Action::Send { id, node, kind, transfers, wait, connection });
     }
 
     fn send_scout(&mut self, now: Now) {

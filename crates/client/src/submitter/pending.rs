@@ -189,7 +189,7 @@ impl<T> Pending<T> {
         !self.is_denied_by(node) || (denial.is_signed() && is_new())
     }
 
-    fn is_absent_at(&self, node: usize) -> bool {
+    pub fn is_absent_at(&self, node: usize) -> bool {
         self.denials
             .iter()
             .any(|&(by, denial)| by == node && matches!(denial, Denial::Absent { .. }))

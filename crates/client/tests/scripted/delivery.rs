@@ -124,6 +124,16 @@ async fn resolving_submits_nothing_and_ends_in_expiry() {
 }
 
 #[tokio::test]
+async fn an_expiry_is_learned_through_a_balancer_of_connections_and_leaves_none_but_one_open() {
+    let stage = Stage::new(&[Honest; 7]).await;
+    stage.world().unfunded.insert(AccountId(1));
+    let client = stage.client_through_balancer().await;
+    let outcomes = client.deliver(&[stage.payment(1, BRIEF)], PLENTY).await;
+    assert!(matches!(outcomes[..], [Outcome::Expired { .. }]), "{outcomes:?}");
+    stage.until(|world| world.balanced_connections <= 1).await;
+}
+
+#[tokio::test]
 async fn a_transfer_that_is_never_funded_expires_with_the_reason() {
     let stage = Stage::new(&[Honest; 7]).await;
     stage.world().unfunded.insert(AccountId(1));

@@ -15,7 +15,10 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post},
 };
-use tokio::{net::TcpListener, sync::mpsc};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::mpsc,
+};
 use tollway_client::Client;
 use tollway_protocol::{
     AccountId, Amount, ChainSpec, Code, Height, Nonce, SignedTransfer, Timestamp, Transfer,
@@ -69,6 +72,8 @@ pub struct World {
     /// Every read of a balance, with its node.
     pub reads: Vec<(usize, AccountId)>,
     pub free_links: Vec<usize>,
+    /// Those that are open through [`Stage::client_through_balancer`].
+    pub balanced_connections: usize,
     accepted: Vec<SignedTransfer>,
 }
 
@@ -90,6 +95,7 @@ impl Stage {
             submitted: vec![],
             reads: vec![],
             free_links: vec![],
+            balanced_connections: 0,
             accepted: vec![],
         };
         let mut stage = Self { world: Arc::new(world.into()), urls: vec![] };
@@ -131,6 +137,25 @@ impl Stage {
     pub fn client_with_aliases(&self, nodes: &[usize]) -> Client {
         let alias = |(name, &node): (usize, &usize)| format!("{}/as/{name}", self.urls[node]);
         self.client_at(nodes.iter().enumerate().map(alias))
+    }
+
+    /// With one address, which deals whole connections over the nodes in turn.
+    pub async fn client_through_balancer(&self) -> Client {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (url, stage) = (format!("http://{}", listener.local_addr().unwrap()), self.clone());
+        tokio::spawn(async move {
+            for url in stage.urls.iter().cycle() {
+                let (mut front, _) = listener.accept().await.unwrap();
+                let mut back = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
+                let stage = stage.clone();
+                stage.world().balanced_connections += 1;
+                tokio::spawn(async move {
+                    _ = tokio::io::copy_bidirectional(&mut front, &mut back).await;
+                    stage.world().balanced_connections -= 1;
+                });
+            }
+        });
+        self.client_at([url].into_iter())
     }
 
     fn client_at(&self, urls: impl Iterator<Item = String>) -> Client {

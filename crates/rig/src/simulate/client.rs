@@ -132,7 +132,7 @@ impl Driver {
 
     fn act(&mut self, action: Action<Waiter>) {
         match action {
-            Action::Send { id, node, kind, transfers, wait } => {
+            Action::Send { id, node, kind, transfers, wait, .. } => {
                 let machine = self.machines[node];
                 let rows = transfers.into_iter().map(|it| (self.offers[&it].0, it)).collect();
                 self.send(id, machine, Request { caller: self.caller, kind, rows, wait });

@@ -14,7 +14,7 @@ from .gateways import Gateways
 from .node import Node
 from .outcome import Certified
 from .pending import Pending
-from .stream import Answer, Refusal
+from .stream import Absent, Answer, Refusal
 from .uplink import Uplink, Upload
 
 #: A fee that is too low is said before an expiry, which only a look-up then shows.
@@ -262,6 +262,9 @@ class _Visit:
         if isinstance(answer, Certified):
             self._delivery.gateways.certified(self._node)
             self._certified_rows += 1
+        elif isinstance(answer, Absent) and was_open and not has_helped:
+            # A balancer that deals connections shows another validator only on another one.
+            self._node.change_connection()
         if was_open and errand.pending.outcome:
             errand.call.left -= 1
             if not errand.call.left:

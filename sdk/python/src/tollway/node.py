@@ -25,6 +25,11 @@ class Node:
         self.spec = spec
         self._http = http
         self.url = url
+        self._closes_next = False
+
+    def change_connection(self) -> None:
+        """Has the next post close its connection once it is answered. No other is disturbed."""
+        self._closes_next = True
 
     async def post(
         self,
@@ -45,6 +50,8 @@ class Node:
             headers={"content-type": "application/octet-stream"},
             content=stream.submission(self.spec, transfers),
         )
+        if self._closes_next:
+            request.headers["connection"], self._closes_next = "close", False
         answers = stream.AnswerReader(self.spec, transfers)
 
         async def listen(response: httpx.Response, _: anyio.CancelScope) -> None:
