@@ -135,6 +135,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-dripping-gateway.md](bug-dripping-gateway.md) | In a full network, one certificate a block let a liar keep a client's other transfers |
 | [bug-eviction-logged-as-a-warning.md](bug-eviction-logged-as-a-warning.md) | The test of a healthy node's log failed on a busy machine |
 | [bug-expiry-behind-a-load-balancer.md](bug-expiry-behind-a-load-balancer.md) | Behind a load balancer the Rust client never learned of an expiry |
+| [bug-expiry-behind-a-tcp-balancer.md](bug-expiry-behind-a-tcp-balancer.md) | Through a balancer of TCP connections, neither client learned of an expiry |
 | [bug-export-hides-a-damaged-last-block.md](bug-export-hides-a-damaged-last-block.md) | `export-state` left out a damaged last block, and said that there was none |
 | [bug-export-ignores-the-vote-journal.md](bug-export-ignores-the-vote-journal.md) | The last resort dropped a certified block that the same folder held and proved |
 | [bug-export-misses-the-last-block.md](bug-export-misses-the-last-block.md) | After a power cut, the last resort dropped the last certified block |
@@ -197,10 +198,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-pay-on-slow-blocks.md](bug-pay-on-slow-blocks.md) | `pay` could not pay where blocks were over 5 s apart |
 | [bug-pay-with-a-slow-clock.md](bug-pay-with-a-slow-clock.md) | With a slow clock `pay` never paid, and did not say why |
 | [bug-payment-in-doubt-after-a-new-genesis.md](bug-payment-in-doubt-after-a-new-genesis.md) | After a new genesis, nobody could show that a payment was unpaid, or check the export |
+| [bug-pipeline-gives-up-unsent.md](bug-pipeline-gives-up-unsent.md) | A long flow in one `Intake::send` was given up unsent, after one timeout |
 | [bug-proxy-not-favoured.md](bug-proxy-not-favoured.md) | A listed proxy's HTTP/2 connection was closed for strangers, though its clients paid |
 | [bug-pruned-during-a-repair.md](bug-pruned-during-a-repair.md) | A node that prunes nothing said `pruned` of transfers in a block that it was repairing |
 | [bug-python-backlog-out-of-order.md](bug-python-backlog-out-of-order.md) | The Python client's backlog did not drain oldest first |
 | [bug-python-cookies-and-redirections.md](bug-python-cookies-and-redirections.md) | One liar made the Python client raise or fail, with a redirection or cookies |
+| [bug-python-deliver-never-looks-up.md](bug-python-deliver-never-looks-up.md) | In an outage, Python's `deliver` said `Unknown` of a paid transfer |
 | [bug-python-resolve-shuts-out-new-fares.md](bug-python-resolve-shuts-out-new-fares.md) | In the Python client, a long `resolve` shut out new fares |
 | [bug-python-silent-neighbours.md](bug-python-silent-neighbours.md) | With f nodes silent side by side, the Python client let a payment expire |
 | [bug-python-sixty-four-calls.md](bug-python-sixty-four-calls.md) | 64 riders without funds stopped a Python client |
