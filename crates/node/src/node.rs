@@ -124,7 +124,8 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     }
     let store = log.start().await;
     if let Some(choice) = setup.choice {
-        stop_if_abandoned(choice, &host, &store, &snapshots).await;
+        let folder = |name| disk::partition(context.child("choice"), name);
+        stop_if_abandoned(choice, &host, &spec, &store, &snapshots, folder).await;
     }
     let journal = Journal::inspect(context.child("inspect"), &host, &spec, me).await;
     let folder = disk::partition(context.child("debuts"), Debut::PARTITION);

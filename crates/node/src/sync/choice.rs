@@ -19,11 +19,13 @@ use commonware_parallel::Sequential;
 use commonware_utils::non_empty;
 use futures::{StreamExt, stream::FuturesUnordered};
 use tollway_core::{chain::Chain, sync::Choice};
-use tollway_protocol::{EngineFinalization, Finalization, VoteScheme};
+use tollway_protocol::{ChainSpec, EngineFinalization, Finalization, VoteScheme};
 
-use super::{BlockSource, Finalizations, Snapshots, Witness, fence::Evidence};
+use super::{BlockSource, Finalizations, Snapshots, Witness, fence::Evidence, lineage};
 use crate::{
-    Host, Priority, Watch, limits,
+    Host, Priority, Watch,
+    disk::Disk,
+    limits,
     p2p::{Request, Response},
     store::Store,
 };
@@ -32,11 +34,21 @@ type Finalize = types::Finalize<VoteScheme, sha256::Digest>;
 
 /// Never returns if the disk has a committed block that the choice gives up. Signing past it would
 /// drop certified transfers, perhaps only because the operators named too low a block.
-pub async fn stop_if_abandoned(choice: Choice, host: &Host, store: &Store, snapshots: &Snapshots) {
+pub async fn stop_if_abandoned(
+    choice: Choice,
+    host: &Host,
+    spec: &ChainSpec,
+    store: &Store,
+    snapshots: &Snapshots,
+    folder: impl FnOnce(&'static str) -> Box<dyn Disk>,
+) {
     let top = store.history().map(|kept| *kept.end()).unwrap_or_default();
     let stored = store.header(top).await.map(|(header, _)| header);
     let carrier = snapshots.newest_finality().map(|proof| proof.header);
-    if let Some(header) = stored.into_iter().chain(carrier).find(|header| choice.abandons(header)) {
+    // The log's newest files may be unreadable for now, or gone.
+    let noted = lineage::last_header(&*folder(lineage::PARTITION), host, spec).await;
+    let mut committed = [stored, carrier, noted].into_iter().flatten();
+    if let Some(header) = committed.find(|header| choice.abandons(header)) {
         host.fail(format_args!(
             "`choice` gives up block {}, which this node has committed: name the last block of the \
              chosen chain, or move the data folder aside if it is the other chain's. If validators \

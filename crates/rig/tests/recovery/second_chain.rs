@@ -516,6 +516,21 @@ async fn a_new_fork_after_a_choice_halts_every_node_until_the_next_choice() -> R
     nodes.end()
 }
 
+/// The same holds while they cannot be read, which also leaves them out of the log's index.
+#[tokio::test(flavor = "multi_thread")]
+async fn too_low_a_choice_is_refused_though_the_later_blocks_are_missing() -> Result<()> {
+    let mut nodes = Nodes::begin_with(3, "").await?;
+    nodes.grow(1, 10).await?;
+    let (number, height) = (1.try_into()?, Height(2));
+    let choice = Choice { number, height, hash: nodes.network.probe(1).block(height).await?.hash };
+    nodes.network.kill(1);
+    let data = nodes.network.data_path(1);
+    fs::remove_dir_all(data.join("blocks"))?;
+    let _ = fs::remove_dir_all(data.join("snapshots"));
+    nodes.configure(1, choice)?;
+    nodes.refuses_to_start(1).await
+}
+
 /// With k = 0, in which the block after the choice carries its own root.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_choice_drops_no_block_and_brings_a_validator_that_is_behind_up_to_it() -> Result<()> {

@@ -64,6 +64,12 @@ pub async fn highest_header(
     HeaderFile::open(host, spec, &*folder_of(PARTITION)).await.highest()
 }
 
+/// That header itself, if it can be read.
+pub async fn last_header(disk: &dyn Disk, host: &Host, spec: &ChainSpec) -> Option<Header> {
+    let file = HeaderFile::open(host, spec, disk).await;
+    file.read(file.highest(), 1).await.pop()?
+}
+
 impl Lineage {
     pub async fn start(
         host: &Host,

@@ -43,7 +43,11 @@ impl Link {
 
 /// Payments go on throughout, so that every block has batches to fetch.
 fn restart_behind(link: Link, is_follower: bool, down_seconds: u64) {
-    let plan = Plan { has_follower: is_follower, ..calm_network(0, Rules::default()) };
+    restart_under(Rules::default(), link, is_follower, down_seconds);
+}
+
+fn restart_under(rules: Rules, link: Link, is_follower: bool, down_seconds: u64) {
+    let plan = Plan { has_follower: is_follower, ..calm_network(0, rules) };
     Scene::play(plan, async |scene @ Scene(world)| {
         let [near, .., last] = scene.by_turn();
         let far = if is_follower { 4 } else { last };
@@ -93,7 +97,7 @@ fn a_far_follower_returns_after_a_restart_while_payments_go_on() {
     restart_behind(Link::RoundTripMs(400), true, 20);
 }
 
-/// See `journal/bug-very-far-or-thinly-linked-node-stays-behind.md`, for the next test too.
+/// See `journal/bug-very-far-or-thinly-linked-node-stays-behind.md`, for the next two tests too.
 #[test]
 #[should_panic(expected = "it never returns")]
 fn known_bug_a_validator_800_ms_away_returns_after_a_restart_while_payments_go_on() {
@@ -104,4 +108,11 @@ fn known_bug_a_validator_800_ms_away_returns_after_a_restart_while_payments_go_o
 #[should_panic(expected = "it never returns")]
 fn known_bug_a_validator_on_a_thin_link_returns_after_a_restart_while_payments_go_on() {
     restart_behind(Link::Thin, false, 20);
+}
+
+#[test]
+#[should_panic(expected = "it never returns")]
+fn known_bug_with_short_blocks_a_validator_80_ms_away_returns_after_a_restart() {
+    let rules = Rules { block_interval_ms: 50, ..Rules::default() };
+    restart_under(rules, Link::RoundTripMs(80), false, 2);
 }
