@@ -55,7 +55,12 @@ async fn statement(follower: &Node, account: AccountId, height: Height) -> Vec<S
     loop {
         let page = eventually("the statements are up to date", async || {
             let page = follower.statement(account, query).await.ok();
-            page.filter(|page| page.first_height == Height(1) && page.last_height >= height)
+            // The pages' claims join up, from block 1 to `height` or beyond.
+            let start = query.height.unwrap_or(Height(1));
+            page.filter(|page| {
+                let end = page.next.map_or(height, |next| next.height);
+                page.first_height == start && page.last_height >= end
+            })
         });
         let page = page.await;
         lines.extend(page.lines);

@@ -91,10 +91,11 @@ pub struct StatementQuery {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Statement {
     pub account: AccountId,
-    /// The statement covers the blocks from here. It is above 1 if the follower does not keep
-    /// older ones, or if there is a gap that this page does not reach.
+    /// The page covers the blocks from here, and none that the follower does not keep. It claims no
+    /// block beyond its own start and that of `next`, whose lines it may share with other pages.
     pub first_height: Height,
-    /// It covers the blocks up to here, which may be behind the chain.
+    /// It covers the blocks up to here, which may be behind the chain. To read on later, start
+    /// above the highest `last_height` of all pages.
     pub last_height: Height,
     pub lines: Vec<StatementLine>,
     /// Where the next page starts, if there is one yet.

@@ -52,7 +52,11 @@ class StatementLine:
 
 @dataclass(frozen=True, slots=True)
 class Statement:
-    """One page of all that changed an account's balance between two blocks, both included."""
+    """One page of all that changed an account's balance between two blocks, both included.
+
+    It claims no block beyond its own start and that of `next`, whose lines it may share with the
+    pages before and after it. To read on later, start above the highest `last_height` of all pages.
+    """
 
     first_height: int
     last_height: int

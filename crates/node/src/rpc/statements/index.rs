@@ -195,12 +195,14 @@ impl Index {
         if let (None, Some(hole)) = (next, route.then) {
             return Ok(Err(hole));
         }
-        let (mut first_height, mut last_height) = route.covered.into_inner();
-        match query.until_height {
-            Some(until) if query.newest_first => first_height = first_height.max(until),
-            Some(until) => last_height = last_height.min(until),
-            None => {}
-        }
+        // Other pages may be read later, or from a follower that keeps other blocks. So this one
+        // claims only the blocks from its own start to where the next page starts.
+        let end = next.map(|next| next.height).or(query.until_height);
+        let (low, high) =
+            if query.newest_first { (end, query.height) } else { (query.height, end) };
+        let (first, last) = route.covered.into_inner();
+        let first_height = low.map_or(first, |low| low.max(first));
+        let last_height = high.map_or(last, |high| high.min(last));
         Ok(Ok(Statement { account, first_height, last_height, lines, next }))
     }
 }
@@ -318,6 +320,40 @@ mod tests {
             let page = statements.read(AccountId(2), query, ALL).unwrap().unwrap();
             assert_eq!((page.first_height.0, page.last_height.0), claimed, "{query:?}");
             assert_eq!(page.lines.len() as u64, 2 * (claimed.1 + 1 - claimed.0), "{query:?}");
+        }
+    }
+
+    #[test]
+    fn pages_from_indexes_of_different_blocks_claim_only_blocks_whose_lines_they_have() {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let indexes = folders.each_ref().map(|folder| filled(folder.path()));
+        // The order; the blocks covered at the first page, and at the rest; what the pages claim.
+        let cases = [
+            (true, [(1, 2), (1, 3)], vec![(2, 2), (1, 2), (1, 1), (1, 1)]),
+            (true, [(1, 3), (2, 3)], vec![(3, 3), (2, 3), (2, 2), (2, 2)]),
+            (false, [(2, 3), (1, 3)], vec![(2, 2), (2, 3), (3, 3), (3, 3)]),
+            (false, [(1, 3), (1, 2)], vec![(1, 1), (1, 2), (2, 2), (2, 2)]),
+        ];
+        for (newest_first, runs, expected) in cases {
+            for (index, run) in indexes.iter().zip(runs) {
+                index.write(Height(2), Vec::new(), &Covered::of(&[run])).unwrap();
+            }
+            let mut query = StatementQuery { newest_first, limit: Some(1), ..Default::default() };
+            let (mut claims, mut heights) = (Vec::new(), Vec::new());
+            loop {
+                let asked = claims.len().min(1);
+                let extent = Extent { floor: Height(runs[asked].0), ..ALL };
+                let page = indexes[asked].read(AccountId(2), query, extent).unwrap().unwrap();
+                claims.push((page.first_height.0, page.last_height.0));
+                heights.extend(page.lines.iter().map(|line| line.position.height.0));
+                let Some(next) = page.next else { break };
+                (query.height, query.index) = (Some(next.height), Some(next.index));
+            }
+            for claimed in claims.iter().flat_map(|&(first, last)| first..=last) {
+                let lines = heights.iter().filter(|&&height| height == claimed).count();
+                assert_eq!(lines, 2, "block {claimed} of {claims:?}, from {runs:?}");
+            }
+            assert_eq!(claims, expected, "from {runs:?}");
         }
     }
 
