@@ -232,6 +232,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-stalled-pay-pays-twice.md](bug-stalled-pay-pays-twice.md) | A `pay` that stalled while saving its new file paid a second time |
 | [bug-statement-claims-blocks-past-its-end.md](bug-statement-claims-blocks-past-its-end.md) | A statement with `until_height` claimed blocks whose lines it left out |
 | [bug-statement-flipped-bit.md](bug-statement-flipped-bit.md) | One flipped bit made a follower give a short statement as complete, or crash at every start |
+| [bug-statement-pages-claim-missing-lines.md](bug-statement-pages-claim-missing-lines.md) | A statement's pages claimed blocks whose lines no page had |
 | [bug-statement-skips-lines.md](bug-statement-skips-lines.md) | A statement skipped lines between two honest followers |
 | [bug-statements-of-another-chain.md](bug-statements-of-another-chain.md) | A follower that lost its blocks went on serving the statements of the chain that it had been on |
 | [bug-statements-unbounded.md](bug-statements-unbounded.md) | A follower's retention did not bound its statements |

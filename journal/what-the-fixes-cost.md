@@ -71,6 +71,7 @@ What clients sign is unchanged, all that they verified still holds, and genesis 
 | A leader | | Builds on at most one block that is not finalized |
 | Wrong `accounts.balances`, with no snapshot | The node exited | It waits for a peer's snapshot, and says so |
 | A statement with `until_height` | Claimed every block of the index | Claims none beyond that height |
+| One page of a longer statement | Claimed every block of the index | Claims those from its `height` to its `next` |
 | Clients' threads | | Have the priority of execution, so the API answers more slowly on full cores |
 | A client's first burst | Sent at once | Begins with 1,024 rows in Rust, and 256 in Python |
 | The Python client | Followed proxy variables | Ignores them |
