@@ -71,6 +71,7 @@ What clients sign is unchanged, all that they verified still holds, and genesis 
 | A leader | | Builds on at most one block that is not finalized |
 | Wrong `accounts.balances`, with no snapshot | The node exited | It waits for a peer's snapshot, and says so |
 | A statement with `until_height` | Claimed every block of the index | Claims none beyond that height |
+| One page of a longer statement | Claimed every block of the index | Claims those from its `height` to its `next` |
 | Clients' threads | | Have the priority of execution, so the API answers more slowly on full cores |
 | A pipeline's timeout | Began with the call to `send` | Begins once there is capacity for the transfer |
 | Asking an address for another absence | Used the same connection | Uses a new one. Rust opens up to four more to a node |
