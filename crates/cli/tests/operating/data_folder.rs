@@ -157,7 +157,7 @@ async fn an_export_has_the_block_that_only_the_journal_of_votes_proves() {
     let cut_last_record = || {
         let cuts = files(&data.join("blocks")).into_iter().filter_map(|(path, bytes)| {
             let at = bytes.windows(header.len()).rposition(|window| window == header)?;
-            Some(fs::write(path, &bytes[..at]).unwrap())
+            fs::write(path, &bytes[..at]).ok()
         });
         assert_eq!(cuts.count(), 1);
     };
