@@ -145,6 +145,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-failed-read-deletes.md](bug-failed-read-deletes.md) | One failed read was taken for damage, and the only copy was deleted |
 | [bug-failed-write-not-logged.md](bug-failed-write-not-logged.md) | A node that stopped for a failed write did not always log it as an error |
 | [bug-far-node-never-returns.md](bug-far-node-never-returns.md) | A node with round trips of 300 ms never became current after a plain restart |
+| [bug-fares-charges-a-quoted-line.md](bug-fares-charges-a-quoted-line.md) | `fares.py` charged a line that was part of a quoted field |
 | [bug-fares-example-believes-a-liar.md](bug-fares-example-believes-a-liar.md) | `fares.py` declined funded riders on one node's word, and could hang for good |
 | [bug-fares-example-closes-a-damaged-fare.md](bug-fares-example-closes-a-damaged-fare.md) | `fares.py` closed a paid fare as refused, if its saved bytes were damaged |
 | [bug-fares-example-keeps-faulty-rows.md](bug-fares-example-keeps-faulty-rows.md) | `fares.py` kept a faulty row for good |
@@ -256,7 +257,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-unfunded-scout.md](bug-unfunded-scout.md) | Two riders without funds let one bad gateway expire a whole batch |
 | [bug-upgrade-leaves-payments-in-doubt.md](bug-upgrade-leaves-payments-in-doubt.md) | After an upgrade, the old validator that the guide said to keep could resolve no payment |
 | [bug-variable-overrides-the-folder.md](bug-variable-overrides-the-folder.md) | `TOLLWAY_GENESIS` silently replaced the network of `--dir` |
+| [bug-verify-passes-a-forged-payment.md](bug-verify-passes-a-forged-payment.md) | `tollway verify` exited with 0 for a forged payment that had another proof attached |
 | [bug-verify-vouches-for-an-old-export.md](bug-verify-vouches-for-an-old-export.md) | `verify` said that an old export left out no transfer, when it could not know |
 | [bug-waiting-feed-requests-outgrow-their-charge.md](bug-waiting-feed-requests-outgrow-their-charge.md) | Requests that waited for the feed held far more than they were charged |
 | [bug-wipes-lose-blocks-with-unequal-retentions.md](bug-wipes-lose-blocks-with-unequal-retentions.md) | With unequal retentions, wiping validators one by one lost blocks that no follower held |
+| [bug-wrong-key-in-doubt-for-good.md](bug-wrong-key-in-doubt-for-good.md) | A payment that was signed with the wrong key stayed in doubt for good |
 | [bug-zeroed-key-signs-anything.md](bug-zeroed-key-signs-anything.md) | A zeroed page of `accounts.keys` let anyone sign for its accounts |

@@ -60,7 +60,7 @@ What clients sign is unchanged, all that they verified still holds, and genesis 
 | A wiped validator | Voted, and then fetched its history | Fetches it first, and waits half a second more if its last block is not recent |
 | `join` | Took any genesis | Needs the operator's own accounts, the validators' cards, and the fees if they are not the defaults. A copied or kept key needs `--first-time` |
 | `export` | Replaced an archive | Refuses |
-| A bad signature | `Refused`, exit code 3 | `Unknown`, exit code 4 |
+| A bad signature | `Refused`, exit code 3 | `Unknown`, exit code 4. An intact saved payment gets 3 once it has expired |
 | A failure of `pay` or `resolve` beside a saved payment | Exit code 1 | Exit code 4 |
 | `TOLLWAY_GENESIS` with a `--dir` of another network | The variable won | Refused |
 | A balance | One node | Any one node, which relays a quorum's signed heights |

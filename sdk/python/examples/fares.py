@@ -72,13 +72,24 @@ def lines_so_far(file: Iterable[bytes]) -> Iterator[bytes]:
             return
 
 
+def quoted_lines(lines: list[bytes]) -> set[int]:
+    """The indexes of those in a quoted field of several lines, where any could pass for a fare."""
+    ends = [index for index, line in enumerate(lines) if line.count(b'"') % 2]
+    pairs = zip(ends[::2], ends[1::2], strict=False)
+    return {index for first, last in pairs for index in range(first, last + 1)}
+
+
 def store_taps(database: sqlite3.Connection, taps: Path) -> Iterator[str]:
     """Yields what is wrong with each line that is left out. A stored tap is charged for good."""
     with database, taps.open("rb") as file:
-        lines = lines_so_far(file)
-        columns = next(csv.reader([next(lines, b"").decode("utf-8-sig")]), [])
+        heading, *lines = [*lines_so_far(file), b""]
+        columns = next(csv.reader([heading.decode("utf-8-sig")]), [])
+        quoted = quoted_lines(lines)
         for number, line in enumerate(lines, start=2):
             if not line.strip():
+                continue
+            if number - 2 in quoted:
+                yield f"line {number} is not charged: it is part of a quoted field"
                 continue
             try:
                 fare = parse(line, columns)

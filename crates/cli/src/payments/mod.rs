@@ -5,11 +5,11 @@ mod look;
 mod pay;
 mod record;
 
-use std::{env, fmt, fs, path::PathBuf};
+use std::{collections::HashMap, env, fmt, fs, path::PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
-use serde::Serialize;
+use serde::{Serialize, de::IgnoredAny};
 use tollway_client::Client;
 use tollway_node::{
     misbehaviour::Accusation,
@@ -87,9 +87,14 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
 
 fn verify(file: PathBuf, spec: &ChainSpec, output: Output) -> Result<()> {
     let bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
-    if let Some(accusation) = Accusation::from_file(&bytes) {
+    // Whoever takes the file for a payment must not be told that something else in it is sound.
+    let earlier_lines = bytes.trim_ascii_end().split(|&byte| byte == b'\n').rev().skip(1);
+    let has_one_object = !earlier_lines.flatten().any(|&byte| byte == b'{');
+    let has_transfer = serde_json::from_slice::<HashMap<String, IgnoredAny>>(&bytes)
+        .is_ok_and(|fields| fields.contains_key("transfer"));
+    if has_one_object && let Some(accusation) = Accusation::from_file(&bytes) {
         output.print(&conviction::verify(&accusation, spec)?)
-    } else if let Ok(proof) = serde_json::from_slice::<Proof>(&bytes) {
+    } else if !has_transfer && let Ok(proof) = serde_json::from_slice::<Proof>(&bytes) {
         output.print(&proof.verify(&file, spec)?)
     } else {
         output.print(&pay::verify(file, spec)?)

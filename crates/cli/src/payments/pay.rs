@@ -247,6 +247,13 @@ async fn finish(
                 let why = because(Some(code));
                 return Err(unpaid(&file, anyhow!("it expired unpaid{why}")));
             }
+            Outcome::Unknown { last_refusal: Some(code @ Code::BadSignature), .. }
+                if record.is_intact(client.spec())
+                    && expired_in_no_block(client, signed, timeout).await =>
+            {
+                let why = because(Some(code));
+                return Err(unpaid(&file, anyhow!("it expired unpaid{why}")));
+            }
             Outcome::Unknown { last_refusal, .. } => {
                 let why = match last_refusal {
                     Some(_) => because(last_refusal),
@@ -286,6 +293,18 @@ async fn expired_without_sender(client: &Client, transfer: &Transfer) -> bool {
     latest.is_ok_and(|block| {
         block.time > transfer.expires_at && block.carried.accounts <= transfer.from.0
     })
+}
+
+/// Nor do they for a bad signature. An intact record that was signed with the wrong key is shown to
+/// be unpaid by reading every block of its life.
+async fn expired_in_no_block(client: &Client, signed: SignedTransfer, timeout: Duration) -> bool {
+    let latest = client.latest_block(PROOF_TIME).await.ok();
+    let Some(anchor) = latest.filter(|block| block.time > signed.transfer.expires_at) else {
+        return false;
+    };
+    let included = ended::Included { last: anchor.height, anchor };
+    let search = tokio::time::timeout(timeout, ended::find(client, signed, &included, timeout));
+    matches!(search.await, Ok(Ok(None)))
 }
 
 /// Why no node can be reached, such as a certificate that is not trusted. Empty if one may be.

@@ -233,6 +233,10 @@ async fn exported_accounts_verify_against_genesis_and_changed_ones_do_not() {
     let verify = "verify --dir network settled-0/proof.json";
     assert_eq!(succeed(root, verify)["accounts"], ACCOUNTS + 2);
     assert!(succeed(root, verify)["leaves_out_transfers"].is_boolean());
+    let sound = fs::read_to_string(root.join("settled-0/proof.json")).unwrap();
+    let forged = sound.replacen('{', r#"{"transfer": {"amount": "5000000"},"#, 1);
+    fs::write(root.join("settled-0/fare.json"), forged).unwrap();
+    exit_with(root, "verify --dir network settled-0/fare.json", UNPROVEN, "fare.json");
     // An older program did not record that.
     let proof = root.join("settled-0/proof.json");
     let older = fs::read_to_string(&proof).unwrap().replace("leaves_out_transfers", "unknown");

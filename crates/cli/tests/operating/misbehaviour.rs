@@ -98,6 +98,10 @@ async fn a_fork_and_conflicting_votes_raise_alerts_and_leave_proofs_that_need_on
         let verdict = succeed(auditor, verify);
         assert_eq!((&verdict["validator"], &verdict["offence"]), (&3.into(), &offence.into()));
 
+        let appended = [br#"{"transfer": {"amount": "5000000"}}"#, &proof[..]].concat();
+        fs::write(auditor.join("proof"), appended).unwrap();
+        assert_eq!(tollway(auditor, verify).output().unwrap().status.code(), Some(5));
+
         // A digit of the second signature.
         let digit = proof.iter_mut().nth_back(20).unwrap();
         *digit = if *digit == b'0' { b'1' } else { b'0' };

@@ -1,0 +1,13 @@
+# `fares.py` charged a line that was part of a quoted field
+
+An independent tester saw it by reading, and its test showed it. It broke C5.
+
+**How it showed.** A tap's name had line breaks in it, quoted as CSV allows. Its middle line looked like a row, and was charged.
+
+**Cause.** The example parses each line by itself, so that one faulty row does not stop the others.
+
+**Fix.** The lines from one unmatched quote to the next are reported as faulty, and not charged.
+
+**Cost.** Two stray quotes hold back the sound rows between them, until they are mended. A quote that is not closed yet is taken for a stray one, so such a field must not be half written when the example runs.
+
+**Test.** `test_a_line_within_a_quoted_field_is_not_taken_for_a_fare`.
