@@ -109,18 +109,18 @@ async fn a_payment_with_the_wrong_key_is_proved_unpaid_once_it_has_expired() {
     let (root, _network) = (root.path(), running_network(root.path(), "").await);
     succeed(root, "new-key --out other.key");
     let pay = "pay --dir network --from 1 --to 2 --amount 1";
-    succeed(root, &format!("{pay} --save paid.json"));
+    succeed(root, pay);
     exit_with(root, &format!("{pay} --key other.key --save fare.json"), UNKNOWN, "signature");
     let resolve = "resolve --dir network fare.json";
     let is_refused =
         async || tollway(root, resolve).output().unwrap().status.code() == Some(REFUSED);
     eventually("it is proved unpaid", async || is_refused().await.then_some(())).await;
 
-    // With a damaged amount it is in no block either, though it was paid.
-    let mut paid: Value = read_json(&root.join("paid.json")).unwrap();
-    (paid["certificate"], paid["transfer"]["amount"]) = (Value::Null, "3".into());
-    fs::write(root.join("paid.json"), paid.to_string()).unwrap();
-    exit_with(root, "resolve --dir network paid.json", UNKNOWN, "signature");
+    // With a damaged amount it may be a payment that was made.
+    let mut record: Value = read_json(&root.join("fare.json")).unwrap();
+    record["transfer"]["amount"] = "3".into();
+    fs::write(root.join("fare.json"), record.to_string()).unwrap();
+    exit_with(root, resolve, UNKNOWN, "signature");
 }
 
 #[tokio::test]
