@@ -111,6 +111,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-trickling-liars-time-out-reads.md](bug-trickling-liars-time-out-reads.md) | Liars that trickle timed out the Python client's reads |
 | [bug-unreadable-journal-stops-every-start.md](bug-unreadable-journal-stops-every-start.md) | One unreadable file in `data/votes`, or an unreadable `data/owner`, stops the node at every start |
 | [bug-very-far-or-thinly-linked-node-stays-behind.md](bug-very-far-or-thinly-linked-node-stays-behind.md) | A node that is very far away, or on a thin link, may stay behind for as long as the load lasts |
+| [bug-wipes-lose-blocks-with-unequal-retentions.md](bug-wipes-lose-blocks-with-unequal-retentions.md) | With unequal retentions, wiping validators one by one lost blocks that no follower held |
 
 | Fixed | |
 |---|---|
@@ -260,6 +261,5 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-verify-passes-a-forged-payment.md](bug-verify-passes-a-forged-payment.md) | `tollway verify` exited with 0 for a forged payment that had another proof attached |
 | [bug-verify-vouches-for-an-old-export.md](bug-verify-vouches-for-an-old-export.md) | `verify` said that an old export left out no transfer, when it could not know |
 | [bug-waiting-feed-requests-outgrow-their-charge.md](bug-waiting-feed-requests-outgrow-their-charge.md) | Requests that waited for the feed held far more than they were charged |
-| [bug-wipes-lose-blocks-with-unequal-retentions.md](bug-wipes-lose-blocks-with-unequal-retentions.md) | With unequal retentions, wiping validators one by one lost blocks that no follower held |
 | [bug-wrong-key-in-doubt-for-good.md](bug-wrong-key-in-doubt-for-good.md) | A payment that was signed with the wrong key stayed in doubt for good |
 | [bug-zeroed-key-signs-anything.md](bug-zeroed-key-signs-anything.md) | A zeroed page of `accounts.keys` let anyone sign for its accounts |

@@ -9,6 +9,8 @@ That happened in 3 kills of 9. It loses payments only if the faster nodes' disks
 
 **Fix.** The export reads a copy of the journal, checks its finalizations, and takes the stored blocks that lead to them by hash. If one is for a block that the node lacks, the last line says so, as does `lacks_later_block` with `--json`.
 
-**Cost.** `data/votes` is copied to a temporary folder. If it cannot be read, the export fails until it is moved aside. Finalizations after a damaged page of the journal are not seen.
+A second tester broke the first version twice. `proof.json` said that nothing was left out though a later block was lacking, and damage to any old file of the journal hid the rest in silence. Each file is now read by itself, the newest first.
+
+**Cost.** The newest files of `data/votes` are copied to a temporary folder. If one that may prove a later block is damaged, the export fails until it is moved aside. A bad page at a file's end passes for a torn write, as it does at a start.
 
 **Test.** `an_export_has_the_block_that_only_the_journal_of_votes_proves`.

@@ -72,8 +72,11 @@ pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
     }
     let (carrier, block) = (carrier.map(Hex), block.map(Hex));
     let held = later_blocks.last().map_or(state.height(), |(height, _)| *height);
-    let leaves_out_transfers =
-        Some(committed_height > held || later_blocks.iter().any(|(_, transfers)| *transfers > 0));
+    let leaves_out_transfers = Some(
+        committed_height > held
+            || lacks_later_block
+            || later_blocks.iter().any(|(_, transfers)| *transfers > 0),
+    );
     let (network, summary) = (spec.id(), *state.summary());
     let proof = Proof { network, state: summary, carrier, block, leaves_out_transfers };
     write_json(&out.join(PROOF_FILE), &proof)?;

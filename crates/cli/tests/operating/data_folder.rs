@@ -139,6 +139,7 @@ async fn an_export_has_the_block_that_only_the_journal_of_votes_proves() {
     let funding = Funding::uniform(ACCOUNTS, BALANCE);
     let mut network = LocalNetwork::launch(root.path(), &setup, &funding).await.unwrap();
     let client = traffic::client(network.folder(), [0]);
+    network.wait_for(0, |status| status.executed_height > Height(2)).await.unwrap();
     let paid = traffic::send(network.folder(), &client, 1).await.into_keys().last().unwrap().height;
     network.wait_for(0, |status| status.executed_height > paid).await.unwrap();
     network.kill(0);
@@ -162,6 +163,15 @@ async fn an_export_has_the_block_that_only_the_journal_of_votes_proves() {
         assert_eq!(cuts.count(), 1);
     };
     cut_last_record();
+    let votes = Vec::from_iter(files(&data.join("votes")));
+    let harm =
+        |(path, bytes): &(PathBuf, Vec<u8>)| fs::write(path, [&[0xff], &bytes[1..]].concat());
+    let newest = votes.iter().rfind(|(_, bytes)| !bytes.is_empty()).unwrap();
+    harm(newest).unwrap();
+    fail(root.path(), "export-state --dir network/node-0 --out none", "may prove a later block");
+    fs::write(&newest.0, &newest.1).unwrap();
+    // Older than any block.
+    harm(&(data.join("votes/0000000000000000"), newest.1.clone())).unwrap();
     assert!(export("settled", "")["committed_height"].as_u64().unwrap() >= paid.0);
     assert_eq!(export("journaled", &through)["state_root"], whole["state_root"]);
 
@@ -169,6 +179,9 @@ async fn an_export_has_the_block_that_only_the_journal_of_votes_proves() {
     let without = export("without", "");
     assert_eq!(without["committed_height"], paid.0 - 1);
     assert_eq!(without["lacks_later_block"], true);
+    export("short", &format!("--through {}", paid.0 - 1));
+    let proof: serde_json::Value = read_json(&root.path().join("short/proof.json")).unwrap();
+    assert_eq!(proof["leaves_out_transfers"], true);
 }
 
 #[tokio::test]

@@ -7,9 +7,9 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    fs::{self, File},
-    io,
+    fs,
     num::NonZeroUsize,
+    ops::ControlFlow,
     path::Path,
     sync::Arc,
     thread,
@@ -27,7 +27,7 @@ use tollway_protocol::{
 
 use super::{Config, Folder, data_files, os};
 use crate::{
-    Host, Pools, Priority, Workers,
+    Host, Pools, Priority, Runtime, Workers,
     store::Store,
     sync::{Journal, Snapshots, highest_header},
 };
@@ -61,7 +61,6 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
     let workers = Workers::Pools(Arc::new(Pools::start(threads)?));
     // The runtime locks its folder by writing a file there, and the node's disk may be read-only.
     let scratch = tempfile::tempdir().context("cannot make a temporary folder")?;
-    copy_journal(&data, scratch.path())?;
     let runtime = runtime::Config::new().with_storage_directory(scratch.path());
     runtime::Runner::new(runtime).start(async |context| {
         let host = Host::new(context.child("host"), workers);
@@ -77,9 +76,18 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
                 }
                 None => (genesis(&folder, &spec, keys)?, None),
             };
-            let journal = Journal::finalizations(&context, &host, &spec).await;
-            let journal = journal.context("cannot read the copy of data/votes")?;
-            let journaled = Journaled::read(&spec, &store, &journal).await;
+            let mut journaled = Journaled::default();
+            let votes = data.join(Journal::PARTITION);
+            for name in folder_of(Journal::PARTITION).names().await?.into_iter().rev() {
+                if Journal::is_stray(Journal::PARTITION, &name) {
+                    continue;
+                }
+                let file = votes.join(hex::encode(name));
+                let finalizations = finalizations_in(&file, scratch.path(), &context, &host, &spec);
+                if journaled.add(&spec, &store, &finalizations.await?).await.is_break() {
+                    break;
+                }
+            }
             let mut last = replay(&host, spec, &store, &journaled, start, through).await?;
             // The log cannot show that its newest file is gone.
             let top = top.max(highest_header(folder_of, &host, &last.spec).await);
@@ -102,25 +110,27 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
     })
 }
 
-fn copy_journal(data: &Path, scratch: &Path) -> Result<()> {
-    let [from, to] = [data, scratch].map(|folder| folder.join(Journal::PARTITION));
-    let copy = || {
-        fs::create_dir(&to)?;
-        if !from.try_exists()? {
-            return Ok(());
-        }
-        for entry in fs::read_dir(&from)? {
-            let path = entry?.path();
-            let name = path.file_name().unwrap_or_default();
-            let is_part = |name: Vec<u8>| !Journal::is_stray(Journal::PARTITION, &name);
-            if hex::decode(name.as_encoded_bytes()).is_ok_and(is_part) && !path.is_dir() {
-                // Not `fs::copy`, which would keep a read-only file so.
-                io::copy(&mut File::open(&path)?, &mut File::create(to.join(name))?)?;
-            }
-        }
-        io::Result::Ok(())
+/// Reads a copy of one file of the journal, alone, so that damage to another hides nothing.
+async fn finalizations_in(
+    file: &Path,
+    scratch: &Path,
+    context: &impl Runtime,
+    host: &Host,
+    spec: &ChainSpec,
+) -> Result<Vec<EngineFinalization>> {
+    let doubt = || {
+        format!(
+            "{} is damaged or cannot be read, and may prove a later block. Try again, or another \
+             node. To do without it, move it aside",
+            file.display()
+        )
     };
-    copy().context("cannot copy data/votes. Try again. To do without it, move it aside")
+    let (name, bytes) = (file.file_name().unwrap_or_default(), fs::read(file).with_context(doubt)?);
+    let partition = format!("votes-{}", name.display());
+    let folder = scratch.join(&partition);
+    let copied = fs::create_dir(&folder).and_then(|()| fs::write(folder.join(name), bytes));
+    copied.context("cannot write to the temporary folder")?;
+    Journal::finalizations(context, &partition, host, spec).await.with_context(doubt)
 }
 
 /// What a validator's journal proves. A finalization is there before its commit is in the log, and a
@@ -134,33 +144,38 @@ struct Journaled {
 }
 
 impl Journaled {
-    async fn read(spec: &ChainSpec, store: &Store, journal: &[EngineFinalization]) -> Self {
-        let mut journaled = Self::default();
+    /// Takes the latest views first, and breaks once it has reached what the log proves.
+    async fn add(
+        &mut self,
+        spec: &ChainSpec,
+        store: &Store,
+        journal: &[EngineFinalization],
+    ) -> ControlFlow<()> {
         for decoded in journal.iter().rev() {
             let finalization = Finalization::from(decoded);
             let Ok(mut hash) = spec.finalized(&finalization) else { continue };
             let mut descendants = VecDeque::new();
             while let Some(CompactBlock { header, .. }) = store.compact(hash).await {
-                if journaled.proofs.contains_key(&header.height) {
+                if self.proofs.contains_key(&header.height) {
                     break;
                 }
                 if store.finality(header.height).await.is_some() {
-                    return journaled;
+                    return ControlFlow::Break(());
                 }
                 let finality = Finality {
                     header: header.clone(),
                     descendants: descendants.iter().cloned().collect(),
                     finalization: finalization.clone(),
                 };
-                journaled.proofs.insert(header.height, finality);
+                self.proofs.insert(header.height, finality);
                 hash = header.parent;
                 descendants.push_front(header);
             }
-            if journaled.proofs.is_empty() {
-                journaled.lacking_view.get_or_insert(decoded.view().get());
+            if self.proofs.is_empty() {
+                self.lacking_view.get_or_insert(decoded.view().get());
             }
         }
-        journaled
+        ControlFlow::Continue(())
     }
 }
 

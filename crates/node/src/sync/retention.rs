@@ -3,7 +3,7 @@
 //! Pruning, backfill, refusals, the status and the metrics all ask here. So a block is called
 //! `pruned` only if the node will not fetch it.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use futures::future::join_all;
 use tollway_core::sync::{Archive, first_unarchived, held_by_honest};
@@ -28,6 +28,8 @@ pub struct Retention {
     /// The lowest that other validators keep for that reason. This one has to keep it too, or wiping
     /// them one by one would lose it.
     held_elsewhere: Watch<Option<Height>>,
+    /// What each follower last said that it holds.
+    last_archives: Watch<BTreeMap<PeerId, Archive>>,
 }
 
 impl Retention {
@@ -41,6 +43,7 @@ impl Retention {
             first_height: setup.first_height.max(Height(1)),
             held_here: Watch::default(),
             held_elsewhere: Watch::default(),
+            last_archives: Watch::default(),
         }
     }
 
@@ -144,7 +147,13 @@ impl Retention {
         let (validators, followers): (Vec<_>, Vec<_>) =
             peers.others().partition(|&peer| peers.is_validator(peer));
         let ask_follower = |peer| self.archive_of(peers, peer);
-        let archives = join_all(followers.into_iter().map(ask_follower)).await;
+        let archives = join_all(followers.iter().copied().map(ask_follower)).await;
+        // Silence makes this validator keep what it has, but not fetch again what it has let go.
+        let last_known: Vec<_> = self.last_archives.update(|last| {
+            let answers = followers.iter().zip(&archives);
+            last.extend(answers.filter_map(|(&peer, archive)| Some((peer, archive.clone()?))));
+            followers.iter().map(|peer| last.get(peer).cloned()).collect()
+        });
         let first_from = |lowest| first_unarchived(lowest..=unexpired.minus(1), &archives);
         // No follower can get a block from this validator that it lacks too.
         let mut held = first_from(Height(1));
@@ -172,7 +181,8 @@ impl Retention {
         let has_quorum = answers.len() + 1 >= spec.quorum();
         if has_quorum {
             let claims = answers.into_iter().flatten().collect();
-            self.held_elsewhere.set(held_by_honest(claims, spec.faults()).and_then(first_from));
+            let wanted = |claim| first_unarchived(claim..=unexpired.minus(1), &last_known);
+            self.held_elsewhere.set(held_by_honest(claims, spec.faults()).and_then(wanted));
         }
         has_quorum
     }
@@ -220,6 +230,7 @@ mod tests {
                 first_height: Height(1),
                 held_here: Watch::default(),
                 held_elsewhere: Watch::default(),
+                last_archives: Watch::default(),
             };
             let mut top: Header = bed.spec.genesis_header();
             // So many blocks, so far apart, and then the lowest to keep.
@@ -279,6 +290,7 @@ mod tests {
             first_height: Height(1),
             held_here: Watch::default(),
             held_elsewhere: Watch::default(),
+            last_archives: Watch::default(),
         };
         assert!(retention.first_unexpired() > Some(Height(25)));
         retention.ask_what_is_held(&peers, &bed.spec).await;
@@ -299,23 +311,24 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_wiped_validator_wants_the_unarchived_blocks_that_others_have_not_yet_expired() {
-        // The last block that the follower has, if it answers, and the lowest that the wiped one wants.
-        for (archived, floor) in [(None, 1), (Some(9), 10)] {
-            Testbed::run(4, 3, async |bed| {
-                let chain = bed.headers(40, 0);
-                let keeping = |store, seconds| Retention {
-                    store,
-                    period: Some(Duration::from_secs(seconds)),
-                    block_interval: Duration::from_secs(1),
-                    first_height: Height(1),
-                    held_here: Watch::default(),
-                    held_elsewhere: Watch::default(),
-                };
-                let store = bed.store_with(&chain[1..]).await;
-                let claim = keeping(store.clone(), 100).claim();
-                store.prune(Height(38)).await;
+    /// The lowest block that a validator with the last few of 40 wants, if the others have all of them
+    /// and this retention. For each round, `archived` has the follower's last block, if it answers.
+    fn assert_floor(others_keep: Option<Duration>, archived: &[Option<u64>], floor: u64) {
+        Testbed::run(4, 3, async |bed| {
+            let keeping = |store, period| Retention {
+                store,
+                period,
+                block_interval: Duration::from_secs(1),
+                first_height: Height(1),
+                held_here: Watch::default(),
+                held_elsewhere: Watch::default(),
+                last_archives: Watch::default(),
+            };
+            let store = bed.store_with(&bed.headers(40, 0)[1..]).await;
+            let claim = keeping(store.clone(), others_keep).claim();
+            store.prune(Height(38)).await;
+            let retention = keeping(store, Some(Duration::ZERO));
+            for &archived in archived {
                 let peers = bed.peers_of(PeerId(0), true, move |_, request| {
                     std::future::ready(match request {
                         Request::Archive => archived.map(|last| {
@@ -325,11 +338,37 @@ mod tests {
                         _ => Some(Response::HeldFrom(claim)),
                     })
                 });
-                let wiped = keeping(store, 0);
-                assert!(wiped.ask_what_is_held(&peers, &bed.spec).await);
-                assert_eq!(wiped.floor(), Height(floor));
-            });
-        }
+                assert!(retention.ask_what_is_held(&peers, &bed.spec).await);
+            }
+            assert_eq!(retention.floor(), Height(floor), "it wants other blocks");
+        });
+    }
+
+    const LONG: Option<Duration> = Some(Duration::from_secs(100));
+
+    #[test]
+    fn a_wiped_validator_wants_the_unarchived_blocks_that_others_have_not_yet_expired() {
+        assert_floor(LONG, &[None], 1);
+        assert_floor(LONG, &[Some(9)], 10);
+    }
+
+    #[test]
+    fn a_follower_that_falls_silent_has_no_validator_fetch_what_it_held() {
+        assert_floor(LONG, &[Some(30), None], 31);
+        assert_floor(LONG, &[Some(30), Some(9), None], 10);
+    }
+
+    #[test]
+    #[should_panic(expected = "it wants other blocks")]
+    fn known_bug_a_wiped_validator_wants_unarchived_blocks_from_those_that_keep_all() {
+        assert_floor(None, &[None], 1);
+    }
+
+    /// The follower has lost its disk, and the blocks below 38 may not fit on this one's.
+    #[test]
+    #[should_panic(expected = "it wants other blocks")]
+    fn known_bug_a_validator_does_not_fetch_again_what_a_longer_retention_keeps() {
+        assert_floor(LONG, &[Some(37), Some(1)], 38);
     }
 
     #[test]

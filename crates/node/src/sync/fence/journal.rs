@@ -212,20 +212,15 @@ impl Journal {
         remove(context, REMOVAL_MARK, None).await
     }
 
-    /// The finalizations that come before any damage, by view. Their signatures are not checked.
-    /// Reading repairs a journal, so `context` must hold a copy.
+    /// Those in the files of this partition. Their signatures are not checked. Reading repairs a
+    /// journal, so they must be copies.
     pub async fn finalizations(
         context: &impl Runtime,
+        partition: &str,
         host: &Host,
         spec: &ChainSpec,
-    ) -> Result<Vec<EngineFinalization>, DiskError> {
-        let mut artifacts = Vec::new();
-        if let Err(journal::Error::Runtime(error)) =
-            Self::replay(context, host, spec, &mut artifacts).await
-            && !is_damage(&error)
-        {
-            return Err(error);
-        }
+    ) -> Result<Vec<EngineFinalization>, journal::Error> {
+        let artifacts = Self::replay(context, partition, host, spec).await?;
         let finalization = |artifact| match artifact {
             Artifact::Finalization(finalization) => Some(finalization),
             _ => None,
@@ -235,12 +230,12 @@ impl Journal {
 
     async fn replay(
         context: &impl Runtime,
+        partition: &str,
         host: &Host,
         spec: &ChainSpec,
-        artifacts: &mut Vec<Artifact>,
-    ) -> Result<(), journal::Error> {
+    ) -> Result<Vec<Artifact>, journal::Error> {
         let config = variable::Config {
-            partition: Self::PARTITION.into(),
+            partition: partition.into(),
             compression: None,
             codec_config: spec.vote_verifier().certificate_codec_config(),
             page_cache: Self::page_cache(),
@@ -250,6 +245,7 @@ impl Journal {
         let storage = Reclocked::with_few_files(context.child("votes"), syncs, waits);
         let log = variable::Journal::<_, Artifact>::init(storage, config).await?;
         let mut replay = log.replay(0, 0, JOURNAL_BUFFER_BYTES, ReadOptions::default()).await?;
+        let mut artifacts = Vec::new();
         while let Some(item) = replay.next().await {
             let (section, _, _, artifact) = item?;
             if artifact.view().get() != section {
@@ -259,7 +255,7 @@ impl Journal {
         }
         // A killed process leaves writes that read back but are not yet on the disk.
         replay.finish()?.sync_all().await?;
-        Ok(())
+        Ok(artifacts)
     }
 
     async fn read(
@@ -268,8 +264,7 @@ impl Journal {
         spec: &ChainSpec,
         me: PeerId,
     ) -> Result<Self, journal::Error> {
-        let mut artifacts = Vec::new();
-        Self::replay(context, host, spec, &mut artifacts).await?;
+        let artifacts = Self::replay(context, Self::PARTITION, host, spec).await?;
         let evidence: Vec<_> = artifacts.iter().cloned().filter_map(Evidence::new).collect();
         let mut votes = VoteLog(evidence.iter().map(|evidence| evidence.signed).collect());
         let mark = UnusedKey::read(context, spec, me).await?;
