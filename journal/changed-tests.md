@@ -307,5 +307,7 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `blackbox/`: the start of a run with load | The first load had 2 to 3 s to get ready, and faults began at 5 s | It has 11 to 12 s, as later ones do, and faults begin at 14 s | It missed its start in every check, so that runs had no load. Faults still begin 2 to 3 s into it | Accepted. Only the timing changes, and in a trial the faults began 2.6 s into the load. |
 | `known_bug_a_backlog_crosses_a_link_of_an_eighth_of_a_megabit…` | Expected to fail, with 18 s of fares at 140 rows a second | That case must pass. `…of_a_seventh_of_a_megabit…` is expected to fail, with 20 s at 160 | [Holding back small retries](bug-rust-client-jams-after-an-outage.md) cured that case in the model, but not the bug on real nodes | Accepted, by reading. The old case is unchanged. At 0.14 Mbit/s real nodes still missed 26% of a backlog, so the passing test claims more than is true outside the model. |
 | `the_recipe_for_mending_files_from_a_backup_cuts_none_short…` | Ran a script of the guide | Deleted | [The script was unsafe, and is gone](bug-restore-mends-nothing.md) | Accepted. It only ran the guide's script, which is gone. No test covers mending from a backup from end to end. |
-| `blackbox/check.py`: a status of `unknown` or `pending` | Looked the transfer up by its bytes | By its sender, id and expiry, as the request does | It could not judge reports about miscopied transfers, and so missed a doctored record | Proposed by an independent tester. Not yet checked. |
+| `blackbox/check.py`: a status of `unknown` or `pending` | Looked the transfer up by its bytes | By its sender, id and expiry, as the request does | It could not judge reports about miscopied transfers, and so missed a doctored record | Accepted, as stricter. |
+| The helper `statement` in `crates/cli/tests/operating/history.rs` | Every page claims the blocks from 1 to the height | The pages' claims join up over those blocks | [A page claims only its own blocks](bug-statement-pages-claim-missing-lines.md) | Accepted. The first must still start at block 1, and the last reach the height. |
+| `filled` in `blackbox/nemesis.py` | Read the claim of account 0's newest line | Reads that of an account with no lines | The same | Accepted. Its one page claims the whole run, and is refused at a hole. |
 | `known_bug_light_clients_are_served_promptly_under_overload_with_k_0` | Expected to fail | Must pass, without its prefix. Its plan moved to `past-failures` | [The bug is fixed in most seeds](bug-light-clients-wait-with-k-0.md) | Accepted. The plan, the 24 seeds and the bound are the same. The margin is thin, so a change of schedule may tip one over. |

@@ -13,6 +13,7 @@ It exits with 1 if a line is faulty or a fare is still open. Run it again for th
 
 import argparse
 import asyncio
+import contextlib
 import csv
 import sqlite3
 import sys
@@ -72,11 +73,19 @@ def lines_so_far(file: Iterable[bytes]) -> Iterator[bytes]:
             return
 
 
-def quoted_lines(lines: list[bytes]) -> set[int]:
-    """The indexes of those in a quoted field of several lines, where any could pass for a fare."""
-    ends = [index for index, line in enumerate(lines) if line.count(b'"') % 2]
-    pairs = zip(ends[::2], ends[1::2], strict=False)
-    return {index for first, last in pairs for index in range(first, last + 1)}
+def opens_a_field(line: bytes) -> bool:
+    """Whether it ends within a quoted field."""
+    rows = csv.reader([line.decode(errors="replace"), ""])
+    with contextlib.suppress(csv.Error):
+        next(rows)
+    return rows.line_num > 1
+
+
+def quoted_lines(lines: list[bytes]) -> range:
+    """The indexes of those that may be in a quoted field of several lines, and pass for fares."""
+    odd = [index for index, line in enumerate(lines) if line.count(b'"') % 2]
+    opening = [index for index, line in enumerate(lines) if b'"' in line and opens_a_field(line)]
+    return range(opening[0], max(odd + opening) + 1) if opening else range(0)
 
 
 def store_taps(database: sqlite3.Connection, taps: Path) -> Iterator[str]:
@@ -89,7 +98,7 @@ def store_taps(database: sqlite3.Connection, taps: Path) -> Iterator[str]:
             if not line.strip():
                 continue
             if number - 2 in quoted:
-                yield f"line {number} is not charged: it is part of a quoted field"
+                yield f"line {number} is not charged: it may be part of a quoted field"
                 continue
             try:
                 fare = parse(line, columns)

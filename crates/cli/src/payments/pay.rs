@@ -51,6 +51,9 @@ const DIAGNOSIS_TIME: Duration = Duration::from_secs(2);
 /// How long to spend on the proof that a sender does not exist.
 const PROOF_TIME: Duration = Duration::from_secs(10);
 
+/// How long one node has for a search of its blocks before the next is asked too.
+const SEARCH_HEAD_START: Duration = Duration::from_secs(1);
+
 #[derive(Args)]
 #[group(skip)]
 pub struct Options {
@@ -303,8 +306,15 @@ async fn expired_in_no_block(client: &Client, signed: SignedTransfer, timeout: D
         return false;
     };
     let included = ended::Included { last: anchor.height, anchor };
-    let search = tokio::time::timeout(timeout, ended::find(client, signed, &included, timeout));
-    matches!(search.await, Ok(Ok(None)))
+    // One node may use up all the time, so the others join in one by one.
+    let search = async |(node, turn): (&Node, u32)| {
+        tokio::time::sleep(SEARCH_HEAD_START * turn).await;
+        let alone = Client::new(client.spec().clone(), [node.url()])?;
+        ended::find(&alone, signed, &included, timeout).await
+    };
+    let searches = client.nodes().iter().zip(0..).map(|next| Box::pin(search(next)));
+    let first = tokio::time::timeout(timeout, futures::future::select_ok(searches));
+    matches!(first.await, Ok(Ok((None, _))))
 }
 
 /// Why no node can be reached, such as a certificate that is not trusted. Empty if one may be.

@@ -106,7 +106,7 @@ async fn a_sponsored_account_pays_with_its_own_key_and_no_more_than_it_has() {
 #[tokio::test]
 async fn a_payment_with_the_wrong_key_is_proved_unpaid_once_it_has_expired() {
     let root = tempfile::tempdir().unwrap();
-    let (root, _network) = (root.path(), running_network(root.path(), "").await);
+    let (root, network) = (root.path(), running_network(root.path(), "").await);
     succeed(root, "new-key --out other.key");
     let pay = "pay --dir network --from 1 --to 2 --amount 1";
     succeed(root, pay);
@@ -115,6 +115,9 @@ async fn a_payment_with_the_wrong_key_is_proved_unpaid_once_it_has_expired() {
     let is_refused =
         async || tollway(root, resolve).output().unwrap().status.code() == Some(REFUSED);
     eventually("it is proved unpaid", async || is_refused().await.then_some(())).await;
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let nodes = format!("http://{},{}", silent.local_addr().unwrap(), network.folder().api(0));
+    exit_with(root, &format!("{resolve} --timeout 15s --node {nodes}"), REFUSED, "expired unpaid");
 
     // With a damaged amount it may be a payment that was made.
     let mut record: Value = read_json(&root.join("fare.json")).unwrap();
