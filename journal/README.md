@@ -91,7 +91,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-hot-sender-starved-under-overload.md](bug-hot-sender-starved-under-overload.md) | In a long overload a hot sender's fares expired while it had less than its half |
 | [bug-large-blocks-never-cross-a-thin-link.md](bug-large-blocks-never-cross-a-thin-link.md) | A node on a thin link cannot fetch a few large blocks, and fills its link trying |
 | [bug-light-clients-wait-with-k-0.md](bug-light-clients-wait-with-k-0.md) | With k = 0, under overload, light clients could wait four blocks where three are allowed |
-| [bug-long-bound-after-slow-disks.md](bug-long-bound-after-slow-disks.md) | After a spell of slow disks, a term that fails can hold the chain for a minute and a half |
 | [bug-never-in-time-to-vote.md](bug-never-in-time-to-vote.md) | With blocks of 50 ms and a liar, one validator may vote for no block, and says `voting` |
 | [bug-old-disk-signs-twice.md](bug-old-disk-signs-twice.md) | A validator on an old disk can sign twice if nobody that reports has its later votes |
 | [bug-older-fares-wait.md](bug-older-fares-wait.md) | After an outage, older fares waited at one gateway while newer ones passed |
@@ -185,6 +184,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-live-backup-cuts-a-file.md](bug-live-backup-cuts-a-file.md) | A snapshot of a running follower, copied into `data/`, cut the newest file of blocks short |
 | [bug-lone-validator-dates-ahead.md](bug-lone-validator-dates-ahead.md) | A network of one validator committed blocks that were dated ahead of its clock |
 | [bug-lone-validator.md](bug-lone-validator.md) | A validator that was started alone served no block, and export-state left files that the node could not open |
+| [bug-long-bound-after-slow-disks.md](bug-long-bound-after-slow-disks.md) | After a spell of slow disks, a term that failed could hold the chain for minutes |
 | [bug-low-choice-with-unreadable-blocks.md](bug-low-choice-with-unreadable-blocks.md) | Validators signed too low a `choice` while their newest blocks could not be read |
 | [bug-lured-into-a-slow-snapshot.md](bug-lured-into-a-slow-snapshot.md) | One liar could stop the chain for minutes, by luring a validator into a slow snapshot |
 | [bug-one-batch-is-overfull.md](bug-one-batch-is-overfull.md) | One liar's legal batch made every honest block overfull, and stopped the chain |

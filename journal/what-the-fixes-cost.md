@@ -68,6 +68,7 @@ What clients sign is unchanged, all that they verified still holds, and genesis 
 | The rolling restart's last step | Waited for `voting` | Also for `lane_open`, which takes 4 s more |
 | Headers | Pruned with their blocks | Kept for good: 52 MB a day |
 | A leader's bound, on disks slower than about 20 ms a sync | Seven of the validator's own syncs | Up to 32 of the quorum's |
+| A validator whose journal has made no sync for 5 s, after one of 250 ms or more | | Syncs the copy of its last vote, to time the disk |
 | A leader | | Builds on at most one block that is not finalized |
 | Wrong `accounts.balances`, with no snapshot | The node exited | It waits for a peer's snapshot, and says so |
 | A statement with `until_height` | Claimed every block of the index | Claims none beyond that height |

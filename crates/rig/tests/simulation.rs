@@ -113,8 +113,7 @@ fn run_known_bug(name: &str, seeds: impl Iterator<Item = u64> + Send) {
 }
 
 #[test]
-#[should_panic(expected = "did not vouch for a new block")]
-fn known_bug_the_chain_goes_on_within_a_minute_after_a_spell_of_slow_disks() {
+fn the_chain_goes_on_within_a_minute_after_a_spell_of_slow_disks() {
     run_known_bug("long-bound-after-slow-disks", std::iter::once(9_400_972));
 }
 

@@ -75,13 +75,17 @@ impl Bound {
 }
 
 /// The last few times that something took.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Delay(VecDeque<Duration>);
 
 impl Delay {
     pub fn record(&mut self, took: Duration) {
         self.0.push_front(took);
         self.0.truncate(DELAY_SAMPLES);
+    }
+
+    pub fn longest(&self) -> Duration {
+        self.0.iter().max().copied().unwrap_or_default()
     }
 
     /// Zero until there is a sample.

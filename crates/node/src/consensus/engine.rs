@@ -105,9 +105,12 @@ impl Consensus {
         let votes = filter.screen(host, spec, lanes.view(), votes);
         let votes = channel(&self.peers, Channel::Votes, votes);
         let (storage, sent) = (context.child("last_vote"), votes.0.last_sent.clone());
-        host.spawn("last_vote", Journal::keep_last_vote(storage, host.clone(), sent));
-        let oversight = self.oversight.clone();
         let (syncs, waits) = (self.freshness.sync.clone(), self.voter.standing.disk_waits.clone());
+        host.spawn(
+            "last_vote",
+            Journal::keep_last_vote(storage, host.clone(), sent, syncs.clone()),
+        );
+        let oversight = self.oversight.clone();
         let context = Reclocked::with_few_files(context, syncs, waits).with_alarm(
             host.clone(),
             VOTER_LABEL,

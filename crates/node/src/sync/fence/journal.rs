@@ -15,7 +15,7 @@ use commonware_cryptography::certificate::Verifier;
 use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
 use commonware_storage::journal::{self, segmented::variable};
 use tollway_core::{
-    leaders::TermLength,
+    leaders::{Delay, TermLength},
     sync::{Kind, Signed, VoteLog},
 };
 use tollway_protocol::{ChainSpec, EngineFinalization, Hash};
@@ -28,7 +28,7 @@ use crate::{
     Host, Runtime, Watch,
     disk::{Cache, DiskError, File, is_damage, names, partition, read_small, remove, stop},
     disk_waits::DiskWaits,
-    limits::{JOURNAL_BUFFER_BYTES, LAST_VOTE_BYTES_MAX},
+    limits::{JOURNAL_BUFFER_BYTES, LAST_VOTE_BYTES_MAX, SYNC_RETIMED_AFTER, SYNC_RETIMED_FROM},
     p2p::PeerId,
     reclocked::Reclocked,
 };
@@ -158,18 +158,40 @@ impl Journal {
     /// itself: one that is old or torn proves nothing, and does no harm.
     ///
     /// The first vote also removes the mark of an unused key.
-    pub async fn keep_last_vote(context: impl Runtime, host: Host, sent: Watch<Option<Bytes>>) {
+    ///
+    /// While `syncs` has a slow one and gets no more, the copy is written again and synced, to time the disk.
+    /// Otherwise a chain that stands still would keep the long timeouts of a slow spell that is over.
+    pub async fn keep_last_vote(
+        context: impl Runtime,
+        host: Host,
+        sent: Watch<Option<Bytes>>,
+        syncs: Watch<Delay>,
+    ) {
         let disk = partition(context.child("copy"), LAST_VOTE_PARTITION);
         let copy = async {
             let (file, _) = disk.open(LAST_VOTE_NAME).await?;
             let copy_next = async || {
                 sent.until(Option::is_some).await;
-                file.write(0, sent.update(Option::take).into_iter().collect(), Cache::Keep).await
+                let vote = Vec::from_iter(sent.update(Option::take));
+                file.write(0, vote.clone(), Cache::Keep).await.map(|()| vote)
             };
-            copy_next().await?;
+            let mut vote = copy_next().await?;
             UnusedKey::remove(&context).await?;
             loop {
-                copy_next().await?;
+                while syncs.read(Delay::longest) >= SYNC_RETIMED_FROM {
+                    let (timed, since) = (syncs.get(), host.clock());
+                    while let Some(left) = SYNC_RETIMED_AFTER.checked_sub(host.since(since))
+                        && host.timeout(left, sent.until(Option::is_some)).await.is_some()
+                    {
+                        vote = copy_next().await?;
+                    }
+                    if syncs.get() == timed {
+                        let started = host.clock();
+                        file.write_durably(0, vote.concat().into()).await?;
+                        syncs.update(|syncs| syncs.record(host.since(started)));
+                    }
+                }
+                vote = copy_next().await?;
             }
         };
         let Err::<Infallible, DiskError>(error) = copy.await;

@@ -246,7 +246,8 @@ fn the_first_vote_ends_the_mark_of_an_unused_key() {
         bed.context().open(UnusedKey::PARTITION, &mark.name()).await.unwrap();
         assert!(!bed.journal().await.votes.0.is_empty());
         let sent = Watch::new(Some(Vote::<_, sha256::Digest>::Nullify(bed.nullify(0, 1)).encode()));
-        let copying = Journal::keep_last_vote(bed.context(), bed.host.clone(), sent);
+        let copying =
+            Journal::keep_last_vote(bed.context(), bed.host.clone(), sent, Watch::default());
         bed.host.timeout(Duration::from_secs(1), copying).await;
         assert!(bed.journal().await.votes.0.is_empty());
     });
