@@ -116,7 +116,8 @@ async fn a_payment_with_the_wrong_key_is_proved_unpaid_once_it_has_expired() {
         async || tollway(root, resolve).output().unwrap().status.code() == Some(REFUSED);
     eventually("it is proved unpaid", async || is_refused().await.then_some(())).await;
     let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let nodes = format!("http://{},{}", silent.local_addr().unwrap(), network.folder().api(0));
+    let others = [1, 2, 3].map(|node| network.folder().api(node)).join(",");
+    let nodes = format!("http://{},{others}", silent.local_addr().unwrap());
     exit_with(root, &format!("{resolve} --timeout 15s --node {nodes}"), REFUSED, "expired unpaid");
 
     // With a damaged amount it may be a payment that was made.
