@@ -6,8 +6,8 @@ An independent tester saw it by reading, and its test showed it. It broke C5.
 
 **Cause.** The example parses each line by itself, so that one faulty row does not stop the others.
 
-**Fix.** The lines from the first that leaves a quoted field open to the last that could close one are reported as faulty, and not charged. The first version paired quotes, and a second tester put it out of step with one in the middle of a field.
+**Fix.** The lines from the first that leaves a quoted field open to the last that could close one are reported as faulty, and not charged. The first version paired quotes, and two more testers put it out of step with one in the middle of a field.
 
-**Cost.** Two such fields hold back the sound rows between them, until they are mended. A quote that is not closed yet is taken for a stray one, so such a field must not be half written when the example runs.
+**Cost.** Two such fields hold back the sound rows between them, until they are mended. A field that is never closed holds back all later rows. Each such line is reported, and the example exits with 1.
 
 **Test.** `test_a_line_within_a_quoted_field_is_not_taken_for_a_fare`.

@@ -73,19 +73,23 @@ def lines_so_far(file: Iterable[bytes]) -> Iterator[bytes]:
             return
 
 
-def opens_a_field(line: bytes) -> bool:
-    """Whether it ends within a quoted field."""
-    rows = csv.reader([line.decode(errors="replace"), ""])
+def row_length(lines: Iterable[bytes]) -> int:
+    """How many of these lines the first row takes."""
+    rows = csv.reader(line.decode(errors="replace") for line in lines)
     with contextlib.suppress(csv.Error):
         next(rows)
-    return rows.line_num > 1
+    return rows.line_num
 
 
 def quoted_lines(lines: list[bytes]) -> range:
     """The indexes of those that may be in a quoted field of several lines, and pass for fares."""
-    odd = [index for index, line in enumerate(lines) if line.count(b'"') % 2]
-    opening = [index for index, line in enumerate(lines) if b'"' in line and opens_a_field(line)]
-    return range(opening[0], max(odd + opening) + 1) if opening else range(0)
+    quoting = [index for index, line in enumerate(lines) if b'"' in line]
+    opening = [index for index in quoting if row_length([lines[index], b""]) > 1]
+    if not opening:
+        return range(0)
+    ends = [index + row_length(lines[index:]) for index in opening]
+    odd = [index + 1 for index in quoting if lines[index].count(b'"') % 2]
+    return range(opening[0], max(ends + odd))
 
 
 def store_taps(database: sqlite3.Connection, taps: Path) -> Iterator[str]:

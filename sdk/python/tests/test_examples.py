@@ -137,9 +137,10 @@ def test_the_rest_of_a_half_written_line_is_not_taken_for_a_fare(tmp_path: Path)
         assert database.execute("SELECT tap FROM fares").fetchall() == [("station-12",)]
 
 
-def test_a_line_within_a_quoted_field_is_not_taken_for_a_fare(tmp_path: Path) -> None:
+@pytest.mark.parametrize("end", ['c",30,250', 'c",30,250"'])
+def test_a_line_within_a_quoted_field_is_not_taken_for_a_fare(tmp_path: Path, end: str) -> None:
     example, taps = runpy.run_path(str(EXAMPLES / "fares.py")), tmp_path / "taps.csv"
-    taps.write_text('tap,rider,amount\n5",2,5\n"a\nb,31,900\nc",30,250\n"d",32,250\n')
+    taps.write_text(f'tap,rider,amount\n5",2,5\n"a\nb,31,900\n{end}\n"d",32,250\n')
     with closing(sqlite3.connect(":memory:")) as database:
         database.execute(example["SCHEMA"])
         faults = list(example["store_taps"](database, taps))

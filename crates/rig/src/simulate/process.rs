@@ -37,6 +37,8 @@ pub struct Ailments {
     pub clock_ahead_ms: i64,
     pub execution_delay: Duration,
     pub sync_delay: Duration,
+    /// For the syncs that a new file takes.
+    pub creation_delay: Duration,
 }
 
 /// A crash that waits for a bad moment, which one at a random time would seldom hit.
@@ -132,6 +134,10 @@ impl Process {
 
     pub fn access_time(&self) -> Duration {
         self.about(100)
+    }
+
+    pub fn creation_delay(&self) -> Duration {
+        self.ailments.lock().creation_delay
     }
 
     pub fn sync_time(&self) -> Duration {

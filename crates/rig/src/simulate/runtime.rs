@@ -147,6 +147,9 @@ impl Storage for Context {
         let open = || process.disk.lock().open((partition.into(), name.into()));
         let (file, _token) = process.change_disk(open).await?;
         let length = file.lock().cached.len() as u64;
+        if length == 0 && !process.creation_delay().is_zero() {
+            process.true_clock.sleep(process.creation_delay()).await;
+        }
         Ok((OpenFile { process, file, _token }, length, *versions.end()))
     }
 

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use commonware_runtime::{Runner, deterministic};
+use parking_lot::Mutex;
 use tollway_node::Tip;
 use tollway_protocol::{Height, Rules, encode};
 
@@ -51,7 +52,14 @@ fn commits_that_a_slow_node_publishes_together_outlive_a_power_cut() {
             world.machines[slow].ailments.lock().sync_delay = Duration::from_secs(1);
             let node = scene.gateway(slow).node;
             let stored = || *node.store.history().expect("it has blocks").end();
-            let is_within_group = |tip: &Tip| stored() > tip.ordered.height.next();
+            // As the last of a group is published, the store may show the next, which is not synced yet.
+            let earlier = Mutex::new(None);
+            let is_within_group = |tip: &Tip| {
+                let (height, stored) = (tip.ordered.height, stored());
+                let before = earlier.lock().replace((height, stored));
+                before.is_some_and(|(lower, top)| lower < height && top == stored)
+                    && stored > height.next()
+            };
             let is_due = |tip: &Arc<Tip>| {
                 assert!(tip.ordered.height < Height(100), "seed {seed}: it made no group");
                 tip.ordered.height >= Height(from) && is_within_group(tip)

@@ -336,3 +336,24 @@ fn known_bug_payments_go_on_while_a_liar_never_notarizes_and_an_honest_disk_is_v
         assert_payments_go_on_once_a_needed_disk_is_slow(scene).await;
     });
 }
+
+/// See `journal/bug-partly-slow-syncs-stop-the-chain.md`.
+#[test]
+#[should_panic(expected = "the chain stands still")]
+fn known_bug_blocks_go_on_while_only_new_files_are_slow() {
+    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+        world.sleep(seconds(5)).await;
+        for machine in &world.machines {
+            machine.ailments.lock().creation_delay = seconds(2);
+        }
+        let mut heights = Vec::new();
+        for _ in 0..3 {
+            world.sleep(seconds(60)).await;
+            heights.push(scene.height(0));
+        }
+        assert!(
+            heights.is_sorted_by(|low, high| low < high),
+            "the chain stands still: {heights:?}"
+        );
+    });
+}
