@@ -196,6 +196,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-outage-prunes-history.md](bug-outage-prunes-history.md) | After an outage longer than the retention, all earlier blocks were pruned at once |
 | [bug-overloaded-alert.md](bug-overloaded-alert.md) | The `Overloaded` alert missed the HTTP server's refusals |
 | [bug-overwritten-block-log.md](bug-overwritten-block-log.md) | A node whose block log was all overwritten stopped at every start |
+| [bug-partly-slow-syncs-stop-the-chain.md](bug-partly-slow-syncs-stop-the-chain.md) | Disks that were slow only at making files stopped the chain |
 | [bug-paused-pay-overwrites.md](bug-paused-pay-overwrites.md) | A paused `pay` overwrote a later payment under the same name |
 | [bug-pay-exit-codes.md](bug-pay-exit-codes.md) | `pay` said "failed" of a payment that it made |
 | [bug-pay-on-slow-blocks.md](bug-pay-on-slow-blocks.md) | `pay` could not pay where blocks were over 5 s apart |

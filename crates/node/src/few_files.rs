@@ -8,7 +8,7 @@
 //! It also times the journal's syncs, since those are made even while no view gets anywhere, and shows
 //! which changes to the disk have yet to end.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use commonware_runtime::{
     Blob, BlobVersion, Clock, Error, Handle, IoBufs, IoBufsMut, ReadOptions, Storage, WriteOptions,
@@ -16,7 +16,11 @@ use commonware_runtime::{
 use tokio::sync::{Mutex, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
 use tollway_core::leaders::Delay;
 
-use crate::{Watch, disk_waits::DiskWaits, limits::JOURNAL_OPEN_FILES_MAX};
+use crate::{
+    Watch,
+    disk_waits::DiskWaits,
+    limits::{JOURNAL_OPEN_FILES_MAX, SLOW_CREATION},
+};
 
 pub struct FewFiles<S> {
     storage: Arc<S>,
@@ -25,6 +29,8 @@ pub struct FewFiles<S> {
     /// Held while any other file is open.
     turn: Arc<Mutex<()>>,
     syncs: Watch<Delay>,
+    /// How long the last two new files took to make.
+    creations: Watch<[Duration; 2]>,
     waits: DiskWaits,
 }
 
@@ -47,18 +53,26 @@ struct InUse<B> {
 impl<S> FewFiles<S> {
     pub fn new(storage: S, syncs: Watch<Delay>, waits: DiskWaits) -> Self {
         let places = Arc::new(Semaphore::new(JOURNAL_OPEN_FILES_MAX));
-        Self { storage: Arc::new(storage), places, turn: Arc::default(), syncs, waits }
+        Self {
+            storage: Arc::new(storage),
+            places,
+            turn: Arc::default(),
+            syncs,
+            creations: Watch::default(),
+            waits,
+        }
     }
 }
 
 impl<S> Clone for FewFiles<S> {
     fn clone(&self) -> Self {
-        let Self { storage, places, turn, syncs, waits } = self;
+        let Self { storage, places, turn, syncs, creations, waits } = self;
         Self {
             storage: storage.clone(),
             places: places.clone(),
             turn: turn.clone(),
             syncs: syncs.clone(),
+            creations: creations.clone(),
             waits: waits.clone(),
         }
     }
@@ -74,8 +88,13 @@ impl<S: Storage + Clock> Storage for FewFiles<S> {
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(File<S>, u64, BlobVersion), Error> {
         let _turn = self.turn.lock().await;
+        let started = self.storage.current();
         let (blob, length, version) =
             self.waits.during(self.storage.open_versioned(partition, name, versions)).await?;
+        if length == 0 {
+            let took = self.storage.current().duration_since(started).unwrap_or_default();
+            self.creations.update(|last| *last = [took, last[0]]);
+        }
         let state = match self.places.clone().try_acquire_owned() {
             Ok(_place) => State::Open { blob: Arc::new(blob), _place },
             Err(_) => State::Closed { partition: partition.into(), name: name.into(), version },
@@ -94,10 +113,13 @@ impl<S: Storage + Clock> Storage for FewFiles<S> {
 
 impl<S: Storage + Clock> File<S> {
     async fn timed(&self, sync: impl Future<Output = Result<(), Error>>) -> Result<(), Error> {
-        let FewFiles { storage: clock, syncs, .. } = &self.files;
+        let FewFiles { storage: clock, syncs, creations, .. } = &self.files;
         let started = clock.current();
         sync.await?;
         let took = clock.current().duration_since(started).unwrap_or_default();
+        // Each view makes a file, which takes two syncs. A disk can be slow at those alone.
+        let creation = creations.read(|&[last, earlier]| last.min(earlier));
+        let took = if creation >= SLOW_CREATION { took.max(creation / 2) } else { took };
         syncs.update(|syncs| syncs.record(took));
         Ok(())
     }

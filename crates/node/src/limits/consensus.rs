@@ -55,3 +55,6 @@ pub const UPDATES_QUEUED: usize = 64;
 
 /// No saved proof of a fork or of conflicting votes is longer.
 pub const ACCUSATION_BYTES_MAX: usize = 4096;
+
+/// New files of the journal that take this long, twice in a row, count towards the time of a sync.
+pub const SLOW_CREATION: Duration = Duration::from_millis(250);

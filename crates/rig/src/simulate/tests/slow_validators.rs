@@ -339,8 +339,7 @@ fn known_bug_payments_go_on_while_a_liar_never_notarizes_and_an_honest_disk_is_v
 
 /// See `journal/bug-partly-slow-syncs-stop-the-chain.md`.
 #[test]
-#[should_panic(expected = "the chain stands still")]
-fn known_bug_blocks_go_on_while_only_new_files_are_slow() {
+fn blocks_go_on_while_only_new_files_are_slow() {
     Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
         world.sleep(seconds(5)).await;
         for machine in &world.machines {
