@@ -309,6 +309,6 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `the_recipe_for_mending_files_from_a_backup_cuts_none_short…` | Ran a script of the guide | Deleted | [The script was unsafe, and is gone](bug-restore-mends-nothing.md) | Accepted. It only ran the guide's script, which is gone. No test covers mending from a backup from end to end. |
 | `blackbox/check.py`: a status of `unknown` or `pending` | Looked the transfer up by its bytes | By its sender, id and expiry, as the request does | It could not judge reports about miscopied transfers, and so missed a doctored record | Accepted, as stricter. |
 | The helper `statement` in `crates/cli/tests/operating/history.rs` | Every page claims the blocks from 1 to the height | The pages' claims join up over those blocks | [A page claims only its own blocks](bug-statement-pages-claim-missing-lines.md) | Accepted. The first must still start at block 1, and the last reach the height. |
-| `commits_that_a_slow_node_publishes_together_outlive_a_power_cut` | Cut the power once the store was two blocks ahead of a published one | The store must also have been that far at the block published before. The assertions and seeds are the same | After a change of schedule it cut between two groups, and asked for a header that no client had been shown | Not yet checked. |
+| `commits_that_a_slow_node_publishes_together_outlive_a_power_cut` | Cut the power once the store was two blocks ahead of a published one | The store must also have been that far at the block published before. The assertions and seeds are the same | After a change of schedule it cut between two groups, and asked for the header of a block that was not yet published | Accepted, as at least as strict. It caught five planted faults in the group's sync, with every seed with which the old one did. |
 | `filled` in `blackbox/nemesis.py` | Read the claim of account 0's newest line | Reads that of an account with no lines | The same | Accepted. Its one page claims the whole run, and is refused at a hole. |
 | `known_bug_light_clients_are_served_promptly_under_overload_with_k_0` | Expected to fail | Must pass, without its prefix. Its plan moved to `past-failures` | [The bug is fixed in most seeds](bug-light-clients-wait-with-k-0.md) | Accepted. The plan, the 24 seeds and the bound are the same. The margin is thin, so a change of schedule may tip one over. |

@@ -71,6 +71,7 @@ What clients sign is unchanged, all that they verified still holds, and genesis 
 | A validator whose journal has made no sync for 5 s, after one of 250 ms or more | | Syncs the copy of its last vote, to time the disk |
 | A leader | | Builds on at most one block that is not finalized |
 | Wrong `accounts.balances`, with no snapshot | The node exited | It waits for a peer's snapshot, and says so |
+| A disk that is slow only at making files | Counted as quick | Counts as slow, which lengthens the leaders' bound |
 | A statement with `until_height` | Claimed every block of the index | Claims none beyond that height |
 | One page of a longer statement | Claimed every block of the index | Claims those from its `height` to its `next` |
 | Clients' threads | | Have the priority of execution, so the API answers more slowly on full cores |

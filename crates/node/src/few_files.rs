@@ -117,9 +117,9 @@ impl<S: Storage + Clock> File<S> {
         let started = clock.current();
         sync.await?;
         let took = clock.current().duration_since(started).unwrap_or_default();
-        // Each view makes a file, which takes two syncs. A disk can be slow at those alone.
+        // Each view makes a file, which takes three syncs. A disk can be slow at those alone.
         let creation = creations.read(|&[last, earlier]| last.min(earlier));
-        let took = if creation >= SLOW_CREATION { took.max(creation / 2) } else { took };
+        let took = if creation >= SLOW_CREATION { took.max(creation / 3) } else { took };
         syncs.update(|syncs| syncs.record(took));
         Ok(())
     }

@@ -13,7 +13,6 @@ It exits with 1 if a line is faulty or a fare is still open. Run it again for th
 
 import argparse
 import asyncio
-import contextlib
 import csv
 import sqlite3
 import sys
@@ -73,11 +72,13 @@ def lines_so_far(file: Iterable[bytes]) -> Iterator[bytes]:
             return
 
 
-def row_length(lines: Iterable[bytes]) -> int:
-    """How many of these lines the first row takes."""
+def row_length(lines: list[bytes]) -> int:
+    """How many of these lines the first row takes. All of them, if that cannot be told."""
     rows = csv.reader(line.decode(errors="replace") for line in lines)
-    with contextlib.suppress(csv.Error):
+    try:
         next(rows)
+    except csv.Error:
+        return len(lines)
     return rows.line_num
 
 
@@ -97,11 +98,11 @@ def store_taps(database: sqlite3.Connection, taps: Path) -> Iterator[str]:
     with database, taps.open("rb") as file:
         heading, *lines = [*lines_so_far(file), b""]
         columns = next(csv.reader([heading.decode("utf-8-sig")]), [])
-        quoted = quoted_lines(lines)
+        quoted = quoted_lines([heading, *lines])
         for number, line in enumerate(lines, start=2):
             if not line.strip():
                 continue
-            if number - 2 in quoted:
+            if number - 1 in quoted:
                 yield f"line {number} is not charged: it may be part of a quoted field"
                 continue
             try:

@@ -148,6 +148,18 @@ def test_a_line_within_a_quoted_field_is_not_taken_for_a_fare(tmp_path: Path, en
         assert len(faults) == 3
 
 
+@pytest.mark.parametrize(
+    "start", ['tap,rider,amount,"note', 'tap,rider,amount,note\na,1,2,x\r"a'], ids=["heading", "cr"]
+)
+def test_nor_is_one_whose_field_opens_in_an_odd_place(tmp_path: Path, start: str) -> None:
+    example, taps = runpy.run_path(str(EXAMPLES / "fares.py")), tmp_path / "taps.csv"
+    taps.write_bytes(f'{start}\nb,31,900,x\nend"\n'.encode())
+    with closing(sqlite3.connect(":memory:")) as database:
+        database.execute(example["SCHEMA"])
+        assert list(example["store_taps"](database, taps))
+        assert database.execute("SELECT tap FROM fares").fetchall() == []
+
+
 async def test_a_faulty_line_is_charged_only_once_it_is_mended(
     folder: Folder, tmp_path: Path
 ) -> None:

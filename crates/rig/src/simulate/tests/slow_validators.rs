@@ -337,13 +337,23 @@ fn known_bug_payments_go_on_while_a_liar_never_notarizes_and_an_honest_disk_is_v
     });
 }
 
-/// See `journal/bug-partly-slow-syncs-stop-the-chain.md`.
 #[test]
 fn blocks_go_on_while_only_new_files_are_slow() {
+    go_on_while_new_files_take(seconds(2));
+}
+
+/// See `journal/bug-partly-slow-syncs-stop-the-chain.md`.
+#[test]
+#[should_panic(expected = "the chain stands still")]
+fn known_bug_blocks_go_on_while_only_new_files_are_very_slow() {
+    go_on_while_new_files_take(seconds(9));
+}
+
+fn go_on_while_new_files_take(delay: Duration) {
     Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
         world.sleep(seconds(5)).await;
         for machine in &world.machines {
-            machine.ailments.lock().creation_delay = seconds(2);
+            machine.ailments.lock().creation_delay = delay;
         }
         let mut heights = Vec::new();
         for _ in 0..3 {
