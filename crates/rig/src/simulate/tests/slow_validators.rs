@@ -346,7 +346,7 @@ fn blocks_go_on_while_only_new_files_are_slow() {
 #[test]
 #[should_panic(expected = "the chain stands still")]
 fn known_bug_blocks_go_on_while_only_new_files_are_very_slow() {
-    go_on_while_new_files_take(seconds(9));
+    go_on_while_new_files_take(seconds(12));
 }
 
 fn go_on_while_new_files_take(delay: Duration) {
