@@ -58,6 +58,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [waiting.md](waiting.md) | A bound on commit gaps and waits under attack, and what it must assume |
 | [changed-tests.md](changed-tests.md) | Every test that was deleted or made easier to pass, and whether it is back |
 | [changed-tests-by-file.md](changed-tests-by-file.md) | That list, checked against the tests themselves |
+| [mended-tests-and-leads.md](mended-tests-and-leads.md) | Tests that hid bugs, and reviewers' leads |
 | [liars.md](liars.md) | Lying validators, and fuzzing |
 | [load-tool.md](load-tool.md) | A load that stays out of its own figures |
 | [seed-13.md](seed-13.md) | Repeating an old failure on the code of its time |
