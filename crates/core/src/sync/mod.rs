@@ -5,6 +5,7 @@
 
 mod catch_up;
 mod choice;
+mod condition;
 mod conflict;
 mod fence;
 mod floor;
@@ -17,6 +18,7 @@ mod votes;
 pub use self::{
     catch_up::{CatchUp, is_snapshot_due},
     choice::Choice,
+    condition::{Activity, Condition},
     conflict::Conflict,
     fence::{BLANK_TERMS, Fence, FenceAction, FenceEvent, PeerStatus},
     floor::Floor,

@@ -12,19 +12,19 @@ use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::Semaphore;
 use tollway_core::{
     chain::{
-        Event, ValidBlock,
+        Event,
         ancestry::{Ancestry, finality},
     },
     leaders::Delay,
     sync::{CatchUp, Join},
 };
-use tollway_ledger::{GenesisKeys, LiveIds, State};
-use tollway_protocol::{Amount, EngineFinalization, Finality, Finalization, Header, Height};
+use tollway_ledger::{GenesisKeys, State};
+use tollway_protocol::{Amount, EngineFinalization, Finality, Header, Height};
 
-use super::{BlockSource, Finalizations, Snapshots, snapshots::Fetch, source::Missing};
+use super::{BlockSource, Committer, Finalizations, Snapshots, snapshots::Fetch, source::Missing};
 use crate::{
-    Host, Priority, Watch, chain::ChainHandle, disk_waits::DiskWaits, limits, metrics::Metrics,
-    p2p::Urgency, watch::or_never,
+    Host, Priority, Watch, chain::ChainHandle, limits, metrics::Metrics, p2p::Urgency,
+    watch::or_never,
 };
 
 const NO_STATE: &str = "accounts.balances is not the file that genesis was made from: waiting for a \
@@ -34,7 +34,7 @@ pub struct Syncer {
     pub source: BlockSource,
     pub snapshots: Snapshots,
     pub finalized: Finalizations,
-    pub live_ids: Arc<LiveIds>,
+    pub committer: Committer,
     pub catch_up: CatchUp,
     pub genesis_keys: GenesisKeys,
     pub genesis_balances: Bytes,
@@ -42,21 +42,11 @@ pub struct Syncer {
     pub is_behind: Watch<bool>,
     /// How long it has lately taken to get the latest header while recovering.
     pub round_trip: Watch<Delay>,
-    pub disk_waits: DiskWaits,
     pub metrics: Metrics,
-    pub position: Position,
+    /// The view of the last finalization that the chain has reached since it was cleared.
+    pub view: u64,
     /// It runs beside catching up by blocks, and whichever gets ahead is used.
     pub fetch: Option<Fetch>,
-}
-
-#[derive(Default)]
-pub struct Position {
-    /// The highest block whose ids are in the live ids. They outlast any state.
-    ids_height: Height,
-    /// The settled state that a cleared chain starts from, until its block is reached.
-    start: Option<State>,
-    /// The view of the last finalization that the chain has reached since it was cleared.
-    view: u64,
 }
 
 impl Syncer {
@@ -77,12 +67,12 @@ impl Syncer {
                     self.repair(evidence).await;
                     continue;
                 },
-                target = finalized.after(self.position.view) => target,
+                target = finalized.after(self.view) => target,
             };
             if let Err(Missing) = self.advance(target).await {
-                tracing::warn!(after = %self.height(), "no peer supplied blocks that follow");
+                tracing::warn!(after = %self.committer.height(), "no peer supplied blocks that follow");
                 host.sleep(limits::CATCH_UP_RETRY).await;
-                self.fetch_snapshot(self.height()).await;
+                self.fetch_snapshot(self.committer.height()).await;
             }
         }
     }
@@ -93,14 +83,14 @@ impl Syncer {
         if !self.source.chain.snapshot().is_current() {
             self.round_trip.update(|delay| delay.record(self.source.host.since(asked_at)));
         }
-        let (from, top) = (self.height(), ancestry[0].0.clone());
+        let (from, top) = (self.committer.height(), ancestry[0].0.clone());
         self.is_behind.set(top.height.above(from) > limits::CATCH_UP_BLOCKS_AHEAD as u64);
         // A healthy node is one block behind, and skips nothing. One that is far behind tries a
         // snapshot before it fetches any headers, and again once they show how much there is to execute.
         if self.skip_ahead(from, &top, 0).await {
             return Ok(());
         }
-        if top.height > from || self.position.start.is_some() {
+        if top.height > from || self.committer.is_starting() {
             let traced = select! {
                 traced = self.trace(&mut ancestry) => Some(traced),
                 () = or_never(self.fetch.as_ref().map(Fetch::until_fetched)) => None,
@@ -122,7 +112,7 @@ impl Syncer {
         if view > top.view {
             self.source.chain.apply(Event::Repeated(top.height, view)).await;
         }
-        self.position.view = view;
+        self.view = view;
         if self.source.chain.snapshot().is_current() {
             self.fetch = None;
         }
@@ -133,22 +123,10 @@ impl Syncer {
         Ok(())
     }
 
-    /// The height after which blocks have to be executed.
-    fn height(&self) -> Height {
-        let ordered = || Some(self.source.chain.snapshot().ordered()?.height);
-        self.position.start.as_ref().map(State::height).or_else(ordered).unwrap_or_default()
-    }
-
     /// Extends `ancestry` down over every block that is needed: to execute it, to start from it, or
     /// because a transfer in it may not have expired.
     async fn trace(&self, ancestry: &mut Ancestry) -> Result<(), Missing> {
-        let Position { ids_height, start, .. } = &self.position;
-        let lowest = if start.is_some() { self.height() } else { self.height().next() };
-        let live_from = ancestry[0].0.time.minus(self.source.spec.rules().lifetime_max());
-        let is_enough = |header: &Header| {
-            header.height <= lowest
-                && (header.height <= ids_height.next() || header.time < live_from)
-        };
+        let is_enough = self.committer.reaches_down_to(&ancestry[0].0);
         loop {
             if let Some(last) = ancestry.iter().position(|(header, _)| is_enough(header)) {
                 ancestry.truncate(last + 1);
@@ -181,12 +159,12 @@ impl Syncer {
         while let Some(group) = groups.next().await {
             let saved = group.iter().take_while(|(_, valid)| valid.is_some());
             let saved = Vec::from_iter(saved.map(|&(index, _)| &ancestry[index]));
-            let is_synced = self.sync_group(&saved).await;
+            let is_synced = self.committer.sync_group(&saved).await;
             for (index, valid) in group {
                 let (valid, finalization) = (valid.ok_or(Missing)?, ancestry[index].1.clone());
                 let (chain, height) = (&source.chain, valid.block.height());
                 let finality = finality(&ancestry[..=index]);
-                self.commit_one(valid, finality, finalization, is_synced).await;
+                self.committer.commit(valid, finality, finalization, is_synced).await;
 
                 if !chain.snapshot().is_current() {
                     let activity = format!("catching up: block {height} of {top}");
@@ -197,7 +175,7 @@ impl Syncer {
                 if chain.snapshot().divergence().is_some() {
                     return Ok(ControlFlow::Continue(()));
                 }
-                if self.take_snapshot(self.height()).await {
+                if self.take_snapshot(self.committer.height()).await {
                     return Ok(ControlFlow::Break(()));
                 }
             }
@@ -214,50 +192,6 @@ impl Syncer {
         let largest = ancestry.iter().fold(1, |most, (header, _)| most.max(header.transfers));
         (limits::CATCH_UP_GROUP_TRANSFERS / largest as usize)
             .clamp(limits::CATCH_UP_BLOCKS_AHEAD, limits::CATCH_UP_GROUP_BLOCKS)
-    }
-
-    /// Makes the commits of several saved blocks, the lowest first, durable together. False for a
-    /// single one, which is left to [`Self::commit_one`].
-    async fn sync_group(&self, group: &[&(Header, Option<Finalization>)]) -> bool {
-        let [_, .., (last, _)] = group else { return false };
-        let BlockSource { store, conflicts, .. } = &self.source;
-        for (header, own) in group {
-            store.commit(header, own.clone()).await;
-        }
-        self.disk_waits.during(conflicts.lineage.sync_commit(last)).await;
-        true
-    }
-
-    /// The store and the live ids come first, so that whoever hears of the commit finds it in both.
-    async fn commit_one(
-        &mut self,
-        valid: ValidBlock,
-        finality: Finality,
-        own: Option<Finalization>,
-        is_synced: bool,
-    ) {
-        let BlockSource { host, store, chain, conflicts, .. } = &self.source;
-        let Header { height, time, .. } = *valid.block.header();
-        if height > self.position.ids_height.next() {
-            // The skipped blocks are earlier than this one.
-            self.live_ids.skip_until(time.plus(self.source.spec.rules().lifetime_max()));
-        }
-        if height > self.position.ids_height {
-            let (live_ids, summary) = (self.live_ids.clone(), valid.summary.clone());
-            host.compute(Priority::Vote, move || live_ids.commit(&summary, time)).await;
-            self.position.ids_height = height;
-        }
-        store.commit(valid.block.header(), own).await;
-        // Clients get certificates next. A node that is catching up copies what others have synced.
-        if !is_synced && chain.snapshot().is_current() {
-            self.disk_waits.during(conflicts.lineage.sync_commit(valid.block.header())).await;
-        }
-        if self.position.start.is_some() || height > self.height() {
-            chain.apply(Event::Finalized(valid.clone(), finality.clone())).await;
-        }
-        if let Some(state) = self.position.start.take_if(|state| state.height() == height) {
-            chain.apply(Event::Start(valid, Some(finality), state)).await;
-        }
     }
 
     async fn skip_ahead(&mut self, from: Height, top: &Header, transfers: u64) -> bool {
@@ -348,16 +282,12 @@ impl Syncer {
     /// Throws away every state, and goes on from `state`, whose root is committed.
     async fn restart_from(&mut self, state: State, carrier: Option<&Finality>) {
         tracing::info!(height = %state.height(), "starting from a settled state");
-        let BlockSource { spec, chain, .. } = &self.source;
+        let spec = &self.source.spec;
         if let Some(Ok(known)) = carrier.map(|c| spec.decode_finalization(&c.finalization)) {
             self.finalized.learn(&known);
         }
-        chain.apply(Event::Reset).await;
-        (self.position.start, self.position.view) = (Some(state), 0);
-        if let Some(state) = self.position.start.take_if(|it| it.height() == Height::GENESIS) {
-            let genesis = ValidBlock::empty(spec.genesis_header());
-            chain.apply(Event::Start(genesis, None, state)).await;
-        }
+        self.view = 0;
+        self.committer.restart_from(state).await;
     }
 
     /// `None` if the first balances are damaged.

@@ -3,6 +3,7 @@
 
 mod catch_up;
 mod choice;
+mod commit;
 mod conflict;
 pub mod fence;
 mod finalized;
@@ -18,8 +19,9 @@ mod source;
 mod surveys;
 mod upkeep;
 
-pub use catch_up::{Position, Syncer};
+pub use catch_up::Syncer;
 pub use choice::{Resumer, stop_if_abandoned};
+pub use commit::Committer;
 pub use conflict::Conflicts;
 pub use fence::{Debut, Debuts, Journal, UnusedKey, Witness};
 pub use finalized::Finalizations;

@@ -1,0 +1,271 @@
+//! Starts a node's parts, and connects them.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tollway_core::{
+    chain::Chain,
+    sync::{CatchUp, Choice},
+};
+use tollway_ledger::{GenesisKeys, LiveIds};
+use tollway_protocol::{ChainSpec, Height, ValidatorSecret};
+
+use super::{Node, ordered_height};
+use crate::{
+    Debut, Host, Leaders, Runtime, Watch,
+    chain::ChainHandle,
+    consensus::{Consensus, Deriver, Oversight, Proposer, Standing, Voter},
+    disk,
+    executor::Executor,
+    lanes::{Fetcher, Lanes},
+    limits,
+    metrics::Metrics,
+    misbehaviour::Recorder,
+    p2p::{Link, Peers},
+    store::Store,
+    sync::{
+        BlockSource, Committer, Conflicts, Debuts, Finalizations, Freshness, FullDisk, Joiner,
+        Journal, Proofs, Resumer, Retention, Server, Snapshots, Surveys, Syncer, Upkeep, Witness,
+        stop_if_abandoned,
+    },
+};
+
+pub struct Setup {
+    pub spec: Arc<ChainSpec>,
+    pub secret: ValidatorSecret,
+    /// The first accounts' keys, which have been compared with genesis.
+    pub genesis_keys: GenesisKeys,
+    /// Their balances, 8 bytes each, little-endian.
+    pub genesis_balances: Bytes,
+    /// How long blocks are kept. `None` keeps them all.
+    pub retention: Option<Duration>,
+    /// Missing blocks below this height are not fetched, whatever the retention.
+    pub first_height: Height,
+    /// How many bytes to try to free before anything is written, if the disk is nearly full.
+    pub room_wanted_bytes: Box<dyn Fn() -> u64 + Send + Sync>,
+    /// The fewest blocks between two snapshots. Nodes that agree on it can share a download.
+    pub snapshot_interval: u64,
+    /// Whether a validator may begin from genesis without [`Node::consent_to_begin`].
+    pub may_begin: bool,
+    /// The chain that the operators chose, if two have ever met.
+    pub choice: Option<Choice>,
+}
+
+/// Starts a node on whatever its storage holds. It catches up, and then votes, by itself.
+///
+/// # Panics
+/// If the link's directory does not list the node.
+pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) -> Node {
+    let spec = setup.spec.clone();
+    let identity = setup.secret.identity.clone();
+    let me = link.directory.peer_with_identity(&identity.public()).expect("a node lists itself");
+    let peers = Peers::start(host.clone(), link, me, &spec);
+    let metrics = Metrics::new(&host);
+
+    let log =
+        Store::load(context.child("store"), host.clone(), spec.clone(), setup.retention).await;
+    let keys = setup.genesis_keys.clone();
+    let snapshots =
+        Snapshots::open(context.child("snapshots"), host.clone(), spec.clone(), keys).await;
+    let retention = Retention::new(log.store.clone(), &setup);
+    let room_wanted_bytes = &*setup.room_wanted_bytes;
+    if room_wanted_bytes() > 0 {
+        let (store, snapshots, retention) = (&log.store, &snapshots, &retention);
+        let disk = FullDisk {
+            host: &host,
+            spec: &spec,
+            peers: &peers,
+            store,
+            snapshots,
+            retention,
+            room_wanted_bytes,
+        };
+        let folder = |name| disk::partition(context.child("full_disk"), name);
+        disk.make_room(folder).await;
+    }
+    let store = log.start().await;
+    if let Some(choice) = setup.choice {
+        let folder = |name| disk::partition(context.child("choice"), name);
+        stop_if_abandoned(choice, &host, &spec, &store, &snapshots, folder).await;
+    }
+    let journal = Journal::inspect(context.child("inspect"), &host, &spec, me).await;
+    let folder = disk::partition(context.child("debuts"), Debut::PARTITION);
+    let debuts = Debuts::open(&host, &spec, &peers, folder).await;
+    if journal.is_marked_unused() {
+        debuts.make_own(&identity).await;
+    }
+
+    let live_ids = Arc::new(LiveIds::default());
+    let chain = Chain::new(*spec.rules(), live_ids.clone());
+    let chain = ChainHandle::start(host.clone(), metrics.clone(), chain);
+    let executor = Executor::start(host.clone(), metrics.clone(), chain.clone());
+    let recorder =
+        Recorder::start(context.child("misbehaviour"), host.clone(), spec.clone(), metrics.clone());
+    let lanes = Lanes::start(
+        host.clone(),
+        spec.clone(),
+        peers.clone(),
+        store.clone(),
+        executor.clone(),
+        metrics.clone(),
+        recorder.clone(),
+    );
+    let fetcher = Fetcher::new(&lanes);
+    let folder = |name| disk::partition(context.child("conflicts"), name);
+    let conflicts =
+        Conflicts::start(folder, &host, &spec, &peers, &store, &chain, setup.choice).await;
+    conflicts.disown_foreign(&snapshots).await;
+    let latest = conflicts.finalized.clone();
+    let finalized = Finalizations { latest, lanes: lanes.clone(), conflicts: conflicts.clone() };
+    let committed = {
+        let (chain, store, conflicts) = (chain.clone(), store.clone(), conflicts.clone());
+        move || (!conflicts.is_halted()).then(|| ordered_height(&chain.snapshot(), &store))
+    };
+    let freshness = Freshness::new(host.clone(), peers.clone(), spec.clone(), committed);
+    let surveys = Surveys {
+        host: host.clone(),
+        peers: peers.clone(),
+        spec: spec.clone(),
+        identity: identity.clone(),
+        freshness: freshness.clone(),
+        waiting: Watch::default(),
+    };
+    let witness = Witness::new(spec.clone(), &journal);
+    // What the disk proves has to be known before this node reports on votes, or asks others to.
+    let proofs = [conflicts.own_finality(Height(u64::MAX)).await, snapshots.newest_finality()];
+    for proof in proofs.iter().flatten().filter(|proof| proof.verify(&spec).is_ok()) {
+        witness.saw(&proof.finalization);
+        spec.decode_finalization(&proof.finalization).iter().for_each(|it| finalized.learn(it));
+    }
+    let signer = spec.vote_signer(&setup.secret);
+    let node = Node {
+        host: host.clone(),
+        spec: spec.clone(),
+        identity,
+        validator: signer.is_some().then_some(me.0),
+        store: store.clone(),
+        retention,
+        live_ids: live_ids.clone(),
+        tip: chain.tip.clone(),
+        stages: metrics.stages.clone(),
+        chain: chain.clone(),
+        peers: peers.clone(),
+        lanes: lanes.clone(),
+        forwards_all: Watch::default(),
+        earlier_view: Watch::default(),
+        leaders: Leaders::new(&spec),
+        oversight: Oversight::default(),
+        standing: Standing::new(host.clone(), chain.clone(), freshness.clone(), store.disk_waits()),
+        freshness: freshness.clone(),
+        surveys: surveys.clone(),
+        finalized: finalized.clone(),
+        witness: witness.clone(),
+        may_begin: Watch::new(setup.may_begin),
+        join: Watch::default(),
+        is_behind: Watch::default(),
+    };
+    let deriver = Deriver::start(
+        host.clone(),
+        spec.clone(),
+        chain.clone(),
+        lanes.clone(),
+        peers.clone(),
+        metrics.clone(),
+    );
+    let voter = Voter {
+        host: host.clone(),
+        spec: spec.clone(),
+        chain: chain.clone(),
+        lanes,
+        deriver: deriver.clone(),
+        fetcher: fetcher.clone(),
+        store: store.clone(),
+        finalized: finalized.clone(),
+        standing: node.standing.clone(),
+        metrics: metrics.clone(),
+    };
+    let source = BlockSource { host: host.clone(), spec, peers, store, fetcher, chain, conflicts };
+
+    let interval = setup.snapshot_interval.max(1);
+    let syncer = Syncer {
+        source: source.clone(),
+        snapshots: snapshots.clone(),
+        finalized: finalized.clone(),
+        committer: Committer::new(source.clone(), live_ids, node.standing.disk_waits.clone()),
+        catch_up: CatchUp::new(interval),
+        genesis_keys: setup.genesis_keys,
+        genesis_balances: setup.genesis_balances,
+        is_behind: node.is_behind.clone(),
+        round_trip: Watch::default(),
+        metrics: metrics.clone(),
+        view: 0,
+        fetch: None,
+    };
+    let resumer = Resumer {
+        source: source.clone(),
+        finalized: finalized.clone(),
+        witness: witness.clone(),
+        signer: signer.clone(),
+        vote: Watch::default(),
+    };
+    let server = Server {
+        source: source.clone(),
+        snapshots: snapshots.clone(),
+        retention: node.retention.clone(),
+        resumer: resumer.clone(),
+        deriver,
+        surveys,
+        debuts: debuts.clone(),
+    };
+    let (retention, refill) = (node.retention.clone(), Watch::default());
+    let upkeep = Upkeep { source: source.clone(), snapshots, retention, refill };
+    host.spawn("serve", server.run(witness.clone(), freshness.clone()));
+    host.spawn("freshness", freshness.clone().run(node.chain.clone()));
+    host.spawn("sync", syncer.run(node.join.clone()));
+    host.spawn("upkeep", upkeep.clone().snapshot_and_prune(interval));
+    host.spawn("backfill", upkeep.clone().backfill());
+    let lineage = source.conflicts.lineage.clone();
+    let BlockSource { spec, peers, store, chain, .. } = source.clone();
+    host.spawn("proofs", Proofs { host: host.clone(), spec, peers, store }.run(chain));
+
+    let consensus = Consensus {
+        proposer: Proposer {
+            voter: voter.clone(),
+            executor,
+            oversight: node.oversight.clone(),
+            me,
+        },
+        voter,
+        peers: node.peers.clone(),
+        freshness: freshness.clone(),
+        witness: witness.clone(),
+        recorder,
+        oversight: node.oversight.clone(),
+    };
+    let engine = context.child("engine");
+    let start_engine = signer.map(|signer| {
+        move |floor, certificates| consensus.start_engine(engine, signer, floor, certificates)
+    });
+    let (may_begin, stage) = (node.may_begin.clone(), node.join.clone());
+    let earlier_view = node.earlier_view.clone();
+    let joiner = Joiner {
+        source,
+        finalized,
+        freshness,
+        witness,
+        debuts,
+        resumer,
+        upkeep,
+        may_begin,
+        stage,
+        is_behind: node.is_behind.clone(),
+        earlier_view,
+    };
+    host.spawn("join", joiner.run(context, journal, start_engine));
+    host.spawn("show_voting", node.clone().show_voting(metrics));
+    if node.validator.is_none() {
+        // A follower is where backups are restored, and it would serve them as soon as this returns.
+        host.timeout(limits::INFORMED_WAIT, lineage.until_one_chain()).await;
+    }
+    node
+}

@@ -1,0 +1,133 @@
+//! What a node says of itself, to clients, peers and metrics. [`Condition`] decides.
+
+use tollway_core::{
+    chain::Chain,
+    leaders::{Ending, Term},
+    sync::{Activity, Condition},
+    voter::Hindrance,
+};
+use tollway_ledger::State;
+use tollway_protocol::{Height, api};
+
+use super::{Node, ordered_height};
+use crate::{limits, metrics::Metrics};
+
+impl Node {
+    /// `pending` is left at 0: only the gateway knows it.
+    pub fn status(&self) -> api::Status {
+        let Self { chain, peers, lanes, .. } = self;
+        let chain = chain.snapshot();
+        let (executed, settled) = (chain.executed().map(State::height), chain.settled_height());
+        let (history, load) = (self.store.history(), lanes.read(|machine, now| machine.load(now)));
+        let ordered = ordered_height(&chain, &self.store);
+        let condition = self.condition(&chain, ordered);
+        let now = self.host.now();
+        let describe = |peer| {
+            let heard = if peer == peers.me() { now } else { peers.last_heard(peer) };
+            api::Peer {
+                validator: peer.0,
+                silent_ms: (heard.0 > 0).then(|| now.since(heard).as_millis() as u64),
+                executed_height: executed
+                    .filter(|_| peer == peers.me())
+                    .or(lanes.read(|machine, _| machine.executed_by(peer))),
+            }
+        };
+        let gaps = self.retention.gaps().into_iter().take(limits::KEPT_RUNS_MAX);
+        let (view, report) = (lanes.view().get(), self.oversight.report.get());
+        let describe_ending = |ending: &Ending| api::Eviction {
+            term: ending.term.0,
+            leader: self.leaders.of_term(ending.term).0,
+            time_ms: now.minus(self.host.since(ending.at)),
+            reason: ending.cause.to_string(),
+        };
+        api::Status {
+            network: self.spec.id(),
+            validator: self.validator,
+            ordered_height: ordered,
+            executed_height: executed.unwrap_or_default(),
+            settled_height: settled.unwrap_or_default(),
+            earliest_height: history.map(|kept| *kept.start()),
+            gaps: gaps.map(Into::into).collect(),
+            voting: condition.is_voting(),
+            activity: self.describe(condition.activity()),
+            conflicting_chain: self.is_halted(),
+            time_ms: now,
+            pending: 0,
+            lane_open: false,
+            backlog: load.own + load.others,
+            budget: load.budget,
+            term: Term::of(view).0,
+            leaders: self.leaders.from(view).take(3).map(|leader| leader.0).collect(),
+            leader_bound_ms: report.bound.map(|bound| bound.as_millis() as u64),
+            evictions: report.endings.iter().map(describe_ending).collect(),
+            peers: peers.validators().map(describe).collect(),
+        }
+    }
+
+    /// `ordered` counts a commit that is in the store and not yet in `chain`.
+    fn condition(&self, chain: &Chain, ordered: Height) -> Condition {
+        let executed = chain.executed().map(State::height).unwrap_or_default();
+        let view = self.finalized.view();
+        Condition {
+            is_validator: self.validator.is_some(),
+            is_halted: self.is_halted(),
+            waits_for_choice: self.waits_for_choice(),
+            waits_to_begin: self.waits_to_begin(),
+            has_lost_votes: self.witness.has_lost_votes(),
+            has_latest_block: view > 0 && chain.ordered_view() >= Some(view),
+            sync: chain.status().clone(),
+            join: self.join.get(),
+            is_behind: self.is_behind.get(),
+            unexecuted_blocks: ordered.above(executed),
+            k: self.spec.rules().k,
+            hindrance: self.standing.hindrance(),
+            is_cut_off: self.standing.is_cut_off(),
+        }
+    }
+
+    fn describe(&self, activity: Activity) -> String {
+        match activity {
+            Activity::Halted => "halted".into(),
+            Activity::WaitingForChoice => "waiting for a quorum to sign the same `choice`".into(),
+            Activity::WaitingToBegin => "waiting for `tollway begin`, or to hear of a block".into(),
+            Activity::WaitingForWitnesses => {
+                "waiting for validators that remember the views in which it may have voted".into()
+            }
+            Activity::Recovering(step) => step,
+            Activity::Diverged => "diverged".into(),
+            Activity::Refilling => {
+                format!("fetching the {} old blocks that it lacks", self.retention.missing_blocks())
+            }
+            Activity::Voting => "voting".into(),
+            Activity::Following => "following".into(),
+            Activity::Fenced => "waiting out the views in which it may have voted".into(),
+            Activity::DiskHangs(waited) => {
+                format!("waiting for its disk: a write has taken {} s so far", waited.as_secs())
+            }
+            Activity::ClockBehind(behind) => {
+                let seconds = behind.as_secs();
+                format!("waiting for its clock: the last block is dated {seconds} s ahead")
+            }
+            Activity::CutOff => "out of touch with a quorum".into(),
+            Activity::Behind => "behind".into(),
+        }
+    }
+
+    pub(super) async fn show_voting(self, metrics: Metrics) {
+        loop {
+            let chain = self.chain.snapshot();
+            let condition = self.condition(&chain, ordered_height(&chain, &self.store));
+            let is_voting = condition.is_voting();
+            drop(chain);
+            self.freshness.is_voting.set(is_voting);
+            let is_left_behind = condition.hindrance == Some(Hindrance::LeftBehind);
+            self.freshness.is_unfit.set(!is_voting && !is_left_behind);
+            metrics.voting.set(is_voting.into());
+            let clock_behind = self.standing.clock_behind().unwrap_or_default();
+            metrics.clock_behind_ms.set(clock_behind.as_millis() as i64);
+            metrics.leader.set(self.leaders.of(self.lanes.view().get()).0.into());
+            metrics.in_touch.set(self.quorum_height().is_some().into());
+            self.host.sleep(self.spec.rules().block_interval()).await;
+        }
+    }
+}

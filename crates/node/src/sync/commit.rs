@@ -1,0 +1,105 @@
+//! Commits a finalized block: to the live ids, to the store and then to the chain.
+//!
+//! Every block goes this way, whether the node derived it a moment ago or fetched it to catch up.
+
+use std::sync::Arc;
+
+use tollway_core::chain::{Event, ValidBlock};
+use tollway_ledger::{LiveIds, State};
+use tollway_protocol::{Finality, Finalization, Header, Height};
+
+use super::BlockSource;
+use crate::{Priority, disk_waits::DiskWaits};
+
+pub struct Committer {
+    source: BlockSource,
+    live_ids: Arc<LiveIds>,
+    disk_waits: DiskWaits,
+    /// The highest block whose ids are in the live ids. They outlast any state.
+    ids_height: Height,
+    /// The settled state that a cleared chain starts from, until its block is reached.
+    start: Option<State>,
+}
+
+impl Committer {
+    pub fn new(source: BlockSource, live_ids: Arc<LiveIds>, disk_waits: DiskWaits) -> Self {
+        Self { source, live_ids, disk_waits, ids_height: Height::GENESIS, start: None }
+    }
+
+    /// The height after which blocks have to be executed.
+    pub fn height(&self) -> Height {
+        let ordered = || Some(self.source.chain.snapshot().ordered()?.height);
+        self.start.as_ref().map(State::height).or_else(ordered).unwrap_or_default()
+    }
+
+    /// Whether the chain is empty, and waits for the block of the state that it starts from.
+    pub fn is_starting(&self) -> bool {
+        self.start.is_some()
+    }
+
+    /// Tells whether the blocks from some header up to `top` are all that must be committed. A block is needed
+    /// to execute it, to start from it, or because a transfer in it may not have expired.
+    pub fn reaches_down_to(&self, top: &Header) -> impl Fn(&Header) -> bool + use<> {
+        let lowest = if self.is_starting() { self.height() } else { self.height().next() };
+        let live_from = top.time.minus(self.source.spec.rules().lifetime_max());
+        let without_ids = self.ids_height.next();
+        move |header| {
+            header.height <= lowest && (header.height <= without_ids || header.time < live_from)
+        }
+    }
+
+    /// Throws away every state, and goes on from `state`, whose root is committed.
+    pub async fn restart_from(&mut self, state: State) {
+        let BlockSource { spec, chain, .. } = &self.source;
+        chain.apply(Event::Reset).await;
+        self.start = Some(state);
+        if let Some(state) = self.start.take_if(|state| state.height() == Height::GENESIS) {
+            let genesis = ValidBlock::empty(spec.genesis_header());
+            chain.apply(Event::Start(genesis, None, state)).await;
+        }
+    }
+
+    /// Makes the commits of several saved blocks, the lowest first, durable together. False for a
+    /// single one, which is left to [`Self::commit`].
+    pub async fn sync_group(&self, group: &[&(Header, Option<Finalization>)]) -> bool {
+        let [_, .., (last, _)] = group else { return false };
+        let BlockSource { store, conflicts, .. } = &self.source;
+        for (header, own) in group {
+            store.commit(header, own.clone()).await;
+        }
+        self.disk_waits.during(conflicts.lineage.sync_commit(last)).await;
+        true
+    }
+
+    /// The store and the live ids come first, so that whoever hears of the commit finds it in both.
+    pub async fn commit(
+        &mut self,
+        valid: ValidBlock,
+        finality: Finality,
+        own: Option<Finalization>,
+        is_synced: bool,
+    ) {
+        let BlockSource { host, store, chain, conflicts, .. } = &self.source;
+        let Header { height, time, .. } = *valid.block.header();
+        if height > self.ids_height.next() {
+            // The skipped blocks are earlier than this one.
+            self.live_ids.skip_until(time.plus(self.source.spec.rules().lifetime_max()));
+        }
+        if height > self.ids_height {
+            let (live_ids, summary) = (self.live_ids.clone(), valid.summary.clone());
+            host.compute(Priority::Vote, move || live_ids.commit(&summary, time)).await;
+            self.ids_height = height;
+        }
+        store.commit(valid.block.header(), own).await;
+        // Clients get certificates next. A node that is catching up copies what others have synced.
+        if !is_synced && chain.snapshot().is_current() {
+            self.disk_waits.during(conflicts.lineage.sync_commit(valid.block.header())).await;
+        }
+        if self.start.is_some() || height > self.height() {
+            chain.apply(Event::Finalized(valid.clone(), finality.clone())).await;
+        }
+        if let Some(state) = self.start.take_if(|state| state.height() == height) {
+            chain.apply(Event::Start(valid, Some(finality), state)).await;
+        }
+    }
+}
