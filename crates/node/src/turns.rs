@@ -115,7 +115,11 @@ impl Turns {
         let mut queue = self.0.lock();
         queue.tickets += 1;
         let ticket = queue.tickets;
-        queue.waiting.join(caller.source.0).join(caller.port.into()).insert(ticket, grant);
+        queue
+            .waiting
+            .join(caller.source().key())
+            .join(caller.connection().into())
+            .insert(ticket, grant);
         self.grant_free_turns(queue);
         Place { turns: self.clone(), caller, ticket }
     }
@@ -140,7 +144,7 @@ impl Turns {
 /// client's requests, it would keep that turn from everyone for as long as the client liked.
 fn caller_apart() -> Caller {
     static NEXT: AtomicU32 = AtomicU32::new(0);
-    Caller { source: Source::internal(NEXT.fetch_add(1, Ordering::Relaxed)), port: 0 }
+    Caller::new(Source::internal(NEXT.fetch_add(1, Ordering::Relaxed)), 0)
 }
 
 fn current_caller() -> Caller {
@@ -220,8 +224,8 @@ impl Drop for Turn {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let Caller { source, port } = self.caller;
-        let grant = self.turns.0.lock().remove(source.0, port.into(), self.ticket);
+        let (source, connection) = (self.caller.source().key(), self.caller.connection().into());
+        let grant = self.turns.0.lock().remove(source, connection, self.ticket);
         // Only now that the lock is free, since it may own anything.
         drop(grant);
     }
@@ -252,7 +256,7 @@ mod tests {
         let (turns, served) = (Turns::new(1), Mutex::new(Vec::new()));
         let first = block_on(turns.take_for(Caller::default()));
         let ask = async |(source, port)| {
-            let _turn = turns.take_for(Caller { source: Source(source), port }).await;
+            let _turn = turns.take_for(Caller::new(Source::from_key(source), port)).await;
             served.lock().push((source, port));
         };
         let mut all = join_all([(1, 1), (1, 1), (1, 1), (1, 2), (2, 1), (2, 1)].map(ask));
@@ -267,7 +271,7 @@ mod tests {
         for (source, port) in [(1, 9), (9, 1)] {
             let turns = Turns::new(1);
             let take =
-                |source, port| turns.take_for(Caller { source: Source(source), port }).boxed();
+                |source, port| turns.take_for(Caller::new(Source::from_key(source), port)).boxed();
             let first = block_on(turns.take_for(Caller::default()));
             let [mut waiting, mut newcomer] = [take(source, port), take(1, 2)];
             assert!((&mut waiting).now_or_never().is_none());
@@ -286,7 +290,7 @@ mod tests {
             let mut not_polled = turns.finish(&host, async {}).boxed();
             assert!((&mut not_polled).now_or_never().is_none());
             drop(first);
-            let other = turns.take_for(Caller { source: Source(2), port: 0 });
+            let other = turns.take_for(Caller::new(Source::from_key(2), 0));
             assert!(
                 host.timeout(Duration::from_secs(1), other).await.is_some(),
                 "the turn is idle"
@@ -298,7 +302,7 @@ mod tests {
     fn work_that_holds_a_turn_does_not_wait_behind_its_callers_backlog_in_another_queue() {
         Testbed::run(4, 3, async |Testbed { host, .. }| {
             let (pages, cores, second) = (Turns::new(1), Turns::new(1), Duration::from_secs(1));
-            let stranger = |port| Caller { source: Source(1), port };
+            let stranger = |port| Caller::new(Source::from_key(1), port);
             let step = |port| {
                 let clock = host.clone();
                 // A sleep counts from when it is made, so that must be in the turn.
@@ -313,7 +317,7 @@ mod tests {
             };
             let mut page = CALLER.scope(stranger(0), pages.finish(&host, make)).boxed();
             assert!((&mut page).now_or_never().is_none());
-            let other = pages.take_for(Caller { source: Source(2), port: 0 });
+            let other = pages.take_for(Caller::new(Source::from_key(2), 0));
             assert!(host.timeout(5 * second, other).await.is_some(), "the turn is held up");
         });
     }

@@ -38,12 +38,12 @@ pub(super) enum Class {
 
 impl Class {
     pub fn of(caller: Caller) -> Self {
-        if caller.source.is_guest() { Self::Guest } else { Self::Client }
+        if caller.source().is_guest() { Self::Guest } else { Self::Client }
     }
 }
 
 fn is_forwarded(caller: Caller) -> bool {
-    caller.source == Source::FORWARDERS || caller.source.is_guest()
+    caller.peer().is_some()
 }
 
 /// A caller's submission of a transfer that was already pending for another.

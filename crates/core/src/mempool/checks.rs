@@ -134,7 +134,8 @@ impl<R> Checks<R> {
         let (flow, size) = (Flow::new(submission.caller, None), submission.undecided.len() as u64);
         // Earlier connections keep their larger shares, so an address can exceed the depth. Its
         // shares then shrink in proportion, or they would add up until none of its clients got in.
-        let held = self.queue.address_size(submission.caller.source).max(UNVERIFIED_TRANSFERS_MAX);
+        let held =
+            self.queue.address_size(submission.caller.source()).max(UNVERIFIED_TRANSFERS_MAX);
         let depth = UNVERIFIED_TRANSFERS_MAX.pow(2) / held;
         if size > 0 && !self.queue.has_room(flow, Timestamp(0), size - 1, depth) {
             submission.refuse_all(Limit::SignatureChecks);
@@ -159,7 +160,7 @@ impl<R> Checks<R> {
                 waste.quantum(source) * i64::from(may_start[usize::from(waste.is_in_debt(source))])
             })
         {
-            is_for_debtors = waste.is_in_debt(submission.caller.source);
+            is_for_debtors = waste.is_in_debt(submission.caller.source());
             may_start = [!is_for_debtors, is_for_debtors];
             transfers += submission.undecided.len();
             submissions.push((submission.undecided.len() as u64, submission));

@@ -157,7 +157,7 @@ impl Lane {
             let written = self.writer.write(sent.signed.header, kept);
             written.map_err(|kept| dropped.extend(transfers_of(&kept))).is_ok()
         });
-        dropped.iter().for_each(|outgoing| self.release(outgoing.caller.source));
+        dropped.iter().for_each(|outgoing| self.release(outgoing.caller.source()));
         dropped
     }
 
@@ -170,19 +170,19 @@ impl Lane {
         let (mut returned, mut paid) = (Returned::default(), HashMap::default());
         for outgoing in ended.cut.iter().flat_map(transfers_of) {
             let found = admitted.next_if_eq(&&outgoing.signed);
-            if outgoing.caller.source.is_guest() {
-                let fates = returned.guests.entry(outgoing.caller.port).or_default();
+            if outgoing.caller.source().is_guest() {
+                let fates = returned.guests.entry(outgoing.caller.connection()).or_default();
                 *found.map_or(&mut fates.refused, |_| &mut fates.ordered) += 1;
             }
             match found {
-                Some(_) => *paid.entry(outgoing.caller.source).or_default() += 1,
+                Some(_) => *paid.entry(outgoing.caller.source()).or_default() += 1,
                 None => returned.refused.push(outgoing),
             }
         }
         drop(admitted);
         returned.dropped.extend(ended.dropped.iter().flat_map(transfers_of));
         let callers = ended.cut.iter().chain(&ended.dropped).flat_map(|(_, callers)| callers);
-        callers.for_each(|caller| self.release(caller.source));
+        callers.for_each(|caller| self.release(caller.source()));
         self.paid = paid;
         returned
     }

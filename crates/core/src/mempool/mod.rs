@@ -55,7 +55,7 @@ pub use self::{
     lifetime::BlockTimes,
 };
 use crate::{
-    Caller, PeerId, Source,
+    Caller, PeerId,
     chain::Tip,
     lanes::{LaneLimits, Load, Offer, Queued, Writer},
 };
@@ -116,10 +116,10 @@ impl<R: Clone> Mempool<R> {
         now: Timestamp,
     ) -> Option<Submission<R>> {
         let Submission { caller, handed_at, undecided, verdict, .. } = &mut submission;
-        if caller.source == Source::FORWARDERS {
+        if let Some(peer) = caller.peer() {
             *handed_at = Some(now);
-            if u64::from(caller.port) < load.limits.lanes {
-                caller.source = self.outlet.copiers.source_of(caller.port);
+            if u64::from(peer.0) < load.limits.lanes {
+                *caller = Caller::new(self.outlet.copiers.source_of(peer.0), peer.0);
             }
         }
         let (tip, class) = (self.tip.clone(), Class::of(*caller));
@@ -168,7 +168,7 @@ impl<R: Clone> Mempool<R> {
         for submission in &mut submissions {
             let Submission { caller, submitter, handed_at, undecided, verdict } = submission;
             let forged = verdict.refused.iter().filter(|(_, code)| *code == Code::BadSignature);
-            forged.for_each(|_| self.backlog.waste.charge(caller.source, None));
+            forged.for_each(|_| self.backlog.waste.charge(caller.source(), None));
             let Some(tip) = &tip else {
                 undecided.drain(..).for_each(|it| verdict.refuse(it.row, Code::NotReady));
                 continue;
@@ -356,7 +356,7 @@ impl<R: Clone> Mempool<R> {
                 if let Some(Entry { caller, submitter, row, .. }) =
                     self.backlog.pending.remove(signed)
                 {
-                    self.backlog.waste.credit(caller.source, signed.transfer.from);
+                    self.backlog.waste.credit(caller.source(), signed.transfer.from);
                     transfers.push(Ordered { index, submitter, row });
                 }
             }
@@ -374,7 +374,7 @@ impl<R: Clone> Mempool<R> {
             self.backlog.pending.remove_expired(time)
         {
             if stage == Stage::InLane {
-                self.backlog.waste.charge(caller.source, Some(signed.transfer.from));
+                self.backlog.waste.charge(caller.source(), Some(signed.transfer.from));
             }
             notify(Notice::Released { submitter, row, signed });
         }

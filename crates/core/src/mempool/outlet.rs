@@ -94,8 +94,8 @@ impl Outlet {
                 };
                 let next = backlog.dequeue((class, Flows::All), Stage::InLane, may_hold, tip, now);
                 let Some((serial, next)) = next else { break };
-                lane.hold(next.caller.source);
-                match next.caller.source {
+                lane.hold(next.caller.source());
+                match next.caller.source() {
                     Source::GUESTS | Source::COPIERS => self.lent = self.lent.saturating_sub(1),
                     Source::FORWARDERS => {
                         self.lent_to_followers = self.lent_to_followers.saturating_sub(1);
@@ -184,7 +184,7 @@ impl Outlet {
         // The others are copies. Anyone can get one ordered through another lane, so nobody is blamed.
         for Outgoing { signed, caller } in &refused {
             if backlog.pending.holds(signed) {
-                backlog.waste.charge(caller.source, Some(signed.transfer.from));
+                backlog.waste.charge(caller.source(), Some(signed.transfer.from));
             }
         }
         for Outgoing { signed, .. } in refused.iter().chain(&dropped) {

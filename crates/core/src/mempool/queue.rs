@@ -19,15 +19,16 @@ pub struct Flow([u64; 4]);
 
 impl Flow {
     /// Riders send too little to have a flow each, so those on one connection share one.
-    pub fn new(Caller { source, port }: Caller, hot_sender: Option<AccountId>) -> Self {
+    pub fn new(caller: Caller, hot_sender: Option<AccountId>) -> Self {
+        let (source, connection) = (caller.source().key(), u64::from(caller.connection()));
         let sender = hot_sender.map_or(0, |sender| sender.0.into());
-        Self([source.0, port.into(), hot_sender.is_some().into(), sender])
+        Self([source, connection, hot_sender.is_some().into(), sender])
     }
 
     /// A connection's riders that others of it have overtaken. They share the riders' half, since any
     /// long overload fills both flows, and the hot senders would be left a third.
-    pub fn overtaken(Caller { source, port }: Caller) -> Self {
-        Self([source.0, port.into(), 0, 1])
+    pub fn overtaken(caller: Caller) -> Self {
+        Self([caller.source().key(), caller.connection().into(), 0, 1])
     }
 }
 
@@ -78,7 +79,7 @@ impl<T> FairQueue<T> {
 
     /// The transfers of all flows at an address.
     pub fn address_size(&self, source: Source) -> u64 {
-        self.root.children.get(&source.0).map_or(0, |address| address.size)
+        self.root.children.get(&source.key()).map_or(0, |address| address.size)
     }
 
     /// About when the transfer that a flow will send next expires.
@@ -90,18 +91,18 @@ impl<T> FairQueue<T> {
     /// How many addresses would take turns if this one had something queued.
     pub fn addresses_with(&self, source: Source) -> u64 {
         let count = self.root.children.len() as u64;
-        if self.root.children.contains_key(&source.0) { count } else { count + 1 }
+        if self.root.children.contains_key(&source.key()) { count } else { count + 1 }
     }
 
     /// How many of an address's connections have something queued.
     pub fn connections(&self, source: Source) -> u64 {
-        self.root.children.get(&source.0).map_or(0, |address| address.children.len() as u64)
+        self.root.children.get(&source.key()).map_or(0, |address| address.children.len() as u64)
     }
 
     /// How many transfers are served until a connection's last has been, if all take equal turns.
-    pub fn ahead_of(&self, Caller { source, port }: Caller) -> u64 {
-        let Some(address) = self.root.children.get(&source.0) else { return 0 };
-        let own = address.children.get(&port.into()).map_or(0, |connection| connection.size);
+    pub fn ahead_of(&self, caller: Caller) -> u64 {
+        let Some(address) = self.root.children.get(&caller.source().key()) else { return 0 };
+        let own = address.children.get(&caller.connection().into()).map_or(0, |own| own.size);
         let at_address = address.size.min(own * address.children.len() as u64);
         self.root.size.min(at_address * self.root.children.len() as u64)
     }
@@ -119,7 +120,8 @@ impl<T> FairQueue<T> {
             return true;
         }
         // Every new flow gets a share, so shares alone bound nothing.
-        if self.address_size(Source(flow.0[0])) >= self.capacity.saturating_sub(root.size) {
+        if self.address_size(Source::from_key(flow.0[0])) >= self.capacity.saturating_sub(root.size)
+        {
             return false;
         }
         let Place { share, earlier, later } = self.place(flow, expires_at, depth);
@@ -178,7 +180,7 @@ impl<T> FairQueue<T> {
     }
 
     pub fn pop_from(&mut self, flows: Flows, quantum: impl Fn(Source) -> i64) -> Option<T> {
-        self.root.pop(flows, &|address| quantum(Source(address))).map(|(_, item)| item)
+        self.root.pop(flows, &|address| quantum(Source::from_key(address))).map(|(_, item)| item)
     }
 }
 

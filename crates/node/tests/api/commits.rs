@@ -19,7 +19,7 @@ async fn refused(gateway: &Gateway, debits: &[u64]) -> Vec<(usize, Code)> {
         Transfer { expires_at, ..unsigned(PAYER.0, 2, debit - 1) }
             .sign(&gateway.node.spec, &SEED.account_key(PAYER))
     };
-    let caller = Caller { source: Source(1), port: 1 };
+    let caller = Caller::new(Source::from_key(1), 1);
     let events = gateway.submit(caller, debits.iter().map(sign).collect(), Duration::ZERO).await;
     let Some(Event::Refused(refusals)) = events.unwrap().next().await else {
         panic!("refusals come first");
@@ -53,7 +53,7 @@ fn an_ordered_transfer_is_not_called_unknown_as_the_block_that_outlives_it_commi
         let expires_at = node.host.now().plus(Duration::from_secs(30));
         let transfer = Transfer { expires_at, ..unsigned(PAYER.0, 2, 1) };
         let signed = transfer.sign(&node.spec, &SEED.account_key(PAYER));
-        let caller = Caller { source: Source(1), port: 1 };
+        let caller = Caller::new(Source::from_key(1), 1);
         let mut events =
             gateway.submit(caller, vec![signed], Duration::from_secs(9)).await.unwrap();
         while !matches!(events.next().await.unwrap(), Event::Certified { .. }) {}

@@ -113,7 +113,7 @@ fn a_client_that_waits_for_too_much_is_refused_more_and_can_still_pay() {
 fn an_address_that_repeats_too_much_keeps_no_other_from_its_certificates() {
     serve(async |served| {
         let submit = async |source, transfers| {
-            let caller = Caller { source: Source(source), port: 1 };
+            let caller = Caller::new(Source::from_key(source), 1);
             served.gateway.submit(caller, transfers, Duration::from_secs(60)).await
         };
         // The short requests take whatever the long ones leave.

@@ -442,7 +442,9 @@ fn clients_have_shares_of_their_own_only_behind_a_listed_proxy() {
 fn clients_that_an_unlisted_proxy_names_take_turns_as_connections_of_its_address() {
     serve(async |served| {
         let server = Server::new(served.gateway.clone(), AMPLE);
-        let who = async |Extension(Holder { caller, .. })| Json((caller.source.0, caller.port));
+        let who = async |Extension(Holder { caller, .. })| {
+            Json((caller.source().key(), caller.connection()))
+        };
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, router) = (listener.local_addr().unwrap(), server.router());
         tokio::spawn(server.serve(router.route("/who", get(who)), listener));

@@ -58,7 +58,8 @@ pub struct Clients {
 
 impl Clients {
     pub fn start(world: &Arc<World>) -> Self {
-        let start = |address, port| Client::start(world, Caller { source: Source(address), port });
+        let start =
+            |address, port| Client::start(world, Caller::new(Source::from_key(address), port));
         let bulk = (0..).zip(world.plan.bulk_clients());
         Self {
             tills: [0, 1].map(|address| start(address, 0)),
@@ -290,7 +291,7 @@ impl World {
             }
             Some(number) => FIRST_BULK_ADDRESS + plans[number].address,
         };
-        Client::start(self, Caller { source: Source(address), port: self.roll(1024..=u16::MAX) })
+        Client::start(self, Caller::new(Source::from_key(address), self.roll(1024..=u16::MAX)))
     }
 
     fn clients(&self) -> &Clients {
@@ -311,7 +312,7 @@ impl World {
         if rows.is_empty() {
             return false;
         }
-        let caller = Caller { source: Source(self.roll(0..FIRST_BULK_ADDRESS)), port: 0 };
+        let caller = Caller::new(Source::from_key(self.roll(0..FIRST_BULK_ADDRESS)), 0);
         let is_certified = Arc::new(AtomicBool::new(false));
         let flag = is_certified.clone();
         let listen = move |it| {

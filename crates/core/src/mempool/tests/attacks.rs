@@ -6,7 +6,7 @@ use tollway_protocol::{Payee, PublicKey};
 
 use super::{network::STEPS_A_BLOCK, *};
 
-const ATTACKER: Caller = Caller { source: Source(666), port: 1 };
+const ATTACKER: Caller = Caller::new(Source::from_key(666), 1);
 
 impl Network {
     /// Spreads copies of the fares of `riders`, which another lane gets ordered.
@@ -60,7 +60,7 @@ fn a_till_waits_only_a_few_blocks_whatever_came_before_its_fare() {
             2,
             |network, _| {
                 network.spread_copies(ATTACKER, 10..210);
-                network.offer(0, Caller { port: 2, ..TILL }, &[network.forgery(); 8]);
+                network.offer(0, Caller::new(TILL.source(), 2), &[network.forgery(); 8]);
             },
         ),
         ("a block's worth reaches every gateway at once", Network::new(16), 2, |network, _| {
@@ -99,7 +99,7 @@ fn eight_addresses_that_send_waves_of_copies_each_leave_a_ninth_its_part_of_the_
     for wave in 0..3 {
         let copies = Vec::from_iter((10..8202).map(|rider| network.payment(rider, wave, 2)));
         for (address, part) in (100..).zip(copies.chunks(1024)) {
-            network.offer(0, Caller { source: Source(address), port: 1 }, part);
+            network.offer(0, Caller::new(Source::from_key(address), 1), part);
         }
         let fares = (10_000..10_000 + 1024 / 9).map(|rider| network.payment(rider, wave, 2));
         assert_eq!(network.offer(0, TILL, &Vec::from_iter(fares)), []);
@@ -165,9 +165,12 @@ fn a_new_accounts_key_is_checked_on_another_thread_and_only_if_the_opening_can_b
 fn a_till_is_checked_before_whole_requests_from_many_connections_of_its_address() {
     let mut network = Network::new(1);
     let (fare, forged) = (network.payment(PAYER, 1, 2), [network.forgery(); 512]);
-    let mut is_queued = |port, rows: &[_]| network.submit(Caller { port, ..TILL }, rows).is_none();
+    let mut is_queued =
+        |port, rows: &[_]| network.submit(Caller::new(TILL.source(), port), rows).is_none();
     let queued = (2..1000).filter(|&port| is_queued(port, &forged)).count() * forged.len();
-    assert!(queued as u64 <= limits::UNVERIFIED_TRANSFERS_MAX && is_queued(TILL.port, &[fare]));
+    assert!(
+        queued as u64 <= limits::UNVERIFIED_TRANSFERS_MAX && is_queued(TILL.connection(), &[fare])
+    );
     let checked = network.check();
     assert_eq!(network.accept(checked)[0].caller, TILL);
 }
@@ -191,7 +194,7 @@ fn connections_that_each_take_their_share_of_the_checks_do_not_shut_a_till_out()
     let mut queued = 0;
     for port in 2..2000 {
         for rows in [512, 64, 8, 1].map(|size| &forged[..size]) {
-            while network.submit(Caller { port, ..TILL }, rows).is_none() {
+            while network.submit(Caller::new(TILL.source(), port), rows).is_none() {
                 queued += rows.len();
             }
         }
@@ -203,8 +206,10 @@ fn connections_that_each_take_their_share_of_the_checks_do_not_shut_a_till_out()
 fn one_transfer_submitted_again_and_again_does_not_cost_work_after_every_block() {
     let (mut network, signed) = Network::with_payment(90, 100);
     network.run_elsewhere(&[network.payment(PAYER, 2, 90)]);
-    for (source, port) in (2..6).flat_map(|it| (0..8000).map(move |port| (Source(it), port))) {
-        let caller = Caller { source, port };
+    for (source, port) in
+        (2..6).flat_map(|it| (0..8000).map(move |port| (Source::from_key(it), port)))
+    {
+        let caller = Caller::new(source, port);
         while network.submit(caller, &[signed]).unwrap().verdict.refused.is_empty() {}
     }
     network.run();
@@ -219,7 +224,7 @@ fn a_fare_that_an_attacker_brought_first_is_ordered_though_the_repeats_are_used_
     network.run_elsewhere(&[network.payment(PAYER, 2, 90)]);
     network.run();
     for (source, port) in (100..120).flat_map(|source| (0..2000).map(move |port| (source, port))) {
-        let caller = Caller { source: Source(source), port };
+        let caller = Caller::new(Source::from_key(source), port);
         while network.submit(caller, &[parked]).unwrap().verdict.refused.is_empty() {}
     }
     network.budget = 50;

@@ -13,7 +13,10 @@ const DEPTH: u64 = 1000;
 type Path = (u64, u16, u32);
 
 fn flow((source, port, sender): Path) -> Flow {
-    Flow::new(Caller { source: Source(source), port }, (sender > 0).then_some(AccountId(sender)))
+    Flow::new(
+        Caller::new(Source::from_key(source), port),
+        (sender > 0).then_some(AccountId(sender)),
+    )
 }
 
 /// Adds transfers for as long as there is room, and counts them.
@@ -70,7 +73,7 @@ fn an_address_gains_no_turns_by_connecting_again_and_takes_no_room_from_another(
 
 #[test]
 fn an_address_in_debt_gets_half_as_much_of_the_lane_as_one_that_is_not() {
-    let other = Caller { source: Source(2), ..TILL };
+    let other = Caller::new(Source::from_key(2), TILL.connection());
     let mut network = Network::new(1);
     network.budget = 480;
     assert_eq!(network.offer(0, TILL, &[network.forgery()]), [(0, Code::BadSignature)]);
@@ -211,7 +214,7 @@ fn a_backlog_drains_in_order_from_full_blocks_while_a_till_waits_under_two_inter
     const BUDGET: u64 = 400;
     const OFFERED_A_STEP: u64 = 64;
     const FLOOD_STEPS: u64 = 24 * STEPS_A_BLOCK;
-    let bulk = Caller { port: 2, ..TILL };
+    let bulk = Caller::new(TILL.source(), 2);
     let mut network = Network::new(4);
     network.budget = BUDGET;
     let (mut riders, mut refused, mut unordered) = (10.., BTreeMap::new(), 0);
@@ -327,7 +330,7 @@ fn shares_after_a_head_start(
     let mut offer = |network: &mut Network, gateway, client: u32, count| {
         let (first, id) = (1000 * (client + 1), ids.next().unwrap());
         let fares = Vec::from_iter((first..first + count).map(|from| network.payment(from, id, 2)));
-        network.offer(gateway, Caller { port: client as u16, ..TILL }, &fares);
+        network.offer(gateway, Caller::new(TILL.source(), client as u16), &fares);
     };
     (0..4).for_each(|gateway| offer(&mut network, gateway, 0, 640));
     (network.budget, network.is_budget_a_guess) = (80, false);

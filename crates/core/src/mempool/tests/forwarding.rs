@@ -241,7 +241,7 @@ fn copies_that_a_validator_forwards_to_every_lane_keep_no_client_out_of_the_next
 fn a_validator_forwards_a_bulk_clients_backlog_and_keeps_a_light_clients_fare_for_its_own_lane() {
     let mut network = Network::with_window(4, 64);
     network.dropping = vec![1, 2, 3];
-    let bulk = Caller { source: Source(2), ..TILL };
+    let bulk = Caller::new(Source::from_key(2), TILL.connection());
     assert_eq!(network.offer(0, bulk, &network.fares(10..1010)), []);
     for rider in 2000..2008 {
         assert_eq!(network.offer(0, TILL, &network.fares(rider..rider + 1)), []);
@@ -261,7 +261,10 @@ fn in_an_overload_a_validator_whose_lane_is_not_yet_open_still_serves_a_light_cl
     for (block, fare) in (0..).zip(fares) {
         (0..4).for_each(|gateway| network.flood(gateway, TILL, 4 * block + gateway as u32));
         network.step();
-        assert_eq!(network.offer(3, Caller { source: Source(2), ..TILL }, &[fare]), []);
+        assert_eq!(
+            network.offer(3, Caller::new(Source::from_key(2), TILL.connection()), &[fare]),
+            []
+        );
         (1..STEPS_A_BLOCK).for_each(|_| network.step());
         network.lead();
         let waiting = |from| network.gateways[3].get(AccountId(from), fare.transfer.id).is_some();
@@ -310,7 +313,7 @@ fn a_till_at_the_gateway_that_a_flood_reached_first_waits_for_two_full_blocks_at
     network.wait_for_block();
     network.commit_elsewhere(&[]);
     let fare = network.fares(1000..1001);
-    assert_eq!(network.offer(0, Caller { source: Source(2), ..TILL }, &fare), []);
+    assert_eq!(network.offer(0, Caller::new(Source::from_key(2), TILL.connection()), &fare), []);
     let is_ordered = (0..2).any(|block| {
         (1..7).for_each(|gateway| network.flood(gateway, TILL, 7 * block + gateway as u32));
         network.run().transfers().any(|signed| *signed == fare[0])
@@ -325,7 +328,8 @@ fn room_that_was_offered_to_a_follower_is_kept_though_a_flood_comes_before_its_t
     network.step();
     for gateway in 0..4 {
         for address in 0..4 {
-            let (caller, first) = (Caller { source: Source(10 + address), ..TILL }, 16 * address);
+            let (caller, first) =
+                (Caller::new(Source::from_key(10 + address), TILL.connection()), 16 * address);
             network.flood(gateway, caller, first as u32 + gateway as u32);
         }
         let first = 1000 + 100 * gateway as u32;

@@ -14,9 +14,9 @@ use super::{
     waste::Waste,
     *,
 };
-use crate::Caller;
+use crate::{Caller, Source};
 
-const TILL: Caller = Caller { source: Source(1), port: 1 };
+const TILL: Caller = Caller::new(Source::from_key(1), 1);
 
 impl Network {
     /// One gateway, which has accepted a payment.
@@ -38,7 +38,7 @@ impl Network {
     /// Whether the till's address is in debt, and whether any sender is throttled.
     fn blame(&self) -> (bool, bool) {
         let waste = &self.gateways[0].backlog.waste;
-        (waste.is_in_debt(TILL.source), waste.throttled_senders() > 0)
+        (waste.is_in_debt(TILL.source()), waste.throttled_senders() > 0)
     }
 
     /// How many empty blocks are committed before anything is queued again.
@@ -246,7 +246,7 @@ fn a_sender_that_races_twenty_gateways_soon_wastes_little_and_still_spends_all_i
     let (mut carried, mut ordered) = (Vec::new(), Vec::new());
     for round in 0..SETTLING_BLOCKS + 30 {
         for gateway in 0..20 {
-            let caller = Caller { source: Source(round.into()), port: 0 };
+            let caller = Caller::new(Source::from_key(round.into()), 0);
             while network
                 .offer(gateway, caller, &[network.payment(PAYER, ids.next().unwrap(), 4)])
                 .is_empty()
@@ -267,7 +267,7 @@ fn a_sender_that_races_twenty_gateways_soon_wastes_little_and_still_spends_all_i
 fn a_throttled_senders_pauses_grow_to_a_bound() {
     let (mut waste, payer) = (Waste::default(), AccountId(PAYER));
     let pauses = [(); 8].map(|()| {
-        waste.charge(TILL.source, Some(payer));
+        waste.charge(TILL.source(), Some(payer));
         (0..).find(|_| {
             waste.settle(waste.settled.next());
             waste.allows(payer, 0)

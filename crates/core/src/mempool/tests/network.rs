@@ -330,7 +330,7 @@ impl Network {
     }
 
     fn publish(&mut self) {
-        let is_client = |caller: Caller| caller.source != Source::FORWARDERS;
+        let is_client = |caller: Caller| caller.source() != Source::FORWARDERS;
         for Update { commit, tip, .. } in self.node.updates.drain(..) {
             let block = commit.as_ref().map(|commit| &*commit.block);
             for mempool in &mut self.gateways {

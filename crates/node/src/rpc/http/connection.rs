@@ -182,7 +182,8 @@ impl Connection {
         request: &Request<Incoming>,
         streams: &Streams,
     ) -> Option<Holder> {
-        let caller = self.proxies.as_ref()?.client(request.headers(), self.holder.caller.port)?;
+        let caller =
+            self.proxies.as_ref()?.client(request.headers(), self.holder.caller.connection())?;
         let closer = match request.version() {
             Version::HTTP_2 => Some(streams.closer.lock().insert(Closer::default()).clone()),
             _ => self.holder.closer.clone(),

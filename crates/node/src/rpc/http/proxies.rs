@@ -82,7 +82,7 @@ pub(super) fn unlisted_client(headers: &HeaderMap, connection: Caller) -> Caller
     let share = (checksum % u32::from(NAMED_SHARES_MAX)) as u16;
     // Far apart, since the ports next to this one are likely to be real connections.
     let offset = share * (u16::MAX / NAMED_SHARES_MAX);
-    Caller { port: connection.port.wrapping_add(offset), ..connection }
+    Caller::new(connection.source(), connection.connection().wrapping_add(offset))
 }
 
 #[cfg(test)]
@@ -100,7 +100,7 @@ mod tests {
                 if let Some(written) = written {
                     headers.append(written.name(), "10.0.0.1".parse().unwrap());
                 }
-                unlisted_client(&headers, Caller::default()).port
+                unlisted_client(&headers, Caller::default()).connection()
             };
             BTreeSet::from_iter((0..2000).map(port)).len()
         };

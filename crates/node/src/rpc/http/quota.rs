@@ -175,7 +175,7 @@ mod tests {
             let body = charge_each_piece(
                 endless,
                 quota.clone(),
-                Caller { source: Source(source), port: 0 }.into(),
+                Caller::new(Source::from_key(source), 0).into(),
             );
             block_on_stream(body.into_data_stream()).take(10)
         };

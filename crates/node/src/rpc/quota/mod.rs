@@ -144,7 +144,7 @@ impl Quota {
     /// Only the latest are favoured, up to half of the quota. If all were, each newcomer would be the
     /// oldest of the rest, and the next would close it before its first request.
     pub fn favour(&self, holder: &Holder, duration: Duration) {
-        let (mut usage, key) = (self.0.lock(), (holder.caller.source.0, holder.number()));
+        let (mut usage, key) = (self.0.lock(), (holder.caller.source().key(), holder.number()));
         usage.date(key, duration);
         usage.favoured.change(key.1, |size, source| (*size, *source) = (1, key.0));
         usage.favoured.favour(key.1, Duration::ZERO);
@@ -160,7 +160,7 @@ impl Quota {
     /// While a connection has an open request, it does not give way to a larger address.
     pub fn set_idle(&self, holder: &Holder, is_idle: bool) {
         let Usage { addresses, ages: Some(ages), .. } = &mut *self.0.lock() else { return };
-        let (source, number) = (holder.caller.source.0, holder.number());
+        let (source, number) = (holder.caller.source().key(), holder.number());
         // One that has been closed stays out of the ranking.
         let Some(favour) = addresses.get(source).and_then(|it| it.favour_left(number)) else {
             return;
@@ -187,12 +187,12 @@ impl Usage {
     }
 
     fn has_room(&self, holder: &Holder, more: usize) -> bool {
-        self.free >= self.addresses.size(holder.caller.source.0) + 2 * more
+        self.free >= self.addresses.size(holder.caller.source().key()) + 2 * more
     }
 
     /// Whether `holder` may have `more`. If so, that much is free.
     fn make_room(&mut self, holder: &Holder, more: usize) -> bool {
-        let source = holder.caller.source.0;
+        let source = holder.caller.source().key();
         let overdraft = self.size / OVERDRAFT_ONE_IN;
         if more > self.free + overdraft - self.closing {
             return false;
@@ -229,7 +229,7 @@ impl Usage {
     fn oldest_of_equals(&self, holder: &Holder) -> Option<(u64, Closer)> {
         let Ages { idle, few, old } = self.ages.as_ref()?;
         let most = self.addresses.size(self.addresses.largest()?);
-        if most > *few || self.addresses.size(holder.caller.source.0) >= *few {
+        if most > *few || self.addresses.size(holder.caller.source().key()) >= *few {
             return None;
         }
         let oldest = idle.giving_way_to(holder.number(), 1, *old)?;
@@ -255,9 +255,11 @@ impl Usage {
     fn charge(&mut self, holder: &Holder, size: usize) {
         self.free -= size;
         if let Some(Ages { idle, .. }) = &mut self.ages {
-            idle.change(holder.number(), |held, at| (*held, *at) = (1, holder.caller.source.0));
+            idle.change(holder.number(), |held, at| {
+                (*held, *at) = (1, holder.caller.source().key())
+            });
         }
-        self.addresses.change(holder.caller.source.0, |held, connections| {
+        self.addresses.change(holder.caller.source().key(), |held, connections| {
             *held += size;
             connections.change(holder.number(), |held, closer| {
                 *held += size;
@@ -285,7 +287,7 @@ impl Permit {
 
     /// Its holder is making progress, so its grace begins again.
     pub fn renew(&self) {
-        let key = (self.holder.caller.source.0, self.holder.number());
+        let key = (self.holder.caller.source().key(), self.holder.number());
         self.quota.0.lock().date(key, Duration::ZERO);
     }
 
@@ -310,7 +312,7 @@ impl Drop for Permit {
             return;
         }
         let mut usage = self.quota.0.lock();
-        let (source, number) = (self.holder.caller.source.0, self.holder.number());
+        let (source, number) = (self.holder.caller.source().key(), self.holder.number());
         // A holder that this quota has closed is out of its ranking, and takes nothing more.
         if usage.held(source, number) == 0 {
             usage.closing -= self.size;

@@ -3,7 +3,7 @@ use tollway_core::Source;
 use super::*;
 
 fn connection(source: u64) -> Holder {
-    Holder { caller: Caller { source: Source(source), port: 0 }, closer: Some(Closer::default()) }
+    Holder { caller: Caller::new(Source::from_key(source), 0), closer: Some(Closer::default()) }
 }
 
 fn is_closed(holder: &Holder) -> bool {

@@ -257,7 +257,7 @@ fn a_search_does_not_wait_for_all_of_another_callers() {
         let answered = parking_lot::Mutex::new(Vec::new());
         let search = async |(source, period): (u64, u64)| {
             let sought = Transfer { expires_at: Timestamp(period * period_ms), ..transfer(1, 0) };
-            let caller = Caller { source: Source(source), port: 0 };
+            let caller = Caller::new(Source::from_key(source), 0);
             CALLER.scope(caller, store.find(&sought)).await;
             answered.lock().push(source);
         };

@@ -17,7 +17,7 @@ use crate::simulate::{
     world::World,
 };
 
-const CALLER: Caller = Caller { source: Source(0), port: 0 };
+const CALLER: Caller = Caller::new(Source::from_key(0), 0);
 const POLL: Duration = Duration::from_millis(10);
 
 pub struct Scene(pub Arc<World>);
