@@ -38,3 +38,6 @@ pub use tollway_core::{
     sync::Choice,
 };
 pub use watch::Watch;
+
+/// The release, as the status and the log give it.
+const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -17,4 +17,5 @@ mod misbehaviour;
 mod node;
 mod payments;
 mod program;
+mod released;
 mod traffic;

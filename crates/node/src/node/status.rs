@@ -42,6 +42,7 @@ impl Node {
         };
         api::Status {
             network: self.spec.id(),
+            version: Some(crate::VERSION.to_owned()),
             validator: self.validator,
             ordered_height: ordered,
             executed_height: executed.unwrap_or_default(),

@@ -134,7 +134,7 @@ fn run_until_stopped(
             let server = server.with_tls(tls).with_proxies(config.api.proxies.clone());
             let router = wrap_router(with_statements(server.router(), gateway, statements), &node);
             let connections = resources.connections();
-            tracing::info!(%network, %identity, api = %config.api.listen, threads, connections, "started");
+            tracing::info!(version = crate::VERSION, %network, %identity, api = %config.api.listen, threads, connections, "started");
             let mut serving = JoinSet::new();
             serving.spawn_on(server.serve(router, api), clients.handle());
             serving.join_next().await.transpose()?.transpose()?;

@@ -11,6 +11,8 @@ use crate::{Hash, Height, Timestamp};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub network: Hash,
+    /// The release that the node runs. 0.1.0 does not say.
+    pub version: Option<String>,
     /// The node's number in genesis, or null for a follower.
     pub validator: Option<u16>,
     /// The highest committed block that the node knows.

@@ -1,0 +1,116 @@
+//! What each release stored opens whole. `tests/released/write` made the archives.
+
+use std::{fs, path::Path, process::Command};
+
+use serde_json::Value;
+use tempfile::tempdir;
+use tollway_protocol::Height;
+use tollway_rig::local::LocalNetwork;
+
+use crate::program::{eventually, network, succeed};
+
+const VALIDATORS: usize = 4;
+const FOLLOWER: usize = 4;
+
+/// The first port of every archived network.
+const ARCHIVED_PORT: u16 = 1200;
+
+#[tokio::test]
+async fn a_network_that_0_1_0_wrote_opens_whole_and_goes_on() {
+    opens_whole_and_goes_on("0.1.0").await;
+}
+
+async fn opens_whole_and_goes_on(release: &str) {
+    let root = tempdir().unwrap();
+    let root = root.path();
+    let mut network = unpack(root, release);
+
+    // Each node starts alone first, so that no peer can make up for what it fails to read.
+    let blocks = fs::read_to_string(root.join("export/blocks.csv")).unwrap();
+    let blocks: Vec<Vec<_>> = blocks.lines().skip(1).map(|row| row.split(',').collect()).collect();
+    assert!(!blocks.is_empty());
+    for node in 0..=FOLLOWER {
+        network.start(node).unwrap();
+        for block in &blocks {
+            let height = Height(block[0].parse().unwrap());
+            let read = async || network.probe(node).block(height).await.ok();
+            let found = eventually("a node reads a block from its own disk", read).await;
+            assert_eq!(found.hash.to_string(), block[1], "node {node}, block {height}");
+        }
+        network.kill(node);
+    }
+
+    network.start_all().unwrap();
+    network.wait_until_committing().await.unwrap();
+    for node in 0..=FOLLOWER {
+        let probe = network.probe(node);
+        eventually("a node is ready", async || probe.get("/v1/ready").await.ok()).await;
+        succeed(root, &format!("export --node {} --out export-{node}", probe.api()));
+        let read = |folder: &str, file| fs::read_to_string(root.join(folder).join(file)).unwrap();
+        let now = format!("export-{node}");
+        assert_eq!(read(&now, "transfers.csv"), read("export", "transfers.csv"), "node {node}");
+        assert_eq!(read(&now, "balances.csv"), read("export", "balances.csv"), "node {node}");
+        assert!(read(&now, "blocks.csv").starts_with(&read("export", "blocks.csv")), "node {node}");
+    }
+
+    let then: Value =
+        serde_json::from_slice(&fs::read(root.join("statement.json")).unwrap()).unwrap();
+    let now = eventually("the statement reaches as far as it did", async || {
+        let page: Value = network.probe(FOLLOWER).json("/v1/accounts/2/statement").await.ok()?;
+        (page["last_height"].as_u64() >= then["last_height"].as_u64()).then_some(page)
+    })
+    .await;
+    assert_eq!(now["lines"], then["lines"]);
+
+    succeed(root, "verify --genesis network/genesis.json payment.json");
+    succeed(root, "resolve --dir network payment.json");
+    succeed(root, "pay --dir network --from 50 --key rider.key --to 2 --amount 1");
+}
+
+/// The archived network, on the free ports of a new one that it replaces.
+fn unpack(root: &Path, release: &str) -> LocalNetwork {
+    let network = network(root, "--followers 1");
+    fs::remove_dir_all(network.folder().path()).unwrap();
+    let archive = format!("{}/tests/released/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let mut tar = Command::new("tar");
+    tar.args(["--extract", "--no-same-owner", "--file", &archive]).current_dir(root);
+    assert!(tar.status().unwrap().success());
+
+    let (_, first_api_port) = network.folder().api(0).rsplit_once(':').unwrap();
+    let first_port = first_api_port.parse::<u16>().unwrap() - 1;
+    let configs = (0..=FOLLOWER).map(|node| network.folder().node_path(node).join("node.toml"));
+    for file in configs.chain([network.folder().path().join("cluster.json")]) {
+        let mut text = fs::read_to_string(&file).unwrap();
+        for offset in 0..2 * (VALIDATORS as u16 + 1) {
+            let [old, new] =
+                [ARCHIVED_PORT, first_port].map(|port| format!(":{}\"", port + offset));
+            text = text.replace(&old, &new);
+        }
+        fs::write(&file, text).unwrap();
+    }
+    network
+}
+
+#[tokio::test]
+async fn the_command_the_status_and_the_log_name_one_version() {
+    let root = tempdir().unwrap();
+    let version = env!("CARGO_PKG_VERSION");
+    let printed = crate::program::tollway(root.path(), "--version").output().unwrap().stdout;
+    assert_eq!(String::from_utf8(printed).unwrap(), format!("tollway {version}\n"));
+
+    let mut network = network(root.path(), "");
+    network.start(0).unwrap();
+    let status = eventually("it answers", async || network.probe(0).full_status().await.ok()).await;
+    assert_eq!(status.version.as_deref(), Some(version));
+    let is_logged = async || {
+        let log = fs::read_to_string(network.log_path(0)).unwrap();
+        log.lines().find(|line| line.contains("started") && line.contains(version)).map(drop)
+    };
+    eventually("the log names the version", is_logged).await;
+
+    let changelog = include_str!("../../../../CHANGELOG.md");
+    assert_eq!(
+        changelog.lines().find(|line| line.starts_with("## ")),
+        Some(&*format!("## {version}"))
+    );
+}
