@@ -14,6 +14,7 @@ pub mod mempool;
 mod peer;
 pub mod proposer;
 pub mod sync;
+pub mod term;
 pub mod voter;
 
 pub use caller::{Caller, Source};

@@ -7,7 +7,8 @@ use tollway_protocol::{Hash, Header, Height, Rules, StateSummary, Timestamp};
 use crate::{
     chain::Chain,
     lanes::{Cut, Reach, Salt},
-    leaders::{Term, limits::HEAD_START},
+    leaders::limits::HEAD_START,
+    term::Term,
     voter::earliest_time,
 };
 

@@ -8,7 +8,7 @@ use commonware_consensus::{
     types::{Epoch, Round, TermLength, View, ViewDelta},
 };
 use commonware_cryptography::certificate::Scheme;
-use tollway_core::leaders::{TERM_VIEWS, Term};
+use tollway_core::term::{TERM_VIEWS, Term};
 use tollway_protocol::{ChainSpec, VoteScheme};
 
 use crate::{

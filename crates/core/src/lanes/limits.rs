@@ -60,6 +60,10 @@ pub const WINDOWS_BLOCKS_MAX: u64 = 5;
 /// A block of more than so many budgets is overfull. Validators see the budget a little differently.
 pub const OVERFULL_BUDGETS: f64 = 1.25;
 
+/// Where disks are so slow that a batch expires before its deadline, a lane is overdue once its owed batches
+/// have expired so many times in a row. One time can be a slow gateway's fault.
+pub const LAPSES_MAX: u32 = 3;
+
 /// The longest batch is the window over this, though never shorter than [`LONGEST_BATCH_MIN`].
 const BATCHES_A_WINDOW: u64 = 32;
 const LONGEST_BATCH_MIN: u64 = 64;

@@ -9,7 +9,7 @@ use tollway_protocol::{
     Batch, ForkProof, Hash, Height, LaneTip, SignedBatchHeader, StateSummary, Timestamp,
 };
 
-use crate::leaders::Term;
+use crate::term::Term;
 
 /// A batch as it travels. Nothing in it is believed until it is checked.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

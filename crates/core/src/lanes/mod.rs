@@ -59,7 +59,7 @@ pub use self::{
     pace::{Load, Queued},
     writer::{Ended, Writer},
 };
-use crate::{PeerId, leaders::Term};
+use crate::{PeerId, term::Term};
 
 pub struct Config {
     pub spec: Arc<ChainSpec>,

@@ -8,11 +8,11 @@ use std::time::SystemTime;
 
 use tollway_protocol::CompactBlock;
 
-use super::{Lanes, limits::OVERFULL_BUDGETS};
-use crate::{
-    PeerId,
-    leaders::{Term, limits::LAPSES_MAX},
+use super::{
+    Lanes,
+    limits::{LAPSES_MAX, OVERFULL_BUDGETS},
 };
+use crate::{PeerId, term::Term};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Owed {

@@ -10,14 +10,10 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use super::{
-    Term,
-    limits::{
-        BARREN_TIME, CREDENCE_FACTOR, CREDENCE_FIRST, FINALIZING_SYNCS, LASTING_TERM_VIEWS,
-        SYNC_MAX,
-    },
+use super::limits::{
+    BARREN_TIME, CREDENCE_FACTOR, CREDENCE_FIRST, FINALIZING_SYNCS, LASTING_TERM_VIEWS, SYNC_MAX,
 };
-use crate::chain::UNCOMMITTED_MAX;
+use crate::{chain::UNCOMMITTED_MAX, term::Term};
 
 /// How long validators say that a sync takes them.
 #[derive(Clone, Copy, Debug)]

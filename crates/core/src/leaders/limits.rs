@@ -54,10 +54,6 @@ pub const STRIKE_FACTOR: f64 = 1.5;
 /// One strike is forgiven in each such span.
 pub const STRIKE_LASTS: Duration = Duration::from_secs(60);
 
-/// Where disks are so slow that a batch expires before its deadline, a lane is overdue once its owed batches
-/// have expired so many times in a row. One time can be a slow gateway's fault.
-pub const LAPSES_MAX: u32 = 3;
-
 /// How many of the terms that ended early are remembered for operators.
 pub const ENDINGS_KEPT: usize = 16;
 

@@ -22,7 +22,6 @@ mod credence;
 pub mod limits;
 mod patience;
 mod rest;
-mod term;
 #[cfg(test)]
 mod tests;
 
@@ -44,11 +43,11 @@ pub use self::{
     credence::{Credence, Syncs},
     patience::Patience,
     rest::Rest,
-    term::{TERM_VIEWS, Term, TermLength, is_near},
 };
 use crate::{
     PeerId,
     lanes::{Owed, Stance, limits::HEARTBEAT},
+    term::Term,
 };
 
 /// What a validator sees at one moment.

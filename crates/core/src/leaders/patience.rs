@@ -9,9 +9,10 @@ use std::time::{Duration, SystemTime};
 use tollway_protocol::{Height, Rules};
 
 use super::{
-    Delays, Term,
+    Delays,
     limits::{BARREN_TERMS, BARREN_TIME, QUICK_COMMIT_DELAY, QUICK_COMMITS, STRETCH_MAX},
 };
+use crate::term::Term;
 
 pub struct Patience {
     quick: Duration,

@@ -9,10 +9,10 @@
 
 use std::time::{Duration, SystemTime};
 
-use super::{
-    Term,
-    limits::{LIVED_TERM_DIVISOR, REST_DOUBLING_TERMS, REST_DOUBLINGS_MAX, TERMS_BEFORE_REST},
+use super::limits::{
+    LIVED_TERM_DIVISOR, REST_DOUBLING_TERMS, REST_DOUBLINGS_MAX, TERMS_BEFORE_REST,
 };
+use crate::term::Term;
 
 pub struct Rest {
     /// The engine's usual timeout.

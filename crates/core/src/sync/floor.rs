@@ -1,7 +1,7 @@
 //! Which finalizations a validator that has lost votes may start its engine from. The engine signs
 //! nothing at or below the view that it starts from. `docs/recovery.md` has the proof.
 
-use crate::leaders::TermLength;
+use crate::term::TermLength;
 
 /// A finalization that the floor allows is in a view at or above every lost vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -52,7 +52,7 @@ impl Join {
 #[cfg(test)]
 mod tests {
     use super::{Join::*, *};
-    use crate::leaders::TermLength;
+    use crate::term::TermLength;
 
     #[test]
     fn a_validator_votes_only_past_its_floor_and_once_current() {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::Floor;
-use crate::leaders::TermLength;
+use crate::term::TermLength;
 
 /// What a signature says of its view. A validator signs each at most once in a view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -8,7 +8,7 @@
 use super::{Doubt, Fault, Need, Proposal, Verdict};
 use crate::{
     chain::{Chain, UNCOMMITTED_MAX},
-    leaders::Term,
+    term::Term,
 };
 
 /// Once in a term. A repeat need not wait for a block interval, so views would otherwise race.

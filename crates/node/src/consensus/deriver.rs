@@ -10,7 +10,7 @@ use futures::StreamExt;
 use tollway_core::{
     chain::{Chain, Event},
     lanes::{Cut, Named},
-    leaders::is_near,
+    term::is_near,
     voter::{Ballot, Body, Doubt, Need, Objection, Verdict, derive},
 };
 use tollway_ledger::Reserve;

@@ -18,8 +18,8 @@ use commonware_runtime::Handle;
 use commonware_utils::NonZeroDuration;
 use tokio::sync::oneshot;
 use tollway_core::{
-    leaders::Term,
     sync::BLANK_TERMS,
+    term::Term,
     voter::{Objection, Proposal},
 };
 use tollway_protocol::{EngineFinalization, VoteScheme};

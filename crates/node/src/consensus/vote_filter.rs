@@ -22,7 +22,7 @@ use commonware_utils::{channel::ring, ordered::Set};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tollway_core::leaders;
+use tollway_core::term;
 use tollway_protocol::ChainSpec;
 
 use crate::{
@@ -99,7 +99,7 @@ async fn check(
     while let Some((peer, bytes)) = unchecked.recv().await {
         let Some(vote) = Evidence::leading_vote(bytes.clone()) else { continue };
         let (view, key) = (view.get(), (vote.signed.view, peer, vote.signed.kind));
-        let is_near = |other: u64| leaders::is_near(other, view, limits::VOTE_VIEWS_AWAY_MAX);
+        let is_near = |other: u64| term::is_near(other, view, limits::VOTE_VIEWS_AWAY_MAX);
         let is_due = match sound.get(&key).map(Vec::as_slice) {
             None => true,
             Some([Some(first)]) => *first != bytes,

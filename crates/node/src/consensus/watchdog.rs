@@ -6,8 +6,9 @@ use commonware_macros::select;
 use tollway_core::{
     chain::{Chain, Entry},
     lanes::{Event, Stance},
-    leaders::{Cause, Credence, Delay, Delays, Ending, Facts, Patience, Rest, Term, Watchdog},
+    leaders::{Cause, Credence, Delay, Delays, Ending, Facts, Patience, Rest, Watchdog},
     proposer::first_block_wait,
+    term::Term,
 };
 
 use super::{Consensus, view_timeout};

@@ -2,8 +2,9 @@
 
 use tollway_core::{
     chain::Chain,
-    leaders::{Ending, Term},
+    leaders::Ending,
     sync::{Activity, Condition},
+    term::Term,
     voter::Hindrance,
 };
 use tollway_ledger::State;

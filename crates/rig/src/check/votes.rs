@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
-use tollway_core::leaders::TERM_VIEWS;
+use tollway_core::term::TERM_VIEWS;
 use tollway_protocol::{Hash, Header};
 
 use super::{

@@ -14,7 +14,7 @@ use commonware_consensus::{
     types::{Epoch, Round, View},
 };
 use commonware_cryptography::{certificate::Verifier, sha256::Digest};
-use tollway_core::leaders::Term;
+use tollway_core::term::Term;
 use tollway_node::p2p::{Channel, PeerId, To};
 use tollway_protocol::{Hash, VoteScheme, decode, encode};
 

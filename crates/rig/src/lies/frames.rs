@@ -5,7 +5,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use bytes::Bytes;
 use tollway_core::{
     lanes::{Capacity, Claim, Frame, LaneBatch, Room, ShortNumber, Stance},
-    leaders::Term,
+    term::Term,
 };
 use tollway_node::{
     Node,

@@ -11,7 +11,7 @@ use std::{
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, family::Family};
 use rayon::prelude::*;
-use tollway_core::{lanes::LaneLimits, leaders::Term};
+use tollway_core::{lanes::LaneLimits, term::Term};
 use tollway_node::{
     Host, Leaders, Setup, Watch,
     p2p::{Link, Outbox, PeerId},

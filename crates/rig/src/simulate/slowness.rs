@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tollway_core::leaders::Term;
+use tollway_core::term::Term;
 use tollway_protocol::{Header, Rules, Timestamp};
 
 use super::{

@@ -1,6 +1,6 @@
 //! Who led in a run, and the verdict that liars cannot have an honest leader evicted.
 
-use tollway_core::leaders::Term;
+use tollway_core::term::Term;
 use tollway_node::{Leaders, p2p::PeerId};
 use tollway_protocol::ChainSpec;
 

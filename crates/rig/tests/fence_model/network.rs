@@ -9,8 +9,8 @@ use std::hash::{BuildHasher, Hash, Hasher};
 use foldhash::quality::FixedState;
 use stateright::{Model, Property};
 use tollway_core::{
-    leaders::TermLength,
     sync::{Fence, FenceAction, FenceEvent, Floor, Kind, Signed},
+    term::TermLength,
 };
 
 use crate::{

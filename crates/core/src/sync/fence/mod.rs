@@ -10,7 +10,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 use super::{Floor, Signed, VoteLog, limits};
-use crate::{PeerId, leaders::TermLength};
+use crate::{PeerId, term::TermLength};
 
 /// A validator may have voted this many terms beyond the highest certificate that others report.
 ///

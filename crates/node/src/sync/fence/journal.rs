@@ -15,8 +15,9 @@ use commonware_cryptography::certificate::Verifier;
 use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
 use commonware_storage::journal::{self, segmented::variable};
 use tollway_core::{
-    leaders::{Delay, TermLength},
+    leaders::Delay,
     sync::{Kind, Signed, VoteLog},
+    term::TermLength,
 };
 use tollway_protocol::{ChainSpec, EngineFinalization, Hash};
 

@@ -13,10 +13,10 @@ mod witness;
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, future, stream::FuturesUnordered};
 use tollway_core::{
-    leaders::TermLength,
     sync::{
         Choice, Fence, FenceAction, FenceEvent, Floor, PeerStatus, SeenVotes, limits::FENCE_ROUND,
     },
+    term::TermLength,
 };
 
 pub use self::{

@@ -4,7 +4,10 @@
 
 use std::time::Duration;
 
-use tollway_core::leaders::{TERM_VIEWS, Term, limits::ALLOWANCE};
+use tollway_core::{
+    leaders::limits::ALLOWANCE,
+    term::{TERM_VIEWS, Term},
+};
 use tollway_protocol::{Header, Rules, Timestamp};
 
 use super::{between, calm_network};
