@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
 
 use tollway_protocol::Height;
 
-use super::{Log, index::Committed};
+use super::{index::Committed, log::Log};
 use crate::{
     disk::{self, Disk, DiskError},
     limits::STORE_REREAD_PAUSE,
@@ -21,12 +21,6 @@ fn name(height: Height) -> [u8; 8] {
 }
 
 impl Log {
-    pub(super) fn note_damage(&self) {
-        self.damaged.inc();
-        self.found_unreadable.notify_one();
-        self.found_damage.notify_one();
-    }
-
     /// Takes the marked heights for lost, and keeps the marks up to date from then on. It reads only
     /// the last block, since each bad sector can take seconds.
     pub(super) async fn recall_damage(self: Arc<Self>, marks: Box<dyn Disk>) {

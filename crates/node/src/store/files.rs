@@ -7,11 +7,13 @@ use parking_lot::Mutex;
 use quick_cache::{Lifecycle, UnitWeighter, unsync::Cache};
 use tollway_protocol::Hash;
 
-use super::{PARTITION, segment::SegmentName};
+use super::name::SegmentName;
 use crate::{
     disk::{Disk, DiskError, File},
     limits::STORE_IDLE_FILES_MAX,
 };
+
+pub const PARTITION: &str = "blocks";
 
 pub struct Files {
     disk: Box<dyn Disk>,

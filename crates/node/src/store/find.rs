@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{
-    mpsc::{Receiver, Sender, UnboundedReceiver, UnboundedSender, unbounded_channel},
+    mpsc::{Receiver, Sender, UnboundedReceiver, UnboundedSender, channel, unbounded_channel},
     oneshot,
 };
 use tollway_protocol::{
@@ -24,9 +24,9 @@ use tollway_protocol::{
 };
 
 use super::{
-    Store,
     fingerprints::{self, Key, Table},
     index::{Committed, Window},
+    log::Log,
     record::Kind,
     writer::Job,
 };
@@ -35,7 +35,7 @@ use crate::{
     disk::Cache,
     limits::{
         STORE_QUERIES_MAX, STORE_SEARCH_REST_FACTOR, STORE_SEARCH_REST_MAX, STORE_SEARCH_REST_MIN,
-        STORE_SEARCHED_BLOCKS_MAX, STORE_SEARCHED_TRANSFERS,
+        STORE_SEARCHED_BLOCKS_MAX, STORE_SEARCHED_TRANSFERS, STORE_UNFINGERPRINTED_MAX,
     },
     turns::{Turn, Turns},
 };
@@ -53,7 +53,7 @@ pub enum Search {
 
 /// The queries that wait. Callers take turns, and a search also answers others of its period.
 #[derive(Clone)]
-pub struct Queries {
+struct Queries {
     waiting: Arc<Mutex<Waiting>>,
     turns: Turns,
     due: UnboundedSender<(Place, Turn)>,
@@ -75,7 +75,7 @@ struct Query {
 }
 
 impl Queries {
-    pub fn new() -> (Self, UnboundedReceiver<(Place, Turn)>) {
+    fn new() -> (Self, UnboundedReceiver<(Place, Turn)>) {
         let (due, inbox) = unbounded_channel();
         (Self { waiting: Arc::default(), turns: Turns::new(STORE_QUERIES_MAX), due }, inbox)
     }
@@ -112,13 +112,30 @@ impl Queries {
     }
 }
 
-impl Store {
-    /// Looks for the transfer's sender and id in the blocks whose time fits its expiry.
-    pub async fn find(&self, transfer: &Transfer) -> Search {
-        self.find_all(&[*transfer]).await[0]
+/// Makes every search of one log.
+#[derive(Clone)]
+pub struct Finder {
+    log: Arc<Log>,
+    queries: Queries,
+    unfingerprinted: Sender<Arc<Block>>,
+}
+
+impl Finder {
+    pub fn start(log: Arc<Log>, jobs: Sender<Job>) -> Self {
+        let host = log.host.clone();
+        let (unfingerprinted, blocks) = channel(STORE_UNFINGERPRINTED_MAX);
+        host.spawn("store_fingerprints", fingerprint(host.clone(), blocks, jobs));
+        let (queries, inbox) = Queries::new();
+        let finder = Self { log, queries, unfingerprinted };
+        host.spawn("store_searches", finder.clone().answer_queries(inbox));
+        finder
     }
 
-    /// [`Self::find`] for each transfer.
+    /// Has the block's table built. If there is no room, the first search that needs the table does so.
+    pub fn add_table(&self, block: Arc<Block>) {
+        let _ = self.unfingerprinted.try_send(block);
+    }
+
     pub async fn find_all(&self, transfers: &[Transfer]) -> Vec<Search> {
         let mut periods = BTreeMap::<u64, (Vec<usize>, Vec<Transfer>)>::new();
         let lifetime_ms = self.log.spec.rules().lifetime_max_ms.max(1);
@@ -137,7 +154,7 @@ impl Store {
     }
 
     /// Rests between searches, which leaves the core to consensus and lets more queries be merged.
-    pub(super) async fn answer_queries(self, mut due: UnboundedReceiver<(Place, Turn)>) {
+    async fn answer_queries(self, mut due: UnboundedReceiver<(Place, Turn)>) {
         let (host, mut rest) = (&self.log.host, Duration::ZERO);
         while let Some((place, _turn)) = due.recv().await {
             let started = host.clock();
@@ -273,8 +290,8 @@ impl Store {
 
     /// For a block whose table is missing or damaged. It gets a new one.
     async fn search_whole(&self, hash: Hash, wanted: Vec<Transfer>) -> Option<Vec<Hit>> {
-        let block = self.block(hash).await?;
-        let _ = self.unfingerprinted.try_send(block.clone());
+        let block = self.log.cached_or_read(hash).await?;
+        self.add_table(block.clone());
         let search = move || hits(block.parts().map(|(e, batch)| (e, &**batch)), &wanted);
         Some(self.log.host.compute(Priority::Background, search).await)
     }
@@ -309,7 +326,7 @@ fn hits<'a>(parts: impl Iterator<Item = (&'a Entry, &'a Batch)>, wanted: &[Trans
 }
 
 /// Builds a table for each block that it is sent, and has it written.
-pub async fn fingerprint(host: Host, mut blocks: Receiver<Arc<Block>>, jobs: Sender<Job>) {
+async fn fingerprint(host: Host, mut blocks: Receiver<Arc<Block>>, jobs: Sender<Job>) {
     while let Some(block) = blocks.recv().await {
         let seed = host.random() as u32;
         let build = move || {

@@ -1,9 +1,9 @@
-//! Rebuilds the index from the segments, opens its pages, and tries again whatever could not be read.
+//! Rebuilds the index from the segments, and tries again whatever could not be read.
 //!
 //! A file that cannot be read may be the only copy of its blocks, and may be readable later. So it is
 //! never changed or removed.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::sync::Arc;
 
 use futures::future::join_all;
 use rangemap::RangeInclusiveSet;
@@ -11,29 +11,18 @@ use tollway_protocol::Height;
 use tracing::{info, warn};
 
 use super::{
-    Log,
-    index::{Hold, Seam},
+    catalogues::Loaded,
+    edit::Edit,
+    index::Seam,
+    log::Log,
+    name::SegmentName,
     open::OpenError,
-    record::{self, Edit},
-    segment::{self, Segment, SegmentName},
+    segment::{self, Segment},
 };
 use crate::{
-    Priority,
     disk::{self, Cache, DiskError},
     limits::{STORE_READS_MAX, STORE_REREAD_PAUSE, STORE_REREAD_REST},
 };
-
-enum Loaded {
-    Empty,
-    Sealed {
-        length: u32,
-        edits: Vec<Edit>,
-    },
-    /// The node stopped while it was writing to this segment, or its catalogue is damaged.
-    Salvaged(Segment),
-    /// It holds no record of this network.
-    Foreign,
-}
 
 /// What is left to do after loading.
 #[derive(Default)]
@@ -101,47 +90,6 @@ impl Log {
         seams
     }
 
-    fn note_unreadable(&self, name: SegmentName, error: &DiskError) {
-        let file = self.files.path(name);
-        warn!(file, %error, "a file of the block log is unreadable: leaving it alone");
-        let unread = &mut self.state.lock().unread;
-        if matches!(error, DiskError::ReadFailed) && !unread.contains(&name) {
-            unread.push(name);
-            self.found_unreadable.notify_one();
-        }
-    }
-
-    /// Opens any closed pages at these heights, and keeps them open.
-    pub(super) async fn hold(&self, heights: RangeInclusive<Height>) -> Hold {
-        let (hold, closed) = self.state.lock().index.hold(heights, self.sizes.paging);
-        for first in closed {
-            let _turn = self.opening.lock().await;
-            let page = self.state.lock().index.closed_page(first);
-            let Some((heights, segments)) = page else { continue };
-            let mut found = Vec::new();
-            for (name, length) in segments {
-                let Some(mut edits) = self.edits_in(name, length).await else {
-                    self.note_unreadable(name, &DiskError::ReadFailed);
-                    continue;
-                };
-                edits.retain(|edit| heights.contains(&edit.height));
-                found.push((name, edits));
-            }
-            let index = &mut self.state.lock().index;
-            index.open_page(first, &found);
-            index.close_pages(self.sizes.paging);
-        }
-        hold
-    }
-
-    async fn edits_in(&self, name: SegmentName, length: u32) -> Option<Vec<Edit>> {
-        let segment = Segment { name, file: self.file(name).await?, length, edits: Vec::new() };
-        match self.read_edits(segment).await.ok()? {
-            Loaded::Sealed { edits, .. } | Loaded::Salvaged(Segment { edits, .. }) => Some(edits),
-            Loaded::Empty | Loaded::Foreign => None,
-        }
-    }
-
     /// Salvage drops a commit of which anything is damaged, as if a crash had torn it. A node learns of
     /// it again from its peers. A command that has only this log must go by whatever is left of it.
     pub(super) async fn highest_commit(&self, leftovers: &Leftovers) -> Result<Height, OpenError> {
@@ -182,23 +130,6 @@ impl Log {
             return Ok(Loaded::Foreign);
         };
         self.read_edits(Segment { name, file, length, edits: Vec::new() }).await
-    }
-
-    async fn read_edits(&self, segment: Segment) -> Result<Loaded, DiskError> {
-        let Segment { name, length, .. } = segment;
-        if let Some(edits) = segment.catalogue().await {
-            return Ok(Loaded::Sealed { length, edits });
-        }
-        let bytes = segment.file.read(0, length as usize, Cache::Bypass).await;
-        let bytes = bytes.map_err(|_| DiskError::ReadFailed)?;
-        let salvage = move || {
-            record::scan(name, &bytes).next()?;
-            Some(segment::salvage(name, &bytes))
-        };
-        Ok(match self.host.compute(Priority::Background, salvage).await {
-            Some(edits) => Loaded::Salvaged(Segment { edits, ..segment }),
-            None => Loaded::Foreign,
-        })
     }
 
     /// Fails if files of two chains of this network were mixed, since nothing here says which is right.

@@ -15,12 +15,16 @@
 //!
 //! `journal/block-log.md` has the reasons and the measurements.
 
+mod catalogues;
 mod damage;
+mod edit;
 mod files;
 mod find;
 mod fingerprints;
 mod index;
 mod load;
+mod log;
+mod name;
 mod open;
 mod read;
 mod record;
@@ -39,13 +43,14 @@ use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tollway_protocol::{
     Batch, Block, ChainSpec, CompactBlock, Finality, Finalization, Hash, Header, Height, Timestamp,
+    Transfer,
 };
 
 use self::{
-    files::Files,
-    find::Queries,
-    index::Paging,
+    files::{Files, PARTITION},
+    find::Finder,
     load::Leftovers,
+    log::{Log, Sizes},
     open::OpenError,
     record::Commit,
     staging::Staging,
@@ -57,63 +62,14 @@ use crate::{
     Host, Runtime,
     disk::{self, Disk},
     disk_waits::DiskWaits,
-    limits::{
-        STORE_DESCENDANTS_MAX, STORE_JOBS_MAX, STORE_NEWEST_HEIGHTS, STORE_PAGE_HEIGHTS,
-        STORE_READS_MAX, STORE_RECENT_PAGES, STORE_SEGMENT_BYTES, STORE_STAGED_WRITE_BYTES,
-        STORE_STAGING_CREDIT_BYTES, STORE_UNFINGERPRINTED_MAX,
-    },
+    limits::{STORE_DESCENDANTS_MAX, STORE_JOBS_MAX, STORE_READS_MAX, STORE_STAGING_CREDIT_BYTES},
 };
-
-const PARTITION: &str = "blocks";
 
 #[derive(Clone)]
 pub struct Store {
     log: Arc<Log>,
     jobs: mpsc::Sender<Job>,
-    unfingerprinted: mpsc::Sender<Arc<Block>>,
-    queries: Queries,
-}
-
-/// What the handles share with the store's own tasks.
-struct Log {
-    host: Host,
-    spec: Arc<ChainSpec>,
-    sizes: Sizes,
-    files: Files,
-    bytes: Gauge,
-    damaged: Counter,
-    state: Mutex<State>,
-    /// Limits concurrent reads of batches, and so the memory that they take.
-    reads: Semaphore,
-    found_unreadable: Notify,
-    found_damage: Notify,
-    /// The writer's, which every block and commit has to wait for.
-    waits: DiskWaits,
-    /// Held while a page of the index is opened, so that readers of old blocks open one at a time.
-    opening: tokio::sync::Mutex<()>,
-}
-
-/// The limits that tests shrink, to reach every path with few bytes.
-#[derive(Clone, Copy)]
-struct Sizes {
-    segment_bytes: u32,
-    staged_write_bytes: usize,
-    /// For all lanes together.
-    staging_credit_bytes: usize,
-    paging: Paging,
-}
-
-impl Sizes {
-    const REAL: Self = Self {
-        segment_bytes: STORE_SEGMENT_BYTES,
-        staged_write_bytes: STORE_STAGED_WRITE_BYTES,
-        staging_credit_bytes: STORE_STAGING_CREDIT_BYTES,
-        paging: Paging {
-            page_heights: STORE_PAGE_HEIGHTS,
-            newest_heights: STORE_NEWEST_HEIGHTS,
-            recent_pages: STORE_RECENT_PAGES,
-        },
-    };
+    finder: Finder,
 }
 
 /// A log that has been read, and not yet written to. It can be pruned, even on a full disk.
@@ -260,11 +216,8 @@ impl Store {
         }
         host.spawn("store_reread", log.clone().reread());
         let (jobs, queue) = mpsc::channel(STORE_JOBS_MAX);
-        let (unfingerprinted, blocks) = mpsc::channel(STORE_UNFINGERPRINTED_MAX);
-        host.spawn("store_fingerprints", find::fingerprint(host.clone(), blocks, jobs.clone()));
-        let (queries, inbox) = Queries::new();
-        let store = Self { log, jobs, unfingerprinted, queries };
-        host.spawn("store_searches", store.clone().answer_queries(inbox));
+        let finder = Finder::start(log.clone(), jobs.clone());
+        let store = Self { log, jobs, finder };
         Ok(Unstarted { store, leftovers, jobs: queue, next_number, copies: None, marks: None })
     }
 
@@ -301,10 +254,9 @@ impl Store {
             return pending().await;
         }
         if block.header().transfers > 0 {
-            // If there is no room, the first search that needs the table has it built.
-            let _ = self.unfingerprinted.try_send(block.clone());
+            self.finder.add_table(block.clone());
         }
-        self.keep_in_memory(block);
+        self.log.keep_in_memory(block);
     }
 
     /// A copy that was neither written nor read lately is read back before it is relied on.
@@ -314,11 +266,6 @@ impl Store {
             return false;
         }
         self.log.state.lock().index.block(hash).is_some()
-    }
-
-    fn keep_in_memory(&self, block: Arc<Block>) {
-        let released = self.log.state.lock().recent.insert(block);
-        drop(released);
     }
 
     /// Records that a block is committed, before or after its [`put`](Self::put), in any order of heights.
@@ -462,25 +409,14 @@ impl Store {
     }
 
     pub async fn compact(&self, hash: Hash) -> Option<CompactBlock> {
-        match self.block_in_memory(hash) {
+        match self.log.block_in_memory(hash) {
             Some(block) => Some(block.compact().clone()),
             None => Some(self.log.contents(hash).await?.0.compact),
         }
     }
 
     pub async fn block(&self, hash: Hash) -> Option<Arc<Block>> {
-        self.log.state.lock().index.block(hash)?;
-        if let Some(block) = self.block_in_memory(hash) {
-            return Some(block);
-        }
-        let _permit = self.log.reads.acquire().await;
-        // Whoever had the permit before may have wanted the same block.
-        if let Some(block) = self.block_in_memory(hash) {
-            return Some(block);
-        }
-        let block = self.log.block(hash).await?;
-        self.keep_in_memory(block.clone());
-        Some(block)
+        self.log.cached_or_read(hash).await
     }
 
     /// The committed block at this height.
@@ -498,7 +434,7 @@ impl Store {
 
     /// The batches of these entries of a block. `None` also if a number is not an entry's.
     pub async fn batches(&self, block: Hash, entries: &[u32]) -> Option<Vec<Bytes>> {
-        if let Some(block) = self.block_in_memory(block) {
+        if let Some(block) = self.log.block_in_memory(block) {
             let bytes = |&entry: &u32| Some(block.batches().get(entry as usize)?.bytes().clone());
             return entries.iter().map(bytes).collect();
         }
@@ -506,15 +442,21 @@ impl Store {
         Some(self.log.batches(block, Some(entries)).await?.1)
     }
 
+    /// Looks for the transfer's sender and id in the blocks whose time fits its expiry.
+    pub async fn find(&self, transfer: &Transfer) -> Search {
+        self.find_all(&[*transfer]).await[0]
+    }
+
+    /// [`Self::find`] for each transfer.
+    pub async fn find_all(&self, transfers: &[Transfer]) -> Vec<Search> {
+        self.finder.find_all(transfers).await
+    }
+
     /// How much must be read from the disk to find any of the block's batches.
     pub fn contents_bytes(&self, hash: Hash) -> usize {
         let state = self.log.state.lock();
         let on_disk = state.index.block(hash).filter(|_| !state.recent.contains(hash));
         on_disk.map_or(0, |stored| stored.contents.length as usize)
-    }
-
-    fn block_in_memory(&self, hash: Hash) -> Option<Arc<Block>> {
-        self.log.state.lock().block_in_memory(hash)
     }
 
     /// Forgets every block below the height, committed or abandoned, and frees what it can.

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollway_protocol::{Hash, Height, decode, encode};
 
-use super::segment::SegmentName;
+use super::name::SegmentName;
 use crate::disk::{self, Cache, Disk, DiskError};
 
 #[derive(Debug, thiserror::Error)]

@@ -8,15 +8,14 @@ use tollway_protocol::{Batch, Block, Hash, Height};
 use tracing::warn;
 
 use super::{
-    Log,
     index::Committed,
+    log::Log,
     record::{Address, Commit, Contents, Kind, Raw},
-    segment::SegmentName,
 };
 use crate::{
     Priority,
-    disk::{self, Cache, File},
-    limits::{STORE_OPEN_ATTEMPTS, STORE_OPEN_PAUSE, STORE_READ_GAP_BYTES, STORE_UNCACHED_BYTES},
+    disk::Cache,
+    limits::{STORE_READ_GAP_BYTES, STORE_UNCACHED_BYTES},
 };
 
 impl Log {
@@ -44,20 +43,6 @@ impl Log {
         }
         records.sort_unstable_by_key(|&(index, _)| index);
         Some(records.into_iter().map(|(_, raw)| raw).collect())
-    }
-
-    /// Running out of descriptors for a moment is no reason to give blocks up as damaged.
-    pub(super) async fn file(&self, name: SegmentName) -> Option<Arc<dyn File>> {
-        let is_kept = || self.state.lock().index.has_segment(name);
-        for _ in 0..STORE_OPEN_ATTEMPTS {
-            match self.files.get(name, is_kept).await {
-                Ok(file) => return file,
-                Err(error) if disk::is_bad_header(&error) => return None,
-                Err(error) => warn!(%error, "cannot open a file of the block log"),
-            }
-            self.host.sleep(STORE_OPEN_PAUSE).await;
-        }
-        None
     }
 
     pub(super) async fn commit(&self, height: Height) -> Option<Commit> {
@@ -121,6 +106,30 @@ impl Log {
     async fn read_batches(&self, addresses: &[Address]) -> Option<Vec<Bytes>> {
         let records = self.read(addresses, Cache::Bypass).await?;
         records.iter().map(|raw| raw.body(Kind::Batch)).collect()
+    }
+
+    pub(super) async fn cached_or_read(&self, hash: Hash) -> Option<Arc<Block>> {
+        self.state.lock().index.block(hash)?;
+        if let Some(block) = self.block_in_memory(hash) {
+            return Some(block);
+        }
+        let _permit = self.reads.acquire().await;
+        // Whoever had the permit before may have wanted the same block.
+        if let Some(block) = self.block_in_memory(hash) {
+            return Some(block);
+        }
+        let block = self.block(hash).await?;
+        self.keep_in_memory(block.clone());
+        Some(block)
+    }
+
+    pub(super) fn keep_in_memory(&self, block: Arc<Block>) {
+        let released = self.state.lock().recent.insert(block);
+        drop(released);
+    }
+
+    pub(super) fn block_in_memory(&self, hash: Hash) -> Option<Arc<Block>> {
+        self.state.lock().block_in_memory(hash)
     }
 
     pub(super) async fn block(&self, hash: Hash) -> Option<Arc<Block>> {

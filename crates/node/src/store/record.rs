@@ -1,5 +1,4 @@
-//! The records in a segment, and their frame. The index is rebuilt by applying the [`Edit`]s in the
-//! order in which they were written.
+//! The records in a segment, and their frame.
 //!
 //! | Bytes | Field |
 //! |---|---|
@@ -16,9 +15,9 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_cryptography::Crc32;
-use tollway_protocol::{CompactBlock, Finalization, Hash, Header, Height, Timestamp};
+use tollway_protocol::{CompactBlock, Finalization, Header};
 
-use super::{fingerprints::Table, segment::SegmentName};
+use super::name::SegmentName;
 
 pub const FRAME_BYTES: usize = 17;
 const CHECKED_BYTES: usize = FRAME_BYTES - size_of::<u32>();
@@ -34,7 +33,7 @@ pub enum Kind {
     Commit = 3,
     /// One page of a table of fingerprints.
     Page = 4,
-    /// An [`Edit`].
+    /// An edit of the index.
     Edit = 5,
     /// All the edits of a sealed segment.
     Catalogue = 6,
@@ -54,31 +53,6 @@ pub struct Contents {
 pub struct Commit {
     pub header: Header,
     pub finalization: Option<Finalization>,
-}
-
-/// One change to the index. It is in the same segment as the record that it announces.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Edit {
-    pub height: Height,
-    pub block: Hash,
-    pub change: Change,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Change {
-    Stored {
-        contents: Address,
-        /// Every segment that holds some of the block. An address has only a segment's number,
-        /// which a file from another copy of the log may have too.
-        segments: Vec<SegmentName>,
-    },
-    Committed {
-        commit: Address,
-        time: Timestamp,
-        transfers: u32,
-        has_finalization: bool,
-    },
-    Fingerprinted(Table),
 }
 
 /// Where a record is, frame included.

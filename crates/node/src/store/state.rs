@@ -8,9 +8,10 @@ use std::{
 use tollway_protocol::{Batch, Block, Hash, Height};
 
 use super::{
+    edit::Edit,
     index::{Committed, Index},
-    record::{Address, Commit, Edit},
-    segment::SegmentName,
+    name::SegmentName,
+    record::{Address, Commit},
     staging::Staging,
 };
 use crate::limits::{STORE_RECENT_BLOCKS_MAX, STORE_RECENT_BYTES_MAX};

@@ -9,10 +9,12 @@ use tokio::sync::{mpsc, oneshot};
 use tollway_protocol::{Block, Hash, Height, encode};
 
 use super::{
-    Log,
+    edit::{Change, Edit},
     fingerprints::Table,
-    record::{Address, Append, Change, Commit, Edit, Kind},
-    segment::{Segment, SegmentName},
+    log::Log,
+    name::SegmentName,
+    record::{Address, Append, Commit, Kind},
+    segment::Segment,
 };
 use crate::{
     Host,

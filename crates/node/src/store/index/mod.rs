@@ -3,6 +3,7 @@
 //! It knows which heights it has, always. It knows more of an old block only while its page is open.
 
 mod pages;
+mod paging;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,9 +16,10 @@ use tollway_protocol::{Hash, Height, Timestamp};
 use self::pages::Pages;
 pub use self::pages::{Hold, Paging};
 use super::{
+    edit::{Change, Edit},
     fingerprints::Table,
-    record::{Address, Change, Edit},
-    segment::SegmentName,
+    name::SegmentName,
+    record::Address,
 };
 
 #[derive(Default)]

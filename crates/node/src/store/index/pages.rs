@@ -5,20 +5,14 @@
 //! height takes a [`Hold`] on it, which opens the page again and keeps it open.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     ops::RangeInclusive,
     sync::{Arc, Weak},
 };
 
-use tollway_protocol::{Hash, Height, Timestamp};
+use tollway_protocol::{Height, Timestamp};
 
-use super::Index;
-use crate::{
-    limits::PROOF_DESCENDANTS_TOLERATED,
-    store::{record::Edit, segment::SegmentName},
-};
-
-type Run = RangeInclusive<Height>;
+pub type Run = RangeInclusive<Height>;
 
 #[derive(Clone, Copy)]
 pub struct Paging {
@@ -30,7 +24,7 @@ pub struct Paging {
 }
 
 impl Paging {
-    fn page_of(&self, height: Height) -> Run {
+    pub(super) fn page_of(&self, height: Height) -> Run {
         let first = Height(1).plus(height.minus(1).0 / self.page_heights * self.page_heights);
         first..=first.plus(self.page_heights - 1)
     }
@@ -39,23 +33,23 @@ impl Paging {
 /// While it lives, the blocks at some heights can be found by their hashes.
 #[must_use]
 pub struct Hold {
-    _alive: Arc<()>,
+    pub(super) _alive: Arc<()>,
 }
 
 #[derive(Default)]
 pub struct Pages {
     /// By their first heights, as are the other fields.
-    closed: BTreeMap<Height, Closed>,
-    by_last_time: BTreeMap<Timestamp, Height>,
-    holds: Vec<(Run, Weak<()>)>,
+    pub(super) closed: BTreeMap<Height, Closed>,
+    pub(super) by_last_time: BTreeMap<Timestamp, Height>,
+    pub(super) holds: Vec<(Run, Weak<()>)>,
     /// The one held last is at the back.
-    recent: VecDeque<Height>,
+    pub(super) recent: VecDeque<Height>,
 }
 
-struct Closed {
-    last: Height,
-    last_time: Timestamp,
-    segments: Box<[u32]>,
+pub struct Closed {
+    pub(super) last: Height,
+    pub(super) last_time: Timestamp,
+    pub(super) segments: Box<[u32]>,
 }
 
 impl Pages {
@@ -85,112 +79,12 @@ impl Pages {
         }
     }
 
-    fn is_in_use(&self, page: &Run) -> bool {
+    pub(super) fn is_in_use(&self, page: &Run) -> bool {
         let is_held = |(heights, hold): &(Run, Weak<()>)| {
             hold.strong_count() > 0
                 && heights.start() <= page.end()
                 && page.start() <= heights.end()
         };
         self.recent.contains(page.start()) || self.holds.iter().any(is_held)
-    }
-}
-
-impl Index {
-    /// Also returns the first height of each page that has to be opened.
-    pub fn hold(&mut self, heights: Run, paging: Paging) -> (Hold, Vec<Height>) {
-        let Pages { closed, holds, recent, .. } = &mut self.pages;
-        let (alive, first) = (Arc::new(()), *paging.page_of(*heights.start()).start());
-        let wanted = closed.range(first..).map(|(&first, _)| first);
-        let wanted = wanted.take_while(|first| first <= heights.end()).collect();
-        holds.retain(|(_, hold)| hold.strong_count() > 0);
-        holds.push((heights, Arc::downgrade(&alive)));
-        recent.retain(|&other| other != first);
-        recent.push_back(first);
-        if recent.len() > paging.recent_pages {
-            recent.pop_front();
-        }
-        (Hold { _alive: alive }, wanted)
-    }
-
-    /// A closed page's heights, and the segments to read for it with their lengths, oldest first.
-    pub fn closed_page(&self, first: Height) -> Option<(Run, Vec<(SegmentName, u32)>)> {
-        let page = self.pages.closed.get(&first)?;
-        let kept = page.segments.iter().filter_map(|number| self.segments.get(number));
-        let mut segments: Vec<_> = kept.map(|kept| (kept.name, kept.length)).collect();
-        segments.sort_unstable();
-        Some((first..=page.last, segments))
-    }
-
-    /// Any block that `edits` do not bring back becomes a gap.
-    pub fn open_page(&mut self, first: Height, edits: &[(SegmentName, Vec<Edit>)]) {
-        let Some(page) = self.pages.closed.remove(&first) else { return };
-        self.pages.by_last_time.remove(&page.last_time);
-        self.whole.remove(first.0..page.last.next().0);
-        for (name, edits) in edits {
-            self.apply_from(*name, edits);
-        }
-    }
-
-    /// Closes every page that can be.
-    pub fn close_pages(&mut self, paging: Paging) {
-        let top = self.history().map_or(Height::GENESIS, |run| *run.end());
-        let mut next = Height(1);
-        while let Some((&height, _)) = self.commits.range(next..).next() {
-            let page = paging.page_of(height);
-            if page.end().plus(paging.newest_heights) >= top {
-                return;
-            }
-            next = page.end().next();
-            if !self.pages.is_in_use(&page)
-                && let Some(closed) = self.summarize(&page)
-            {
-                self.close(*page.start(), closed);
-            }
-        }
-    }
-
-    /// `None` unless every block of the page is there, and announced in a catalogue.
-    fn summarize(&self, page: &Run) -> Option<Closed> {
-        if self.whole.get(&page.start().0)?.end <= page.end().0 {
-            return None;
-        }
-        let mut segments = BTreeSet::new();
-        for committed in self.commits.range(page.clone()).map(|(_, committed)| committed) {
-            let stored = self.block(committed.block)?;
-            segments.extend([committed.record?.segment, stored.contents.segment]);
-            segments.extend(stored.table.map(|table| table.pages.segment));
-        }
-        let is_sealed = |number| self.segments.get(number).is_some_and(|kept| kept.is_sealed);
-        if !segments.iter().all(is_sealed) {
-            return None;
-        }
-        let (last, last_time) = (*page.end(), self.committed(*page.end())?.time);
-        Some(Closed { last, last_time, segments: segments.into_iter().collect() })
-    }
-
-    fn close(&mut self, first: Height, page: Closed) {
-        let end = page.last.next();
-        let commits = self.commits.extract_if(first..end, |_, _| true).map(|(_, it)| it.block);
-        let abandoned =
-            self.uncommitted.extract_if((first, Hash::ZERO)..(end, Hash::ZERO), |_| true);
-        for block in commits.chain(abandoned.map(|(_, block)| block)) {
-            self.blocks.remove(&block);
-        }
-        // Nobody asks about short runs without a finalization, and they would add up.
-        let bare = self.bare.overlapping(first.0..end.0).filter(|run| {
-            first.0 < run.start
-                && run.end < end.0
-                && run.end - run.start <= PROOF_DESCENDANTS_TOLERATED
-        });
-        for run in Vec::from_iter(bare.cloned()) {
-            self.bare.remove(run);
-        }
-        self.pages.by_last_time.insert(page.last_time, first);
-        self.pages.closed.insert(first, page);
-    }
-
-    #[cfg(test)]
-    pub fn entries_in_memory(&self) -> usize {
-        self.commits.len().max(self.blocks.len())
     }
 }

@@ -6,10 +6,12 @@ use tollway_protocol::{Hash, Height, Timestamp, encode};
 use crate::{
     fuzz::{Samples, decode_exactly, fuzz, repeatable},
     store::{
+        edit::{Change, Edit},
         fingerprints::{self, Key, Table},
         index,
-        record::{Address, Append, Change, Commit, Contents, Edit, Kind, Raw, scan},
-        segment::{SegmentName, salvage},
+        name::SegmentName,
+        record::{Address, Append, Commit, Contents, Kind, Raw, scan},
+        segment::salvage,
     },
 };
 

@@ -218,7 +218,7 @@ fn a_search_copies_nothing_for_each_transfer_and_block() {
             let spec = spec_with(60_000);
             let store = Store::open(context.child("store"), host(&context), spec, None).await;
             store.keep(&chain(blocks, 1, 10)).await;
-            let mut search = pin!(store.find_group(&wanted));
+            let mut search = pin!(store.finder.find_group(&wanted));
             let mut bytes = 0;
             let counted = poll_fn(|waker| {
                 let mut poll = Poll::Pending;
