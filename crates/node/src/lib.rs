@@ -15,6 +15,7 @@ pub mod limits;
 mod metrics;
 pub mod misbehaviour;
 mod node;
+mod old_blocks;
 pub mod p2p;
 mod pools;
 pub mod process;

@@ -20,6 +20,7 @@ use crate::{
     consensus::{Oversight, Standing},
     lanes::Lanes,
     metrics::Stages,
+    old_blocks::OldBlocks,
     p2p::Peers,
     store::Store,
     sync::{Finalizations, Freshness, Retention, Surveys, Witness},
@@ -33,6 +34,7 @@ pub struct Node {
     /// This node's number in genesis, unless it is a follower.
     pub validator: Option<u16>,
     pub store: Store,
+    pub(crate) old_blocks: Arc<dyn OldBlocks>,
     pub(crate) retention: Retention,
     pub live_ids: Arc<LiveIds>,
     /// `None` while the node is recovering or diverged.

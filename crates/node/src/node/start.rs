@@ -144,6 +144,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         identity,
         validator: signer.is_some().then_some(me.0),
         store: store.clone(),
+        old_blocks: Arc::new(store.clone()),
         retention,
         live_ids: live_ids.clone(),
         tip: chain.tip.clone(),

@@ -1,4 +1,4 @@
-//! Reads committed blocks for clients: the last few from the chain, older ones from the store.
+//! Reads committed blocks for clients: the last few from the chain, older ones from [`crate::old_blocks`].
 
 use std::sync::Arc;
 
@@ -8,7 +8,13 @@ use tollway_protocol::{
 };
 
 use super::Rejection;
-use crate::{Commit, Node, Priority, Tip, limits::HISTORY_READS_MAX, store::Search, turns::Turns};
+use crate::{
+    Commit, Node, Priority, Tip,
+    limits::HISTORY_READS_MAX,
+    old_blocks::{BlockPart, entries_holding},
+    store::Search,
+    turns::Turns,
+};
 
 pub struct History {
     pub node: Arc<Node>,
@@ -42,7 +48,7 @@ impl History {
         if let Some(commit) = self.in_memory(height).await {
             return Ok(commit.finality);
         }
-        let read = self.read(async move |node| node.store.finality(height).await);
+        let read = self.read(async move |node| node.old_blocks.finality(height).await);
         read.await.ok_or_else(|| self.why_missing(height))
     }
 
@@ -59,7 +65,7 @@ impl History {
         if let Some(block) = self.node.store.cached_block_at(height) {
             return Ok(part(block));
         }
-        let read = self.read(async move |node| node.store.block_at(height).await.map(part));
+        let read = self.read(async move |node| node.old_blocks.block(height).await.map(part));
         read.await.ok_or_else(|| self.why_missing(height))
     }
 
@@ -183,12 +189,7 @@ async fn read_excerpts<T: Send + 'static>(
     indexes: &[u32],
     extract: impl FnOnce(Vec<Excerpt>) -> T + Send + 'static,
 ) -> Option<T> {
-    let _hold = node.store.hold(height).await;
-    let finality = node.store.finality(height).await?;
-    let hash = finality.header.hash();
-    let entries = node.store.compact(hash).await?.entries;
-    let numbers = entries_holding(&entries, indexes);
-    let batches = node.store.batches(hash, &numbers).await?;
+    let BlockPart { finality, entries, batches } = node.old_blocks.part(height, indexes).await?;
     let assemble = move || {
         let tree = Entry::tree(&entries);
         let excerpt = |(entry_number, bytes): (u32, _)| {
@@ -204,7 +205,7 @@ async fn read_excerpts<T: Send + 'static>(
             };
             Some(Excerpt::new(Arc::new(batch), blank))
         };
-        numbers.into_iter().zip(batches).map(excerpt).collect::<Option<_>>().map(extract)
+        batches.into_iter().map(excerpt).collect::<Option<_>>().map(extract)
     };
     node.host.compute(Priority::Intake, assemble).await
 }
@@ -225,11 +226,4 @@ impl Excerpt {
         let siblings = self.batch.tree().prove(slots.iter().map(|&slot| slot.into()));
         Inclusion { slots, siblings, ..self.blank.clone() }
     }
-}
-
-fn entries_holding(entries: &[Entry], indexes: &[u32]) -> Vec<u32> {
-    let holder = |&index: &u32| entries.partition_point(|e| e.first_index <= index).checked_sub(1);
-    let mut numbers: Vec<u32> = indexes.iter().filter_map(holder).map(|n| n as u32).collect();
-    numbers.dedup();
-    numbers
 }

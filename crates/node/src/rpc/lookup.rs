@@ -110,7 +110,7 @@ impl Lookup {
     async fn locate_on_disk(&self, rows: &[Asked]) -> Outcome {
         let transfers: Vec<_> = rows.iter().map(|(_, signed)| signed.transfer).collect();
         let mut findings = Findings::default();
-        for (&asked, found) in rows.iter().zip(self.node.store.find_all(&transfers).await) {
+        for (&asked, found) in rows.iter().zip(self.node.old_blocks.find(&transfers).await) {
             match found {
                 Search::Found(position) => findings.locate(position, asked, false),
                 Search::Absent | Search::Pruned => findings.unreadable.push(asked),

@@ -54,7 +54,7 @@ pub async fn report(
     };
     let found = match expires_at {
         Some(_) => history.search(&[sought]).await[0].ok_or(Code::NotReady)?,
-        None => node.store.find(&sought).await,
+        None => node.old_blocks.find(&[sought]).await[0],
     };
     match found {
         Search::Found(position) => {

@@ -165,7 +165,7 @@ impl Statements {
             let executed = node.tip.get().map(|tip| tip.executed.height());
             let current = current_height(gateway);
             self.caught_up_at.update(|height| *height = current.and(height.or(current)));
-            let kept = node.store.runs(lowest).into_iter();
+            let kept = node.old_blocks.runs(lowest).into_iter();
             let kept: Vec<_> = kept.map(|run| lowest.max(*run.start())..=*run.end()).collect();
             let Some(height) = executed.and_then(|top| tried.next(&kept, top)) else {
                 if sweep.is_some() {
