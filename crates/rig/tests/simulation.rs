@@ -2,13 +2,15 @@
 
 use std::{
     fs,
+    ops::Range,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
 use tollway_rig::{
     lies::Lie,
-    simulate::{ATTACKS, Attack, Outcome, Plan, simulate},
+    simulate::{ATTACKS, Attack, Outcome, Plan, Tally, simulate},
 };
 
 /// How many seeds each written plan is run with.
@@ -76,13 +78,39 @@ fn every_plan_that_once_failed_passes() {
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
 }
 
+fn light_clients_at_k_0() -> Plan {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/past-failures/light-clients-at-k0.ron");
+    Plan::read(Path::new(path)).unwrap()
+}
+
+/// Every verdict must hold, but for the wait of a light client that came as the flood began.
+fn run_past_onset(plan: &Plan, seeds: Range<u64>) -> Tally {
+    simulate(seeds.map(|seed| Plan { seed, ..plan.clone() }), None, |outcome| {
+        let Outcome { seed, service, failures, .. } = outcome;
+        let service = service.as_ref().expect("the run ended");
+        assert!(*failures == service.failures(), "seed {seed} broke another verdict");
+        assert!(service.after_onset().failures().is_empty(), "seed {seed} failed after the onset");
+    })
+}
+
 /// About a third of the seeds once failed: `journal/bug-light-clients-wait-with-k-0.md`.
 #[test]
 fn light_clients_are_served_promptly_under_overload_with_k_0() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/past-failures/light-clients-at-k0.ron");
-    let plan = Plan::read(Path::new(path)).unwrap();
-    let tally = simulate((0..24).map(|seed| Plan { seed, ..plan.clone() }), None, |_| {});
-    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+    run_past_onset(&light_clients_at_k_0(), 0..24);
+}
+
+/// So many riders pay at each moment of the flood's beginning that the bug shows in about one seed
+/// of ten. A change of schedule cannot hide it from them all.
+#[test]
+#[should_panic(expected = "a light client is served promptly")]
+fn known_bug_no_light_client_loses_a_block_as_a_flood_begins_with_k_0() {
+    let mut plan = light_clients_at_k_0();
+    plan.workload.rides = 150;
+    plan.overload.as_mut().unwrap().during = Duration::from_millis(3350)..Duration::from_secs(6);
+    for first in (0..144).step_by(12) {
+        let tally = run_past_onset(&plan, first..first + 12);
+        assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+    }
 }
 
 /// About a quarter of the seeds once failed: `journal/bug-first-vote-while-not-voting.md`.
@@ -91,16 +119,6 @@ fn a_validator_that_is_paused_as_it_joins_casts_no_vote_until_it_says_so() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/past-failures/paused-as-it-joins.ron");
     let plan = Plan::read(Path::new(path)).unwrap();
     let tally = simulate((0..12).map(|seed| Plan { seed, ..plan.clone() }), None, |_| {});
-    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
-}
-
-/// It shows in about one seed of 200. If a change of schedule hides it, look for another seed.
-#[test]
-#[should_panic(expected = "a light client is served promptly")]
-fn known_bug_no_light_client_loses_a_block_as_a_flood_begins_with_k_0() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/past-failures/light-clients-at-k0.ron");
-    let plan = Plan { seed: 124, ..Plan::read(Path::new(path)).unwrap() };
-    let tally = simulate([plan].into_iter(), None, |_| {});
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
 }
 

@@ -17,6 +17,9 @@ use crate::check::{Moment, moment};
 /// its transfer came, one for its own block, and one for that block to commit.
 const LIGHT_WAIT_BLOCKS: u32 = 3;
 
+/// How many blocks the beginning of an overload lasts, in which offers of room can be stale.
+const ONSET_BLOCKS: u32 = 2;
+
 /// Shares are measured from this many blocks after the overload begins, when every queue is full.
 const SETTLING_BLOCKS: u32 = 3;
 
@@ -54,6 +57,8 @@ pub struct Bulk {
 pub struct Service {
     /// The worst of the light clients, from when the network was whole until the backlog was gone.
     light_wait: Option<Wait>,
+    /// The same, leaving out what was offered as the overload began.
+    later_light_wait: Option<Wait>,
     /// The part of the blocks' room that was used while every bulk client had a backlog.
     fill: Option<f64>,
     bulk: Vec<BulkService>,
@@ -107,7 +112,10 @@ impl Overload {
         let drained = timings.bulk.iter().flatten().filter_map(|it| it.certified_at).max();
         let span = from..drained.unwrap_or(Moment::MAX);
         let light = timings.payments.iter().filter(|it| span.contains(&it.offered_at));
-        service.light_wait = light.map(|it| wait(it, interval)).reduce(f64::max);
+        service.light_wait = light.clone().map(|it| wait(it, interval)).reduce(f64::max);
+        let onset_end = moment(self.during.start + interval * ONSET_BLOCKS);
+        let later = light.filter(|it| it.offered_at >= onset_end);
+        service.later_light_wait = later.map(|it| wait(it, interval)).reduce(f64::max);
         if !is_faultless {
             return service;
         }
@@ -179,6 +187,11 @@ impl Service {
         broken.map(|(verdict, _)| format!("under overload {verdict}: {self}")).collect()
     }
 
+    /// The same service, as if no light client had come while the overload began.
+    pub fn after_onset(&self) -> Self {
+        Self { light_wait: self.later_light_wait, ..self.clone() }
+    }
+
     /// The rare paths that it shows.
     pub fn events(&self) -> [(&'static str, u64); 2] {
         let is_faultless = !self.bulk.is_empty();
@@ -226,7 +239,7 @@ mod tests {
         let clients = addresses.iter().map(|&address| Bulk { address, senders: 1, rate: 2 });
         let overload = Overload { during: Duration::ZERO..BLOCK * 10, clients: clients.collect() };
         let bulk = overload.bulk_service(payments, 0..10, BLOCK);
-        Service { light_wait: Some(3.0), fill: Some(0.9), bulk }
+        Service { light_wait: Some(3.0), later_light_wait: Some(3.0), fill: Some(0.9), bulk }
     }
 
     #[test]
