@@ -56,6 +56,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [checker.md](checker.md) | Judging a recorded history by the promises alone |
 | [outside-checks.md](outside-checks.md) | A checker that shares no code with the system, and its switches |
 | [simulation.md](simulation.md) | The real node on simulated machines, one schedule of faults for each seed |
+| [runs-up-to-0.1.0.md](runs-up-to-0.1.0.md) | The fault runs and simulations before the first release, and what each found |
 | [waiting.md](waiting.md) | A bound on commit gaps and waits under attack, and what it must assume |
 | [changed-tests.md](changed-tests.md) | Every test that was deleted or made easier to pass, and whether it is back |
 | [changed-tests-by-file.md](changed-tests-by-file.md) | That list, checked against the tests themselves |
@@ -72,6 +73,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 |---|---|
 | [what-the-fixes-cost.md](what-the-fixes-cost.md) | Every format, protocol and default that fixing the bugs below changed, and what that did to speed |
 | [baseline.md](baseline.md) | The first version's figures, and its commit |
+| [figures-up-to-0.1.0.md](figures-up-to-0.1.0.md) | Every measurement before the first release |
 | [one-box.md](one-box.md) | Where a validator's CPU goes, on one machine |
 | [sharing-the-cores.md](sharing-the-cores.md) | Keeping executors out of the votes' way, and what small jobs cost |
 | [after-an-outage.md](after-an-outage.md) | Why a backlog kept itself alive |

@@ -24,7 +24,7 @@ Dev builds, 4,500 offered a second, about 20 s each, with the threads' priority 
 Release builds with both fixes then ordered 4,606 and 3,957, beside c475940 at 4,029 and the code without them at 2,928, two at a time on neighbouring cores.
 The second fix did not show in the rate. Its test counts 119 copies of 120 without it, and none with it.
 
-**Not yet confirmed.** On that machine `starved` itself still starved 41% of the riders' fares, since its rate is half as much again as the core carried. That is so at c475940 too, and it [needs a run on a faster core](../docs/testing.md#a-failure-that-is-still-open).
+**Not yet confirmed.** On that machine `starved` itself still starved 41% of the riders' fares, since its rate is half as much again as the core carried. That is so at c475940 too, and it [needs a run on a faster core](runs-up-to-0.1.0.md#a-failure-that-is-still-open).
 
 **Cost.** On full cores requests get a smaller part of them, also against other programs on the machine. While every lane is slow, a validator that drops or buries a forwarded transfer holds it up
 for as long as those lanes are behind, and half an interval more. Neither was measured.

@@ -127,7 +127,7 @@ They go by the largest budget that more than f report, which liars cannot lower.
 
 ## The full network again
 
-At `331b068`, with the new client and forwarding, the first attacker's fixes, and votes at niceness -12. [The figures](../docs/performance.md#under-attack) are of short runs with a burn a tenth too light,
+At `331b068`, with the new client and forwarding, the first attacker's fixes, and votes at niceness -12. [The figures](figures-up-to-0.1.0.md#under-attack) are of short runs with a burn a tenth too light,
 so they cannot be set against the first visit's one for one. Slow leaders and a leader just in time were inside the target, and five gateways took the whole peak at 715 ms.
 
 **Floods still miss it.** Five terms ended in the first 5 s, which doubled the bound. The backlog from those seconds took until second 12 to drain, and after that each second's p99 was 772 to 1,032 ms.

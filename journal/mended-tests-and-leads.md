@@ -11,7 +11,7 @@ This is what became of each. *Earlier* means that it went with the fix of a bug.
 | The fence's model had no late starter | Mended earlier. It still misses a report from a validator that has lost votes, which matters only beyond f. The fence's table has that case |
 | The simulation excused the open votes of any old or damaged disk, if another fault overlapped | **Narrowed** to a journal that was changed, and whose owner did not notice. In seeds 0 to 199, 22 losses are now judged in full, and 25 excused. The 398 seeds from 200 to 1,199 that have such a disk passed with no excuse at all, though it applied 131 times. What is left is [a known issue](bug-old-disk-signs-twice.md) with its own test |
 | The verdict on waiting excused time at lying gateways | Mended earlier: it bounds the whole wait, with five liars in a row |
-| P6 was judged only after 10 s of calm | **Added** `no_funded_fare_expires_while_one_validator_of_four_is_faulty`, which judges every fare during nine lasting faults. Every trial of lies demands that P6 was judged. `a_seed_of_faults…` still does not, since its calm depends on the machine. Seeds 11019 and 9966 need full real cores, and stay [outside the tests](../docs/testing.md#a-failure-that-is-still-open) |
+| P6 was judged only after 10 s of calm | **Added** `no_funded_fare_expires_while_one_validator_of_four_is_faulty`, which judges every fare during nine lasting faults. Every trial of lies demands that P6 was judged. `a_seed_of_faults…` still does not, since its calm depends on the machine. Seeds 11019 and 9966 need full real cores, and stay [outside the tests](runs-up-to-0.1.0.md#a-failure-that-is-still-open) |
 | One address may hold half of the queue | Left. That is the promise (S1), and the test shows that others keep their room and turns |
 | A client that sends only copies may have half of a lane | Left. It is that client's fair share, and the test is exact |
 | Junk takes no room from paying transfers | Left. That was a target of speed, [which is missed](../docs/performance.md). P6 beside raced copies is tested in `load/waste.rs` |
