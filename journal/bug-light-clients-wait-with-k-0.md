@@ -15,6 +15,8 @@ Forwarded transfers are taken at once: nobody is told of it, and their channel h
 Seed 11 had failed in what looks like the same way, and its schedule has changed. No fix for that was tried. Of seeds 0 to 199 one still fails, with 3.1 blocks, and was not traced:
 `known_bug_no_light_client_loses_a_block_as_a_flood_begins_with_k_0`.
 
+With 150 riders a block and a flood from 3.35 s, 3 seeds of 40 fail, and 3 of 12 did with a shorter flood. The guess that only a follower's fares suffer was wrong: without one, 1 seed of 40 failed too, with 3.4 blocks.
+
 **Cost.** With k = 0, a node whose disk stalls at that point takes an interval longer to refuse, until it is two blocks behind. Speed was not measured.
 
 **Tests.** `with_k_0_a_node_that_is_publishing_a_block_turns_away_no_fare_and_drops_no_forwarded_one` fails without either half of the fix. `with_k_0_a_node_whose_disk_stalls_before_it_publishes_a_block_admits_nothing`

@@ -122,7 +122,6 @@ fn a_validator_that_is_paused_as_it_joins_casts_no_vote_until_it_says_so() {
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
 }
 
-/// If a change of schedule hides one of these bugs, look for another seed of its plan.
 fn run_known_bug(name: &str, seeds: impl Iterator<Item = u64> + Send) {
     let path = format!("{}/tests/known-bugs/{name}.ron", env!("CARGO_MANIFEST_DIR"));
     let plan = Plan::read(Path::new(&path)).unwrap();
@@ -135,10 +134,13 @@ fn the_chain_goes_on_within_a_minute_after_a_spell_of_slow_disks() {
     run_known_bug("long-bound-after-slow-disks", std::iter::once(9_400_972));
 }
 
+/// It shows in about one seed of twenty. A change of schedule cannot hide it from them all.
 #[test]
 #[should_panic(expected = "did not vouch for a new block")]
 fn known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar() {
-    run_known_bug("never-in-time-to-vote", [1, 5, 7].into_iter());
+    for first in (0..240).step_by(12) {
+        run_known_bug("never-in-time-to-vote", first..first + 12);
+    }
 }
 
 #[test]
