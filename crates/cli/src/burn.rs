@@ -5,6 +5,7 @@ use std::{fmt, hint::black_box, path::PathBuf, time::Instant};
 use clap::{Args, value_parser};
 use serde::Serialize;
 use tollway_node::process::Folder;
+use tollway_protocol::Height;
 
 pub const MICROSECONDS_MAX: u64 = 100_000;
 
@@ -34,7 +35,7 @@ pub struct Timing {
 pub fn run(options: &Options) -> anyhow::Result<Timing> {
     let (asked_us, rounds) = match &options.dir {
         Some(dir) => {
-            let rules = *Folder::new(dir).spec()?.rules();
+            let rules = *Folder::new(dir).spec()?.epoch_at(Height::GENESIS).rules();
             (rules.burn_us, rules.burn_rounds)
         }
         None => (options.burn_us, calibrate(options.burn_us)),

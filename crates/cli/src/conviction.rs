@@ -18,7 +18,7 @@ pub struct Conviction {
 
 pub fn verify(accusation: &Accusation, spec: &ChainSpec) -> Result<Conviction> {
     let validator = accusation.verify(spec, &mut rand::rng()).context(Exit::Unproven)?;
-    let identity = spec.validators()[usize::from(validator)].identity;
+    let identity = spec.newest_epoch().validators()[usize::from(validator)].identity;
     Ok(Conviction { validator, identity, offence: accusation.offence() })
 }
 

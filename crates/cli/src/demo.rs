@@ -65,7 +65,7 @@ impl Demo {
     /// It keeps to one gateway, as a busy sender should. Each run takes a new account for it,
     /// because stopping leaves part of the float with riders.
     async fn serve(&self, service: &Service, node: usize) {
-        let (account, rules) = (self.rider(), self.client.spec().rules());
+        let (account, rules) = (self.rider(), self.client.spec().newest_epoch().rules());
         // Money is away until the top-up and then the fare are ordered, and the fare is in the base.
         let away = rules.block_interval().as_secs_f64() * (rules.k.max(1) + 1) as f64;
         let top_ups_away = service.top_ups * away / TICK.as_secs_f64();

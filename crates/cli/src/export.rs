@@ -174,7 +174,8 @@ async fn fetch_block(node: Node, height: Height) -> Result<(Block, Bytes)> {
             Payee::New(_) => opened.next().context("more accounts were opened than exist")?,
         };
         let (id, from, amount) = (transfer.id, transfer.from, transfer.amount);
-        let (fee_limit, fee) = (transfer.fee_limit, transfer.fee(node.spec().rules()));
+        let (fee_limit, fee) =
+            (transfer.fee_limit, transfer.fee(node.spec().epoch_at(height).rules()));
         writeln!(rows, "{height},{index},{id},{from},{to},{amount},{fee_limit},{fee}")?;
     }
     Ok((block, rows.into()))
@@ -190,7 +191,7 @@ async fn accounts_before(node: &Node, block: &Block, opened: u32) -> Result<u32>
         let finality = block.finality.as_ref().context("a committed block has no proof")?;
         anyhow::Ok(finality.0.header.carried)
     };
-    let carrier = block.height.plus(node.spec().rules().k);
+    let carrier = block.height.plus(node.spec().k());
     let error = match with_retries(|| node.block(carrier)).await {
         Ok(carrier) => return Ok(carried(&carrier)?.accounts.saturating_sub(opened)),
         Err(error) => error,

@@ -144,11 +144,12 @@ impl Verifier {
     /// Leaves `finality` with a finalization that the spec remembers as checked, so that
     /// verifying whatever holds it costs only hashes.
     pub async fn prepare(self: &Arc<Self>, finality: &mut Finality) -> Result<(), ProofError> {
-        let finalized = finality.descendants.last().unwrap_or(&finality.header).hash();
+        let (finalized, height) =
+            (finality.finalized_header().hash(), finality.finalized_header().height);
         let turn = loop {
             // A queue for the turn would wake hundreds of waiters one after another.
             let checked = self.checked.notified();
-            if let Some(known) = self.spec.known_finalization(finalized) {
+            if let Some(known) = self.spec.epoch_at(height).known_finalization(finalized) {
                 finality.finalization = known;
                 return Ok(());
             }
@@ -158,7 +159,9 @@ impl Verifier {
             }
         };
         let finalization = finality.finalization.clone();
-        let check = tokio::task::spawn_blocking(move || turn.spec().finalized(&finalization));
+        let check = tokio::task::spawn_blocking(move || {
+            turn.spec().epoch_at(height).finalized(&finalization)
+        });
         check.await.unwrap_or(Err(ProofError::Finalization)).map(drop)
     }
 }

@@ -69,7 +69,7 @@ impl Client {
     /// A transfer ready to sign, with a random id and the least fee limit. It lives for half the
     /// longest lifetime, which leaves the other half for clocks to differ by.
     pub fn new_transfer(&self, from: AccountId, to: Payee, amount: Amount) -> Transfer {
-        let rules = self.spec.rules();
+        let rules = self.spec.newest_epoch().rules();
         let expires_at = Timestamp::from(SystemTime::now()).plus(rules.lifetime_max() / 2);
         let (id, fee_limit) = (TransferId::random(), Amount::ZERO);
         let transfer = Transfer { from, to, amount, fee_limit, id, expires_at };
@@ -122,7 +122,7 @@ impl Client {
             if Some(state.height) >= min_height {
                 return Err(Error::Refused(api::Problem::new(Code::UnknownAccount, 0).into()));
             }
-            tokio::time::sleep(self.spec.rules().block_interval().min(left())).await;
+            tokio::time::sleep(self.spec.newest_epoch().rules().block_interval().min(left())).await;
             state = self.latest_block(left()).await.map_err(unproved)?.carried;
         }
         let query =

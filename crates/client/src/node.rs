@@ -233,7 +233,7 @@ impl Node {
 
     /// A block's transfers by index, on the node's word.
     pub async fn block_transfers(&self, height: Height) -> Result<Vec<SignedTransfer>, Error> {
-        let transfers_max = self.spec().rules().block_transfers_max as usize;
+        let transfers_max = self.spec().epoch_at(height).rules().block_transfers_max as usize;
         let bytes_max = size_of::<u32>() + transfers_max * TRANSFER_BYTES_MAX;
         Ok(decode(&self.download(&format!("blocks/{height}/transfers"), bytes_max).await?)?)
     }

@@ -32,7 +32,12 @@ impl Reader {
     pub fn new(spec: &ChainSpec, nodes: &[Node]) -> Self {
         let mut nodes = nodes.to_vec();
         nodes.shuffle(&mut rand::rng());
-        Self { nodes, first: 0.into(), faults: spec.faults(), timing: Timing::new(spec.rules()) }
+        Self {
+            nodes,
+            first: 0.into(),
+            faults: spec.newest_epoch().faults(),
+            timing: Timing::new(spec.newest_epoch().rules()),
+        }
     }
 
     /// Asks one node, then the next whenever one fails or is slow, in rounds until time runs out.

@@ -32,7 +32,8 @@ pub struct Turn {
 impl Turn {
     /// `None` gives the term up at once, which costs the network less than keeping it waiting.
     pub fn take(chain: &Chain, view: u64, parent: Hash) -> Option<Self> {
-        let (rules, header) = (*chain.rules(), chain.get(parent)?.header());
+        let header = chain.get(parent)?.header();
+        let rules = *chain.rules_at(header.height.next());
         // A quorum has executed this far, or it could not have voted for the parent.
         let needed = rules.base_height(header.height);
         let keeps_up = chain.state_at(parent, needed).is_some()

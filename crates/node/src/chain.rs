@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot};
 use tollway_core::chain::{Chain, Event, Tip, Update};
 use tollway_ledger::DamagedKey;
+use tollway_protocol::Epoch;
 
 use crate::{Host, Priority, Watch, limits, metrics::Metrics};
 
@@ -55,6 +56,11 @@ impl ChainHandle {
 
     pub fn snapshot(&self) -> Arc<Chain> {
         self.snapshot.get()
+    }
+
+    /// The epoch of the next block to be committed.
+    pub fn epoch(&self) -> Arc<Epoch> {
+        self.snapshot.read(|chain| chain.epoch().clone())
     }
 
     /// Waits for a snapshot in which `find` finds something.

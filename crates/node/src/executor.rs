@@ -6,14 +6,13 @@ use std::{sync::Arc, time::SystemTime};
 use parking_lot::Mutex;
 use tollway_core::chain::{Chain, Event, unsigned};
 use tollway_ledger::{Breach, State, throttle::Pace};
-use tollway_protocol::{Rules, Transfer};
+use tollway_protocol::Transfer;
 
 use crate::{Host, Priority, chain::ChainHandle, metrics::Metrics};
 
 #[derive(Clone)]
 pub struct Executor {
     host: Host,
-    rules: Rules,
     metrics: Metrics,
     pub chain: ChainHandle,
     pace: Arc<Mutex<Pace>>,
@@ -22,7 +21,7 @@ pub struct Executor {
 impl Executor {
     pub fn start(host: Host, metrics: Metrics, chain: ChainHandle) -> Self {
         let pace = Arc::new(Mutex::new(Pace::on(host.parallelism())));
-        let executor = Self { host, rules: *chain.snapshot().rules(), metrics, chain, pace };
+        let executor = Self { host, metrics, chain, pace };
         executor.host.spawn("executor", executor.clone().run());
         executor
     }
@@ -31,11 +30,12 @@ impl Executor {
     pub fn budget(&self) -> u32 {
         let chain = self.chain.snapshot();
         let backlog = chain.unexecuted().map(|entry| u64::from(entry.header().transfers)).sum();
-        self.pace.lock().budget(&self.rules, backlog)
+        self.pace.lock().budget(chain.epoch().rules(), backlog)
     }
 
     pub fn is_budget_a_guess(&self) -> bool {
-        self.pace.lock().is_guess(&self.rules)
+        let epoch = self.chain.epoch();
+        self.pace.lock().is_guess(epoch.rules())
     }
 
     /// Notes that this thread has been checking so many signatures since `started`.
@@ -50,7 +50,8 @@ impl Executor {
         source: S,
         transfers: fn(&S) -> Vec<&Transfer>,
     ) -> Result<State, Breach> {
-        let (rules, started) = (self.rules, self.host.clock());
+        let rules = *self.chain.snapshot().rules_at(before.height().next());
+        let started = self.host.clock();
         let work = move || -> Result<_, Breach> {
             let transfers = transfers(&source);
             Ok((before.execute(&rules, &transfers)?, transfers.len() as u32))

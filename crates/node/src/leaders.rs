@@ -12,7 +12,7 @@ use tollway_core::term::{TERM_VIEWS, Term};
 use tollway_protocol::{ChainSpec, VoteScheme};
 
 use crate::{
-    consensus::view_timeout,
+    consensus::{ENGINE_START, view_timeout},
     p2p::{Directory, PeerId},
 };
 
@@ -21,7 +21,7 @@ pub struct Leaders(Arc<[PeerId]>);
 
 impl Leaders {
     pub fn new(spec: &ChainSpec) -> Self {
-        let participants = spec.vote_verifier().participants();
+        let participants = spec.epoch_at(ENGINE_START).vote_verifier().participants();
         let elector = Config::<VoteScheme>::build(elector(spec), participants);
         let directory = Directory::new(spec, &[]).expect("genesis was checked");
         let leader = |term| {
@@ -50,6 +50,7 @@ impl Leaders {
 /// The same order, for the engine.
 pub fn elector(spec: &ChainSpec) -> RoundRobin {
     let length = TermLength::new(const { NonZeroU32::new(TERM_VIEWS as u32).unwrap() });
-    let (stall_timeout, optimistic_views) = (view_timeout(spec.rules()), ViewDelta::zero());
+    let rules = spec.epoch_at(ENGINE_START).rules();
+    let (stall_timeout, optimistic_views) = (view_timeout(rules), ViewDelta::zero());
     RoundRobin::shuffled(&spec.id().0).with_term(length, stall_timeout, optimistic_views)
 }

@@ -100,7 +100,7 @@ impl Metrics {
         self.settled_height.set(settled.0 as i64);
         (old.rollbacks()..new.rollbacks()).for_each(|_| self.event("executed_block_rolled_back"));
         let top = |chain: &Chain| Some(chain.entries().last()?.header().height);
-        if top(new) > top(old).max(Some(ordered.height.plus(new.rules().k.max(1)))) {
+        if top(new) > top(old).max(Some(ordered.height.plus(new.spec().k().max(1)))) {
             self.event("more_than_k_unfinalized");
         }
         if let Some(Update { commit: Some(Commit { block, .. }), tip, .. }) = update {

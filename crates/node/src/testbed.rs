@@ -22,8 +22,8 @@ use futures::{FutureExt, StreamExt, channel::mpsc, future::BoxFuture, stream};
 use tollway_core::chain::{Chain, ValidBlock};
 use tollway_ledger::State;
 use tollway_protocol::{
-    Amount, ChainSpec, EngineFinalization, Finality, Genesis, Hash, Header, Rules, Timestamp,
-    ValidatorSecret, VoteScheme, decode, encode, limits::PROTOCOL_VERSION,
+    Amount, ChainSpec, EngineFinalization, Finality, Genesis, Hash, Header, Height, Rules,
+    Timestamp, ValidatorSecret, VoteScheme, decode, encode, limits::PROTOCOL_VERSION,
 };
 
 use crate::{
@@ -59,7 +59,7 @@ impl Testbed {
 
     /// The same validators on the same disk, under another genesis.
     pub fn other_spec(&self) -> Self {
-        Self::new(self.context(), "other", self.signers.len() as u8, self.spec.rules().k)
+        Self::new(self.context(), "other", self.signers.len() as u8, self.spec.k())
     }
 
     fn new(context: deterministic::Context, name: &str, validators: u8, k: u64) -> Self {
@@ -75,7 +75,10 @@ impl Testbed {
             state: *State::genesis(&[Amount(1)], vec![0; 32].into()).summary(),
         };
         let spec = Arc::new(ChainSpec::new(genesis).unwrap());
-        let signers = secrets.iter().map(|secret| spec.vote_signer(secret).unwrap()).collect();
+        let signers = secrets
+            .iter()
+            .map(|secret| spec.epoch_at(Height::GENESIS).vote_signer(secret).unwrap())
+            .collect();
         let workers = Workers::Simulated(Arc::new(|_| Duration::from_millis(1)));
         let host = Host::new(context.child("host"), workers);
         Self { context, host, spec, signers, requests: Arc::default() }
@@ -146,7 +149,7 @@ impl Testbed {
 
     /// An empty chain, which never becomes current.
     pub fn chain(&self) -> ChainHandle {
-        let chain = Chain::new(*self.spec.rules(), Arc::default());
+        let chain = Chain::new(self.spec.clone(), Arc::default());
         ChainHandle::start(self.host.clone(), Metrics::new(&self.host), chain)
     }
 
@@ -186,26 +189,30 @@ impl Testbed {
         view: u64,
     ) -> Notarization<VoteScheme, sha256::Digest> {
         let votes: Vec<_> = voters.iter().map(|&voter| self.notarize(voter, view)).collect();
-        let keys = self.spec.vote_verifier();
+        let keys = self.spec.epoch_at(Height::GENESIS).vote_verifier();
         Notarization::from_notarizes(keys, non_empty![@votes.iter()], &Sequential).unwrap()
     }
 
     pub fn nullification(&self, voters: &[usize], view: u64) -> Nullification<VoteScheme> {
         let votes: Vec<_> = voters.iter().map(|&voter| self.nullify(voter, view)).collect();
-        let keys = self.spec.vote_verifier();
+        let keys = self.spec.epoch_at(Height::GENESIS).vote_verifier();
         Nullification::from_nullifies(keys, non_empty![@votes.iter()], &Sequential).unwrap()
     }
 
     pub fn finalization_by(&self, voters: &[usize], view: u64, block: Hash) -> EngineFinalization {
         let sign = |&voter: &usize| Finalize::sign(&self.signers[voter], proposal(view, block));
         let votes: Vec<_> = voters.iter().map(sign).map(Option::unwrap).collect();
-        let keys = self.spec.vote_verifier();
+        let keys = self.spec.epoch_at(Height::GENESIS).vote_verifier();
         EngineFinalization::from_finalizes(keys, non_empty![@votes.iter()], &Sequential).unwrap()
     }
 
     /// Signed by the last validators, and so not by [`ME`].
     pub fn finalization(&self, view: u64, block: Hash) -> EngineFinalization {
-        self.finalization_by(&Vec::from_iter(self.spec.faults()..self.signers.len()), view, block)
+        self.finalization_by(
+            &Vec::from_iter(self.spec.epoch_at(Height::GENESIS).faults()..self.signers.len()),
+            view,
+            block,
+        )
     }
 
     /// Genesis and `blocks` empty blocks, by height. Two chains with different `fork`s share those below

@@ -26,7 +26,7 @@ impl Absence {
     }
 
     pub fn verify(&self, spec: &ChainSpec, transfers: &[SignedTransfer]) -> Result<(), ProofError> {
-        let validator = spec.validators().get(usize::from(self.validator));
+        let validator = spec.newest_epoch().validators().get(usize::from(self.validator));
         let identity = validator.ok_or(ProofError::Signer)?.identity;
         identity
             .verify(&spec.namespace("absence"), &encode(&transfers), &self.signature)

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{ChainSpec, Entry, Hash, Header, Position, SignedTransfer, encode, merkle::root_from};
+use crate::{
+    ChainSpec, EngineFinalization, Entry, Hash, Header, Position, SignedTransfer, encode,
+    merkle::root_from,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProofError {
@@ -40,6 +43,16 @@ pub struct Finality {
 }
 
 impl Finality {
+    /// The header that the finalization itself names.
+    pub fn finalized_header(&self) -> &Header {
+        self.descendants.last().unwrap_or(&self.header)
+    }
+
+    /// The finalization as the engine has it. Its signature is not checked.
+    pub fn decode_finalization(&self, spec: &ChainSpec) -> Result<EngineFinalization, ProofError> {
+        spec.epoch_at(self.finalized_header().height).decode_finalization(&self.finalization)
+    }
+
     pub fn verify(&self, spec: &ChainSpec) -> Result<&Header, ProofError> {
         let mut hash = self.header.hash();
         for descendant in self.descendants.iter() {
@@ -48,7 +61,7 @@ impl Finality {
             }
             hash = descendant.hash();
         }
-        if spec.finalized(&self.finalization)? != hash {
+        if spec.epoch_at(self.finalized_header().height).finalized(&self.finalization)? != hash {
             return Err(ProofError::Headers);
         }
         Ok(&self.header)

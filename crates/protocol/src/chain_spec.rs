@@ -1,59 +1,25 @@
 //! A checked genesis: the one thing that a client has to trust.
 
-use std::{collections::VecDeque, sync::Mutex};
+use std::{sync::Arc, time::Duration};
 
-use commonware_codec::{Copying, Decode, DecodeExt, Encode};
-use commonware_consensus::simplex::{self, scheme::bls12381_multisig};
-use commonware_cryptography::{
-    bls12381::primitives::{group::G2, variant::MinSig},
-    certificate::Verifier,
-    ed25519, sha256,
-};
-use commonware_parallel::Sequential;
-use commonware_utils::ordered::BiMap;
+use crate::{Epoch, Genesis, GenesisError, Hash, Header, Height, Timestamp};
 
-use crate::{
-    Finalization, Genesis, GenesisError, Hash, Header, Height, ProofError, PublicKey, Rules,
-    Timestamp, Validator, ValidatorSecret,
-};
-
-/// How the consensus engine signs and checks votes: BLS multisignatures.
-pub type VoteScheme = bls12381_multisig::Scheme<ed25519::PublicKey, MinSig>;
-
-/// A [`Finalization`], decoded.
-pub type EngineFinalization = simplex::types::Finalization<VoteScheme, sha256::Digest>;
-
-/// Every node assembles its own finalization of a block, but one proves it as well as another. So
-/// a block that was proved once is remembered, and a client pays for one pairing a block.
-const REMEMBERED_BLOCKS: usize = 256;
-
+/// A network's identity, which never changes, and its epochs.
 pub struct ChainSpec {
     genesis: Genesis,
     id: Hash,
     transfer_namespace: Vec<u8>,
-    vote_keys: BiMap<ed25519::PublicKey, G2>,
-    verifier: VoteScheme,
-    proved: Mutex<VecDeque<(Hash, Finalization)>>,
+    /// Nothing can change the rules or the validators yet, so it never ends.
+    first_epoch: Arc<Epoch>,
 }
 
 impl ChainSpec {
     pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
         genesis.check()?;
-        let keys = genesis.validators.iter().enumerate().map(|(number, validator)| {
-            let identity = ed25519::PublicKey::decode(Copying(&validator.identity.0[..])).ok();
-            identity.zip(validator.proven_vote_key()).ok_or(GenesisError::Possession(number))
-        });
-        let keys: Vec<_> = keys.collect::<Result<_, _>>()?;
-        let vote_keys = BiMap::try_from(keys).map_err(|_| GenesisError::SharedKey)?;
         let id = Hash::tagged("tollway/genesis", &genesis);
-        Ok(Self {
-            transfer_namespace: namespace(id, "transfer"),
-            verifier: VoteScheme::verifier(&namespace(id, "vote"), vote_keys.clone()),
-            genesis,
-            id,
-            vote_keys,
-            proved: Mutex::default(),
-        })
+        let first_epoch =
+            Epoch::new(namespace(id, "vote"), genesis.rules, genesis.validators.clone())?.into();
+        Ok(Self { transfer_namespace: namespace(id, "transfer"), genesis, id, first_epoch })
     }
 
     pub fn id(&self) -> Hash {
@@ -64,28 +30,30 @@ impl ChainSpec {
         &self.genesis
     }
 
-    pub fn rules(&self) -> &Rules {
-        &self.genesis.rules
+    /// The rules by which the block at this height is admitted and executed, and the validators that
+    /// commit it.
+    pub fn epoch_at(&self, _height: Height) -> &Arc<Epoch> {
+        &self.first_epoch
     }
 
-    pub fn validators(&self) -> &[Validator] {
-        &self.genesis.validators
+    /// The last that is known. It is for clients, which follow no chain and so have no height to ask by.
+    pub fn newest_epoch(&self) -> &Arc<Epoch> {
+        &self.first_epoch
     }
 
-    /// The number in genesis of the validator with this identity.
-    pub fn validator_number(&self, identity: &PublicKey) -> Option<u16> {
-        let number = self.validators().iter().position(|known| known.identity == *identity)?;
-        Some(number as u16)
+    /// How many blocks execution may trail ordering. It is the same in every epoch.
+    pub fn k(&self) -> u64 {
+        self.genesis.rules.k
     }
 
-    /// f: how many validators may be faulty at once.
-    pub fn faults(&self) -> usize {
-        (self.validators().len() - 1) / 3
+    /// The same in every epoch, or a proof of a fork could convict an honest gateway.
+    pub fn batch_lifetime(&self) -> Duration {
+        self.genesis.rules.batch_lifetime()
     }
 
-    /// How many validators it takes to commit a block.
-    pub fn quorum(&self) -> usize {
-        self.validators().len() - self.faults()
+    /// The longest lifetime of a transfer in any epoch, which bounds a search for one.
+    pub fn longest_lifetime(&self) -> Duration {
+        self.first_epoch.rules().lifetime_max()
     }
 
     /// The header of block 0, which is committed by definition.
@@ -111,61 +79,6 @@ impl ChainSpec {
 
     pub(crate) fn transfer_namespace(&self) -> &[u8] {
         &self.transfer_namespace
-    }
-
-    pub fn vote_verifier(&self) -> &VoteScheme {
-        &self.verifier
-    }
-
-    /// `None` if the secret is not a validator's.
-    pub fn vote_signer(&self, secret: &ValidatorSecret) -> Option<VoteScheme> {
-        VoteScheme::signer(&self.namespace("vote"), self.vote_keys.clone(), secret.vote_key.clone())
-    }
-
-    /// Decodes a finalization without checking its signature.
-    pub fn decode_finalization(
-        &self,
-        finalization: &Finalization,
-    ) -> Result<EngineFinalization, ProofError> {
-        let limits = self.verifier.certificate_codec_config();
-        EngineFinalization::decode_cfg(finalization.0.clone(), &limits)
-            .map_err(|_| ProofError::Finalization)
-    }
-
-    /// The hash of the header that a quorum finalized.
-    pub fn finalized(&self, finalization: &Finalization) -> Result<Hash, ProofError> {
-        if let Some((hash, _)) = self.proved().iter().rfind(|(_, known)| known == finalization) {
-            return Ok(*hash);
-        }
-        let decoded = self.decode_finalization(finalization)?;
-        if !decoded.verify(&mut rand::rng(), &self.verifier, &Sequential) {
-            return Err(ProofError::Finalization);
-        }
-        let hash = decoded.proposal.payload.into();
-        let mut proved = self.proved();
-        if proved.len() == REMEMBERED_BLOCKS {
-            proved.pop_front();
-        }
-        proved.push_back((hash, finalization.clone()));
-        Ok(hash)
-    }
-
-    /// A finalization of the block with this hash that [`Self::finalized`] accepted lately.
-    ///
-    /// A proof whose own finalization is replaced by this one needs no pairing, and stays valid.
-    pub fn known_finalization(&self, hash: Hash) -> Option<Finalization> {
-        let proved = self.proved();
-        proved.iter().rfind(|(known, _)| *known == hash).map(|(_, proof)| proof.clone())
-    }
-
-    fn proved(&self) -> std::sync::MutexGuard<'_, VecDeque<(Hash, Finalization)>> {
-        self.proved.lock().expect("nothing panics while holding the lock")
-    }
-}
-
-impl From<&EngineFinalization> for Finalization {
-    fn from(finalization: &EngineFinalization) -> Self {
-        Self(finalization.encode())
     }
 }
 

@@ -50,7 +50,7 @@ impl SignedHeight {
     }
 
     pub fn verify(&self, spec: &ChainSpec, challenge: Hash) -> Result<(), ProofError> {
-        let validator = spec.validators().get(usize::from(self.validator));
+        let validator = spec.newest_epoch().validators().get(usize::from(self.validator));
         let identity = validator.ok_or(ProofError::Signer)?.identity;
         let message = encode(&(challenge, self.voted));
         if !identity.verify(&spec.namespace("height"), &message, &self.signature) {
@@ -82,7 +82,7 @@ impl Survey {
         let challenge =
             root_from(self.nonces as usize, leaf, &self.siblings).ok_or(ProofError::Path)?;
         let are_distinct = self.heights.is_sorted_by(|one, next| one.validator < next.validator);
-        if !are_distinct || self.heights.len() < spec.quorum() {
+        if !are_distinct || self.heights.len() < spec.newest_epoch().quorum() {
             return Err(ProofError::Stale);
         }
         self.heights.iter().try_for_each(|signed| signed.verify(spec, challenge))?;

@@ -86,11 +86,11 @@ impl ForkProof {
         let is_fork = first != second
             && first.gateway == second.gateway
             && first.previous == second.previous
-            && apart < spec.rules().batch_lifetime();
+            && apart < spec.batch_lifetime();
         if !is_fork {
             return Err(ProofError::NoConflict);
         }
-        match spec.validator_number(&first.gateway) {
+        match spec.newest_epoch().validator_number(&first.gateway) {
             Some(number) if SignedBatchHeader::are_signed(spec, &self.0) => Ok(number),
             _ => Err(ProofError::Signer),
         }

@@ -120,7 +120,8 @@ impl ReceiptProof {
         {
             return Err(ProofError::State);
         }
-        let fees = self.certificate.transfers.iter().map(|t| t.transfer.fee(spec.rules()));
+        let rules = spec.epoch_at(state.height).rules();
+        let fees = self.certificate.transfers.iter().map(|t| t.transfer.fee(rules));
         let receipt = |(position, fee)| Receipt::new(position, fee, state.accounts, &self.openings);
         Ok(positions.into_iter().zip(fees).map(receipt).collect())
     }

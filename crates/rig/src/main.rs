@@ -173,7 +173,8 @@ impl Command {
             Self::Status { dir } => status(&Folder::open(dir)?).await,
             Self::Leaders { dir } => {
                 let spec = Folder::open(dir)?.spec()?;
-                let order = first_leaders(&Leaders::new(&spec)).take(spec.validators().len());
+                let order = first_leaders(&Leaders::new(&spec))
+                    .take(spec.newest_epoch().validators().len());
                 order.for_each(|validator| println!("{validator}"));
                 Ok(())
             }

@@ -7,9 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tollway_client::{Client, Node, Outcome};
-use tollway_protocol::{
-    Certificate, Hash, Header, Height, Position, SignedTransfer, Timestamp, api::Block,
-};
+use tollway_protocol::{Certificate, Hash, Header, Height, Position, SignedTransfer, api::Block};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
@@ -49,7 +47,7 @@ async fn search(
     timeout: Duration,
 ) -> Result<Option<Certificate>> {
     let expires_at = signed.transfer.expires_at;
-    let earliest = Timestamp(expires_at.0.saturating_sub(client.spec().rules().lifetime_max_ms));
+    let earliest = expires_at.minus(client.spec().longest_lifetime());
     let mut expected = anchor.hash();
     for height in (1..=anchor.height.0).rev().map(Height) {
         let block = node.block(height).await;

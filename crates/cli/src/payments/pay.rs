@@ -207,10 +207,11 @@ fn sign(
         }
     };
     let unsigned = client.new_transfer(options.from, to, amount);
-    let intervals_ms = client.spec().rules().block_interval_ms.saturating_mul(LIFETIME_INTERVALS);
+    let intervals_ms =
+        client.spec().newest_epoch().rules().block_interval_ms.saturating_mul(LIFETIME_INTERVALS);
     let lifetime = LIFETIME.max(Duration::from_millis(intervals_ms));
     let expires_at = unsigned.expires_at.min(Timestamp::from(SystemTime::now()).plus(lifetime));
-    unsigned.worst_case_debit(client.spec().rules()).context(Exit::Refused)?;
+    unsigned.worst_case_debit(client.spec().newest_epoch().rules()).context(Exit::Refused)?;
     Ok((Transfer { expires_at, ..unsigned }.sign(client.spec(), &key), key.public()))
 }
 

@@ -167,14 +167,18 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
     check_validators(options, &spec, &addresses)?;
     let seed = secret_file::read(&options.dir.join(node_folder::KEY_FILE))?;
     let keys = ValidatorSecret::from_seed(seed).public();
-    let listed = spec.validators().iter().position(|listed| listed.identity == keys.identity);
+    let listed = spec
+        .epoch_at(Height::GENESIS)
+        .validators()
+        .iter()
+        .position(|listed| listed.identity == keys.identity);
     ensure!(
-        listed.is_none_or(|number| spec.validators()[number] == keys),
+        listed.is_none_or(|number| spec.epoch_at(Height::GENESIS).validators()[number] == keys),
         "genesis has another vote key for this node"
     );
     let address = own_address(options, listed.and_then(|number| addresses.get(number)))?;
 
-    let validators = spec.validators().iter().zip(addresses);
+    let validators = spec.epoch_at(Height::GENESIS).validators().iter().zip(addresses);
     let validators = validators.map(|(keys, address)| Peer { identity: keys.identity, address });
     let listen = SocketAddr::new(node_folder::every_interface(&address), address.port());
     let mut config =
@@ -228,7 +232,7 @@ fn check_accounts(options: &JoinOptions, genesis: &Genesis) -> Result<()> {
 
 /// A fee could empty any account into account 0.
 fn check_fees(options: &JoinOptions, spec: &ChainSpec) -> Result<()> {
-    let Rules { fee, opening_fee, .. } = *spec.rules();
+    let Rules { fee, opening_fee, .. } = *spec.epoch_at(Height::GENESIS).rules();
     ensure!(
         (fee, opening_fee) == (options.fee, options.opening_fee),
         "genesis has other fees. If you agreed to them, add --fee {fee} --opening-fee {opening_fee}"
@@ -239,7 +243,7 @@ fn check_fees(options: &JoinOptions, spec: &ChainSpec) -> Result<()> {
 /// A quorum of the assembler's could certify anything, and addresses of its own could cut validators off.
 fn check_validators(options: &JoinOptions, spec: &ChainSpec, addresses: &[Address]) -> Result<()> {
     let cards = options.cards.iter().map(|path| read_json(path)).collect::<Result<Vec<Card>>>()?;
-    let listed = spec.validators();
+    let listed = spec.epoch_at(Height::GENESIS).validators();
     ensure!(
         listed.iter().all(|keys| cards.iter().any(|card| card.keys == *keys))
             && cards.iter().all(|card| listed.contains(&card.keys)),
@@ -247,7 +251,10 @@ fn check_validators(options: &JoinOptions, spec: &ChainSpec, addresses: &[Addres
     );
     ensure!(addresses.len() == listed.len(), "{ADDRESSES_FILE} is not of these validators");
     for (card, path) in cards.iter().zip(&options.cards) {
-        let number = spec.validator_number(&card.keys.identity).expect("it is listed");
+        let number = spec
+            .epoch_at(Height::GENESIS)
+            .validator_number(&card.keys.identity)
+            .expect("it is listed");
         let address = &addresses[usize::from(number)];
         ensure!(
             *address == card.address,
@@ -276,10 +283,10 @@ impl Agreement {
     fn of(spec: &ChainSpec) -> Self {
         Self {
             network: spec.id(),
-            validators: spec.validators().len(),
+            validators: spec.epoch_at(Height::GENESIS).validators().len(),
             accounts: spec.genesis().state.accounts,
             supply: spec.genesis().supply,
-            rules: *spec.rules(),
+            rules: *spec.epoch_at(Height::GENESIS).rules(),
         }
     }
 }

@@ -21,7 +21,7 @@ use tollway_node::{
     },
 };
 use tollway_protocol::{
-    AccountId, Amount, Hash, Rules, ValidatorSecret,
+    AccountId, Amount, Hash, Height, Rules, ValidatorSecret,
     limits::{ACCOUNTS_MAX, VALIDATORS_MAX},
     test_seed::TestSeed,
 };
@@ -105,7 +105,7 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
     let spec = found(&folder, "test", rules, publics, accounts)?;
     folder.write_test_seed(&seed)?;
 
-    let validators = spec.validators().iter().zip(&addresses);
+    let validators = spec.epoch_at(Height::GENESIS).validators().iter().zip(&addresses);
     let validators: Vec<_> = validators
         .map(|(public, address)| Peer { identity: public.identity, address: address.clone() })
         .collect();
@@ -146,7 +146,7 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
 impl Options {
     /// Fails if other nodes are asked for than the network in `folder` has.
     pub fn ensure_same_nodes(&self, folder: &Folder) -> Result<()> {
-        let validators = folder.spec()?.validators().len();
+        let validators = folder.spec()?.epoch_at(Height::GENESIS).validators().len();
         let followers = folder.cluster()?.nodes.len().saturating_sub(validators);
         ensure!(
             self.validators.is_none_or(|asked| usize::from(asked) == validators)

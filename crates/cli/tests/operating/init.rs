@@ -51,7 +51,7 @@ fn accounts_have_the_funding_files_balances_and_the_seeds_keys() {
 
     let folder = Folder::new(root.path().join("d"));
     let spec = folder.spec().unwrap();
-    let rules = spec.rules();
+    let rules = spec.newest_epoch().rules();
     assert_eq!(
         (rules.k, rules.fee.0, rules.burn_us, rules.block_transfers_max),
         (0, 1, 100, 60_000)

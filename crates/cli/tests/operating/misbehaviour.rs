@@ -51,7 +51,7 @@ fn two_faced(link: Link, host: &Host, Setup { spec, secret, .. }: &Setup) -> Lin
             .sign(spec, &secret.identity)
     };
     let fork = encode(&Repair::Fork(Box::new(ForkProof([1, 2].map(sign))))).into();
-    let signer = spec.vote_signer(secret).unwrap();
+    let signer = spec.newest_epoch().vote_signer(secret).unwrap();
     Link { outbox: Arc::new(TwoFaced { honest: link.outbox, signer, fork }), ..link }
 }
 

@@ -297,7 +297,7 @@ async fn a_lone_validator_commits_no_block_ahead_of_its_clock() {
     let root = tempdir().unwrap();
     let (setup, funding) = (Setup { validators: 1, ..Setup::default() }, Funding::uniform(2, 1));
     let mut network = LocalNetwork::launch(root.path(), &setup, &funding).await.unwrap();
-    let tolerance = network.folder().spec().unwrap().rules().clock_tolerance();
+    let tolerance = network.folder().spec().unwrap().newest_epoch().rules().clock_tolerance();
     for round in 0..8 {
         network.kill(0);
         tokio::time::sleep(Duration::from_millis(1000 + 60 * round)).await;

@@ -74,10 +74,11 @@ pub struct Submitter<T> {
 impl<T: Ticket> Submitter<T> {
     /// For nodes numbered from 0, at least one. The same seed and events give the same actions.
     pub fn new(spec: Arc<ChainSpec>, nodes: usize, policy: &Policy, seed: u64) -> Self {
-        let (timing, mut rng) = (Timing::new(spec.rules()), ChaCha8Rng::seed_from_u64(seed));
+        let (timing, mut rng) =
+            (Timing::new(spec.newest_epoch().rules()), ChaCha8Rng::seed_from_u64(seed));
         Self {
             gateways: Gateways::new(nodes, timing, &mut rng),
-            overtaking: Overtaking::new(timing, spec.faults()),
+            overtaking: Overtaking::new(timing, spec.newest_epoch().faults()),
             backlog: Backlog::default(),
             uploads: Uploads::default(),
             policy: *policy,
@@ -104,7 +105,7 @@ impl<T: Ticket> Submitter<T> {
     ) {
         for (ticket, signed) in transfers {
             let key = self.pending.insert(Pending::new(ticket, signed, order));
-            match signed.transfer.worst_case_debit(self.spec.rules()) {
+            match signed.transfer.worst_case_debit(self.spec.newest_epoch().rules()) {
                 Ok(_) => self.fresh.push(key),
                 Err(code @ Code::FeeLimitTooLow) => {
                     self.pending[key].await_absence(code);
@@ -438,7 +439,7 @@ impl<T: Ticket> Submitter<T> {
     /// A node says that a transfer can never be ordered.
     fn on_denial(&mut self, now: Now, id: RequestId, key: Key, denial: Denial) {
         let Some(transfer) = self.pending.get_mut(key) else { return };
-        let (node, faults) = (self.requests[&id].node, self.spec.faults());
+        let (node, faults) = (self.requests[&id].node, self.spec.newest_epoch().faults());
         transfer.note_failure(id, &self.requests[&id]);
         let is_progress = transfer.is_news(node, denial);
         match transfer.note_denial((node, self.gateways.count()), denial, faults) {

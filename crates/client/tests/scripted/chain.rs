@@ -92,7 +92,7 @@ impl Chain {
         let block = Block::seal(&parent, parent.view + 100, time, *state.summary(), admitted, tips);
         let header = block.header().clone();
         let transfers: Vec<_> = block.transfers().map(|signed| &signed.transfer).collect();
-        self.states.push(state.execute(self.spec.rules(), &transfers).unwrap());
+        self.states.push(state.execute(self.spec.newest_epoch().rules(), &transfers).unwrap());
         for (index, signed) in (0..).zip(block.transfers()) {
             let earlier = self.positions.insert(*signed, Position { height: header.height, index });
             assert_eq!(earlier, None);
@@ -114,14 +114,14 @@ impl Chain {
 
     /// Signed by a quorum, starting from validator `first`.
     pub fn finalize(&self, header: &Header, first: usize) -> Finalization {
-        let votes = self.votes(header, first, self.spec.quorum());
-        let (scheme, votes) = (self.spec.vote_verifier(), non_empty![@votes.iter()]);
+        let votes = self.votes(header, first, self.spec.newest_epoch().quorum());
+        let (scheme, votes) = (self.spec.newest_epoch().vote_verifier(), non_empty![@votes.iter()]);
         (&EngineFinalization::from_finalizes(scheme, votes, &Sequential).unwrap()).into()
     }
 
     /// Truly signed by those it names, who are one too few. The engine would not assemble it.
     pub fn finalize_short(&self, header: &Header) -> Finalization {
-        let votes = self.votes(header, 0, self.spec.quorum() - 1);
+        let votes = self.votes(header, 0, self.spec.newest_epoch().quorum() - 1);
         let mut signers = vec![0; self.secrets.len().div_ceil(8)];
         let mut sum = G1::zero();
         for vote in &votes {
@@ -144,7 +144,8 @@ impl Chain {
         let round = Round::new(Epoch::zero(), View::new(header.view));
         let proposal = Proposal::new(round, View::new(header.view - 100), header.hash().into());
         let vote = |secret| {
-            Finalize::sign(&self.spec.vote_signer(secret).unwrap(), proposal.clone()).unwrap()
+            Finalize::sign(&self.spec.newest_epoch().vote_signer(secret).unwrap(), proposal.clone())
+                .unwrap()
         };
         self.secrets.iter().cycle().skip(first).take(count).map(vote).collect()
     }

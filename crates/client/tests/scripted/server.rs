@@ -301,7 +301,8 @@ async fn freshness(
         _ => (nonce, stage.world().chain.tip().height),
     };
     let chain = &stage.world().chain;
-    let proof = Hex(chain.freshness_proof(nonce, height, 0..chain.spec.quorum() as u16));
+    let proof =
+        Hex(chain.freshness_proof(nonce, height, 0..chain.spec.newest_epoch().quorum() as u16));
     Json(api::Freshness { height, proof }).into_response()
 }
 

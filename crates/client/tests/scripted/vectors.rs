@@ -98,7 +98,7 @@ fn unsigned(chain: &Chain, signed: SignedTransfer) -> Value {
         Transfer { to: Payee::New(PublicKey([0; 32])), ..fair },
     ];
     let case = |transfer: Transfer| {
-        let refusal = transfer.worst_case_debit(chain.spec.rules()).err();
+        let refusal = transfer.worst_case_debit(chain.spec.newest_epoch().rules()).err();
         json!({ "encoding": Hex(SignedTransfer { transfer, ..signed }), "refusal": refusal })
     };
     unsigned.into_iter().map(case).collect()
@@ -390,7 +390,7 @@ fn forks(chain: &Chain, rows: &[SignedTransfer]) -> Value {
     let (first, second) = (batch(&rows[5..6]), batch(&rows[7..8]));
     let against = |rival: BatchHeader, key| [first.sign(spec, liar), rival.sign(spec, key)];
     let born = |birth| against(BatchHeader { birth: Timestamp(birth), ..second }, liar);
-    let lifetime_ms = spec.rules().batch_lifetime().as_millis() as u64;
+    let lifetime_ms = spec.batch_lifetime().as_millis() as u64;
     let stranger = SEED.account_key(AccountId(1));
     let by_stranger =
         |header| BatchHeader { gateway: stranger.public(), ..header }.sign(spec, &stranger);

@@ -28,7 +28,10 @@ pub fn proven(spec: &ChainSpec, anchor: Anchor, mut headers: Ancestry) -> Option
     };
     let is_sound = headers.iter().all(|(header, finalization)| {
         let own = std::mem::replace(&mut hash, header.parent);
-        header.hash() == own && finalization.as_ref().is_none_or(|f| spec.finalized(f) == Ok(own))
+        header.hash() == own
+            && finalization
+                .as_ref()
+                .is_none_or(|f| spec.epoch_at(header.height).finalized(f) == Ok(own))
     });
     (is_sound && !headers.is_empty()).then_some(headers)
 }

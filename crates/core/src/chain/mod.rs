@@ -18,7 +18,9 @@ use std::{
 };
 
 use tollway_ledger::{Breach, LiveIds, Reserve, State, Summary};
-use tollway_protocol::{Block, CompactBlock, Finality, Hash, Header, Height, Rules, Transfer};
+use tollway_protocol::{
+    Block, ChainSpec, CompactBlock, Epoch, Finality, Hash, Header, Height, Rules, Transfer,
+};
 
 pub use self::update::{Commit, Settled, Tip, Update};
 
@@ -89,7 +91,7 @@ pub struct Entry {
 /// Cloning it copies a few pointers for each block.
 #[derive(Clone)]
 pub struct Chain {
-    rules: Rules,
+    spec: Arc<ChainSpec>,
     live_ids: Arc<LiveIds>,
     status: SyncStatus,
     /// Consecutive. The first is settled: it has its state, and that state's root is committed.
@@ -107,9 +109,9 @@ pub struct Chain {
 /// Changing the tree.
 impl Chain {
     /// `live_ids` must have each block before it is [`Event::Finalized`].
-    pub fn new(rules: Rules, live_ids: Arc<LiveIds>) -> Self {
+    pub fn new(spec: Arc<ChainSpec>, live_ids: Arc<LiveIds>) -> Self {
         Self {
-            rules,
+            spec,
             live_ids,
             status: SyncStatus::Recovering("starting".into()),
             committed: VecDeque::new(),
@@ -232,7 +234,7 @@ impl Chain {
     /// A snapshot comes with a proof of its root, but the proof may be another chain's.
     fn check_first_state(&mut self) {
         let first = self.committed.front().and_then(|entry| entry.state.as_ref());
-        let carrier = self.committed.get(self.rules.k as usize).map(Entry::header);
+        let carrier = self.committed.get(self.spec.k() as usize).map(Entry::header);
         if let Some((ours, committed)) = first.map(State::summary).zip(carrier)
             && *ours != committed.carried
         {
@@ -245,7 +247,7 @@ impl Chain {
     fn settle(&mut self) -> Option<Settled> {
         let next = self.committed.get(1)?;
         let (state, transfers) = (next.state.clone()?, next.header().transfers);
-        let carrier = self.committed.get(1 + self.rules.k as usize)?.finality.as_deref()?.clone();
+        let carrier = self.committed.get(1 + self.spec.k() as usize)?.finality.as_deref()?.clone();
         let (committed, ours) = (&carrier.header, state.summary());
         if *ours != committed.carried {
             self.diverge(format!("committed: {committed:#?}\ncomputed here: {ours:#?}"));
@@ -263,8 +265,17 @@ impl Chain {
 
 /// Reading the tree.
 impl Chain {
-    pub fn rules(&self) -> &Rules {
-        &self.rules
+    pub fn spec(&self) -> &Arc<ChainSpec> {
+        &self.spec
+    }
+
+    pub fn rules_at(&self, height: Height) -> &Rules {
+        self.spec.epoch_at(height).rules()
+    }
+
+    /// The epoch of the next block to be committed.
+    pub fn epoch(&self) -> &Arc<Epoch> {
+        self.spec.epoch_at(self.ordered().map_or(self.published, |header| header.height).next())
     }
 
     pub fn status(&self) -> &SyncStatus {
@@ -277,7 +288,7 @@ impl Chain {
 
     /// Whether it is current, and has executed enough to judge the next block.
     pub fn keeps_up(&self) -> bool {
-        self.is_current() && self.lag() <= self.rules.k.max(1)
+        self.is_current() && self.lag() <= self.spec.k().max(1)
     }
 
     /// The evidence, if the node has diverged.
@@ -295,7 +306,7 @@ impl Chain {
             && self.ordered_view() >= Some(view)
             && ordered.height >= self.published
             && self.live_ids.remembers(ordered.time)
-            && settled == self.rules.carried_height(ordered.height)
+            && settled == self.rules_at(ordered.height).carried_height(ordered.height)
     }
 
     pub fn get(&self, hash: Hash) -> Option<&Entry> {
@@ -365,7 +376,7 @@ impl Chain {
     /// The blocks that await execution. A leader can show a valid block to too few to be ordered,
     /// and pay nothing for it. So one that is not notarized counts only where a vote needs its root.
     pub fn unexecuted(&self) -> impl Iterator<Item = &Entry> {
-        let is_wanted = |entry: &Entry| entry.is_notarized || self.rules.k == 0;
+        let is_wanted = |entry: &Entry| entry.is_notarized || self.spec.k() == 0;
         self.entries().filter(move |entry| entry.state.is_none() && is_wanted(entry))
     }
 
@@ -388,9 +399,10 @@ impl Chain {
     /// The reserve that judges a child of `parent`, once its base is executed.
     pub fn reserve(&self, parent: Hash) -> Option<Reserve> {
         let height = self.get(parent)?.header().height.next();
-        let base = self.state_at(parent, self.rules.base_height(height))?.clone();
+        let rules = *self.rules_at(height);
+        let base = self.state_at(parent, rules.base_height(height))?.clone();
         let ancestors = self.summaries_above(&base, parent)?;
-        Some(Reserve::new(self.rules, height, base, ancestors, self.live_ids.clone()))
+        Some(Reserve::new(rules, height, base, ancestors, self.live_ids.clone()))
     }
 
     /// The base accounts for the debits of every earlier block, and the live ids for the ids of
@@ -409,9 +421,15 @@ impl Chain {
         let cautious = || {
             let (next, live_ids) = (last.height().next(), self.live_ids.clone());
             let ancestors = self.summaries_above(&executed, last.hash())?;
-            Some(Reserve::cautious(self.rules, next, executed.clone(), ancestors, live_ids))
+            Some(Reserve::cautious(
+                *self.rules_at(next),
+                next,
+                executed.clone(),
+                ancestors,
+                live_ids,
+            ))
         };
-        let carrier = self.committed.get(self.rules.k as usize).and_then(|it| it.finality.clone());
+        let carrier = self.committed.get(self.spec.k() as usize).and_then(|it| it.finality.clone());
         Some(Tip {
             ordered: last.header().clone(),
             block: last.clone(),

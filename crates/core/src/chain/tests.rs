@@ -58,7 +58,7 @@ impl Node {
         };
         let spec = Arc::new(ChainSpec::new(genesis).unwrap());
         let first = ValidBlock::empty(spec.genesis_header());
-        let chain = Chain::new(*spec.rules(), Arc::default());
+        let chain = Chain::new(spec.clone(), Arc::default());
         let mut node =
             Self { spec, chain, updates: Vec::new(), genesis: (first, state), key, identities };
         node.start();
@@ -120,7 +120,7 @@ impl Node {
         tips: &[LaneTip],
         transfers: &[SignedTransfer],
     ) -> Cut {
-        let (rules, block, salt) = (self.spec.rules(), self.block(parent), Salt(view));
+        let (rules, block, salt) = (&self.spec.genesis().rules, self.block(parent), Salt(view));
         let state_at = |height| self.chain.state_at(parent, height).unwrap();
         let unsigned = Vec::from_iter(transfers.iter().map(|signed| &signed.transfer));
         let carried = match rules.k {
@@ -170,7 +170,7 @@ impl Node {
 
     pub fn execute_all(&mut self) {
         while let Some(job) = self.chain.next_to_execute() {
-            let result = job.before.execute(self.spec.rules(), &unsigned(&job.block));
+            let result = job.before.execute(&self.spec.genesis().rules, &unsigned(&job.block));
             self.apply(Event::Executed(job, result));
         }
     }
@@ -304,7 +304,7 @@ fn a_state_computed_before_a_reset_is_not_used_after_it() {
     node.apply(Event::Reset);
     node.start();
     node.finalize(&first);
-    let result = job.before.execute(node.spec.rules(), &[]);
+    let result = job.before.execute(&node.spec.genesis().rules, &[]);
     node.apply(Event::Executed(job, result));
     assert_eq!(node.chain.lag(), 1);
 }
@@ -315,7 +315,7 @@ fn a_breach_is_a_divergence_even_if_its_block_has_lost_to_a_rival() {
     node.notarize(&node.child(node.top(), 2, &[node.payment(1, BALANCE + 1)]));
     let job = node.chain.next_to_execute().unwrap();
     node.commit_next(&[]);
-    let result = job.before.execute(node.spec.rules(), &unsigned(&job.block));
+    let result = job.before.execute(&node.spec.genesis().rules, &unsigned(&job.block));
     node.apply(Event::Executed(job, result));
     assert!(node.chain.divergence().is_some());
 }

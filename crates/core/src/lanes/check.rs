@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tollway_ledger::{DamagedKey, State};
-use tollway_protocol::{Batch, ChainSpec, LaneTip, SignedBatchHeader};
+use tollway_protocol::{Batch, ChainSpec, LaneTip, PublicKey, SignedBatchHeader};
 
 use super::{LaneBatch, log::Stage};
 use crate::PeerId;
@@ -15,6 +15,8 @@ pub struct Check(pub(super) Vec<Job>);
 #[derive(Debug)]
 pub(super) struct Job {
     pub lane: PeerId,
+    /// The identity of the validator whose lane it is.
+    pub gateway: PublicKey,
     pub tip: LaneTip,
     pub from: PeerId,
     pub batch: LaneBatch,
@@ -36,7 +38,7 @@ impl Check {
         let all_signed = SignedBatchHeader::are_signed(spec, self.0.iter().map(Job::signed));
         let open = |job: Job| {
             let is_signed = all_signed || SignedBatchHeader::are_signed(spec, [job.signed()]);
-            let stage = job.decode(spec).filter(|_| is_signed).map(|batch| {
+            let stage = job.decode().filter(|_| is_signed).map(|batch| {
                 let senders = batch.transfers().iter().map(|signed| signed.transfer.from);
                 match senders.max() {
                     Some(sender) if sender.0 >= keys.accounts() => Stage::UnknownSender(sender),
@@ -69,10 +71,10 @@ impl Job {
     }
 
     /// `None` unless the header is this lane's, and the transfers are those that it names.
-    fn decode(&self, spec: &ChainSpec) -> Option<Batch> {
+    fn decode(&self) -> Option<Batch> {
         let (header, batch) =
             (self.signed().header, Batch::decode(self.batch.transfers.clone()).ok()?);
-        let is_named = header.gateway == spec.validators()[self.lane.index()].identity
+        let is_named = header.gateway == self.gateway
             && header.root == batch.digest()
             && usize::from(header.length) == batch.transfers().len();
         is_named.then_some(batch)

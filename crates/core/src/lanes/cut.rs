@@ -35,7 +35,7 @@ impl Lanes {
         now: SystemTime,
     ) -> Vec<Reach> {
         self.advance_ready(now);
-        let (rules, faults, count) = (self.spec.rules(), self.spec.faults(), self.lanes.len());
+        let (rules, faults, count) = (self.epoch.rules(), self.epoch.faults(), self.lanes.len());
         let mut waiting = Vec::from_iter(self.lanes.iter().enumerate().map(|(number, lane)| {
             let start = parent.lane(number);
             let is_usable = !lane.is_closed_at(self.time) && lane.log.passes_through(start);

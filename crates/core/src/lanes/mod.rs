@@ -38,7 +38,7 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use tollway_ledger::throttle;
-use tollway_protocol::{Batch, Block, ChainSpec, ForkProof, Height, LaneTip, Timestamp};
+use tollway_protocol::{Batch, Block, ChainSpec, Epoch, ForkProof, Height, LaneTip, Timestamp};
 
 use self::{
     check::Job,
@@ -63,6 +63,8 @@ use crate::{PeerId, term::Term};
 
 pub struct Config {
     pub spec: Arc<ChainSpec>,
+    /// That of the next block. It has one lane for each of its validators.
+    pub epoch: Arc<Epoch>,
     pub me: PeerId,
     /// Validators and followers.
     pub nodes: usize,
@@ -129,6 +131,7 @@ pub enum Action {
 /// One node's side of every lane.
 pub struct Lanes {
     spec: Arc<ChainSpec>,
+    epoch: Arc<Epoch>,
     limits: LaneLimits,
     me: PeerId,
     rng: ChaCha8Rng,
@@ -213,10 +216,13 @@ pub struct Offer {
 
 /// Changing the machine.
 impl Lanes {
-    pub fn new(Config { spec, me, nodes, checks_max, seed }: Config, now: SystemTime) -> Self {
-        let limits = LaneLimits::new(spec.rules(), spec.validators().len());
+    pub fn new(
+        Config { spec, epoch, me, nodes, checks_max, seed }: Config,
+        now: SystemTime,
+    ) -> Self {
+        let limits = LaneLimits::new(epoch.rules(), epoch.validators().len());
         let lane = |_| Lane {
-            log: Log::new(*spec.rules(), limits),
+            log: Log::new(*epoch.rules(), limits),
             claims: Claims::new(&limits),
             closed_until: Timestamp(0),
             sought: None,
@@ -228,6 +234,7 @@ impl Lanes {
             lanes: (0..limits.lanes).map(lane).collect(),
             exchanges: (0..nodes).map(|_| Exchange::new(&limits, now)).collect(),
             spec,
+            epoch,
             limits,
             me,
             rng: ChaCha8Rng::seed_from_u64(seed),
@@ -411,6 +418,7 @@ impl Lanes {
                 (idle_lanes, transfers) = (0, transfers + batch.length());
                 jobs.push(Job {
                     lane: PeerId(self.check_turn as u16),
+                    gateway: self.epoch.validators()[self.check_turn].identity,
                     tip,
                     from,
                     batch: batch.clone(),
@@ -429,7 +437,7 @@ impl Lanes {
 
     fn on_checked(&mut self, checked: Checked, now: SystemTime) {
         self.checks_free += 1;
-        for (Job { lane, tip, from, batch }, stage) in checked.stages {
+        for (Job { lane, tip, from, batch, .. }, stage) in checked.stages {
             let Lane { log, claims, .. } = &mut self.lanes[lane.index()];
             // The slot may have been dropped meanwhile, and filled again. Even a copy with the same
             // header can have another signature or other bytes.
@@ -486,7 +494,7 @@ impl Lanes {
     }
 
     fn advance_ready(&mut self, now: SystemTime) {
-        let others = self.spec.quorum() - usize::from(self.is_validator());
+        let others = self.epoch.quorum() - usize::from(self.is_validator());
         let elapsed = now.duration_since(std::mem::replace(&mut self.advanced_at, now));
         let (elapsed, load) = (elapsed.unwrap_or_default(), self.load_to_receive(now));
         for lane in self.lanes.iter_mut().filter(|lane| !lane.is_closed_at(self.time)) {
@@ -545,7 +553,7 @@ impl Lanes {
         if self.is_validator() || budgets.is_empty() {
             budgets.push(self.own_budget);
         }
-        throttle::agreed(self.spec.rules(), budgets, self.spec.quorum()).into()
+        throttle::agreed(self.epoch.rules(), budgets, self.epoch.quorum()).into()
     }
 
     /// What the other validators whose lanes are open have lately offered.

@@ -71,16 +71,16 @@ impl Lanes {
         let others = self.lately_heard(now).map(|(_, heard)| heard.capacity.budget);
         let mut budgets = Vec::from_iter(others.chain([self.own_budget]));
         budgets.sort_unstable();
-        if budgets.len() < self.spec.quorum() {
+        if budgets.len() < self.epoch.quorum() {
             return None;
         }
-        let high = f64::from(budgets[budgets.len() - 1 - self.spec.faults()]);
+        let high = f64::from(budgets[budgets.len() - 1 - self.epoch.faults()]);
         Some(self.never_overfull().max((OVERFULL_BUDGETS * high) as u64))
     }
 
     /// What any block may hold. An honest leader takes its first batch however small the budget.
     fn never_overfull(&self) -> u64 {
-        self.limits.batch_length.max(self.spec.rules().block_transfers_floor.into())
+        self.limits.batch_length.max(self.epoch.rules().block_transfers_floor.into())
     }
 
     /// Takes a block that has just been committed, while the logs still have its batches.
@@ -98,7 +98,7 @@ impl Lanes {
                 lane.claims.lapses = 0;
             }
         }
-        let (floor, batch) = (self.spec.rules().block_transfers_floor, self.limits.batch_length);
+        let (floor, batch) = (self.epoch.rules().block_transfers_floor, self.limits.batch_length);
         // No leader that hears this node has a smaller budget, whatever others tell it.
         let full = u64::from(floor.min(self.expectation.least_budget));
         if taken.iter().sum::<u64>() + batch >= full {

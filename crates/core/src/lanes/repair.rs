@@ -103,9 +103,9 @@ impl Lanes {
         // An honest gateway has then committed a block that this node has not. Until it has, it could
         // not take the answers.
         let awaiting = self.lanes.iter().filter(|lane| lane.log.awaits_block()).count();
-        let (is_behind, mut is_lacking) = (awaiting > self.spec.faults(), false);
+        let (is_behind, mut is_lacking) = (awaiting > self.epoch.faults(), false);
         for (gateway, lane) in (0..).map(PeerId).zip(&mut self.lanes) {
-            let worth = lane.claims.worth_repairing(gateway, self.spec.faults() + 1);
+            let worth = lane.claims.worth_repairing(gateway, self.epoch.faults() + 1);
             lane.overdue = if lane.is_closed_at(self.time) || (is_behind && lane.log.awaits_block())
             {
                 0
@@ -260,7 +260,7 @@ impl Lanes {
         let version = lane.unfound().map_or(&[][..], |sought| leading_to(sought, headers));
         let version = lane.log.rival_part(version);
         // Each header names the one before, so the last signature covers them all.
-        let gateway = self.spec.validators()[id.index()].identity;
+        let gateway = self.epoch.validators()[id.index()].identity;
         let is_genuine = version.last().is_some_and(|last| {
             last.header.gateway == gateway && SignedBatchHeader::are_signed(&self.spec, [last])
         });
@@ -280,7 +280,7 @@ impl Lanes {
     }
 
     fn on_fork(&mut self, from: PeerId, proof: ForkProof) {
-        let lane = self.spec.validator_number(&proof.0[0].header.gateway);
+        let lane = self.epoch.validator_number(&proof.0[0].header.gateway);
         let known = lane.map(|lane| self.lanes[usize::from(lane)].closed_until).unwrap_or_default();
         if self.closed_until(&proof) <= known.max(self.time) {
             return;
@@ -293,7 +293,7 @@ impl Lanes {
 
     /// `proof` has been verified.
     fn close(&mut self, proof: ForkProof) {
-        let gateway = self.spec.validator_number(&proof.0[0].header.gateway);
+        let gateway = self.epoch.validator_number(&proof.0[0].header.gateway);
         let gateway = PeerId(gateway.expect("the proof convicts a validator"));
         let until = self.closed_until(&proof);
         let closed_until = &mut self.lanes[gateway.index()].closed_until;

@@ -205,7 +205,7 @@ impl<R> Check<R> {
                     *debit = tip.reserve.preview(transfer, time, Amount::ZERO)?;
                     times.check_margin(transfer.expires_at)?;
                     // This checks a new account's key, which is slow, so it comes last.
-                    transfer.worst_case_debit(spec.rules()).map(drop)
+                    transfer.worst_case_debit(tip.reserve.rules()).map(drop)
                 },
             );
         }

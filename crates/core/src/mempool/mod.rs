@@ -36,7 +36,7 @@ use std::{sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use tollway_protocol::{
-    AccountId, Amount, Batch, Block, ChainSpec, Code, Height, SignedTransfer, Timestamp, Transfer,
+    AccountId, Amount, Batch, Block, Code, Epoch, Height, SignedTransfer, Timestamp, Transfer,
     TransferId, stream::Row,
 };
 
@@ -98,9 +98,9 @@ impl<R: Clone> Mempool<R> {
 
     /// Lets a validator write its lane, once all that it may have signed before this start has expired.
     /// It then saw no block committed whose view is after `earlier_view`.
-    pub fn open_lane(&mut self, spec: &ChainSpec, me: PeerId, earlier_view: u64) {
-        let limits = LaneLimits::new(spec.rules(), spec.validators().len());
-        let mut lane = Lane::new(Writer::new(*spec.rules(), limits, me, earlier_view));
+    pub fn open_lane(&mut self, epoch: &Epoch, me: PeerId, earlier_view: u64) {
+        let limits = LaneLimits::new(epoch.rules(), epoch.validators().len());
+        let mut lane = Lane::new(Writer::new(*epoch.rules(), limits, me, earlier_view));
         if let Some(tip) = &self.tip {
             lane.follow(&tip.block);
         }

@@ -51,11 +51,12 @@ impl Choice {
     /// other tip on the abandoned chain, and a second batch in such a place would convict them of a fork.
     pub fn next_block(&self, spec: &ChainSpec, chosen: &Header, carried: StateSummary) -> Block {
         let height = self.height.next();
+        let epoch = spec.epoch_at(height);
         assert_eq!((chosen.height, chosen.hash()), (self.height, self.hash));
-        assert_eq!(carried.height, spec.rules().carried_height(height));
+        assert_eq!(carried.height, epoch.rules().carried_height(height));
         let hash = Hash::tagged("tollway/choice", &(self.view(), self.hash));
-        let lanes = vec![LaneTip { number: 0, hash }; spec.validators().len()];
-        let time = chosen.time.plus(spec.rules().block_interval());
+        let lanes = vec![LaneTip { number: 0, hash }; epoch.validators().len()];
+        let time = chosen.time.plus(epoch.rules().block_interval());
         Block::seal(chosen, self.view(), time, carried, Vec::new(), lanes)
     }
 }

@@ -38,7 +38,7 @@ impl Hindrance {
 
     /// Some honest validator has committed up to `proven`.
     pub fn find(chain: &Chain, proven: Height, now: Timestamp) -> Option<Self> {
-        let (rules, top) = (chain.rules(), chain.entries().next_back()?.header().height);
+        let (rules, top) = (chain.epoch().rules(), chain.entries().next_back()?.header().height);
         let (ahead, blocks) = (chain.ordered()?.time.since(now), proven.above(top));
         let blocks_in_time = TIME_BEHIND_MAX.div_duration_f64(rules.block_interval()) as u64;
         if ahead > rules.clock_tolerance() + CLOCK_BEHIND_MAX {

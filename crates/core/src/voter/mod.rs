@@ -176,7 +176,10 @@ impl Ballot {
         if (self.cut.view, self.cut.parent) != (proposal.view, proposal.parent) {
             return Invalid(Fault::Field("view or parent"));
         }
-        let early_by = self.cut.time.since(now.plus(spec.rules().clock_tolerance()));
+        let early_by = |block| {
+            let height = chain.get(block).expect("a valid block is in the tree").header().height;
+            self.cut.time.since(now.plus(spec.epoch_at(height).rules().clock_tolerance()))
+        };
         let is_overfull = |block| {
             let sizes = chain.get(block).zip(self.transfers_max);
             sizes.is_some_and(|(entry, most)| u64::from(entry.header().transfers) > most)
@@ -185,20 +188,21 @@ impl Ballot {
             Valid(derived) if derived != proposal.block => Abstain(Doubt::Digest),
             Valid(derived) if is_overfull(derived) => Abstain(Doubt::Overfull),
             Valid(_) if chain.is_run_full(proposal.parent) => Wait(Need::Commit),
-            Valid(_) if early_by > view_timeout => Abstain(Doubt::Early),
-            Valid(_) if !early_by.is_zero() => Wait(Need::Time(early_by)),
+            Valid(derived) if early_by(derived) > view_timeout => Abstain(Doubt::Early),
+            Valid(derived) if !early_by(derived).is_zero() => Wait(Need::Time(early_by(derived))),
             verdict => verdict,
         }
     }
 
     /// All that can be said of a cut without its batches.
     fn wrong_field(&self, spec: &ChainSpec, parent: &Header) -> Option<&'static str> {
-        let (rules, Cut { time, carried, reaches, .. }) = (spec.rules(), &*self.cut);
+        let epoch = spec.epoch_at(parent.height.next());
+        let (rules, Cut { time, carried, reaches, .. }) = (epoch.rules(), &*self.cut);
         let batches: u32 = reaches.iter().map(|reach| u32::from(reach.batches)).sum();
         let checks = [
             ("time", *time >= earliest_time(rules, parent)),
             ("carried height", carried.height == rules.carried_height(parent.height.next())),
-            ("number of lanes", reaches.len() == spec.validators().len()),
+            ("number of lanes", reaches.len() == epoch.validators().len()),
             ("number of batches", batches <= rules.block_batches_max),
         ];
         checks.into_iter().find(|(_, holds)| !holds).map(|(field, _)| field)

@@ -230,7 +230,7 @@ mod tests {
         for more in [0, LEAF_KEYS - 1, 1, 300 * LEAF_KEYS] {
             let key = secret(AccountId(more as u32)).public();
             let opening = unsigned(AccountId(1), Payee::New(key));
-            state = state.execute(spec.rules(), &vec![&opening; more]).unwrap();
+            state = state.execute(&spec.genesis().rules, &vec![&opening; more]).unwrap();
             keys.extend(key.0.repeat(more));
             assert_eq!(State::keys_root(&keys), state.summary().keys_root, "after {more} more");
         }

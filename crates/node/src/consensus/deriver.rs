@@ -227,7 +227,7 @@ mod tests {
 
     async fn start(bed: &Testbed, peers: Peers) -> Deriver {
         let (host, spec, metrics) = (bed.host.clone(), bed.spec.clone(), Metrics::new(&bed.host));
-        let chain = Chain::new(*spec.rules(), Arc::default());
+        let chain = Chain::new(spec.clone(), Arc::default());
         let chain = ChainHandle::start(host.clone(), metrics.clone(), chain);
         let lanes = Lanes::start(
             host.clone(),

@@ -25,7 +25,8 @@ use tollway_core::{
 use tollway_protocol::{EngineFinalization, VoteScheme};
 
 use super::{
-    Oversight, Proposer, Voter, transport::channel, vote_filter::VoteFilter, voter::view_timeout,
+    ENGINE_START, Oversight, Proposer, Voter, transport::channel, vote_filter::VoteFilter,
+    voter::view_timeout,
 };
 use crate::{
     Runtime,
@@ -67,7 +68,8 @@ impl Consensus {
         let Voter { host, spec, lanes, .. } = &self.voter;
         let genesis = Floor::Genesis(spec.genesis_header().hash().into());
         // The engine insists that its timeouts differ. The stall timeout, in `elector`, is the longest.
-        let (view_timeout, step) = (view_timeout(spec.rules()), Duration::from_millis(1));
+        let (view_timeout, step) =
+            (view_timeout(spec.epoch_at(ENGINE_START).rules()), Duration::from_millis(1));
         self.oversight.note_view(floor.as_ref().map_or(0, |floor| floor.view().get()) + 1);
         self.voter.standing.note_started();
         host.spawn("watchdog", self.clone().watch_leaders());

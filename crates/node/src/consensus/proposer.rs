@@ -11,7 +11,7 @@ use tollway_core::{
 use tollway_ledger::Reserve;
 use tollway_protocol::{Block, Hash, Height};
 
-use super::{Oversight, Voter};
+use super::{ENGINE_START, Oversight, Voter};
 use crate::{Priority, executor::Executor, limits, p2p::PeerId};
 
 #[derive(Clone)]
@@ -65,7 +65,7 @@ impl Proposer {
             machine.choose(parent.compact(), machine.budget(now) >> halvings, salt, now)
         });
         let mut cut = turn.cut(time, *reserve.base().summary(), salt, reaches);
-        if spec.rules().k == 0 {
+        if spec.k() == 0 {
             cut = self.execute_first(cut, reserve, parent).await?;
         }
         deriver.announce(cut);
@@ -75,9 +75,11 @@ impl Proposer {
         let hash = deriver.decide(&mut deriver.ballot(view).await, verdict).await.ok()?;
         metrics.stages.observe("propose", host.since(started));
         // A lone validator has no other voter to wait for the block's time.
-        let early_by = || time.since(standing.now().plus(spec.rules().clock_tolerance()));
-        while spec.quorum() == 1 && !early_by().is_zero() {
-            host.sleep(early_by().min(spec.rules().block_interval())).await;
+        let early_by = || {
+            time.since(standing.now().plus(spec.epoch_at(ENGINE_START).rules().clock_tolerance()))
+        };
+        while spec.epoch_at(ENGINE_START).quorum() == 1 && !early_by().is_zero() {
+            host.sleep(early_by().min(spec.epoch_at(ENGINE_START).rules().block_interval())).await;
         }
         Some(hash)
     }
@@ -94,7 +96,7 @@ impl Proposer {
         };
         let started = host.clock();
         chain.until(|chain| chain.ordered().is_some_and(|top| top.height >= parent)).await;
-        until(&|past, _| past + 1 >= spec.quorum()).await;
+        until(&|past, _| past + 1 >= spec.epoch_at(ENGINE_START).quorum()).await;
         // Otherwise the last gateway to commit would miss every block. A liar can only double the wait.
         host.timeout(host.since(started), until(&|_, short| short == 0)).await;
         host.sleep(limits::REWRITE_TIME).await;

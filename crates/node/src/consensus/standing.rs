@@ -38,7 +38,7 @@ impl Standing {
     pub fn now(&self) -> Timestamp {
         let chain = self.chain.snapshot();
         let committed = chain.ordered().map_or(Timestamp(0), |header| header.time);
-        let reached = committed.minus(chain.rules().clock_tolerance());
+        let reached = committed.minus(chain.epoch().rules().clock_tolerance());
         self.clock.update(|clock| clock.read(self.host.now(), self.host.clock(), reached))
     }
 
@@ -84,7 +84,7 @@ impl Standing {
     /// It is not heard, or it has neither the lease nor a block to vote for. The lease alone would not show
     /// that, since over a slow link answers can come too late for it while votes still count.
     pub fn is_cut_off(&self) -> bool {
-        let idle_max = view_timeout(self.chain.snapshot().rules()) * limits::IDLE_VIEWS_MAX;
+        let idle_max = view_timeout(self.chain.epoch().rules()) * limits::IDLE_VIEWS_MAX;
         let is_idle = self.host.since(self.active_at.get()) > idle_max;
         self.is_unheard() || (is_idle && self.freshness.quorum_height().is_none())
     }

@@ -10,7 +10,7 @@ use tollway_core::{
 };
 use tollway_protocol::{Block, ChainSpec, Hash, Rules};
 
-use super::{Deriver, Standing};
+use super::{Deriver, ENGINE_START, Standing};
 use crate::{
     Host, Priority,
     chain::ChainHandle,
@@ -50,7 +50,7 @@ impl Voter {
         let cut = host.timeout(limits::PROPOSAL_WAIT, deriver.fetch_cut(proposal.view));
         cut.await.ok_or(Doubt::Withheld)?;
         self.adopt(proposal.parent).await;
-        let view_timeout = view_timeout(spec.rules());
+        let view_timeout = view_timeout(spec.epoch_at(ENGINE_START).rules());
         let vote = |ballot: &Ballot, chain: &Chain| {
             ballot.vote(spec, chain, proposal, standing.now(), view_timeout)
         };

@@ -11,7 +11,7 @@ use tollway_core::{
     term::Term,
 };
 
-use super::{Consensus, view_timeout};
+use super::{Consensus, ENGINE_START, view_timeout};
 use crate::{Leaders, Watch, reclocked::Pace};
 
 /// What passes between the engine and the watchdog.
@@ -86,10 +86,16 @@ impl Consensus {
     pub(super) async fn watch_leaders(self) {
         let (Self { voter, oversight, .. }, leaders) = (&self, Leaders::new(&self.voter.spec));
         let (host, spec, lanes) = (&voter.host, &voter.spec, &voter.lanes);
-        let validators = spec.validators().len();
-        let mut watchdog = Watchdog::new(spec.rules(), validators, oversight.view(), host.clock());
-        let mut patience = Patience::new(spec.rules(), oversight.view(), host.clock());
-        let timeout = view_timeout(spec.rules());
+        let validators = spec.epoch_at(ENGINE_START).validators().len();
+        let mut watchdog = Watchdog::new(
+            spec.epoch_at(ENGINE_START).rules(),
+            validators,
+            oversight.view(),
+            host.clock(),
+        );
+        let mut patience =
+            Patience::new(spec.epoch_at(ENGINE_START).rules(), oversight.view(), host.clock());
+        let timeout = view_timeout(spec.epoch_at(ENGINE_START).rules());
         let mut rest = Rest::new(timeout, validators, host.clock());
         let (mut stance, stances) = (Stance::Absent, lanes.stance_changes());
         loop {
@@ -128,7 +134,7 @@ impl Consensus {
         let (view, ordered) = (oversight.view(), chain.ordered());
         let (term, committed_view) = (Term::of(view), ordered.map_or(0, |header| header.view));
         let awaits_execution = ordered.zip(chain.executed()).is_some_and(|(ordered, executed)| {
-            executed.height() < chain.rules().base_height(ordered.height.next())
+            executed.height() < chain.epoch().rules().base_height(ordered.height.next())
         });
         let mut open_views = term.first_view().max(committed_view + 1)..=view;
         let is_block_under_way = open_views.any(|view| voter.deriver.cut(view).is_some());
@@ -136,10 +142,11 @@ impl Consensus {
         let is_inherited =
             |entry: &&Entry| entry.is_notarized && Term::of(entry.header().view) < term;
         let inherited = chain.entries().filter(is_inherited).max_by_key(|it| it.header().view);
-        let wait = inherited.map(|it| first_block_wait(chain.rules(), it.header(), now));
+        let wait = inherited.map(|it| first_block_wait(chain.epoch().rules(), it.header(), now));
         let committed_age = ordered.map(|header| now.since(header.time)).unwrap_or_default();
         let sync = oversight.syncing.read(|(_, delay)| delay.median());
-        let (syncs, faults) = (freshness.syncs(leaders.of(view)), voter.spec.faults());
+        let (syncs, faults) =
+            (freshness.syncs(leaders.of(view)), voter.spec.epoch_at(ENGINE_START).faults());
         let quorum_sync = oversight
             .credence
             .update(|credence| credence.review(syncs, term, faults, voter.host.clock()));

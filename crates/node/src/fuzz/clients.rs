@@ -18,7 +18,7 @@ use crate::process::Config;
 /// Judges transfers as a gateway does, and now and then as a block.
 fn gateway(samples: &Samples) -> impl Fn(&[SignedTransfer], &[u8]) {
     let Samples { spec, key, before, .. } = samples;
-    let rules = spec.rules();
+    let rules = &spec.genesis().rules;
     let reserve = Reserve::new(*rules, Height(1), before.clone(), Vec::new(), Arc::default());
     let (time, key, genuine) = (Timestamp(1000), key.public(), samples.transfers());
     move |transfers, bytes| {
@@ -73,7 +73,7 @@ fn genesis_files() {
 #[test]
 fn configuration_files() {
     let samples = Samples::new();
-    let identity = samples.spec.validators()[0].identity;
+    let identity = samples.spec.genesis().validators[0].identity;
     let valid = format!(
         r#"network = ".."
 key = "k"
@@ -137,9 +137,9 @@ fn finalizations() {
         let finalization = Finalization(bytes.to_vec().into());
         if is_one_in(256, bytes) {
             let is_genuine = finalization == finality.finalization;
-            assert_eq!(spec.finalized(&finalization).is_ok(), is_genuine);
+            assert_eq!(spec.epoch_at(Height::GENESIS).finalized(&finalization).is_ok(), is_genuine);
         }
-        spec.decode_finalization(&finalization).is_ok()
+        spec.epoch_at(Height::GENESIS).decode_finalization(&finalization).is_ok()
     });
 }
 

@@ -19,8 +19,8 @@ use tollway_core::{
     voter::{Ballot, Need, Verdict, derive},
 };
 use tollway_protocol::{
-    Batch, BatchHeader, ForkProof, Header, LaneTip, SecretKey, SignedBatchHeader, SignedTransfer,
-    Timestamp, ValidatorSecret, encode,
+    Batch, BatchHeader, ForkProof, Header, Height, LaneTip, SecretKey, SignedBatchHeader,
+    SignedTransfer, Timestamp, ValidatorSecret, encode,
 };
 
 use super::{Samples, decode_exactly, fuzz, is_one_in};
@@ -90,7 +90,7 @@ fn genesis(samples: &Samples) -> Header {
 impl Start {
     fn new() -> Self {
         let samples = Samples::new();
-        let mut chain = Chain::new(*samples.spec.rules(), Arc::default());
+        let mut chain = Chain::new(samples.spec.clone(), Arc::default());
         let genesis = ValidBlock::empty(genesis(&samples));
         chain.apply(chain::Event::Start(genesis, None, samples.before.clone()));
         let tip = chain.apply(chain::Event::CaughtUp(0)).unwrap().tip.unwrap();
@@ -103,7 +103,17 @@ impl Start {
     /// A node that holds the first batch of each of the two lanes.
     fn node(&self) -> Node<'_> {
         let (spec, now) = (self.samples.spec.clone(), SystemTime::UNIX_EPOCH);
-        let lanes = Lanes::new(Config { spec, me: ME, nodes: 4, checks_max: 1, seed: 0 }, now);
+        let lanes = Lanes::new(
+            Config {
+                epoch: self.samples.spec.epoch_at(Height::GENESIS).clone(),
+                spec,
+                me: ME,
+                nodes: 4,
+                checks_max: 1,
+                seed: 0,
+            },
+            now,
+        );
         let mut node = Node { start: self, lanes, now, asked: Vec::new() };
         let Tip { block, executed, .. } = &*self.tip;
         let (executed, accounts) = (executed.height(), executed.accounts());

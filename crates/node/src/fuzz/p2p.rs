@@ -152,7 +152,8 @@ fn votes_and_their_certificates() {
             Certificate::Nullification(testbed.nullification(&[1, 2, 3], 3)),
             Certificate::Finalization(testbed.finalization(3, Hash::ZERO)),
         ];
-        let bounds = testbed.spec.vote_verifier().certificate_codec_config();
+        let bounds =
+            testbed.spec.epoch_at(Height::GENESIS).vote_verifier().certificate_codec_config();
         fuzz("certificates of votes", &certificates.map(|one| one.encode().to_vec()), |bytes| {
             Certificate::<VoteScheme, Digest>::decode_cfg(Copying(bytes), &bounds).is_ok()
         });

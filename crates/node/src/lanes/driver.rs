@@ -5,7 +5,7 @@ use commonware_macros::select;
 use futures::StreamExt;
 use tokio::sync::mpsc;
 use tollway_core::{
-    chain::{Chain, Update},
+    chain::{Chain, Commit, Update},
     lanes::{ChainTip, Event},
 };
 use tollway_protocol::{Timestamp, decode};
@@ -40,9 +40,10 @@ impl Lanes {
     async fn follow_commits(self, mut updates: mpsc::Receiver<Update>) {
         let Shared { host, spec, metrics, .. } = &*self.0;
         while let Some(Update { tip, commit, .. }) = updates.recv().await {
-            if tip.is_some() && commit.is_some() {
+            if let (Some(_), Some(Commit { block, .. })) = (&tip, &commit) {
                 let owed_for = host.since(self.read(|machine, _| machine.owed().since));
-                let lateness = owed_for.saturating_sub(spec.rules().block_interval());
+                let lateness =
+                    owed_for.saturating_sub(spec.epoch_at(block.height()).rules().block_interval());
                 metrics.stages.observe("leader_lateness", lateness);
             }
             self.apply(Event::Tip(tip.map(|tip| ChainTip {
@@ -59,7 +60,7 @@ impl Lanes {
 
     /// Notarized blocks show when the next is due, and how much waits to be executed.
     async fn follow_blocks(self) {
-        let Shared { host, spec, executor, .. } = &*self.0;
+        let Shared { host, executor, .. } = &*self.0;
         let look = |chain: &Chain| {
             let notarized = chain.entries().filter(|entry| entry.is_notarized);
             let newest = notarized.map(|entry| entry.header().time).max();
@@ -71,7 +72,7 @@ impl Lanes {
                 executor.chain.find(|chain| Some(look(chain)).filter(|&new| Some(new) != seen));
             let (newest, unexecuted) = new.await;
             if seen.replace((newest, unexecuted)).is_none_or(|(earlier, _)| earlier != newest) {
-                let due = newest.plus(spec.rules().block_interval());
+                let due = newest.plus(executor.chain.epoch().rules().block_interval());
                 self.apply(Event::BlockDue(due.since(host.now())));
             }
             self.apply(Event::Budget(executor.budget()));

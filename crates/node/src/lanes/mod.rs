@@ -52,6 +52,7 @@ impl Lanes {
     ) -> Self {
         let config = Config {
             spec: spec.clone(),
+            epoch: spec.epoch_at(store.next_height()).clone(),
             me: peers.me(),
             nodes: peers.directory().keys().len(),
             checks_max: host.parallelism(),

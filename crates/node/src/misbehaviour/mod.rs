@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tollway_protocol::{ChainSpec, ForkProof, ProofError, PublicKey, api::Hex};
 
 pub(crate) use self::recorder::Recorder;
-use crate::sync::fence::Activity;
+use crate::{consensus::ENGINE_START, sync::fence::Activity};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -53,7 +53,7 @@ impl Accusation {
             Self::ForkedLane(proof) => return proof.0.verify(spec),
             Self::ConflictingVotes(Hex(bytes)) => bytes,
         };
-        let keys = spec.vote_verifier();
+        let keys = spec.epoch_at(ENGINE_START).vote_verifier();
         // Decoding refuses votes of two validators or two views, and one vote given twice.
         let activity = Activity::decode_cfg(Copying(&bytes[..]), &keys.certificate_codec_config());
         let activity = activity.map_err(|_| ProofError::NoConflict)?;
@@ -86,6 +86,7 @@ fn voter(spec: &ChainSpec, activity: &Activity) -> Option<u16> {
         Activity::NullifyFinalize(votes) => votes.signer(),
         _ => return None,
     };
-    let key = spec.vote_verifier().participants().get(usize::from(signer))?;
-    spec.validator_number(&PublicKey(key.as_ref().try_into().ok()?))
+    let key =
+        spec.epoch_at(ENGINE_START).vote_verifier().participants().get(usize::from(signer))?;
+    spec.epoch_at(ENGINE_START).validator_number(&PublicKey(key.as_ref().try_into().ok()?))
 }

@@ -11,7 +11,7 @@ use tollway_core::{
     sync::Join,
 };
 use tollway_ledger::{DamagedKey, LiveIds};
-use tollway_protocol::{ChainSpec, Hash, Header, Height, Nonce, SecretKey, Survey};
+use tollway_protocol::{ChainSpec, Epoch, Hash, Header, Height, Nonce, SecretKey, Survey};
 
 pub use self::start::{Setup, start};
 use crate::{
@@ -74,6 +74,11 @@ impl Node {
     /// The tree of recent blocks as it is now, those that are not committed included.
     pub fn blocks(&self) -> Arc<Chain> {
         self.chain.snapshot()
+    }
+
+    /// The epoch of the next block to be committed.
+    pub fn epoch(&self) -> &Arc<Epoch> {
+        self.spec.epoch_at(ordered_height(&self.chain.snapshot(), &self.store).next())
     }
 
     pub(crate) fn chain(&self) -> ChainHandle {

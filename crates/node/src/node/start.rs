@@ -14,7 +14,7 @@ use super::{Node, ordered_height};
 use crate::{
     Debut, Host, Leaders, Runtime, Watch,
     chain::ChainHandle,
-    consensus::{Consensus, Deriver, Oversight, Proposer, Standing, Voter},
+    consensus::{Consensus, Deriver, ENGINE_START, Oversight, Proposer, Standing, Voter},
     disk,
     executor::Executor,
     lanes::{Fetcher, Lanes},
@@ -96,7 +96,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     }
 
     let live_ids = Arc::new(LiveIds::default());
-    let chain = Chain::new(*spec.rules(), live_ids.clone());
+    let chain = Chain::new(spec.clone(), live_ids.clone());
     let chain = ChainHandle::start(host.clone(), metrics.clone(), chain);
     let executor = Executor::start(host.clone(), metrics.clone(), chain.clone());
     let recorder =
@@ -135,9 +135,9 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     let proofs = [conflicts.own_finality(Height(u64::MAX)).await, snapshots.newest_finality()];
     for proof in proofs.iter().flatten().filter(|proof| proof.verify(&spec).is_ok()) {
         witness.saw(&proof.finalization);
-        spec.decode_finalization(&proof.finalization).iter().for_each(|it| finalized.learn(it));
+        proof.decode_finalization(&spec).iter().for_each(|it| finalized.learn(it));
     }
-    let signer = spec.vote_signer(&setup.secret);
+    let signer = spec.epoch_at(ENGINE_START).vote_signer(&setup.secret);
     let node = Node {
         host: host.clone(),
         spec: spec.clone(),

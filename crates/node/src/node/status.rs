@@ -81,7 +81,7 @@ impl Node {
             join: self.join.get(),
             is_behind: self.is_behind.get(),
             unexecuted_blocks: ordered.above(executed),
-            k: self.spec.rules().k,
+            k: self.spec.k(),
             hindrance: self.standing.hindrance(),
             is_cut_off: self.standing.is_cut_off(),
         }
@@ -129,7 +129,7 @@ impl Node {
             metrics.clock_behind_ms.set(clock_behind.as_millis() as i64);
             metrics.leader.set(self.leaders.of(self.lanes.view().get()).0.into());
             metrics.in_touch.set(self.quorum_height().is_some().into());
-            self.host.sleep(self.spec.rules().block_interval()).await;
+            self.host.sleep(self.epoch().rules().block_interval()).await;
         }
     }
 }

@@ -182,7 +182,8 @@ mod tests {
         // A liar is slow in one answer of so many.
         for (validators, one_in) in [(4, 1), (4, 2), (4, 8), (10, 1), (10, 2)] {
             Testbed::run(validators, 3, async |bed| {
-                let (host, faults) = (bed.host.clone(), bed.spec.faults());
+                let (host, faults) =
+                    (bed.host.clone(), bed.spec.epoch_at(Height::GENESIS).faults());
                 let peers = bed.peers(move |peer, request| {
                     let is_slow = peer.index() <= faults && host.random().is_multiple_of(one_in);
                     let delay = match request {
@@ -223,7 +224,7 @@ mod tests {
 
     /// Honest peers behind one link, which takes `crossing` for each answer with batches. They take turns on it.
     async fn peers_behind_a_link(bed: &Testbed, crossing: Duration) -> Peers {
-        let (host, others) = (bed.host.clone(), bed.spec.validators().len() - 1);
+        let (host, others) = (bed.host.clone(), bed.spec.genesis().validators.len() - 1);
         let free_at = Mutex::new(vec![host.clock(); others + 1]);
         let peers = bed.peers(move |peer, request| {
             let mut wait = Duration::ZERO;

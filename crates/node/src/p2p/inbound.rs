@@ -148,7 +148,7 @@ mod tests {
             bed.host.clone(),
             blocked.clone(),
             100,
-            LaneLimits::new(bed.spec.rules(), 100),
+            LaneLimits::new(&bed.spec.genesis().rules, 100),
         );
         let mut inbox = inbound.screen(channel, inbox.boxed());
         for &(peer, bytes) in sent {

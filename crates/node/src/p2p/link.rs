@@ -12,7 +12,7 @@ use commonware_runtime::Quota;
 use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
 pub use tollway_core::PeerId;
-use tollway_protocol::{ChainSpec, PublicKey};
+use tollway_protocol::{ChainSpec, Height, PublicKey};
 
 use super::unsent::BoundedOutbox;
 use crate::limits;
@@ -123,7 +123,8 @@ pub struct Directory {
 impl Directory {
     /// A follower lists itself among `followers`. `None` if one of them is not a valid key.
     pub fn new(spec: &ChainSpec, followers: &[PublicKey]) -> Option<Self> {
-        let identities = spec.validators().iter().map(|validator| &validator.identity);
+        let identities =
+            spec.epoch_at(Height::GENESIS).validators().iter().map(|validator| &validator.identity);
         let keys = identities.chain(followers).map(transport_key).collect::<Option<Arc<[_]>>>()?;
         let peers = keys.iter().cloned().zip((0..).map(PeerId)).collect();
         Some(Self { keys, peers: Arc::new(peers) })

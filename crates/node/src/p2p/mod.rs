@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
 use tollway_core::lanes::LaneLimits;
-use tollway_protocol::{ChainSpec, Timestamp, decode, encode};
+use tollway_protocol::{ChainSpec, Epoch, Height, Timestamp, decode, encode};
 
 use self::{
     fetch::Conduct,
@@ -43,7 +43,7 @@ pub struct Peers(Arc<Shared>);
 struct Shared {
     host: Host,
     me: PeerId,
-    validators: usize,
+    epoch: Arc<Epoch>,
     directory: Directory,
     outbox: Arc<dyn Outbox>,
     inbound: Inbound,
@@ -56,7 +56,8 @@ struct Shared {
 
 impl Peers {
     pub fn start(host: Host, link: Link, me: PeerId, spec: &ChainSpec) -> Self {
-        let validators = spec.validators().len();
+        // A directory lists the validators of genesis.
+        let epoch = spec.epoch_at(Height::GENESIS).clone();
         let Link { directory, outbox, inboxes } = link;
         let last_heard_ms: Arc<[_]> = directory.keys().iter().map(|_| AtomicU64::new(0)).collect();
         let received = host.metric("received_bytes", "Bytes from peers", <Counter>::default());
@@ -64,7 +65,7 @@ impl Peers {
             host.clone(),
             outbox.clone(),
             last_heard_ms.len(),
-            LaneLimits::new(spec.rules(), validators),
+            LaneLimits::new(epoch.rules(), epoch.validators().len()),
         );
         let screened = Channel::ALL.into_iter().zip(inboxes).map(|(channel, inbox)| {
             let (host, last_heard_ms) = (host.clone(), last_heard_ms.clone());
@@ -79,7 +80,7 @@ impl Peers {
         let peers = Self(Arc::new(Shared {
             host: host.clone(),
             me,
-            validators,
+            epoch,
             directory,
             outbox,
             inbound,
@@ -101,13 +102,18 @@ impl Peers {
         &self.0.directory
     }
 
+    /// The epoch whose validators are [`Self::validators`]. Their answers count towards its quorum.
+    pub fn epoch(&self) -> &Epoch {
+        &self.0.epoch
+    }
+
     pub fn is_validator(&self, peer: PeerId) -> bool {
-        peer.index() < self.0.validators
+        peer.index() < self.epoch().validators().len()
     }
 
     /// Every validator, this node included if it is one.
     pub fn validators(&self) -> impl Iterator<Item = PeerId> + use<> {
-        (0..self.0.validators as u16).map(PeerId)
+        (0..self.epoch().validators().len() as u16).map(PeerId)
     }
 
     /// Every other node, followers included.

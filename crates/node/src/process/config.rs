@@ -20,8 +20,7 @@ use super::{
     Address,
     durable::{NewFile, Readers},
 };
-use crate::rpc::http::Proxies;
-use crate::{Choice, limits};
+use crate::{Choice, limits, rpc::http::Proxies};
 
 /// Paths are relative to the node's folder.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -169,12 +168,19 @@ impl Config {
     /// Finds the mistakes that only show beside genesis, or between two settings.
     pub fn check(&self, spec: &ChainSpec, me: PublicKey) -> Result<()> {
         let mut listed = BTreeSet::new();
-        let in_genesis = |identity| spec.validators().iter().any(|v| v.identity == identity);
+        let in_genesis = |identity| {
+            spec.epoch_at(Height::GENESIS).validators().iter().any(|v| v.identity == identity)
+        };
         for &Peer { identity, .. } in &self.validators {
             ensure!(in_genesis(identity), "`validators` has {identity}, which is not in genesis");
             ensure!(listed.insert(identity), "`validators` has {identity} twice");
         }
-        if let Some(missing) = spec.validators().iter().find(|v| !listed.contains(&v.identity)) {
+        if let Some(missing) = spec
+            .epoch_at(Height::GENESIS)
+            .validators()
+            .iter()
+            .find(|v| !listed.contains(&v.identity))
+        {
             bail!("`validators` lacks {}, which is in genesis", missing.identity);
         }
         for &Follower { identity, .. } in &self.followers {

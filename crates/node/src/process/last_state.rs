@@ -28,6 +28,7 @@ use tollway_protocol::{
 use super::{Config, Folder, data_files, os};
 use crate::{
     Host, Pools, Priority, Runtime, Workers,
+    consensus::ENGINE_START,
     store::Store,
     sync::{Journal, Snapshots, highest_header},
 };
@@ -153,7 +154,9 @@ impl Journaled {
     ) -> ControlFlow<()> {
         for decoded in journal.iter().rev() {
             let finalization = Finalization::from(decoded);
-            let Ok(mut hash) = spec.finalized(&finalization) else { continue };
+            let Ok(mut hash) = spec.epoch_at(ENGINE_START).finalized(&finalization) else {
+                continue;
+            };
             let mut descendants = VecDeque::new();
             while let Some(CompactBlock { header, .. }) = store.compact(hash).await {
                 if self.proofs.contains_key(&header.height) {
@@ -223,7 +226,7 @@ async fn replay(
         let logged = store.finality(height).await.filter(|it| it.verify(&spec).is_ok());
         logged.or_else(|| journaled.proofs.get(&height).cloned())
     };
-    let (rules, first_height) = (*spec.rules(), settled.0.height());
+    let first_height = settled.0.height();
     let mut state = settled.0.clone();
     let mut wanted = (through == Some(first_height)).then(|| settled.clone());
     let (mut unsettled, mut executed) = (VecDeque::new(), Vec::new());
@@ -233,6 +236,7 @@ async fn replay(
     {
         let (height, header) = (block.height(), block.header().clone());
         ensure!(finality.header == header, "block {height} is not the one that is committed");
+        let rules = *spec.epoch_at(height).rules();
         let execute = move || state.execute(&rules, &unsigned(&block));
         let after = host.compute(Priority::Background, execute).await;
         state = after.with_context(|| format!("cannot execute block {height}"))?;

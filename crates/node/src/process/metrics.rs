@@ -47,7 +47,7 @@ impl Collector for NetworkMetrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let Self(node) = self;
         let silences = node.status().peers.into_iter().filter_map(|peer| peer.silent_ms);
-        let silence_max = limits::PEER_SILENCE + 2 * node.spec.rules().block_interval();
+        let silence_max = limits::PEER_SILENCE + 2 * node.epoch().rules().block_interval();
         let heard = silences.filter(|&ms| Duration::from_millis(ms) < silence_max).count();
         let (spec, is_validator) = (&node.spec, node.validator.is_some().into());
         let voting = node.validators_voting();
@@ -55,11 +55,11 @@ impl Collector for NetworkMetrics {
         let held = node.retention.held_blocks() as usize;
         let gauges = [
             ("tollway_is_validator", "1 unless this is a follower", is_validator),
-            ("tollway_validators", "Validators in genesis", spec.validators().len()),
+            ("tollway_validators", "Validators in genesis", node.epoch().validators().len()),
             ("tollway_validators_heard", "Validators heard from lately, this one included", heard),
             ("tollway_validators_voting", "Validators that say that their votes count", voting),
-            ("tollway_quorum", "Validators that it takes to commit", spec.quorum()),
-            ("tollway_k", "How far execution may trail ordering", spec.rules().k as usize),
+            ("tollway_quorum", "Validators that it takes to commit", node.epoch().quorum()),
+            ("tollway_k", "How far execution may trail ordering", spec.k() as usize),
             ("tollway_history_missing_blocks", "Blocks that the node must keep and lacks", missing),
             ("tollway_history_held_blocks", "Expired blocks that wait for a follower", held),
         ];

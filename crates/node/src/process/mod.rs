@@ -27,7 +27,7 @@ use anyhow::{Context, Result, anyhow};
 use axum::{Extension, Router};
 use commonware_runtime::{Runner, Spawner, Supervisor, tokio as runtime};
 use tokio::task::JoinSet;
-use tollway_protocol::ValidatorSecret;
+use tollway_protocol::{Height, ValidatorSecret};
 
 pub use address::Address;
 pub use begin::{BeginOutcome, consent_to_begin};
@@ -207,7 +207,7 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
         first_height,
         room_wanted_bytes: Box::new(move || os::room_wanted_bytes(&data)),
         snapshot_interval: (snapshot_interval.as_millis() as u64)
-            .div_ceil(spec.rules().block_interval_ms),
+            .div_ceil(spec.epoch_at(Height::GENESIS).rules().block_interval_ms),
         may_begin: config.test_network,
         choice: config.choice,
         spec,

@@ -18,7 +18,7 @@ use commonware_stream::{
     sake::{self, Sake},
 };
 use commonware_utils::{NZUsize, ordered::Map};
-use tollway_protocol::{ChainSpec, PublicKey, SecretKey};
+use tollway_protocol::{ChainSpec, Height, PublicKey, SecretKey};
 
 use super::Config;
 use crate::{
@@ -42,7 +42,11 @@ pub fn connect(
     let (spec, identity) = (&setup.spec, &setup.secret.identity);
     let me = identity.public();
     let mut followers: Vec<_> = config.followers.iter().map(|follower| follower.identity).collect();
-    let is_validator = spec.validators().iter().any(|validator| validator.identity == me);
+    let is_validator = spec
+        .epoch_at(Height::GENESIS)
+        .validators()
+        .iter()
+        .any(|validator| validator.identity == me);
     if !is_validator && !followers.contains(&me) {
         followers.push(me);
     }

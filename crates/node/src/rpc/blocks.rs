@@ -71,7 +71,12 @@ pub async fn executed(
     let Some(block) = contents(history, height).await? else { return Ok(None) };
     let tip = history.node.tip.get();
     let Execution { accounts, openings, .. } = history.execution(height, tip.as_deref()).await?;
-    Ok(Some(ExecutedBlock { block, rules: *history.node.spec.rules(), accounts, openings }))
+    Ok(Some(ExecutedBlock {
+        block,
+        rules: *history.node.spec.epoch_at(height).rules(),
+        accounts,
+        openings,
+    }))
 }
 
 pub async fn feed(history: &History, query: FeedQuery) -> Result<FeedPage, Rejection> {

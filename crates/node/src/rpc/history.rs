@@ -79,7 +79,7 @@ impl History {
         if height == Height::GENESIS {
             return Ok(Some((self.node.spec.genesis().state, None)));
         }
-        let carrier = height.plus(self.node.spec.rules().k);
+        let carrier = height.plus(self.node.spec.k());
         let executed = tip.and_then(|tip| tip.recent.iter().find(|it| it.height() == height));
         let executed = executed.map(|state| (*state.summary(), None));
         let stored = || self.node.store.history().map(|kept| *kept.end());
@@ -154,7 +154,7 @@ impl History {
 
     /// What the store says of each transfer, or `None` where that may yet change.
     pub async fn search(&self, transfers: &[Transfer]) -> Vec<Option<Search>> {
-        self.node.retention.search(transfers, self.node.spec.rules().lifetime_max()).await
+        self.node.retention.search(transfers, self.node.spec.longest_lifetime()).await
     }
 
     /// The chain comes first: the store cannot prove a block that a descendant's finalization

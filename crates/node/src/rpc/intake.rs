@@ -152,14 +152,14 @@ impl Intake {
 async fn check_freshness(node: &Node) -> Result<(), Code> {
     check_lasting_lag(node)?;
     let bound = node.certified_bound().await.ok_or(Code::NotReady)?;
-    let k = node.spec.rules().k;
+    let k = node.spec.k();
     let lag_at = |tip: &Tip| {
         let (ordered, executed) = (tip.ordered.height, tip.executed.height());
         Lag { quorum: Some(bound), stored: ordered, ordered, executed }.check(k)
     };
     // The bound counts votes, so it can be of a block that is about to commit here.
     let caught_up = node.tip.until(|tip| tip.as_deref().is_some_and(|tip| lag_at(tip).is_ok()));
-    node.host.timeout(node.spec.rules().block_interval(), caught_up).await;
+    node.host.timeout(node.epoch().rules().block_interval(), caught_up).await;
     lag_at(&*tips::current(node)?)?;
 
     // A refusal would cost the client about a block, and the wait is for one sync of the disk.
@@ -169,19 +169,19 @@ async fn check_freshness(node: &Node) -> Result<(), Code> {
     }
     let has_it = |tip: &Tip| tip.executed.height() >= lag.stored;
     let published = node.tip.until(|tip| tip.as_deref().is_none_or(has_it));
-    node.host.timeout(node.spec.rules().block_interval(), published).await;
+    node.host.timeout(node.epoch().rules().block_interval(), published).await;
     check_lag(node)
 }
 
 /// Fails if this node should take nothing: it is recovering, cut off or too far behind.
 pub fn check_lag(node: &Node) -> Result<(), Code> {
-    lag_of(node)?.check(node.spec.rules().k)
+    lag_of(node)?.check(node.spec.k())
 }
 
 /// As [`check_lag`], but passes a node that only has to publish a block. That is not enough to tell a
 /// client that its transfer is admitted.
 pub fn check_lasting_lag(node: &Node) -> Result<(), Code> {
-    let (lag, k) = (lag_of(node)?, node.spec.rules().k);
+    let (lag, k) = (lag_of(node)?, node.spec.k());
     if lag.is_momentary(k) { Ok(()) } else { lag.check(k) }
 }
 

@@ -214,7 +214,7 @@ impl Task {
                 _ = or_never(pause.map(|pause| host.sleep(pause))) => Input::Timer,
             };
             if !has_lane && let Some(earlier_view) = node.earlier_view.get() {
-                mempool.open_lane(&node.spec, node.peers.me(), earlier_view);
+                mempool.open_lane(node.epoch(), node.peers.me(), earlier_view);
                 has_lane = true;
             }
             let mut decided = Vec::new();

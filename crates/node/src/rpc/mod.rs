@@ -173,7 +173,7 @@ impl Gateway {
         }
         let tip = self.hinted(tips::executed(&self.node).await)?;
         let now = self.node.host.now();
-        if BlockTimes::at(&tip, now).is_clock_far_ahead(self.node.spec.rules()) {
+        if BlockTimes::at(&tip, now).is_clock_far_ahead(tip.reserve.rules()) {
             let seconds = now.since(tip.ordered.time).as_secs();
             let detail = format!("this node's clock is {seconds} s past its last block");
             return self.hinted(Err(Rejection::because(Code::NotReady, detail)));

@@ -92,7 +92,7 @@ async fn report_ordered(
         return Ok(report);
     }
     let Execution { accounts, openings, settlement } = history.execution(height, Some(tip)).await?;
-    let fee = signed.transfer.fee(node.spec.rules());
+    let fee = signed.transfer.fee(node.spec.epoch_at(height).rules());
     report.receipt = Some(Receipt::new(position, fee, accounts, &openings));
     report.status = if settlement.is_some() { Stage::Settled } else { Stage::Executed };
     report.receipt_proof =

@@ -51,7 +51,8 @@ impl Rejections {
             drop(overloaded.get_or_create(&[("limit", limit.name())]));
         }
         Self {
-            mean_hint_ms: node.spec.rules().block_interval().max(RETRY_HINT_MIN).as_millis() as u64,
+            mean_hint_ms: node.epoch().rules().block_interval().max(RETRY_HINT_MIN).as_millis()
+                as u64,
             overloaded,
             node,
         }

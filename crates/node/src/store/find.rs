@@ -138,7 +138,7 @@ impl Finder {
 
     pub async fn find_all(&self, transfers: &[Transfer]) -> Vec<Search> {
         let mut periods = BTreeMap::<u64, (Vec<usize>, Vec<Transfer>)>::new();
-        let lifetime_ms = self.log.spec.rules().lifetime_max_ms.max(1);
+        let lifetime_ms = (self.log.spec.longest_lifetime().as_millis() as u64).max(1);
         for (number, transfer) in transfers.iter().enumerate() {
             let (numbers, group) = periods.entry(transfer.expires_at.0 / lifetime_ms).or_default();
             numbers.push(number);
@@ -173,7 +173,7 @@ impl Finder {
 
     /// The times of the blocks that could hold the transfer.
     fn lifetime(&self, transfer: &Transfer) -> RangeInclusive<Timestamp> {
-        transfer.expires_at.minus(self.log.spec.rules().lifetime_max())..=transfer.expires_at
+        transfer.expires_at.minus(self.log.spec.longest_lifetime())..=transfer.expires_at
     }
 
     /// The transfers should expire close together, since every block between is looked into.

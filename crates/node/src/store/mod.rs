@@ -188,7 +188,9 @@ impl Store {
         let has_label = open::check_label(&*disk, spec.id()).await?;
         let names = open::list(&*disk, spec.id()).await?;
         let next_number = names.last().map_or(0, |last| last.number.saturating_add(1));
-        let lane_credit_bytes = sizes.staging_credit_bytes / spec.validators().len();
+        // It only shares out a hint's credit, and no height is known until the log has been read.
+        let lanes = spec.epoch_at(Height::GENESIS).validators().len();
+        let lane_credit_bytes = sizes.staging_credit_bytes / lanes;
         let log = Arc::new(Log {
             host: host.clone(),
             files: Files::new(disk, spec.id()),
@@ -311,6 +313,11 @@ impl Store {
     /// The highest unbroken run of heights whose block and commit are both kept.
     pub fn history(&self) -> Option<RangeInclusive<Height>> {
         self.log.state.lock().index.history()
+    }
+
+    /// The height after [`Self::history`].
+    pub fn next_height(&self) -> Height {
+        self.history().map_or(Height::GENESIS, |kept| *kept.end()).next()
     }
 
     /// The lowest committed block from `from` up that the disk has, readable or not.

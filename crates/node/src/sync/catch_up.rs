@@ -170,7 +170,7 @@ impl Syncer {
                     let activity = format!("catching up: block {height} of {top}");
                     chain.apply(Event::Progress(activity)).await;
                 }
-                let lag_max = source.spec.rules().k + limits::CATCH_UP_BLOCKS_AHEAD as u64;
+                let lag_max = source.spec.k() + limits::CATCH_UP_BLOCKS_AHEAD as u64;
                 chain.until(|chain| chain.lag() <= lag_max || chain.divergence().is_some()).await;
                 if chain.snapshot().divergence().is_some() {
                     return Ok(ControlFlow::Continue(()));
@@ -283,7 +283,7 @@ impl Syncer {
     async fn restart_from(&mut self, state: State, carrier: Option<&Finality>) {
         tracing::info!(height = %state.height(), "starting from a settled state");
         let spec = &self.source.spec;
-        if let Some(Ok(known)) = carrier.map(|c| spec.decode_finalization(&c.finalization)) {
+        if let Some(Ok(known)) = carrier.map(|c| c.decode_finalization(spec)) {
             self.finalized.learn(&known);
         }
         self.view = 0;

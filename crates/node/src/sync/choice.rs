@@ -24,6 +24,7 @@ use tollway_protocol::{ChainSpec, EngineFinalization, Finalization, VoteScheme};
 use super::{BlockSource, Finalizations, Snapshots, Witness, fence::Evidence, lineage};
 use crate::{
     Host, Priority, Watch,
+    consensus::ENGINE_START,
     disk::Disk,
     limits,
     p2p::{Request, Response},
@@ -94,7 +95,7 @@ impl Resumer {
     async fn sign(&self, choice: Choice) {
         let BlockSource { host, spec, store, chain, .. } = &self.source;
         let Some(signer) = &self.signer else { return pending().await };
-        let rules = *spec.rules();
+        let rules = *spec.epoch_at(choice.height.next()).rules();
         let with_base = |chain: &Chain| {
             let chosen = chain.ordered().filter(|header| header.hash() == choice.hash)?;
             let base = chain.state_at(choice.hash, rules.base_height(chosen.height.next()))?;
@@ -132,8 +133,9 @@ impl Resumer {
                 }
             }
             votes.extend(self.vote.get().map(|own| (own.attestation.signer.into(), own)));
-            if votes.len() >= spec.quorum() {
-                let (keys, votes) = (spec.vote_verifier(), non_empty![@votes.values()]);
+            if votes.len() >= spec.epoch_at(ENGINE_START).quorum() {
+                let (keys, votes) =
+                    (spec.epoch_at(ENGINE_START).vote_verifier(), non_empty![@votes.values()]);
                 let finalization = EngineFinalization::from_finalizes(keys, votes, &Sequential);
                 let finalization = finalization.expect("a quorum signed the same block");
                 self.learn_if_genuine(&Finalization::from(&finalization)).await;
@@ -145,12 +147,18 @@ impl Resumer {
     /// That of the chosen block brings a node up to it. A later one ends the wait.
     async fn learn_if_genuine(&self, shown: &Finalization) {
         let BlockSource { host, spec, .. } = &self.source;
-        let Ok(finalization) = spec.decode_finalization(shown) else { return };
+        let Ok(finalization) = spec.epoch_at(ENGINE_START).decode_finalization(shown) else {
+            return;
+        };
         if finalization.view().get() <= self.finalized.view() {
             return;
         }
         let (spec, encoded) = (spec.clone(), shown.clone());
-        if host.compute(Priority::Vote, move || spec.finalized(&encoded)).await.is_ok() {
+        if host
+            .compute(Priority::Vote, move || spec.epoch_at(ENGINE_START).finalized(&encoded))
+            .await
+            .is_ok()
+        {
             self.witness.saw(shown);
             self.finalized.learn(&finalization);
         }

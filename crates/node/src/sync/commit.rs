@@ -41,7 +41,7 @@ impl Committer {
     /// to execute it, to start from it, or because a transfer in it may not have expired.
     pub fn reaches_down_to(&self, top: &Header) -> impl Fn(&Header) -> bool + use<> {
         let lowest = if self.is_starting() { self.height() } else { self.height().next() };
-        let live_from = top.time.minus(self.source.spec.rules().lifetime_max());
+        let live_from = top.time.minus(self.source.spec.longest_lifetime());
         let without_ids = self.ids_height.next();
         move |header| {
             header.height <= lowest && (header.height <= without_ids || header.time < live_from)
@@ -83,7 +83,7 @@ impl Committer {
         let Header { height, time, .. } = *valid.block.header();
         if height > self.ids_height.next() {
             // The skipped blocks are earlier than this one.
-            self.live_ids.skip_until(time.plus(self.source.spec.rules().lifetime_max()));
+            self.live_ids.skip_until(time.plus(self.source.spec.longest_lifetime()));
         }
         if height > self.ids_height {
             let (live_ids, summary) = (self.live_ids.clone(), valid.summary.clone());

@@ -5,11 +5,13 @@ use std::{sync::Arc, time::Duration};
 use commonware_macros::select;
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use tokio::sync::oneshot;
-use tollway_core::chain::Chain;
-use tollway_core::leaders::{Delay, Syncs};
-use tollway_core::sync::{
-    Lease, Progress, ReadRound, VotedHeight,
-    limits::{QUORUM_TIMEOUT, READ_GAP_A_VALIDATOR, UNHEARD_AFTER},
+use tollway_core::{
+    chain::Chain,
+    leaders::{Delay, Syncs},
+    sync::{
+        Lease, Progress, ReadRound, VotedHeight,
+        limits::{QUORUM_TIMEOUT, READ_GAP_A_VALIDATOR, UNHEARD_AFTER},
+    },
 };
 use tollway_protocol::{ChainSpec, Height};
 
@@ -49,7 +51,8 @@ impl Freshness {
         spec: Arc<ChainSpec>,
         committed: impl Fn() -> Option<Height> + Send + Sync + 'static,
     ) -> Self {
-        let lease = Watch::new(Lease::new(spec.rules(), spec.quorum(), spec.faults()));
+        let epoch = peers.epoch();
+        let lease = Watch::new(Lease::new(epoch.rules(), epoch.quorum(), epoch.faults()));
         let (committed, voted, reads) = (Arc::new(committed), Watch::default(), Watch::default());
         let (is_voting, is_unfit, sync, round_trip) = Default::default();
         Self {
@@ -82,7 +85,7 @@ impl Freshness {
 
     /// A height whose state, or any later one, is fresh for a read that began before this call.
     pub async fn height(&self) -> Option<Height> {
-        Some(self.bound().await?.minus(self.spec.rules().k))
+        Some(self.bound().await?.minus(self.spec.k()))
     }
 
     /// No block above this had a certificate before the call. `None` if no quorum answers in time.
@@ -154,14 +157,14 @@ impl Freshness {
             };
             select! { () = for_reads => {}, () = for_lease => {} }
             self.host.spawn("freshness", self.clone().round(self.reads.update(std::mem::take)));
-            read_gap = READ_GAP_A_VALIDATOR * self.spec.validators().len() as u32;
+            read_gap = READ_GAP_A_VALIDATOR * self.peers.epoch().validators().len() as u32;
             lease_gap = self.lease.read(Lease::renewal_interval);
         }
     }
 
     /// Asks every validator once. All of `reads` began before any question leaves.
     async fn round(self, reads: Vec<oneshot::Sender<Height>>) {
-        let Self { host, peers, spec, lease, .. } = &self;
+        let Self { host, peers, lease, .. } = &self;
         let (asked_at, period) = (host.clock(), lease.read(Lease::period));
         let ask = async |peer| {
             if peer == peers.me() {
@@ -179,12 +182,12 @@ impl Freshness {
                 lease.update(|lease| lease.record(peer, asked_at, answer));
                 answered += 1;
                 // A round that a pause or a cut held up says nothing of the links.
-                if answered == spec.quorum() && host.since(asked_at) < period {
+                if answered == peers.epoch().quorum() && host.since(asked_at) < period {
                     self.round_trip.update(|delay| delay.record(host.since(asked_at)));
                 }
             });
 
-        let mut round = ReadRound::new(spec.quorum(), spec.faults());
+        let mut round = ReadRound::new(peers.epoch().quorum(), peers.epoch().faults());
         let tighten = async {
             while !round.is_tight()
                 && let Some((_, answer)) = answers.next().await

@@ -52,7 +52,9 @@ impl FullDisk<'_> {
     async fn prune_until(&self, goal_bytes: u64) {
         let Self { host, spec, peers, store, snapshots, retention, room_wanted_bytes } = *self;
         let Some(top) = self.highest_proof().await else { return };
-        let Ok(finalization) = spec.decode_finalization(&top.finalization) else { return };
+        let Ok(finalization) = top.decode_finalization(spec) else {
+            return;
+        };
         let announcement =
             Certificate::<VoteScheme, sha256::Digest>::Finalization(finalization).encode();
         let followers: Vec<_> = peers.others().filter(|&peer| !peers.is_validator(peer)).collect();

@@ -15,7 +15,9 @@ use super::{
     BlockSource, Debuts, Finalizations, Freshness, Journal, Resumer, Upkeep, Witness, fence,
 };
 use crate::{
-    Priority, Runtime, Watch, limits,
+    Priority, Runtime, Watch,
+    consensus::ENGINE_START,
+    limits,
     p2p::{Channel, Inbox},
 };
 
@@ -121,9 +123,9 @@ impl Joiner {
     /// A node that was paused takes itself for current until it has read what waited for it. It cannot
     /// tell that from a chain that stands still and needs its vote, so it waits only a moment.
     async fn hear_what_was_missed(&self) {
-        let BlockSource { host, spec, chain, .. } = &self.source;
+        let BlockSource { host, chain, .. } = &self.source;
         let age = chain.snapshot().ordered().map(|header| host.now().since(header.time));
-        if age.is_none_or(|age| age <= 2 * spec.rules().block_interval()) {
+        if age.is_none_or(|age| age <= 2 * chain.epoch().rules().block_interval()) {
             return;
         }
         loop {
@@ -160,7 +162,7 @@ impl Joiner {
     /// Follows finalizations while no engine runs.
     async fn overhear(&self, certificates: &mut Inbox) {
         let BlockSource { host, spec, peers, .. } = &self.source;
-        let bounds = spec.vote_verifier().certificate_codec_config();
+        let bounds = spec.epoch_at(ENGINE_START).vote_verifier().certificate_codec_config();
         while let Some((peer, bytes)) = certificates.next().await {
             let certificate = Certificate::<VoteScheme, sha256::Digest>::decode_cfg(bytes, &bounds);
             let Ok(Certificate::Finalization(finalization)) = certificate else { continue };
@@ -168,7 +170,10 @@ impl Joiner {
                 continue;
             }
             let (spec, encoded) = (spec.clone(), Finalization::from(&finalization));
-            match host.compute(Priority::Vote, move || spec.finalized(&encoded)).await {
+            match host
+                .compute(Priority::Vote, move || spec.epoch_at(ENGINE_START).finalized(&encoded))
+                .await
+            {
                 Ok(_) => {
                     self.witness.saw(&Finalization::from(&finalization));
                     self.finalized.learn(&finalization);

@@ -34,8 +34,8 @@ pub struct Retention {
 
 impl Retention {
     pub fn new(store: Store, setup: &Setup) -> Self {
-        let rules = setup.spec.rules();
-        let needed = rules.lifetime_max() + limits::RETENTION_SLACK;
+        let rules = setup.spec.epoch_at(store.next_height()).rules();
+        let needed = setup.spec.longest_lifetime() + limits::RETENTION_SLACK;
         Self {
             store,
             period: setup.retention.map(|period| period.max(needed)),
@@ -178,11 +178,12 @@ impl Retention {
         };
         let answers = join_all(validators.into_iter().map(ask_validator)).await;
         let answers: Vec<_> = answers.into_iter().flatten().collect();
-        let has_quorum = answers.len() + 1 >= spec.quorum();
+        let epoch = spec.epoch_at(self.store.next_height());
+        let has_quorum = answers.len() + 1 >= epoch.quorum();
         if has_quorum {
             let claims = answers.into_iter().flatten().collect();
             let wanted = |claim| first_unarchived(claim..=unexpired.minus(1), &last_known);
-            self.held_elsewhere.set(held_by_honest(claims, spec.faults()).and_then(wanted));
+            self.held_elsewhere.set(held_by_honest(claims, epoch.faults()).and_then(wanted));
         }
         has_quorum
     }

@@ -53,7 +53,7 @@ impl Surveys {
 
     /// The pause gathers nonces, and bounds the signatures that clients can make validators spend.
     async fn round(self) {
-        self.host.sleep(READ_GAP_A_VALIDATOR * self.spec.validators().len() as u32).await;
+        self.host.sleep(READ_GAP_A_VALIDATOR * self.peers.epoch().validators().len() as u32).await;
         let reads = self.waiting.update(std::mem::take);
         let tree = Tree::new(reads.iter().map(|(nonce, _)| nonce.leaf()).collect());
         let Some(heights) = self.lowest_quorum(tree.root()).await else { return };
@@ -67,10 +67,11 @@ impl Surveys {
     /// A liar may sign a height that no block will reach, so it listens until the bound is tight. That can
     /// still be a liar's next block, so it listens on for as long as the proof would have to wait anyway.
     async fn lowest_quorum(&self, challenge: Hash) -> Option<Vec<SignedHeight>> {
-        let Self { host, peers, spec, .. } = self;
+        let Self { host, peers, .. } = self;
         let asked = peers.validators().map(|peer| self.ask(peer, challenge));
         let mut answers = FuturesUnordered::from_iter(asked).filter_map(ready);
-        let (mut round, mut heights) = (ReadRound::new(spec.quorum(), spec.faults()), Vec::new());
+        let (mut round, mut heights) =
+            (ReadRound::new(peers.epoch().quorum(), peers.epoch().faults()), Vec::new());
         let tighten = async {
             while !round.is_tight() || round.bound().is_some_and(|it| self.freshness.awaits(it)) {
                 select! {
@@ -86,7 +87,7 @@ impl Surveys {
         host.timeout(QUORUM_TIMEOUT, tighten).await;
         round.bound()?;
         heights.sort_by_key(|signed| signed.voted);
-        heights.truncate(spec.quorum());
+        heights.truncate(peers.epoch().quorum());
         heights.sort_by_key(|signed| signed.validator);
         Some(heights)
     }

@@ -106,15 +106,15 @@ impl Upkeep {
 
     /// Tries once to fill each of the gaps, of which there is at least one.
     async fn fill(&self, gaps: &[Run]) -> FillRound {
-        let BlockSource { spec, peers, .. } = &self.source;
+        let BlockSource { peers, .. } = &self.source;
         let offers = self.survey(*gaps[0].start()).await;
         let of_validators = || offers.iter().filter(|(peer, _)| peers.is_validator(*peer));
         let is_offered = |gap: &Run| {
             let holders = of_validators().filter(|(_, runs)| overlap(gap, runs).is_some());
-            holders.count() > spec.faults()
+            holders.count() > peers.epoch().faults()
         };
         let may_succeed =
-            of_validators().count() + 1 < spec.quorum() || gaps.iter().any(is_offered);
+            of_validators().count() + 1 < peers.epoch().quorum() || gaps.iter().any(is_offered);
         // A try that fails waits for every peer. So all take their first step together, and only those
         // that got something go on. Otherwise each false offer would make the round that much longer.
         let first_step = async |run: Run| {
@@ -150,8 +150,8 @@ impl Upkeep {
     ///
     /// Until then the next validator must not be wiped, since the last copies could go with it.
     pub async fn until_refilled(&self) {
-        let BlockSource { host, spec, peers, chain, conflicts, .. } = &self.source;
-        let interval = spec.rules().block_interval();
+        let BlockSource { host, peers, chain, conflicts, .. } = &self.source;
+        let interval = peers.epoch().rules().block_interval();
         let patience = limits::REFILL_STALL + interval * limits::REFILL_STALL_INTERVALS;
         let height = || chain.snapshot().ordered().map(|header| header.height);
         // Counted in steps, so that the time for which this process was paused counts as one at most.
@@ -166,7 +166,7 @@ impl Upkeep {
                 return;
             }
             let heard = peers.validators().filter(|&peer| !peers.is_silent(peer)).count();
-            let is_needed = height() == before && heard >= spec.quorum();
+            let is_needed = height() == before && heard >= peers.epoch().quorum();
             stalled = if is_needed { stalled + limits::CATCH_UP_RETRY } else { Duration::ZERO };
         }
         tracing::warn!("the chain stands still: voting before this node's history is back");

@@ -125,7 +125,7 @@ fn only_a_transfer_that_expired_unordered_is_declared_absent() {
         let namesake = served.sign(Transfer { to: unsigned(1, 3, 5).to, ..namesake.transfer });
 
         let answer = served.look_up(&[unsent, namesake]).await;
-        assert!(from_now(served.spec.rules().clock_tolerance_ms) >= expires_at);
+        assert!(from_now(served.spec.genesis().rules.clock_tolerance_ms) >= expires_at);
         assert_eq!(answer.results, vec![Outcome::Expired { absence: Some(0) }; 2]);
         let word = &answer.absences[0];
         let absence = Absence { validator: word.validator, signature: word.signature };

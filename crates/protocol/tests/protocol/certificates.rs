@@ -116,8 +116,10 @@ fn it_takes_a_quorum_of_finalize_votes_and_notarize_votes_will_not_do() {
     let committee = Committee::new(0, 7);
     let spec = &committee.spec;
     let finality = committee.finality(spec.genesis_header());
-    let proposal = spec.decode_finalization(&finality.finalization).unwrap().proposal;
-    let signers: Vec<_> = committee.secrets.iter().flat_map(|s| spec.vote_signer(s)).collect();
+    let proposal =
+        spec.newest_epoch().decode_finalization(&finality.finalization).unwrap().proposal;
+    let signers: Vec<_> =
+        committee.secrets.iter().flat_map(|s| spec.newest_epoch().vote_signer(s)).collect();
 
     // By hand, since the engine assembles nothing short of a quorum.
     let signed_by = |count: usize| {
@@ -128,17 +130,18 @@ fn it_takes_a_quorum_of_finalize_votes_and_notarize_votes_will_not_do() {
             sum += attestation.signature.get().unwrap();
         }
         let bytes = [&proposal.encode()[..], &7_u64.to_be_bytes(), &[bitmap], &sum.encode()];
-        spec.finalized(&Finalization(bytes.concat().into()))
+        spec.newest_epoch().finalized(&Finalization(bytes.concat().into()))
     };
     assert_eq!(signed_by(5), Ok(finality.header.hash()));
     assert_eq!(signed_by(4), Err(ProofError::Finalization));
 
     let votes: Vec<_> = signers.iter().flat_map(|s| Notarize::sign(s, proposal.clone())).collect();
     let votes = non_empty![@votes.iter()];
-    let notarization = Notarization::from_notarizes(spec.vote_verifier(), votes, &Sequential);
+    let notarization =
+        Notarization::from_notarizes(spec.newest_epoch().vote_verifier(), votes, &Sequential);
     let passed_off = Finalization(notarization.unwrap().encode());
-    assert!(spec.decode_finalization(&passed_off).is_ok());
-    assert_eq!(spec.finalized(&passed_off), Err(ProofError::Finalization));
+    assert!(spec.newest_epoch().decode_finalization(&passed_off).is_ok());
+    assert_eq!(spec.newest_epoch().finalized(&passed_off), Err(ProofError::Finalization));
 }
 
 #[test]

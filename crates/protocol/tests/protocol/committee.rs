@@ -44,9 +44,12 @@ impl Committee {
     pub fn finality(&self, header: Header) -> Finality {
         let round = Round::new(Epoch::zero(), View::new(header.view + 1));
         let proposal = Proposal::new(round, View::zero(), header.hash().into());
-        let vote = |secret| Finalize::sign(&self.spec.vote_signer(secret)?, proposal.clone());
-        let votes: Vec<_> = self.secrets[..self.spec.quorum()].iter().flat_map(vote).collect();
-        let (keys, votes) = (self.spec.vote_verifier(), non_empty![@votes.iter()]);
+        let vote = |secret| {
+            Finalize::sign(&self.spec.newest_epoch().vote_signer(secret)?, proposal.clone())
+        };
+        let votes: Vec<_> =
+            self.secrets[..self.spec.newest_epoch().quorum()].iter().flat_map(vote).collect();
+        let (keys, votes) = (self.spec.newest_epoch().vote_verifier(), non_empty![@votes.iter()]);
         let finalization = EngineFinalization::from_finalizes(keys, votes, &Sequential).unwrap();
         Finality { header, descendants: [].into(), finalization: (&finalization).into() }
     }

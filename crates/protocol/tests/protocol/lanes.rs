@@ -92,7 +92,8 @@ fn a_place_may_be_used_again_from_the_moment_that_its_batch_expires() {
             let second = BatchHeader { birth: Timestamp(birth), ..second };
             let pair = signed_by_liar(&committee, [first, second]);
             assert_eq!(verdict(&committee.spec, pair), expected);
-            let is_first_live = committee.spec.rules().is_batch_live(first.birth, second.birth);
+            let is_first_live =
+                committee.spec.newest_epoch().rules().is_batch_live(first.birth, second.birth);
             assert_eq!(is_first_live, expected.is_ok());
         }
     }

@@ -62,7 +62,7 @@ pub struct Verdict {
 /// Audits the run whose files are in `out`.
 pub async fn audit(folder: &Folder, out: &Path, ledger: &Ledger) -> Result<Verdict> {
     let run = Run::read(out)?;
-    let rules = *folder.spec()?.rules();
+    let rules = *folder.spec()?.newest_epoch().rules();
     let replayed = ledger.first <= Height(1);
     let opening = folder.opening_balances()?;
 

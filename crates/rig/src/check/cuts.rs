@@ -37,7 +37,7 @@ pub fn check_cuts(
     sent: &SentBatches,
 ) -> Result<u64, String> {
     let mut model = Model::new(history, spec.genesis_header().hash());
-    let lanes = spec.validators().len();
+    let lanes = spec.newest_epoch().validators().len();
     let (mut tips, mut over_reserve) = (vec![LaneTip::default(); lanes], 0);
     for (block, in_ledger) in blocks.iter().zip(&history.ledger) {
         let (height, time) = (block.height(), block.header().time);
@@ -84,7 +84,7 @@ fn named(
         let genuine = |(signed, bytes): &(SignedBatchHeader, Bytes)| {
             let (header, batch) = (signed.header, Batch::decode(bytes.clone()).ok()?);
             let is_genuine = header.tip() == tip
-                && header.gateway == spec.validators()[lane].identity
+                && header.gateway == spec.newest_epoch().validators()[lane].identity
                 && header.root == batch.digest()
                 && usize::from(header.length) == batch.transfers().len()
                 && SignedBatchHeader::are_signed(spec, [signed]);

@@ -68,8 +68,8 @@ impl<'a> Saboteur<'a> {
         let genesis = network.folder().spec()?;
         Ok(Self {
             leaders: Leaders::new(&genesis),
-            validators: genesis.validators().len(),
-            tolerated: genesis.faults(),
+            validators: genesis.newest_epoch().validators().len(),
+            tolerated: genesis.newest_epoch().faults(),
             conditions: vec![Condition::default(); network.folder().nodes()],
             network,
             recorder,

@@ -99,7 +99,7 @@ impl Tactic for Collusion {
                 Err(_) => false,
             },
             Channel::Certificates => {
-                let bounds = liar.spec.vote_verifier().certificate_codec_config();
+                let bounds = liar.epoch().vote_verifier().certificate_codec_config();
                 match Certificate::decode_cfg(bytes.clone(), &bounds) {
                     Ok(Certificate::Nullification(votes)) => clings_to(liar, votes.view()),
                     Ok(Certificate::Finalization(votes)) => is_postponed(liar, votes.view()),

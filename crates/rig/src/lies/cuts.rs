@@ -82,7 +82,7 @@ impl Draft {
         last_moment: Timestamp,
     ) -> Vec<Showing> {
         let (liar, time) = (self.liar.clone(), self.cut.time);
-        let (rules, birth) = (liar.spec.rules(), last_chance(&liar, self.parent.header().time));
+        let (rules, birth) = (liar.epoch().rules(), last_chance(&liar, self.parent.header().time));
         let mut audience = [liar.honest.as_slice(), &liar.allies].concat();
         // Voters wait until their clocks allow this date, and the next leader waits until it has come.
         let ahead = time.max(last_moment.plus(rules.clock_tolerance()));
@@ -186,7 +186,7 @@ impl Draft {
     /// How many more transfers a valid cut may name.
     fn room(&self) -> usize {
         let named = self.runs.iter().flatten().map(|(_, batch)| batch.transfers().len());
-        (self.liar.spec.rules().block_transfers_max as usize).saturating_sub(named.sum())
+        (self.liar.epoch().rules().block_transfers_max as usize).saturating_sub(named.sum())
     }
 
     /// Writes as many of `transfers` as nodes keep in the liar's lane, and names the whole lane.
@@ -211,7 +211,7 @@ impl Draft {
                 Reach { batches: run.len() as u16, tag: self.cut.salt.tag(tip.hash) };
             tips.push(tip);
         }
-        let (body, rules) = (self.body(), self.liar.spec.rules());
+        let (body, rules) = (self.body(), self.liar.epoch().rules());
         if rules.k == 0 {
             let transfers = body.iter().flat_map(|(_, batch)| batch.transfers());
             let transfers = Vec::from_iter(transfers.map(|signed| &signed.transfer));

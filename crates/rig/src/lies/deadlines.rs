@@ -51,7 +51,7 @@ impl Deadlines {
         let now = self.liar.host.clock();
         let bound = self.bound();
         let owed = self.node.lanes.read(|lanes, _| lanes.owed());
-        let due = self.node.owed_since() + self.liar.spec.rules().block_interval();
+        let due = self.node.owed_since() + self.liar.epoch().rules().block_interval();
         let entered_at = *self.liar.term_entered_at.lock();
         let deadline = due.max(self.leads_from()) + bound;
         let grace = if owed.since >= entered_at { bound } else { Duration::ZERO };
@@ -83,7 +83,7 @@ impl Deadlines {
     /// Waits for the last moment at which a fresh cut is committed before anyone complains. When the
     /// chain's time is behind, the node makes its cut before the parent has settled what is owed.
     pub async fn wait_for_last_cut(&self, parent_view: u64) {
-        let (host, interval) = (&self.liar.host, self.liar.spec.rules().block_interval());
+        let (host, interval) = (&self.liar.host, self.liar.epoch().rules().block_interval());
         let (leads_from, backstop) = (self.leads_from(), host.clock() + VIEW_GRACE);
         let is_committed = self
             .node

@@ -97,7 +97,7 @@ impl Flood {
             6 => Request::Progress,
             7 => Request::Cut(block.header().view),
             _ => {
-                let lane = liar.roll(liar.spec.validators().len());
+                let lane = liar.roll(liar.epoch().validators().len());
                 let after = block.compact().lane(lane);
                 let request = Repair::Request { lane: lane as u16, after };
                 return Some((Channel::Gaps, encode(&request).into()));

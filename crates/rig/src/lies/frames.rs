@@ -107,7 +107,8 @@ fn send_frame(liar: &Liar, mut frame: Frame) {
         Some(_) if liar.writes_lane() && !is_gateways => return,
         Some(batch) => {
             let mut shown = audience(liar);
-            shown.extend(rest.iter().filter(|peer| peer.index() >= liar.spec.validators().len()));
+            shown
+                .extend(rest.iter().filter(|peer| peer.index() >= liar.epoch().validators().len()));
             show(liar, &batch, &shown);
             rest.retain(|peer| !shown.contains(peer));
         }

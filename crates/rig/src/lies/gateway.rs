@@ -44,7 +44,7 @@ pub enum Fate {
 
 impl Liar {
     pub fn handle_submission(&self) -> Handling {
-        let (interval, mut handling) = (self.spec.rules().block_interval(), Handling::default());
+        let (interval, mut handling) = (self.epoch().rules().block_interval(), Handling::default());
         let tells_sometimes =
             |lie| self.lies.contains(&lie) && self.roll(REQUESTS_PER_LIE) == 0 && self.tells(lie);
         // A client calls a request late only if one that left this much later was certified this much

@@ -61,7 +61,7 @@ impl Tactic for Arc<Leader> {
     /// The node would answer with its honest cut.
     fn hear(layer: &Arc<Layer<Self>>, _: PeerId, channel: Channel, bytes: &Bytes) -> bool {
         let Layer { liar, tactic, .. } = &**layer;
-        let bounds = || liar.spec.vote_verifier().certificate_codec_config();
+        let bounds = || liar.epoch().vote_verifier().certificate_codec_config();
         if channel == Channel::Certificates
             && let Ok(Certificate::Finalization(votes)) =
                 Certificate::decode_cfg(bytes.clone(), &bounds())
@@ -84,7 +84,7 @@ impl Leader {
     /// Tells one lie in each view that the liar leads. Most of them cost it the term, so allies start
     /// at different ones.
     pub async fn run(self: Arc<Self>, liar: Arc<Liar>, node: Node) {
-        let most = u64::from(liar.spec.rules().block_transfers_max);
+        let most = u64::from(liar.epoch().rules().block_transfers_max);
         let mut deadlines = Deadlines::new(&liar, &node);
         liar.lies.have_begun.until(|&have_begun| have_begun).await;
         for lie in lies_of(&liar).into_iter().cycle().skip(liar.rank()) {

@@ -17,8 +17,8 @@ use tollway_node::{
     p2p::{Link, Outbox, PeerId},
 };
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Payee, SecretKey, Signature, SignedTransfer, Timestamp, Transfer,
-    TransferId, VoteScheme, test_seed::TestSeed,
+    AccountId, Amount, ChainSpec, Epoch, Payee, SecretKey, Signature, SignedTransfer, Timestamp,
+    Transfer, TransferId, VoteScheme, test_seed::TestSeed,
 };
 
 use super::{Lie, Plot, lane::OwnLane, leader::Leader, memory::Memory};
@@ -91,6 +91,10 @@ impl Lies {
 }
 
 impl Liar {
+    pub(super) fn epoch(&self) -> &Epoch {
+        self.spec.newest_epoch()
+    }
+
     pub(super) fn new(
         plot: &Plot,
         link: &Link,
@@ -101,7 +105,9 @@ impl Liar {
         let spec = setup.spec.clone();
         let me = link.directory.peer_with_identity(&setup.secret.identity.public());
         let me = me.expect("a node is in its own directory");
-        let others = (0..spec.validators().len() as u16).map(PeerId).filter(|&peer| peer != me);
+        let others = (0..spec.newest_epoch().validators().len() as u16)
+            .map(PeerId)
+            .filter(|&peer| peer != me);
         let (allies, honest): (Vec<_>, _) = others.partition(|peer| plot.allies.contains(&peer.0));
         let rank = plot.allies.iter().position(|&ally| ally == me.0).unwrap_or(me.index());
         let balances = setup.genesis_balances.as_chunks().0.iter().copied().map(u64::from_le_bytes);
@@ -110,7 +116,10 @@ impl Liar {
             has_seen_load: Watch::default(),
             account: accounts[rank % accounts.len()],
             host: host.clone(),
-            limits: LaneLimits::new(spec.rules(), spec.validators().len()),
+            limits: LaneLimits::new(
+                spec.newest_epoch().rules(),
+                spec.newest_epoch().validators().len(),
+            ),
             me,
             nodes: link.directory.keys().len(),
             flood_rate: plot.flood_rate,
@@ -119,7 +128,10 @@ impl Liar {
             honest,
             leaders: Leaders::new(&spec),
             identity: setup.secret.identity.clone(),
-            signer: spec.vote_signer(&setup.secret).expect("only a validator can lie"),
+            signer: spec
+                .newest_epoch()
+                .vote_signer(&setup.secret)
+                .expect("only a validator can lie"),
             wire: link.outbox.clone(),
             memory: Mutex::default(),
             lane: Mutex::default(),
@@ -155,7 +167,7 @@ impl Liar {
 
     /// The fewest honest validators that make a quorum with the liars.
     pub(super) fn honest_in_a_quorum(&self) -> usize {
-        self.spec.quorum().saturating_sub(self.liars())
+        self.epoch().quorum().saturating_sub(self.liars())
     }
 
     /// So many honest validators in a row, from the one with this index among them.
@@ -209,7 +221,7 @@ impl Liar {
     pub(super) fn payment(&self) -> Transfer {
         let accounts = self.spec.genesis().state.accounts;
         let from = self.roll(accounts as usize) as u32;
-        let rules = self.spec.rules();
+        let rules = self.epoch().rules();
         Transfer {
             from: AccountId(from),
             to: Payee::Account(AccountId((from + 1) % accounts)),
@@ -231,7 +243,7 @@ impl Liar {
         Transfer {
             to: Payee::New(SecretKey::from_seed(self.noise()).public()),
             amount: Amount(0),
-            fee_limit: self.spec.rules().opening_fee,
+            fee_limit: self.epoch().rules().opening_fee,
             ..self.own_payment()
         }
     }

@@ -34,7 +34,7 @@ impl Stock {
     /// Signs new transfers. They are renewed again when they have used up half of their lives.
     async fn renew(&mut self) {
         let (liar, size, make) = (self.liar.clone(), self.size, self.make);
-        self.renew_at = liar.host.now().plus(liar.spec.rules().lifetime_max() / 4);
+        self.renew_at = liar.host.now().plus(liar.epoch().rules().lifetime_max() / 4);
         let sign = move || (0..size).map(|_| make(&liar)).collect();
         self.transfers = self.liar.host.compute(Priority::Background, sign).await;
     }

@@ -39,7 +39,7 @@ struct Stuff {
 }
 
 pub fn start(link: Link, liar: &Arc<Liar>) -> Link {
-    let followers = liar.spec.validators().len()..link.directory.keys().len();
+    let followers = liar.epoch().validators().len()..link.directory.keys().len();
     let followers = followers.map(|number| PeerId(number as u16)).collect();
     let stuff = Stuff { not_voting: Arc::new(Mutex::new(followers)) };
     liar.spawn_under_load(stuff.clone().send_waves(liar.clone()));

@@ -41,7 +41,7 @@ impl Expiring {
     }
 
     async fn run(self, mut rows: mpsc::UnboundedReceiver<Signed>) {
-        let interval = self.client.spec().rules().block_interval();
+        let interval = self.client.spec().newest_epoch().rules().block_interval();
         let mut nodes = self.client.nodes().iter().cycle();
         let mut latest = Timestamp::default();
         while let Some(first) = rows.recv().await {

@@ -35,7 +35,9 @@ pub async fn send(client: Client, route: Route, rows: Vec<Signed>, tally: Arc<Mu
     let junk = |signed| Junk { signed, is_answered: false, put_off: None, unrefused: 0 };
     let mut rows: Vec<_> = rows.into_iter().map(junk).collect();
     let (first_node, attempts) = match route {
-        Route::From(node) => (node, JUNK_ATTEMPTS_MAX.max(client.spec().faults() + 1)),
+        Route::From(node) => {
+            (node, JUNK_ATTEMPTS_MAX.max(client.spec().newest_epoch().faults() + 1))
+        }
         Route::Only(node) => (node, 1),
     };
     for node in client.nodes().iter().cycle().skip(first_node).take(attempts) {

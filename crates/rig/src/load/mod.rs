@@ -132,7 +132,8 @@ pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<R
 
     let (script, lines, fates, signing_time) = {
         let (trace, signer, opening) = (trace.clone(), signer.clone(), folder.opening_balances()?);
-        let (shard, sign_ahead, fee) = (options.shard, options.sign_ahead, spec.rules().fee);
+        let (shard, sign_ahead, fee) =
+            (options.shard, options.sign_ahead, spec.newest_epoch().rules().fee);
         spawn_blocking(move || {
             let script = Script::survey(&trace, shard, fee, opening)?;
             let (lines, rows) = (script.lines()?, script.rows.min(sign_ahead));
@@ -187,7 +188,7 @@ pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<R
     signing.await??;
     wind_down(&payments, &tally).await;
 
-    let mut record = Record::new(script.length_us, spec.validators().len());
+    let mut record = Record::new(script.length_us, spec.newest_epoch().validators().len());
     record.nodes = monitor.finish().await;
     let cpu_seconds = Usage::of(std::process::id())?.cpu_seconds - usage_before.cpu_seconds;
     let busy_seconds = (tally.lock().last_commit - zero).as_secs_f64().max(record.seconds as f64);

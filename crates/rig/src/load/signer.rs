@@ -60,7 +60,7 @@ impl Signer {
     }
 
     pub fn lifetime(&self) -> Duration {
-        LIFETIME.min(self.spec.rules().lifetime_max() / 2)
+        LIFETIME.min(self.spec.newest_epoch().rules().lifetime_max() / 2)
     }
 
     /// About how long `rows` would take to sign, by a trial.

@@ -240,7 +240,7 @@ impl LocalNetwork {
         // honest vote. A pause would then be one fault too many.
         let heard = join_all((0..self.validators).map(leader)).await;
         let agreeing = heard.into_iter().filter(|&leader| leader == Some(unwanted)).count();
-        if agreeing < self.folder.spec()?.quorum() {
+        if agreeing < self.folder.spec()?.newest_epoch().quorum() {
             return Ok(());
         }
         self.pause(unwanted)?;

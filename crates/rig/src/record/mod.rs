@@ -156,7 +156,7 @@ impl Recorder {
     }
 
     fn is_follower(&self, node: NodeNumber) -> bool {
-        usize::from(node) >= self.client.spec().validators().len()
+        usize::from(node) >= self.client.spec().newest_epoch().validators().len()
     }
 
     fn node(&self, node: NodeNumber) -> &tollway_client::Node {

@@ -50,7 +50,7 @@ impl Payer {
 
 impl Recorder {
     fn lifetime(&self) -> Duration {
-        RECORDED_LIFETIME.min(self.client.spec().rules().lifetime_max() / 2)
+        RECORDED_LIFETIME.min(self.client.spec().newest_epoch().rules().lifetime_max() / 2)
     }
 
     pub(super) fn new_transfer(&self, from: AccountId, to: Payee, amount: Amount) -> Transfer {
@@ -96,7 +96,8 @@ pub async fn open_accounts(payer: Payer, mut rng: ChaCha8Rng) {
 /// The new account spends all that it has as soon as any node tells its number.
 async fn open_and_spend(payer: Payer, mut rng: ChaCha8Rng) {
     let recorder = &payer.recorder;
-    let (key, fee) = (SecretKey::from_seed(rng.random()), recorder.client.spec().rules().fee);
+    let (key, fee) =
+        (SecretKey::from_seed(rng.random()), recorder.client.spec().newest_epoch().rules().fee);
     let gift = fee.saturating_add(Amount(FARE_MAX));
     let unsigned = recorder.new_transfer(recorder.rider(&mut rng), Payee::New(key.public()), gift);
     let signed = recorder.sign(unsigned);

@@ -48,7 +48,7 @@ pub async fn perform(payer: Payer, mut rng: ChaCha8Rng) {
 
 /// A quarter of each worst-case debit is a fee limit that comes back, k blocks later.
 fn hot_transfers(recorder: &Recorder) -> impl Iterator<Item = SignedTransfer> {
-    let rules = recorder.client.spec().rules();
+    let rules = recorder.client.spec().newest_epoch().rules();
     let window_ms = rules.k.max(1) * rules.block_interval_ms;
     let requests = (window_ms / STUNT_INTERVAL.as_millis() as u64).max(1);
     let float = recorder.first_balances[HOT_SENDERS[0].index()].0;
@@ -75,7 +75,7 @@ fn rivals(recorder: &Recorder, rng: &mut impl Rng) -> (SignedTransfer, SignedTra
 
 /// A transfer that breaks one rule, or expires so soon that it races the next few blocks.
 fn oddity(recorder: &Recorder, rng: &mut impl Rng) -> Transfer {
-    let (fare, rules) = (recorder.fare(rng), recorder.client.spec().rules());
+    let (fare, rules) = (recorder.fare(rng), recorder.client.spec().newest_epoch().rules());
     let soon = SystemTime::now() + rules.block_interval().mul_f64(rng.random_range(0.0..5.0));
     match rng.random_range(0..14) {
         0 => Transfer { to: Payee::Account(fare.from), ..fare },

@@ -270,7 +270,7 @@ impl Saboteur {
         }
         let others = self.world.honest_machines().filter(|other| other.number != machine.number);
         let sound = others.filter(|other| is_validator(other) && self.is_sound(other));
-        let has_room = sound.count() >= spec.quorum();
+        let has_room = sound.count() >= spec.newest_epoch().quorum();
         if has_room {
             let loss = Loss { at: self.world.moment(), view: self.world.record.lock().view };
             self.losses.lock().insert(machine.number, loss);

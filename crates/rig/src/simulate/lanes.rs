@@ -51,14 +51,19 @@ impl LaneTraffic {
     /// What has gone wrong with honest validators' lanes.
     pub fn failures(&self, plan: &Plan, spec: &ChainSpec) -> Vec<String> {
         let is_honest = |gateway: &PublicKey| {
-            spec.validator_number(gateway).is_some_and(|number| plan.is_honest(PeerId(number)))
+            spec.newest_epoch()
+                .validator_number(gateway)
+                .is_some_and(|number| plan.is_honest(PeerId(number)))
         };
         let mut proofs = self.rivals().into_iter().map(ForkProof);
         let fork = proofs
             .find(|proof| is_honest(&proof.0[0].header.gateway) && proof.verify(spec).is_ok())
             .map(|proof| format!("no honest validator forks its lane: {proof:?}"));
         let closed = self.closed.iter().find(|gateway| is_honest(gateway)).map(|gateway| {
-            format!("no honest lane is closed: that of {:?} is", spec.validator_number(gateway))
+            format!(
+                "no honest lane is closed: that of {:?} is",
+                spec.newest_epoch().validator_number(gateway)
+            )
         });
         fork.into_iter().chain(closed).collect()
     }
@@ -69,7 +74,7 @@ impl LaneTraffic {
         let committed: BTreeSet<Hash> = tips.map(|tip| tip.hash).collect();
         let is_rewritten = |pair: &[SignedBatchHeader; 2]| {
             let [first, second] = pair.map(|signed| signed.header);
-            second.birth.since(first.birth) >= spec.rules().batch_lifetime()
+            second.birth.since(first.birth) >= spec.batch_lifetime()
                 && committed.contains(&second.tip().hash)
         };
         let rewritten = self.rivals().into_iter().filter(is_rewritten).count();

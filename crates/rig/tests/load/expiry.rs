@@ -146,7 +146,8 @@ const DOOMED_TRANSFERS: usize = 500;
 /// It takes none without a quorum, so they are paused between that and the next block's time.
 async fn expire_in_an_outage(site: &Site, lifetime: Duration) {
     let (payer, network, others) = (Payer::new(site), &site.network, 1..4);
-    let (probe, interval) = (network.probe(0), payer.client.spec().rules().block_interval());
+    let (probe, interval) =
+        (network.probe(0), payer.client.spec().newest_epoch().rules().block_interval());
     let height = async || probe.status().await.unwrap().ordered_height;
     for attempt in 1.. {
         assert!(attempt <= 10, "the validators were never paused in time");

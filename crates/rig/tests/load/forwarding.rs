@@ -65,7 +65,7 @@ async fn one_gateway_takes_more_than_its_lane_can_carry() {
 async fn a_restarted_gateway_serves_its_clients_before_its_lane_reopens() {
     // Slow blocks give batches a lifetime that is long beside a restart.
     let mut site = launch(Setup { block_interval_ms: 2000, ..Setup::default() }, &[]).await;
-    let lifetime = site.network.folder().spec().unwrap().rules().batch_lifetime();
+    let lifetime = site.network.folder().spec().unwrap().batch_lifetime();
     let last_seen = pay_through(&site, 0, 100).await.pop_last().unwrap();
     let reopens_at = time_of(&site, last_seen).await.plus(lifetime);
     site.network.kill(0);

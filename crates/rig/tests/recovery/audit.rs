@@ -21,7 +21,7 @@ impl Trial {
             mem::take(&mut *self.clients.record.lock());
         ensure!(lies.is_empty(), "false answers: {lies:?}");
         let ledger = ledger(outcomes)?;
-        let balances = replay(self.spec.rules(), &ledger, reads)?;
+        let balances = replay(self.spec.newest_epoch().rules(), &ledger, reads)?;
 
         let mut roots = BTreeMap::new();
         for number in self.network.started() {

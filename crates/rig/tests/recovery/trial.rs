@@ -102,7 +102,7 @@ impl Trial {
     /// Proves that the node has recovered, by crashing another so that no block commits without it.
     pub async fn is_needed(&mut self, node: usize) -> Result<()> {
         self.recovers(node).await?;
-        let other = (node + 1) % self.spec.validators().len();
+        let other = (node + 1) % self.spec.newest_epoch().validators().len();
         self.crash(other).await?;
         self.certifies(15).await?;
         self.network.start(other)?;

@@ -103,8 +103,15 @@ impl Network {
     /// A validator that remembers nothing.
     pub fn start(&mut self, me: usize, earlier_view: u64) -> Peer {
         let (spec, me, seed) = (self.node.spec.clone(), PeerId(me as u16), self.serial());
-        let writer = Writer::new(*spec.rules(), self.limits, me, earlier_view);
-        let config = Config { nodes: spec.validators().len() + 1, spec, me, checks_max: 1, seed };
+        let writer = Writer::new(spec.genesis().rules, self.limits, me, earlier_view);
+        let config = Config {
+            epoch: spec.epoch_at(Height::GENESIS).clone(),
+            nodes: spec.genesis().validators.len() + 1,
+            spec,
+            me,
+            checks_max: 1,
+            seed,
+        };
         Peer { machine: Lanes::new(config, self.now()), writer, height: 0 }
     }
 

@@ -2,7 +2,7 @@
 
 use proptest::{prelude::*, test_runner::RngSeed};
 use rand::RngExt;
-use tollway_protocol::SignedBatchHeader;
+use tollway_protocol::{Height, SignedBatchHeader};
 
 use super::*;
 
@@ -71,8 +71,12 @@ impl Trial {
             }
             Step::Replay(to, which, is_signed) if !self.written.is_empty() => {
                 let batch = self.written[which % self.written.len()].clone();
-                let lane =
-                    network.node.spec.validator_number(&batch.signed.header.gateway).unwrap();
+                let lane = network
+                    .node
+                    .spec
+                    .epoch_at(Height::GENESIS)
+                    .validator_number(&batch.signed.header.gateway)
+                    .unwrap();
                 let claimed = LaneTip {
                     number: network.log(to, lane.into()).end().number + 1,
                     ..tip(&batch)
@@ -114,7 +118,7 @@ impl Trial {
         let is_usable = |batch: &&LaneBatch| {
             let header = batch.signed.header;
             header.previous == top.compact().lane(LIAR)
-                && network.node.spec.rules().is_batch_live(header.birth, top.header().time)
+                && network.node.spec.genesis().rules.is_batch_live(header.birth, top.header().time)
         };
         let cut = match leader {
             LIAR => network.cut_to(&Vec::from_iter(

@@ -144,7 +144,7 @@ fn a_new_accounts_key_is_checked_on_another_thread_and_only_if_the_opening_can_b
         let transfer = Transfer {
             to: Payee::New(PublicKey([0; 32])),
             amount: Amount(amount),
-            fee_limit: network.node.spec.rules().opening_fee,
+            fee_limit: network.node.spec.genesis().rules.opening_fee,
             ..network.payment(from, 2, 2).transfer
         };
         SignedTransfer { transfer, signature: Signature([0; 64]) }

@@ -120,7 +120,7 @@ fn a_refused_transfer_holds_up_no_other_and_is_not_spread_again_until_it_can_be_
     (0..5).for_each(|_| _ = network.run());
     assert_eq!((network.spread, network.ordered.len()), (2, 1));
     network.run_elsewhere(&[network.payment(BANK, 1, 81)]);
-    assert_eq!(network.blocks_until_resubmission(), Some(network.node.spec.rules().k - 1));
+    assert_eq!(network.blocks_until_resubmission(), Some(network.node.spec.k() - 1));
     network.run();
     assert_eq!(network.ordered.len(), 2);
 }

@@ -92,7 +92,7 @@ impl Network {
             released: Vec::new(),
         };
         for (me, mempool) in (0..validators as u16).map(PeerId).zip(&mut network.gateways) {
-            mempool.open_lane(&network.node.spec, me, 0);
+            mempool.open_lane(network.node.spec.epoch_at(Height::GENESIS), me, 0);
         }
         network.publish();
         (0..START.0).for_each(|_| _ = network.commit_elsewhere(&[]));
@@ -104,7 +104,7 @@ impl Network {
         let mut mempool = Mempool::new(2, 0);
         let view = self.node.block(self.node.top()).header().view;
         mempool.update(None, self.gateways[validator].tip.clone(), self.now, |_| {});
-        mempool.open_lane(&self.node.spec, PeerId(validator as u16), view);
+        mempool.open_lane(self.node.spec.epoch_at(Height::GENESIS), PeerId(validator as u16), view);
         self.gateways[validator] = mempool;
     }
 
@@ -315,7 +315,7 @@ impl Network {
         self.node.execute_all();
         self.publish();
 
-        let rules = self.node.spec.rules();
+        let rules = &self.node.spec.genesis().rules;
         for run in &mut self.lanes {
             if run.first().is_some_and(|(oldest, _)| !rules.is_batch_live(oldest.birth, cut.time)) {
                 run.clear();

@@ -59,7 +59,14 @@ impl Offer {
     /// Has a follower's lanes receive and check the batches.
     fn named(&self, node: &Node) -> Option<Result<Named, Forgery>> {
         let (spec, now) = (node.spec.clone(), SystemTime::UNIX_EPOCH);
-        let config = lanes::Config { spec, me: PeerId(1), nodes: 2, checks_max: 1, seed: 0 };
+        let config = lanes::Config {
+            epoch: node.spec.epoch_at(Height::GENESIS).clone(),
+            spec,
+            me: PeerId(1),
+            nodes: 2,
+            checks_max: 1,
+            seed: 0,
+        };
         let (mut lanes, keys) = (Lanes::new(config, now), node.chain.executed().unwrap());
         let (parent, cut) = (self.parent.block.clone(), Arc::new(self.cut.clone()));
         let (executed, accounts) = (keys.height(), keys.accounts());

@@ -105,7 +105,7 @@ impl Statements {
     ) -> Result<Statement, Rejection> {
         let not_ready = || gateway.rejections.retry(Code::NotReady);
         let index = self.index.get().ok_or_else(not_ready)?;
-        let interval = gateway.node.spec.rules().block_interval();
+        let interval = gateway.node.epoch().rules().block_interval();
         let reach = reach(self.caught_up_at.get(), current_height(gateway), interval);
         let extent =
             Extent { floor: gateway.node.retention.floor().max(self.forgotten.get()), reach };
@@ -174,7 +174,7 @@ impl Statements {
                 tried = covered.clone();
                 let moved =
                     node.tip.until(|tip| tip.as_ref().map(|it| it.executed.height()) != executed);
-                node.host.timeout(node.spec.rules().block_interval(), moved).await;
+                node.host.timeout(node.epoch().rules().block_interval(), moved).await;
                 continue;
             };
             tried.insert(height);
@@ -196,7 +196,7 @@ impl Statements {
 /// this waits until it has reached that height.
 async fn is_own_block(node: &Node, height: Height, hash: Hash) -> bool {
     while node.store.history().is_none_or(|kept| *kept.end() < height) {
-        node.host.sleep(node.spec.rules().block_interval()).await;
+        node.host.sleep(node.epoch().rules().block_interval()).await;
     }
     node.committed_header(height).await.is_some_and(|header| header.hash() == hash)
 }

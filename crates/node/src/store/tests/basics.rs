@@ -172,7 +172,7 @@ fn a_log_that_is_never_pruned_writes_no_batch_before_its_block() {
 fn a_lane_spends_and_earns_only_its_own_credit() {
     const BATCH_BYTES: u64 = 11_300;
     let spec = Samples::new().spec;
-    let credit_bytes = 10 * BATCH_BYTES as usize * spec.validators().len();
+    let credit_bytes = 10 * BATCH_BYTES as usize * spec.genesis().validators.len();
     let sizes = Sizes { staged_write_bytes: 1, staging_credit_bytes: credit_bytes, ..Sizes::REAL };
     let block = |lane, batches: &[Arc<Batch>]| {
         let parent = spec.genesis_header();

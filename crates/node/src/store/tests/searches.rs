@@ -102,7 +102,7 @@ fn a_block_that_is_lost_and_repaired_during_a_search_is_not_called_pruned() {
             let store = open(&context, Sizes::REAL).await;
             store.settle().await;
             let (retention, sought) = (retention(&store, first_height), [transfer(7, 0)]);
-            let lifetime = spec().rules().lifetime_max();
+            let lifetime = spec().longest_lifetime();
             let faults = context.storage_fault_config();
             faults.write().read_rate = Probability::new(1, 1);
             let mut search = pin!(retention.search(&sought, lifetime));
@@ -125,7 +125,7 @@ fn a_transfer_that_could_be_on_either_side_of_the_first_height_is_called_pruned(
     Machine::new().run(async |store| {
         store.keep(&chain(12, 1, 2)[4..]).await;
         let sought = [3, 5, 6, 7, 8].map(|height| transfer(height, 99));
-        let answers = retention(&store, 5).search(&sought, spec().rules().lifetime_max()).await;
+        let answers = retention(&store, 5).search(&sought, spec().longest_lifetime()).await;
         let [pruned, absent] = [Search::Pruned, Search::Absent].map(Some);
         assert_eq!(answers, [pruned, pruned, pruned, pruned, absent]);
     });
@@ -184,7 +184,7 @@ fn check_absences(is_committed: &[bool], pruned_below: u64) {
         store.find_all(&wanted).await
     });
     for (transfer, answer) in wanted.iter().zip(answers) {
-        let times = transfer.expires_at.minus(spec().rules().lifetime_max())..=transfer.expires_at;
+        let times = transfer.expires_at.minus(spec().longest_lifetime())..=transfer.expires_at;
         let could_hold = |height: u64| times.contains(&time(height));
         // A missing block's time is known only to lie between those of its kept neighbours.
         let is_near = |height: u64| (height.saturating_sub(1)..=height + 1).any(could_hold);
@@ -253,7 +253,7 @@ fn slow_searches_take_at_most_a_fifth_of_the_time() {
 #[test]
 fn a_search_does_not_wait_for_all_of_another_callers() {
     Machine::new().run(async |store| {
-        let period_ms = store.log.spec.rules().lifetime_max_ms;
+        let period_ms = store.log.spec.genesis().rules.lifetime_max_ms;
         let answered = parking_lot::Mutex::new(Vec::new());
         let search = async |(source, period): (u64, u64)| {
             let sought = Transfer { expires_at: Timestamp(period * period_ms), ..transfer(1, 0) };

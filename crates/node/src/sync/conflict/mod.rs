@@ -267,7 +267,7 @@ impl Conflicts {
     /// be executed, so that it can serve them.
     async fn keep_to_own_chain(&self) {
         let own = self.own_finality(Height(u64::MAX)).await;
-        let own = own.and_then(|own| self.spec.decode_finalization(&own.finalization).ok());
+        let own = own.and_then(|own| own.decode_finalization(&self.spec).ok());
         self.finalized.set(own);
     }
 

@@ -15,6 +15,7 @@ use tollway_protocol::{ChainSpec, SecretKey, Signature, decode, encode};
 
 use crate::{
     Host, Priority, Watch,
+    consensus::ENGINE_START,
     disk::{Disk, stop},
     limits,
     p2p::{PeerId, Peers, Request, Response},
@@ -45,7 +46,7 @@ impl Debut {
     /// Without the signature, a liar could have a late starter taken for one that lost its votes.
     fn is_genuine(&self, spec: &ChainSpec) -> bool {
         let (namespace, message) = (spec.namespace("debut"), encode(&self.number));
-        let keys = spec.validators().get(usize::from(self.validator));
+        let keys = spec.epoch_at(ENGINE_START).validators().get(usize::from(self.validator));
         keys.is_some_and(|keys| keys.identity.verify(&namespace, &message, &self.signature))
     }
 }
@@ -108,9 +109,10 @@ impl Debuts {
         let own = self.kept.read(|kept| kept.get(&me.0).copied());
         let others = peers.validators().filter(|&peer| peer != me);
         let answers: FuturesUnordered<_> = others.map(|peer| self.ask(peer, own)).collect();
-        let (mut answers, mut has_run_elsewhere) = (answers.take(spec.quorum() - 1), false);
+        let (mut answers, mut has_run_elsewhere) =
+            (answers.take(spec.epoch_at(ENGINE_START).quorum() - 1), false);
         while let Some(shown) = answers.next().await {
-            for debut in shown.into_iter().take(spec.validators().len()) {
+            for debut in shown.into_iter().take(spec.epoch_at(ENGINE_START).validators().len()) {
                 if debut.validator != me.0 {
                     self.copy(debut).await;
                 } else if Some(debut) != own && !has_run_elsewhere {

@@ -18,7 +18,7 @@ use rand::{CryptoRng, SeedableRng, rngs::ChaCha20Rng};
 use tollway_core::sync::{Kind, Signed};
 use tollway_protocol::{ChainSpec, EngineFinalization, Finalization, VoteScheme};
 
-use crate::{Host, Priority, p2p::PeerId};
+use crate::{Host, Priority, consensus::ENGINE_START, p2p::PeerId};
 
 pub type Activity = types::Activity<VoteScheme, sha256::Digest>;
 pub type Artifact = types::Artifact<VoteScheme, sha256::Digest>;
@@ -62,7 +62,7 @@ impl Evidence {
 
     /// Does not check the signature.
     pub fn decode(spec: &ChainSpec, bytes: Bytes) -> Option<Self> {
-        let limits = spec.vote_verifier().certificate_codec_config();
+        let limits = spec.epoch_at(ENGINE_START).vote_verifier().certificate_codec_config();
         Self::new(Artifact::decode_cfg(bytes, &limits).ok()?)
     }
 
@@ -77,7 +77,9 @@ impl Evidence {
 
     /// Does not check the signature.
     pub fn finalized(spec: &ChainSpec, finalization: &Finalization) -> Option<Self> {
-        Self::new(Artifact::Finalization(spec.decode_finalization(finalization).ok()?))
+        Self::new(Artifact::Finalization(
+            spec.epoch_at(ENGINE_START).decode_finalization(finalization).ok()?,
+        ))
     }
 
     pub fn encode(&self) -> Bytes {
@@ -113,7 +115,7 @@ impl Evidence {
 
     /// Costs a pairing.
     pub fn is_genuine(&self, spec: &ChainSpec, rng: &mut impl CryptoRng) -> bool {
-        let (keys, one_core) = (spec.vote_verifier(), &Sequential);
+        let (keys, one_core) = (spec.epoch_at(ENGINE_START).vote_verifier(), &Sequential);
         match &self.artifact {
             Artifact::Notarize(vote) => vote.verify(rng, keys, one_core),
             Artifact::Nullify(vote) => vote.verify::<_, sha256::Digest>(rng, keys, one_core),
@@ -130,7 +132,11 @@ impl Evidence {
 
 /// The engine's number for a validator: it counts them in the order of their keys.
 pub fn participant(spec: &ChainSpec, peer: PeerId) -> Option<Participant> {
-    let identity = spec.validators().get(peer.index())?.identity;
+    let identity = spec.epoch_at(ENGINE_START).validators().get(peer.index())?.identity;
     let key = ed25519::PublicKey::decode(Copying(&identity.0[..])).ok()?;
-    spec.vote_verifier().participants().position(&key).map(Participant::from_usize)
+    spec.epoch_at(ENGINE_START)
+        .vote_verifier()
+        .participants()
+        .position(&key)
+        .map(Participant::from_usize)
 }

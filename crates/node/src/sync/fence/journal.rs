@@ -27,6 +27,7 @@ use super::{
 };
 use crate::{
     Host, Runtime, Watch,
+    consensus::ENGINE_START,
     disk::{Cache, DiskError, File, is_damage, names, partition, read_small, remove, stop},
     disk_waits::DiskWaits,
     limits::{JOURNAL_BUFFER_BYTES, LAST_VOTE_BYTES_MAX, SYNC_RETIMED_AFTER, SYNC_RETIMED_FROM},
@@ -260,7 +261,7 @@ impl Journal {
         let config = variable::Config {
             partition: partition.into(),
             compression: None,
-            codec_config: spec.vote_verifier().certificate_codec_config(),
+            codec_config: spec.epoch_at(ENGINE_START).vote_verifier().certificate_codec_config(),
             page_cache: Self::page_cache(),
             write_buffer: JOURNAL_BUFFER_BYTES,
         };

@@ -10,6 +10,7 @@ use commonware_runtime::Storage;
 use tollway_protocol::{ChainSpec, Hash, PublicKey, decode, encode};
 
 use crate::{
+    consensus::ENGINE_START,
     disk::{DiskError, names, remove},
     p2p::PeerId,
 };
@@ -33,7 +34,7 @@ impl UnusedKey {
     pub(super) fn above(view: u64, spec: &ChainSpec, validator: usize) -> Self {
         Self {
             network: spec.id(),
-            identity: spec.validators()[validator].identity,
+            identity: spec.epoch_at(ENGINE_START).validators()[validator].identity,
             above_view: view,
         }
     }
@@ -54,7 +55,8 @@ impl UnusedKey {
     ) -> Result<Option<Self>, DiskError> {
         let names = names(storage, Self::PARTITION).await?;
         let marks = names.iter().filter_map(|name| decode::<Self>(name).ok());
-        let identity = spec.validators().get(me.index()).map(|keys| keys.identity);
+        let identity =
+            spec.epoch_at(ENGINE_START).validators().get(me.index()).map(|keys| keys.identity);
         let ours = marks.filter(|it| it.network == spec.id() && Some(it.identity) == identity);
         Ok(ours.max_by_key(|mark| mark.above_view))
     }

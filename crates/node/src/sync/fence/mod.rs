@@ -27,7 +27,9 @@ pub use self::{
     witness::Witness,
 };
 use crate::{
-    Host, Priority, Runtime, Watch, limits,
+    Host, Priority, Runtime, Watch,
+    consensus::ENGINE_START,
+    limits,
     p2p::{Peers, Request, Response, VoteReport},
 };
 
@@ -46,9 +48,18 @@ pub async fn clear(
 ) -> Cleared {
     let (spec, others) = (&witness.spec, Vec::from_iter(peers.others()));
     let votes = journal.votes.clone();
-    let fence = Fence::new(spec.quorum(), spec.faults(), TermLength::NODE, &others, votes);
+    let fence = Fence::new(
+        spec.epoch_at(ENGINE_START).quorum(),
+        spec.epoch_at(ENGINE_START).faults(),
+        TermLength::NODE,
+        &others,
+        votes,
+    );
     let mut driver = Driver { fence, host, peers, witness, may_begin };
-    tracing::info!(needed = spec.quorum() - 1, "waiting for other validators before signing");
+    tracing::info!(
+        needed = spec.epoch_at(ENGINE_START).quorum() - 1,
+        "waiting for other validators before signing"
+    );
     loop {
         if let Some((floor, is_journal_old)) = driver.collect_reports().await {
             witness.set_floor(floor);

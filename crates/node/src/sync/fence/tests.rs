@@ -6,7 +6,7 @@ use commonware_consensus::{Viewable, simplex::types::Vote};
 use commonware_cryptography::{certificate::Verifier, sha256};
 use commonware_runtime::{Blob, ReadOptions, Storage, WriteOptions};
 use commonware_storage::journal::segmented::variable;
-use tollway_protocol::ValidatorSecret;
+use tollway_protocol::{Height, ValidatorSecret};
 
 use super::{
     evidence::{Activity, Artifact},
@@ -27,7 +27,11 @@ impl Testbed {
         let config = variable::Config {
             partition: Journal::PARTITION.into(),
             compression: None,
-            codec_config: self.spec.vote_verifier().certificate_codec_config(),
+            codec_config: self
+                .spec
+                .epoch_at(Height::GENESIS)
+                .vote_verifier()
+                .certificate_codec_config(),
             page_cache: Journal::page_cache(),
             write_buffer: NonZeroUsize::new(1 << 16).unwrap(),
         };

@@ -11,6 +11,7 @@ use super::{
 };
 use crate::{
     Watch,
+    consensus::ENGINE_START,
     p2p::{PeerId, VoteReport},
 };
 
@@ -24,8 +25,10 @@ impl Witness {
     /// Starts from the journal, so that it can report before the engine runs.
     pub fn new(spec: Arc<ChainSpec>, journal: &Journal) -> Self {
         let floor = if journal.votes.0.is_empty() { Floor::UNKNOWN } else { Floor::GENESIS };
-        let witness =
-            Self { seen: Watch::new(SeenVotes::new(spec.validators().len(), floor)), spec };
+        let witness = Self {
+            seen: Watch::new(SeenVotes::new(spec.epoch_at(ENGINE_START).validators().len(), floor)),
+            spec,
+        };
         journal.evidence.iter().for_each(|evidence| witness.record(evidence.clone()));
         witness
     }

@@ -235,7 +235,11 @@ impl Lineage {
         let count = gap.end - marked.unwrap_or(gap.start);
         let Some(ancestry) = self.ancestry(highest, hash, count).await else {
             let heard = self.peers.validators().filter(|&peer| !self.peers.is_silent(peer)).count();
-            return if heard < self.spec.quorum() { FillRound::Failed } else { FillRound::Empty };
+            return if heard < self.peers.epoch().quorum() {
+                FillRound::Failed
+            } else {
+                FillRound::Empty
+            };
         };
         self.stop_if_mixed(&ancestry).await;
         let headers = Vec::from_iter(ancestry.into_iter().map(|(header, _)| header));

@@ -140,7 +140,7 @@ impl Restorer {
         };
         let mut unheard: FuturesUnordered<_> = peers.shuffled().into_iter().map(ask).collect();
         let mut answers = Vec::new();
-        while unheard.len() > self.spec.faults() {
+        while unheard.len() > peers.epoch().faults() {
             answers.extend(unheard.next().await);
         }
         let late = unheard.take_until(self.host.sleep(limits::OFFERS_GRACE));
@@ -149,7 +149,7 @@ impl Restorer {
     }
 
     fn has_honest(&self, peers: &Peers, holders: &[PeerId]) -> bool {
-        holders.iter().filter(|&&peer| peers.is_validator(peer)).count() > self.spec.faults()
+        holders.iter().filter(|&&peer| peers.is_validator(peer)).count() > peers.epoch().faults()
     }
 
     async fn verified(&self, finality: Finality) -> Option<Finality> {

@@ -20,7 +20,7 @@ const AMBUSHES_A_FORK: usize = 4;
 
 /// When the quorum is completed, after a block of this `time`.
 pub fn springs_at(liar: &Liar, time: Timestamp) -> Timestamp {
-    time.plus(liar.spec.rules().block_interval()).minus(NOTICE)
+    time.plus(liar.epoch().rules().block_interval()).minus(NOTICE)
 }
 
 impl Filler {
@@ -40,7 +40,7 @@ impl Filler {
             (lane.time(), lane.end())
         };
         let mut early = frames::bare_quorum(&liar);
-        let last_holders = liar.honest_in_a_quorum().saturating_sub(liar.spec.faults()).max(1);
+        let last_holders = liar.honest_in_a_quorum().saturating_sub(liar.epoch().faults()).max(1);
         let late: Vec<_> = early.drain(..last_holders.min(early.len())).collect();
         let written = write(&liar, &self.node, batches.clone(), time, &early);
         liar.host.sleep(springs_at(&liar, time).since(liar.host.now())).await;

@@ -25,7 +25,7 @@ const ASKED_UNTIL_MS: usize = 120;
 
 /// Whether the liars go for the child of a block of this `time`.
 pub fn strikes_after(liar: &Liar, time: Timestamp) -> bool {
-    (time.0 / liar.spec.rules().block_interval_ms).is_multiple_of(INTERVALS_A_STRIKE)
+    (time.0 / liar.epoch().rules().block_interval_ms).is_multiple_of(INTERVALS_A_STRIKE)
 }
 
 impl Filler {
@@ -53,7 +53,7 @@ impl Filler {
             return liar.count(Lie::Decoy);
         }
         let mut early = liar.some_honest(liar.roll(liar.honest.len()), liar.honest.len());
-        let late = early.split_off(liar.spec.faults() + 1);
+        let late = early.split_off(liar.epoch().faults() + 1);
         early.extend(&liar.allies);
         let written = write(&liar, &self.node, crumb, time, &early);
         let delay = ASKED_FROM_MS + liar.roll(ASKED_UNTIL_MS - ASKED_FROM_MS);

@@ -66,7 +66,7 @@ impl Filler {
 
     async fn run(mut self, lies: Vec<Lie>) {
         let liar = self.liar.clone();
-        let lifetime = liar.spec.rules().batch_lifetime();
+        let lifetime = liar.spec.batch_lifetime();
         // What it signed before a restart has to expire, as an honest gateway's does.
         let first = self.node.tip.find(|tip| Some(tip.as_ref()?.ordered.time)).await;
         let opens_at = first.plus(lifetime);
@@ -93,7 +93,7 @@ impl Filler {
     /// It does its harm only if the liar reads its socket slowly.
     async fn leech(&mut self) {
         let (liar, load) = (self.liar.clone(), self.node.lanes.read(Lanes::load));
-        let victims = liar.some_honest(0, liar.spec.faults());
+        let victims = liar.some_honest(0, liar.epoch().faults());
         if liar.lane.lock().batches.is_empty() {
             let junk = self.openings.take(load.limits.answer_length() as usize).await;
             let batches = self.batches(junk, load.limits.batch_length).await;
@@ -120,7 +120,7 @@ impl Filler {
         match lie {
             Lie::CrumbFlood => Filling { batch_length: 1, ..flood },
             Lie::Pad => {
-                let part = u64::from(liar.spec.rules().block_transfers_floor) / limits.lanes;
+                let part = u64::from(liar.epoch().rules().block_transfers_floor) / limits.lanes;
                 let backlog = (3 * (part + limits.batch_length)).min(flood.backlog);
                 Filling { backlog, is_short_lived: false, ..flood }
             }
@@ -128,7 +128,7 @@ impl Filler {
             Lie::StaleFork => Filling { pace: 2, backlog: 1, is_short_lived: false, ..flood },
             Lie::FillPool | Lie::Overfill => Filling { is_short_lived: false, ..flood },
             // With one more honest holder, the others would ask for the batches and a cut would name them.
-            Lie::Hoard => Filling { audience: liar.some_honest(0, liar.spec.faults()), ..flood },
+            Lie::Hoard => Filling { audience: liar.some_honest(0, liar.epoch().faults()), ..flood },
             // No faster than it can become ready, or forwarders would take their transfers back early.
             Lie::Bury => Filling { pace: limits.window, ..flood },
             Lie::Scatter => {

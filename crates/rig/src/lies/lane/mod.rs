@@ -81,7 +81,7 @@ impl OwnLane {
     fn follow(&mut self, liar: &Liar, block: Arc<Block>) {
         let (tip, time) = (block.compact().lane(liar.me.index()), block.header().time);
         self.batches.retain(|(sent, _)| sent.signed.header.previous.number >= tip.number);
-        let (before, lifetime) = (self.batches.len(), liar.spec.rules().batch_lifetime());
+        let (before, lifetime) = (self.batches.len(), liar.spec.batch_lifetime());
         if self.batches.front().is_some_and(|(sent, _)| sent.signed.header.previous != tip) {
             self.batches.clear();
         }
@@ -119,7 +119,7 @@ pub fn are_lanes_denied(liar: &Liar, time: Timestamp) -> bool {
 
 /// The birth of a batch that a child of a block of this `time` may take, and no later block.
 pub fn last_chance(liar: &Liar, time: Timestamp) -> Timestamp {
-    time.minus(liar.spec.rules().batch_lifetime() - Duration::from_millis(1))
+    time.minus(liar.spec.batch_lifetime() - Duration::from_millis(1))
 }
 
 /// Makes a chain of `batches` that goes on from `previous`.
@@ -158,7 +158,7 @@ pub fn write(
     signed.extend(sign(liar, previous, birth, &batches[replacing..]));
     lane.is_place_unused |= !signed.is_empty();
     lane.batches.extend(signed.iter().cloned().zip(batches.iter().cloned()));
-    lane.is_secret |= audience.len() <= liar.spec.faults();
+    lane.is_secret |= audience.len() <= liar.epoch().faults();
     drop(lane);
     for (sent, batch) in signed.iter().zip(batches).filter(|_| !audience.is_empty()) {
         node.lanes.apply(Event::Written(sent.clone(), batch));

@@ -20,7 +20,7 @@ pub enum Stage {
 
 impl Stage {
     pub fn at(liar: &Liar, time: Timestamp) -> Self {
-        let turn = time.0 / liar.spec.rules().batch_lifetime().as_millis() as u64;
+        let turn = time.0 / liar.spec.batch_lifetime().as_millis() as u64;
         [Self::Discredit, Self::OneLane, Self::AllLanes][turn as usize % 3]
     }
 }
