@@ -320,4 +320,4 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `scripts/test-api` | A random seed. A request that breaks the schema must get one of schemathesis's usual refusals | The seed that failed, fixed. A POST may also get 413 | The node rightly refuses a body over 4 MB as `oversized` before it counts the transfers. With seed 134585301150383973669353471460958739958 the old check failed on 0.1.0 | Pending |
 | `light_clients_are_served_promptly_under_overload_with_k_0` | 24 seeds, every verdict | The same plan, seeds and bounds, but a light fare offered in the flood's first two blocks is not timed | That wait is an open bug, which shows in one seed of 200, so one harmless change of schedule in nine failed this test. The fixed bug has two forced scenes | Pending |
 | `known_bug_no_light_client_loses_a_block_as_a_flood_begins_with_k_0` | Seed 124 must fail | With 150 riders a block in place of 6, one of up to 144 seeds must fail, and only at the flood's beginning | Any change of schedule hid the bug from that seed | Pending |
-| `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | One of seeds 1, 5 and 7 must fail | One of up to 240 must | The same | Pending |
+| `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | One of seeds 1, 5 and 7 must fail | One of up to 240 must | The same | Pending || Every test in `recovery/second_chain.rs` that wipes or restores, two in `operating/last_resort.rs`, and `no_restart_begins_a_real_network_again` | Removed `data` | Also remove `progress` | [With their notes](restored-backups.md), validators make no second chain, which these tests need. Their assertions are the same | Pending |

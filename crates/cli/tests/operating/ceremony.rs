@@ -203,7 +203,7 @@ async fn no_restart_begins_a_real_network_again() {
     operators.begin(0..4);
     assert_eq!(operators.pay().await, Amount(400));
 
-    for loss in ["rm -r data", "rm -r data; mv early data"] {
+    for loss in ["rm -r data progress", "rm -r data; mv early data"] {
         operators.nodes.clear();
         operators.each_data_folder(loss);
         operators.start();

@@ -166,7 +166,7 @@ async fn a_halted_node_that_has_pruned_its_first_blocks_gives_its_own_chains_acc
     let (_, expected) = client.nodes()[0].balances().await.unwrap();
 
     (0..4).for_each(|node| network.kill(node));
-    (0..3).for_each(|node| fs::remove_dir_all(network.data_path(node)).unwrap());
+    (0..3).for_each(|node| network.erase(node).unwrap());
     (0..3).for_each(|node| network.start(node).unwrap());
     network.wait_for(0, |status| status.executed_height > Height(1)).await.unwrap();
     network.start(3).unwrap();
@@ -307,7 +307,7 @@ async fn a_lone_follower_proves_whether_a_payment_is_in_the_blocks_that_were_inc
     network.kill(3);
 
     // The validators lose everything, and make a second chain without that payment.
-    (0..4).for_each(|node| fs::remove_dir_all(network.data_path(node)).unwrap());
+    (0..4).for_each(|node| network.erase(node).unwrap());
     (0..4).for_each(|node| network.start(node).unwrap());
     network.wait_for(0, |status| status.executed_height >= top).await.unwrap();
     (0..4).for_each(|node| network.kill(node));

@@ -15,6 +15,8 @@ pub struct Condition {
     pub waits_for_choice: bool,
     /// It knows of no block, and has no consent to make the first.
     pub waits_to_begin: bool,
+    /// Its `data` lacks a vote that it noted elsewhere, and the others have not gone beyond that.
+    pub has_old_data: bool,
     pub has_lost_votes: bool,
     /// It knows of a finalization, and has committed up to the latest.
     pub has_latest_block: bool,
@@ -36,6 +38,7 @@ pub enum Activity {
     Halted,
     WaitingForChoice,
     WaitingToBegin,
+    OldData,
     /// It has every block, and too few validators can say in which views it may have voted.
     WaitingForWitnesses,
     /// With the step that it is at.
@@ -70,6 +73,7 @@ impl Condition {
             _ if self.is_halted => Activity::Halted,
             _ if self.waits_for_choice => Activity::WaitingForChoice,
             _ if self.waits_to_begin => Activity::WaitingToBegin,
+            _ if self.has_old_data => Activity::OldData,
             SyncStatus::Recovering(_) if lacks_witnesses => Activity::WaitingForWitnesses,
             SyncStatus::Recovering(step) => Activity::Recovering(step.clone()),
             SyncStatus::Diverged(_) => Activity::Diverged,
@@ -99,6 +103,7 @@ mod tests {
             is_halted: false,
             waits_for_choice: false,
             waits_to_begin: false,
+            has_old_data: false,
             has_lost_votes: false,
             has_latest_block: true,
             sync: SyncStatus::Current,
@@ -151,6 +156,7 @@ mod tests {
             (Condition { is_halted: true, waits_for_choice: true, ..recovering() }, Halted),
             (Condition { waits_for_choice: true, ..wiped.clone() }, WaitingForChoice),
             (Condition { waits_to_begin: true, ..wiped.clone() }, WaitingToBegin),
+            (Condition { has_old_data: true, ..wiped.clone() }, OldData),
             (wiped.clone(), WaitingForWitnesses),
             (Condition { has_latest_block: false, ..wiped.clone() }, Recovering("a step".into())),
             (Condition { is_validator: false, ..wiped }, Recovering("a step".into())),

@@ -18,7 +18,7 @@ use commonware_runtime::Handle;
 use commonware_utils::NonZeroDuration;
 use tokio::sync::oneshot;
 use tollway_core::{
-    sync::BLANK_TERMS,
+    sync::{BLANK_TERMS, Signed},
     term::Term,
     voter::{Objection, Proposal},
 };
@@ -29,7 +29,7 @@ use super::{
     voter::view_timeout,
 };
 use crate::{
-    Runtime,
+    Runtime, Watch,
     leaders::elector,
     limits,
     misbehaviour::{Accusation, Recorder},
@@ -52,6 +52,7 @@ pub struct Consensus {
     pub peers: Peers,
     pub freshness: Freshness,
     pub witness: Witness,
+    pub last_vote: Watch<Option<Signed>>,
     pub recorder: Recorder,
     pub oversight: Oversight,
 }
@@ -105,7 +106,8 @@ impl Consensus {
         let certificates = channel(&self.peers, Channel::Certificates, certificates);
         let votes = self.peers.take_inbox(Channel::Votes);
         let votes = filter.screen(host, spec, lanes.view(), votes);
-        let votes = channel(&self.peers, Channel::Votes, votes);
+        let mut votes = channel(&self.peers, Channel::Votes, votes);
+        votes.0.last_vote = Some(self.last_vote.clone());
         let (storage, sent) = (context.child("last_vote"), votes.0.last_sent.clone());
         let (syncs, waits) = (self.freshness.sync.clone(), self.voter.standing.disk_waits.clone());
         host.spawn(

@@ -8,14 +8,17 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients};
 use commonware_runtime::IoBufs;
 use futures::StreamExt;
+use tollway_core::sync::Signed;
 
 use crate::{
     Watch, limits,
     p2p::{Channel, Inbox, Peers, To},
+    sync::Evidence,
 };
 
 pub fn channel(peers: &Peers, channel: Channel, inbox: Inbox) -> (Outgoing, Incoming) {
-    let outgoing = Outgoing { peers: peers.clone(), channel, last_sent: Watch::default() };
+    let (last_sent, last_vote) = (Watch::default(), None);
+    let outgoing = Outgoing { peers: peers.clone(), channel, last_sent, last_vote };
     (outgoing, Incoming { peers: peers.clone(), channel, inbox })
 }
 
@@ -24,6 +27,8 @@ pub struct Outgoing {
     peers: Peers,
     channel: Channel,
     pub last_sent: Watch<Option<Bytes>>,
+    /// On the channel of votes: [`crate::Setup::last_vote`].
+    pub last_vote: Option<Watch<Option<Signed>>>,
 }
 
 pub struct Addressed<'a> {
@@ -52,7 +57,7 @@ impl CheckedSender for Addressed<'_> {
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, _: bool) -> Unreliable<Feedback> {
-        let Outgoing { peers, channel, last_sent } = self.outgoing;
+        let Outgoing { peers, channel, last_sent, last_vote } = self.outgoing;
         let known = |key: &PublicKey| peers.directory().peer(key);
         let to = match self.recipients {
             Recipients::All => To::All,
@@ -60,7 +65,11 @@ impl CheckedSender for Addressed<'_> {
         };
         let bytes = Bytes::from(message.into().coalesce());
         last_sent.set(Some(bytes.clone()));
-        peers.send(to, *channel, bytes);
+        peers.send(to, *channel, bytes.clone());
+        if let Some(last_vote) = last_vote {
+            let sent = Evidence::leading_vote(bytes).map(|vote| vote.signed);
+            last_vote.update(|last| *last = sent.max(*last));
+        }
         Unreliable::new(Feedback::Ok)
     }
 }

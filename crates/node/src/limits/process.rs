@@ -82,3 +82,10 @@ pub const DISK_ROOM_BYTES: u64 = 256 << 20;
 /// One statement writes a line of the log at most this often, after a burst. That is about 20 MB a day.
 pub const LOG_LINE_GAP: Duration = Duration::from_secs(1);
 pub const LOG_BURST_LINES: u32 = 200;
+
+/// The least time between two syncs of the note of the last vote, which share a disk with the votes' own.
+/// A power cut can set the note back by this much.
+pub const PROGRESS_SYNC_PAUSE: Duration = Duration::from_secs(1);
+
+/// A validator that has lost votes usually waits for three blocks. After this long, its operator is told.
+pub const LOSS_REPORTED_AFTER: Duration = Duration::from_secs(10);

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::SystemTime};
 use tokio::sync::mpsc;
 use tollway_core::{
     chain::{Chain, Tip, Update},
-    sync::Join,
+    sync::{Join, Signed},
 };
 use tollway_ledger::{DamagedKey, LiveIds};
 use tollway_protocol::{ChainSpec, Epoch, Hash, Header, Height, Nonce, SecretKey, Survey};
@@ -54,6 +54,8 @@ pub struct Node {
     surveys: Surveys,
     finalized: Finalizations,
     witness: Witness,
+    /// A vote that it had sent before this start, and that its `data` lacked.
+    lost_vote: Option<Signed>,
     may_begin: Watch<bool>,
     join: Watch<Join>,
     is_behind: Watch<bool>,
@@ -117,7 +119,14 @@ impl Node {
 
     /// Whether this is a validator that knows of no block, and has no consent to make the first.
     pub fn waits_to_begin(&self) -> bool {
-        self.validator.is_some() && !self.may_begin.get() && !self.knows_a_block()
+        let has_begun = self.knows_a_block() || self.lost_vote.is_some();
+        self.validator.is_some() && !self.may_begin.get() && !has_begun
+    }
+
+    /// The view of a vote that its `data` lacked at the start, until the others have gone beyond it.
+    pub fn lost_view(&self) -> Option<u64> {
+        let is_fenced = matches!(self.join.get(), Join::Asking | Join::Fenced(_));
+        self.lost_vote.filter(|_| is_fenced).map(|vote| vote.view)
     }
 
     /// Whether the node has seen proof that some block is committed, or its operator has chosen one.

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tollway_core::{
     chain::Chain,
-    sync::{CatchUp, Choice},
+    sync::{CatchUp, Choice, Signed},
 };
 use tollway_ledger::{GenesisKeys, LiveIds};
 use tollway_protocol::{ChainSpec, Height, ValidatorSecret};
@@ -47,6 +47,9 @@ pub struct Setup {
     pub snapshot_interval: u64,
     /// Whether a validator may begin from genesis without [`Node::consent_to_begin`].
     pub may_begin: bool,
+    /// The latest vote that this validator has sent. It starts as what was noted outside `data`, and the
+    /// node raises it with each vote, once the journal has that.
+    pub last_vote: Watch<Option<Signed>>,
     /// The chain that the operators chose, if two have ever met.
     pub choice: Option<Choice>,
 }
@@ -88,7 +91,8 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         let folder = |name| disk::partition(context.child("choice"), name);
         stop_if_abandoned(choice, &host, &spec, &store, &snapshots, folder).await;
     }
-    let journal = Journal::inspect(context.child("inspect"), &host, &spec, me).await;
+    let mut journal = Journal::inspect(context.child("inspect"), &host, &spec, me).await;
+    let lost_vote = journal.compare_with(setup.last_vote.get());
     let folder = disk::partition(context.child("debuts"), Debut::PARTITION);
     let debuts = Debuts::open(&host, &spec, &peers, folder).await;
     if journal.is_marked_unused() {
@@ -161,6 +165,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         surveys: surveys.clone(),
         finalized: finalized.clone(),
         witness: witness.clone(),
+        lost_vote,
         may_begin: Watch::new(setup.may_begin),
         join: Watch::default(),
         is_behind: Watch::default(),
@@ -240,6 +245,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         peers: node.peers.clone(),
         freshness: freshness.clone(),
         witness: witness.clone(),
+        last_vote: setup.last_vote,
         recorder,
         oversight: node.oversight.clone(),
     };

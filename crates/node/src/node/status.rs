@@ -75,6 +75,7 @@ impl Node {
             is_halted: self.is_halted(),
             waits_for_choice: self.waits_for_choice(),
             waits_to_begin: self.waits_to_begin(),
+            has_old_data: self.lost_view().is_some(),
             has_lost_votes: self.witness.has_lost_votes(),
             has_latest_block: view > 0 && chain.ordered_view() >= Some(view),
             sync: chain.status().clone(),
@@ -92,6 +93,11 @@ impl Node {
             Activity::Halted => "halted".into(),
             Activity::WaitingForChoice => "waiting for a quorum to sign the same `choice`".into(),
             Activity::WaitingToBegin => "waiting for `tollway begin`, or to hear of a block".into(),
+            Activity::OldData => {
+                "its data was wiped or put back: waiting for validators that remember the views in \
+                 which it may have voted. If a third or more say this, they wait for their operators"
+                    .into()
+            }
             Activity::WaitingForWitnesses => {
                 "waiting for validators that remember the views in which it may have voted".into()
             }

@@ -13,6 +13,7 @@ pub mod last_state;
 mod logs;
 mod metrics;
 mod os;
+pub mod progress;
 pub mod secret_file;
 mod transport;
 
@@ -34,9 +35,10 @@ pub use begin::{BeginOutcome, consent_to_begin};
 pub use config::{Api, Config, Follower, History, Peer, Retention, TlsFiles};
 pub use folder::{Cluster, ClusterNode, Folder, read_json};
 pub use os::{StopSignals, bind};
+use progress::Progress;
 
 use crate::{
-    Host, Node, Pools, Setup, Workers, limits,
+    Host, Node, Pools, Setup, Watch, Workers, limits,
     p2p::Link,
     reclocked::Reclocked,
     rpc::{Gateway, http, statements::Statements},
@@ -91,6 +93,9 @@ fn run_until_stopped(
     let identity = setup.secret.identity.public();
     data_folder::ensure_not_anothers(&data, identity)?;
     begin::forget(&data)?;
+    // Read under the lock, since a process that is still stopping may write it.
+    let (progress, last_vote) = (Progress::of(dir, &setup.spec, identity), setup.last_vote.clone());
+    last_vote.set(progress.last_vote());
     // The transport binds its own port, and tries only once. So wait here until the port is free.
     drop(os::bind(config.listen, "listen")?);
     let api = os::bind(config.api.listen, "api.listen")?;
@@ -124,6 +129,10 @@ fn run_until_stopped(
             let node = crate::start(context.child("node"), host.clone(), link, setup).await;
             // Only now have the block log and the vote journal been found to be this node's.
             data_folder::claim(&data, identity)?;
+            if node.validator.is_some() {
+                host.spawn("progress", progress.keep(host.clone(), last_vote));
+                host.spawn("lost_votes", progress::report_loss(node.clone()));
+            }
             if node.validator.is_some() && !config.test_network {
                 host.spawn("begin", begin::ask(node.clone(), data.clone()));
             }
@@ -209,6 +218,7 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
         snapshot_interval: (snapshot_interval.as_millis() as u64)
             .div_ceil(spec.epoch_at(Height::GENESIS).rules().block_interval_ms),
         may_begin: config.test_network,
+        last_vote: Watch::default(),
         choice: config.choice,
         spec,
     })

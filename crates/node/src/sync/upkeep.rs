@@ -357,6 +357,7 @@ mod tests {
             first_height: Height(1),
             snapshot_interval: 1,
             may_begin: false,
+            last_vote: Default::default(),
             choice,
         };
         let retention = Retention::new(store.clone(), &setup);

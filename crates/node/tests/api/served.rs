@@ -128,6 +128,7 @@ fn setup(rules: Rules, validators: u16) -> Setup {
         first_height: tollway_protocol::Height(1),
         snapshot_interval: 32,
         may_begin: true,
+        last_vote: Default::default(),
         choice: None,
     }
 }

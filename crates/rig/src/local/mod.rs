@@ -140,9 +140,18 @@ impl LocalNetwork {
         &self.nodes[node].probe
     }
 
-    /// The folder that holds all that the node writes.
+    /// The folder that holds the node's blocks, votes and snapshots.
     pub fn data_path(&self, node: usize) -> PathBuf {
         self.folder.node_path(node).join("data")
+    }
+
+    /// Leaves a stopped node no trace of what it did, as on a new machine that was given its key.
+    pub fn erase(&self, node: usize) -> Result<()> {
+        let progress = self.folder.node_path(node).join(tollway_node::process::progress::FOLDER);
+        if progress.exists() {
+            fs::remove_dir_all(progress)?;
+        }
+        Ok(fs::remove_dir_all(self.data_path(node))?)
     }
 
     /// The file that gathers the node's output, over all its restarts.

@@ -183,6 +183,7 @@ async fn run_node(
         first_height: tollway_protocol::Height(1),
         snapshot_interval: world.plan.snapshot_interval,
         may_begin: true,
+        last_vote: Default::default(),
         choice: None,
     };
     let mut liar = None;

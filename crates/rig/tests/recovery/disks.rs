@@ -87,7 +87,7 @@ async fn forget_while_needed(
 }
 
 /// Copies a running node's data, as a snapshot of its disk would.
-fn back_up(trial: &Trial, node: usize) -> Result<PathBuf> {
+pub fn back_up(trial: &Trial, node: usize) -> Result<PathBuf> {
     let data = trial.network.data_path(node);
     let copy = data.with_file_name("data-copy");
     trial.network.pause(node)?;

@@ -4,6 +4,7 @@
 //! balance that was served was right and fresh, and nobody was seen to vote twice.
 
 mod audit;
+mod backups;
 mod disks;
 mod divergence;
 mod history;

@@ -77,6 +77,30 @@ async fn validators_that_kept_their_blocks_but_lost_their_votes_do_not_begin_aga
     nodes.end()
 }
 
+/// No later disk is left, so the operators give up the later payment.
+#[tokio::test(flavor = "multi_thread")]
+async fn validators_that_know_their_data_is_old_go_on_only_after_a_choice() -> Result<()> {
+    let mut nodes = Nodes::begin("").await?;
+    let copies = nodes.back_up_validators()?;
+    nodes.pay(PAYEE, 1).await?;
+    VALIDATORS.for_each(|node| nodes.network.kill(node));
+    for (node, copy) in VALIDATORS.zip(copies) {
+        fs::remove_dir_all(nodes.network.data_path(node))?;
+        fs::rename(copy, nodes.network.data_path(node))?;
+    }
+    nodes.network.start_all()?;
+    nodes.stay_at(Height(1), 4).await?;
+    let choice = nodes.choice_of_last_block(1, VALIDATORS).await?;
+    for node in VALIDATORS {
+        nodes.network.kill(node);
+        nodes.configure(node, choice)?;
+    }
+    nodes.network.start_all()?;
+    nodes.pay(PAYEE, 1).await?;
+    nodes.has_paid(VALIDATORS, 2).await?;
+    nodes.end()
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_follower_that_meets_a_shorter_chain_keeps_its_own() -> Result<()> {
     let mut nodes = Nodes::begin("--followers 1").await?;
@@ -623,9 +647,10 @@ impl Nodes {
         self.network.probe(node).json("/v1/status").await.unwrap_or_default()
     }
 
+    /// The notes of their votes go too, or they would know of their loss and make no second chain.
     fn wipe(&mut self, nodes: Range<usize>) -> Result<()> {
         nodes.clone().for_each(|node| self.network.kill(node));
-        nodes.into_iter().try_for_each(|node| Ok(fs::remove_dir_all(self.network.data_path(node))?))
+        nodes.into_iter().try_for_each(|node| self.network.erase(node))
     }
 
     fn back_up_validators(&self) -> Result<Vec<PathBuf>> {

@@ -87,6 +87,7 @@ fn retention(store: &Store, first_height: u64) -> Retention {
         first_height: Height(first_height),
         snapshot_interval: 1,
         may_begin: false,
+        last_vote: Default::default(),
         choice: None,
     };
     Retention::new(store.clone(), &setup)

@@ -57,6 +57,8 @@ pub struct Journal {
     pub(super) votes: VoteLog,
     last_vote: Option<Evidence>,
     mark: Option<UnusedKey>,
+    /// A vote that this validator is known to have sent, and that the journal lacks.
+    pub(super) lost_vote: Option<Signed>,
 }
 
 impl Journal {
@@ -128,6 +130,13 @@ impl Journal {
         let mut hashes: Vec<Hash> = open.map(|proposal| proposal.payload.into()).collect();
         hashes.dedup();
         hashes
+    }
+
+    /// Compares the journal with a vote that was noted outside `data`, and returns the vote if it is
+    /// lacking. The fence then goes on as if a peer had shown it.
+    pub fn compare_with(&mut self, sent: Option<Signed>) -> Option<Signed> {
+        self.lost_vote = sent.filter(|&vote| self.votes.lacks(vote));
+        self.lost_vote
     }
 
     /// Whether a mark says that the key has never voted.
@@ -297,7 +306,8 @@ impl Journal {
         }
         let disk = partition(context.child("last_vote"), LAST_VOTE_PARTITION);
         let last_vote = read_small(&*disk, LAST_VOTE_NAME, LAST_VOTE_BYTES_MAX).await?;
-        Ok(Self { artifacts, evidence, votes, last_vote: Evidence::leading_vote(last_vote), mark })
+        let last_vote = Evidence::leading_vote(last_vote);
+        Ok(Self { artifacts, evidence, votes, last_vote, mark, lost_vote: None })
     }
 
     fn has_votes_of_another(&self, me: Option<Participant>) -> bool {

@@ -56,6 +56,9 @@ pub async fn clear(
         votes,
     );
     let mut driver = Driver { fence, host, peers, witness, may_begin };
+    if let Some(signed) = journal.lost_vote {
+        driver.step(FenceEvent::Evidence { signed, is_ours: true });
+    }
     tracing::info!(
         needed = spec.epoch_at(ENGINE_START).quorum() - 1,
         "waiting for other validators before signing"
@@ -64,7 +67,7 @@ pub async fn clear(
         if let Some((floor, is_journal_old)) = driver.collect_reports().await {
             witness.set_floor(floor);
             if is_journal_old {
-                tracing::warn!("the vote journal is old: a peer showed a vote that it lacks");
+                tracing::warn!("the vote journal is old: it lacks a vote that was sent");
                 let shown_view = floor.lowest_view.max(driver.fence.earlier_view());
                 let next_choice = Choice::next_view_after(shown_view);
                 let mark = UnusedKey::above(next_choice, spec, peers.me().index());

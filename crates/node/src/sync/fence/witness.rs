@@ -24,7 +24,8 @@ pub struct Witness {
 impl Witness {
     /// Starts from the journal, so that it can report before the engine runs.
     pub fn new(spec: Arc<ChainSpec>, journal: &Journal) -> Self {
-        let floor = if journal.votes.0.is_empty() { Floor::UNKNOWN } else { Floor::GENESIS };
+        let is_lost = journal.votes.0.is_empty() || journal.lost_vote.is_some();
+        let floor = if is_lost { Floor::UNKNOWN } else { Floor::GENESIS };
         let witness = Self {
             seen: Watch::new(SeenVotes::new(spec.epoch_at(ENGINE_START).validators().len(), floor)),
             spec,

@@ -1,0 +1,184 @@
+//! A validator's last vote, noted outside `data`, so that it notices when `data` is wiped or put back.
+//!
+//! A vote is noted only once it has been sent, and it is sent only once the journal has it on disk. So
+//! after a crash or a power cut the note may be behind the journal, and is never ahead of it. No vote
+//! waits for the note.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind, Write},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use tokio::task::spawn_blocking;
+use tollway_core::{
+    sync::{BLANK_TERMS, Kind, Signed},
+    term::TermLength,
+};
+use tollway_protocol::{ChainSpec, Hash, PublicKey};
+
+use super::durable::{self, NewFile, Readers};
+use crate::{Host, Node, Watch, limits};
+
+/// In a node's folder. It has a file for each key and network, so a copy of it misleads no other node.
+pub const FOLDER: &str = "progress";
+
+const KINDS: [(Kind, &str); 3] =
+    [(Kind::Notarize, "notarize"), (Kind::Nullify, "nullify"), (Kind::Finalize, "finalize")];
+
+#[derive(Clone)]
+pub struct Progress {
+    path: PathBuf,
+}
+
+impl Progress {
+    /// Of the node whose folder is `dir`.
+    pub fn of(dir: &Path, spec: &ChainSpec, identity: PublicKey) -> Self {
+        let [network, key] = [spec.id().0, identity.0].map(|bytes| hex::encode(&bytes[..8]));
+        Self { path: dir.join(FOLDER).join(format!("{network}-{key}")) }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// A file that is damaged or unreadable says nothing. Stopping for it would make one bad sector
+    /// cost a validator.
+    pub fn last_vote(&self) -> Option<Signed> {
+        let flaw = match fs::read(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return None,
+            Err(error) => error.to_string(),
+            Ok(bytes) => match parse(&String::from_utf8_lossy(&bytes)) {
+                Some(vote) => return Some(vote),
+                None => "it is damaged".into(),
+            },
+        };
+        tracing::warn!(
+            file = %self.path.display(),
+            flaw,
+            "cannot read the note of the last vote, so cannot tell whether `data` is an old copy"
+        );
+        None
+    }
+
+    /// Notes each new value of `last_vote`. Only a folder that the node may not write is done without.
+    pub(super) async fn keep(self, host: Host, last_vote: Watch<Option<Signed>>) {
+        let kept = async {
+            let (first, path) = (vote_after(None, &last_vote).await, self.path.clone());
+            let file = Arc::new(on_disk(move || replace(&path, first)).await?);
+            // Apart, so that a slow sync holds up no write: a killed process loses only what is unwritten.
+            let is_dirty = Watch::new(false);
+            let writing = write(&file, first, &last_vote, &is_dirty);
+            tokio::try_join!(writing, sync(&file, &host, &is_dirty))
+        };
+        let Err(error) = kept.await else { return };
+        let file = self.path.display();
+        match error.kind() {
+            ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => tracing::warn!(
+                %file,
+                %error,
+                "cannot note this validator's votes, so it will not notice an old copy of `data`: \
+                 make `progress` in its folder writable, or a link to a folder that is"
+            ),
+            _ => host.fail(format_args!("could not write {file}: {error}")),
+        }
+    }
+}
+
+/// Says in the log that `data` lacks a vote, and again if the others do not go on without this validator.
+pub(super) async fn report_loss(node: Node) {
+    let Some(view) = node.lost_view() else { return };
+    tracing::warn!(view, "`data` was wiped or put back: it lacks a vote that this validator sent");
+    node.host.sleep(limits::LOSS_REPORTED_AFTER).await;
+    if node.lost_view().is_some() {
+        tracing::error!(
+            view,
+            "the others have not gone on without this validator. If a third or more have lost data, the \
+             network waits for its operators: see \"When more than f validators lose their data\" in \
+             docs/operating.md"
+        );
+    }
+}
+
+/// Votes in the blank terms are safe to repeat, and do not show that a chain has begun.
+async fn vote_after(noted: Option<Signed>, last_vote: &Watch<Option<Signed>>) -> Signed {
+    let is_new =
+        |vote: &Signed| vote.view > BLANK_TERMS * TermLength::NODE.0 && Some(*vote) > noted;
+    last_vote.find(|vote| vote.filter(is_new)).await
+}
+
+/// Each run writes a new file, since the old one may be damaged or on a bad sector.
+fn replace(path: &Path, vote: Signed) -> io::Result<File> {
+    durable::create_folder(durable::folder_of(path))?;
+    let mut file = NewFile::begin(path, Readers::Anyone)?;
+    file.write_all(text(vote).as_bytes())?;
+    file.replace()?;
+    File::options().write(true).open(path)
+}
+
+async fn write(
+    file: &Arc<File>,
+    mut noted: Signed,
+    last_vote: &Watch<Option<Signed>>,
+    is_dirty: &Watch<bool>,
+) -> io::Result<()> {
+    loop {
+        noted = vote_after(Some(noted), last_vote).await;
+        let file = file.clone();
+        on_disk(move || file.write_all_at(text(noted).as_bytes(), 0)).await?;
+        is_dirty.set(true);
+    }
+}
+
+async fn sync(file: &Arc<File>, host: &Host, is_dirty: &Watch<bool>) -> io::Result<()> {
+    loop {
+        is_dirty.until(|&is_dirty| is_dirty).await;
+        is_dirty.set(false);
+        let file = file.clone();
+        on_disk(move || file.sync_data()).await?;
+        host.sleep(limits::PROGRESS_SYNC_PAUSE).await;
+    }
+}
+
+async fn on_disk<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    spawn_blocking(work).await.map_err(io::Error::other)?
+}
+
+/// Always of one length, within a sector, since it is written in place.
+fn text(vote: Signed) -> String {
+    let (_, kind) = KINDS.iter().find(|(kind, _)| *kind == vote.kind).expect("all are listed");
+    let line = format!("{:<20} {kind:<8}", vote.view);
+    format!("{line}\n{}\n", Hash::tagged("tollway/progress", &line))
+}
+
+fn parse(found: &str) -> Option<Signed> {
+    let view = found.split_whitespace().next()?.parse().ok()?;
+    let votes = KINDS.map(|(kind, _)| Signed { view, kind, is_certificate: false });
+    votes.into_iter().find(|&vote| text(vote) == found)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_reads_back_and_no_flipped_bit_or_torn_write_makes_it_name_another_vote() {
+        let vote = |view, kind| Signed { view, kind, is_certificate: false };
+        let (old, new) = (vote(9999, Kind::Finalize), vote(u64::MAX, Kind::Nullify));
+        let [before, after] = [old, new].map(|vote| text(vote).into_bytes());
+        let read = |bytes: &[u8]| parse(&String::from_utf8_lossy(bytes));
+        assert_eq!((read(&before), read(&after)), (Some(old), Some(new)));
+        assert_eq!(before.len(), after.len());
+        for bit in 0..8 * before.len() {
+            let mut flipped = before.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(read(&flipped), None, "bit {bit}");
+            let torn = read(&[&after[..bit / 8], &before[bit / 8..]].concat());
+            assert!([None, Some(old), Some(new)].contains(&torn), "byte {}", bit / 8);
+        }
+    }
+}
