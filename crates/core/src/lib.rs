@@ -19,4 +19,4 @@ pub mod voter;
 
 pub use caller::{Caller, Source};
 pub use limit::Limit;
-pub use peer::PeerId;
+pub use peer::{PeerId, Roster};

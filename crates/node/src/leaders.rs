@@ -5,44 +5,40 @@ use std::{num::NonZeroU32, sync::Arc};
 
 use commonware_consensus::{
     simplex::elector::{Config, Elector, RoundRobin},
-    types::{Epoch, Round, TermLength, View, ViewDelta},
+    types::{TermLength, ViewDelta},
 };
 use commonware_cryptography::certificate::Scheme;
 use tollway_core::term::{TERM_VIEWS, Term};
-use tollway_protocol::{ChainSpec, VoteScheme};
+use tollway_protocol::{ChainSpec, ValidatorIndex, VoteScheme};
 
-use crate::{
-    consensus::{ENGINE_START, view_timeout},
-    p2p::{Directory, PeerId},
-};
+use crate::consensus::{ENGINE_START, view_timeout};
 
 #[derive(Clone)]
-pub struct Leaders(Arc<[PeerId]>);
+pub struct Leaders(Arc<[ValidatorIndex]>);
 
 impl Leaders {
     pub fn new(spec: &ChainSpec) -> Self {
-        let participants = spec.epoch_at(ENGINE_START).vote_verifier().participants();
+        let epoch = spec.epoch_at(ENGINE_START);
+        let participants = epoch.vote_verifier().participants();
         let elector = Config::<VoteScheme>::build(elector(spec), participants);
-        let directory = Directory::new(spec, &[]).expect("genesis was checked");
         let leader = |term| {
-            let view = View::new(Term(term).first_view());
-            let participant = elector.elect(Round::new(Epoch::zero(), view), ());
-            directory.peer(&participants[participant.get() as usize]).expect("it is in genesis")
+            let participant = elector.elect(epoch.round(Term(term).first_view()), ());
+            epoch.voter(participant).expect("the elector picks a participant")
         };
         let turns = participants.len() as u64;
         Self((turns..2 * turns).map(leader).collect())
     }
 
-    pub fn of(&self, view: u64) -> PeerId {
+    pub fn of(&self, view: u64) -> ValidatorIndex {
         self.of_term(Term::of(view))
     }
 
-    pub fn of_term(&self, term: Term) -> PeerId {
+    pub fn of_term(&self, term: Term) -> ValidatorIndex {
         self.0[(term.0 % self.0.len() as u64) as usize]
     }
 
     /// The leader of `view`, and then those of the terms that follow.
-    pub fn from(&self, view: u64) -> impl Iterator<Item = PeerId> {
+    pub fn from(&self, view: u64) -> impl Iterator<Item = ValidatorIndex> {
         (Term::of(view).0..).map(|term| self.of_term(Term(term)))
     }
 }

@@ -3,17 +3,21 @@
 use std::{collections::VecDeque, sync::Mutex};
 
 use commonware_codec::{Copying, Decode, DecodeExt, Encode};
-use commonware_consensus::simplex::{self, scheme::bls12381_multisig};
+use commonware_consensus::{
+    simplex::{self, scheme::bls12381_multisig},
+    types::{self, Round, View},
+};
 use commonware_cryptography::{
     bls12381::primitives::{group::G2, variant::MinSig},
-    certificate::Verifier,
+    certificate::{Scheme, Verifier},
     ed25519, sha256,
 };
 use commonware_parallel::Sequential;
-use commonware_utils::ordered::BiMap;
+use commonware_utils::{Participant, ordered::BiMap};
 
 use crate::{
-    Finalization, GenesisError, Hash, ProofError, PublicKey, Rules, Validator, ValidatorSecret,
+    Finalization, GenesisError, Hash, ProofError, PublicKey, Rules, Validator, ValidatorIndex,
+    ValidatorSecret,
 };
 
 /// How the consensus engine signs and checks votes: BLS multisignatures.
@@ -66,10 +70,15 @@ impl Epoch {
         &self.validators
     }
 
-    /// The number of the validator with this identity.
-    pub fn validator_number(&self, identity: &PublicKey) -> Option<u16> {
+    pub fn index_of(&self, identity: &PublicKey) -> Option<ValidatorIndex> {
         let number = self.validators().iter().position(|known| known.identity == *identity)?;
-        Some(number as u16)
+        Some(ValidatorIndex(number as u16))
+    }
+
+    /// The validator that the engine calls `participant`. The engine numbers them by key.
+    pub fn voter(&self, participant: Participant) -> Option<ValidatorIndex> {
+        let key = self.verifier.participants().get(usize::from(participant))?;
+        self.index_of(&PublicKey(key.as_ref().try_into().ok()?))
     }
 
     /// f: how many validators may be faulty at once.
@@ -80,6 +89,12 @@ impl Epoch {
     /// How many validators it takes to commit a block.
     pub fn quorum(&self) -> usize {
         self.validators().len() - self.faults()
+    }
+
+    /// The engine's name for one of this epoch's views. The engine numbers each epoch's views afresh,
+    /// where headers and the rest of a node count on from genesis.
+    pub fn round(&self, view: u64) -> Round {
+        Round::new(types::Epoch::zero(), View::new(view))
     }
 
     pub fn vote_verifier(&self) -> &VoteScheme {

@@ -43,7 +43,7 @@ pub use rules::Rules;
 pub use state::{BalanceProof, Receipt, ReceiptProof, StateSummary};
 pub use transfer::{Payee, SignedTransfer, Transfer, TransferId};
 pub use units::{AccountId, Amount, Height, Position, Timestamp};
-pub use validator::{Validator, ValidatorSecret};
+pub use validator::{Validator, ValidatorIndex, ValidatorSecret};
 pub use verifier::Verifier;
 
 /// Bytes that are not the one encoding of the value they were taken for.

@@ -1,5 +1,7 @@
 //! A validator's keys: those that it publishes, and the secret behind them.
 
+use std::fmt;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{Copying, DecodeExt, Encode};
 use commonware_cryptography::bls12381::primitives::{
@@ -12,6 +14,22 @@ use rand::{SeedableRng, rngs::ChaCha20Rng};
 use serde::{Deserialize, Serialize};
 
 use crate::{Hash, PublicKey, SecretKey};
+
+/// A validator's place among those of one epoch, and so the number of its lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ValidatorIndex(pub u16);
+
+impl ValidatorIndex {
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+impl fmt::Display for ValidatorIndex {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
 
 /// What a validator's operator publishes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -251,11 +251,9 @@ fn check_validators(options: &JoinOptions, spec: &ChainSpec, addresses: &[Addres
     );
     ensure!(addresses.len() == listed.len(), "{ADDRESSES_FILE} is not of these validators");
     for (card, path) in cards.iter().zip(&options.cards) {
-        let number = spec
-            .epoch_at(Height::GENESIS)
-            .validator_number(&card.keys.identity)
-            .expect("it is listed");
-        let address = &addresses[usize::from(number)];
+        let number =
+            spec.epoch_at(Height::GENESIS).index_of(&card.keys.identity).expect("it is listed");
+        let address = &addresses[number.index()];
         ensure!(
             *address == card.address,
             "{ADDRESSES_FILE} has validator {number} at {address}, and {} has it at {}. If it has \

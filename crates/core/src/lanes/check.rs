@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tollway_ledger::{DamagedKey, State};
-use tollway_protocol::{Batch, ChainSpec, LaneTip, PublicKey, SignedBatchHeader};
+use tollway_protocol::{Batch, ChainSpec, LaneTip, PublicKey, SignedBatchHeader, ValidatorIndex};
 
 use super::{LaneBatch, log::Stage};
 use crate::PeerId;
@@ -14,7 +14,7 @@ pub struct Check(pub(super) Vec<Job>);
 
 #[derive(Debug)]
 pub(super) struct Job {
-    pub lane: PeerId,
+    pub lane: ValidatorIndex,
     /// The identity of the validator whose lane it is.
     pub gateway: PublicKey,
     pub tip: LaneTip,
@@ -83,13 +83,13 @@ impl Job {
 
 impl Checked {
     /// The lane of each batch that holds a forgery.
-    pub fn forgers(&self) -> impl Iterator<Item = PeerId> {
+    pub fn forgers(&self) -> impl Iterator<Item = ValidatorIndex> {
         let failed = self.stages.iter().filter(|(_, stage)| matches!(stage, Some(Stage::Failed)));
         failed.map(|(job, _)| job.lane)
     }
 
     /// The batches that passed, each with its lane.
-    pub fn sound(&self) -> impl Iterator<Item = (PeerId, &Arc<Batch>)> {
+    pub fn sound(&self) -> impl Iterator<Item = (ValidatorIndex, &Arc<Batch>)> {
         self.stages.iter().filter_map(|(job, stage)| match stage {
             Some(Stage::Checked(batch)) => Some((job.lane, batch)),
             _ => None,

@@ -9,7 +9,7 @@ use std::{
 };
 
 use super::{Claim, LaneLimits, Load, Salt, limits::CATCH_UP_FACTOR, log::Log, pace::Bucket};
-use crate::PeerId;
+use tollway_protocol::ValidatorIndex;
 
 pub struct Claims {
     /// By validator. This node's own is never set.
@@ -81,7 +81,7 @@ impl Claims {
 
     pub fn record(
         &mut self,
-        from: PeerId,
+        from: ValidatorIndex,
         claim: Claim,
         salt: Salt,
         log: &Log,
@@ -99,7 +99,7 @@ impl Claims {
     }
 
     /// A leader has what its cut names, whether or not its frames have said so yet.
-    pub fn presume(&mut self, leader: PeerId, held: u64) {
+    pub fn presume(&mut self, leader: ValidatorIndex, held: u64) {
         let holding = &mut self.by_validator[leader.index()];
         holding.claimed = holding.claimed.max(held);
     }
@@ -163,17 +163,17 @@ impl Claims {
     }
 
     /// The last batch worth asking for: its `gateway` claims it, or so many `others` that one is honest.
-    pub fn worth_repairing(&self, gateway: PeerId, others: usize) -> u64 {
+    pub fn worth_repairing(&self, gateway: ValidatorIndex, others: usize) -> u64 {
         self.reached_by(others, |holding| holding.claimed).max(self.claimed_by(gateway))
     }
 
-    pub fn claimed_by(&self, validator: PeerId) -> u64 {
+    pub fn claimed_by(&self, validator: ValidatorIndex) -> u64 {
         self.by_validator[validator.index()].claimed
     }
 
     /// The validators that claim the batch with this number.
-    pub fn holders(&self, number: u64) -> impl Iterator<Item = PeerId> {
-        let holdings = (0..).map(PeerId).zip(&self.by_validator);
+    pub fn holders(&self, number: u64) -> impl Iterator<Item = ValidatorIndex> {
+        let holdings = (0..).map(ValidatorIndex).zip(&self.by_validator);
         holdings.filter(move |(_, holding)| holding.claimed >= number).map(|(peer, _)| peer)
     }
 

@@ -38,7 +38,9 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use tollway_ledger::throttle;
-use tollway_protocol::{Batch, Block, ChainSpec, Epoch, ForkProof, Height, LaneTip, Timestamp};
+use tollway_protocol::{
+    Batch, Block, ChainSpec, Epoch, ForkProof, Height, LaneTip, Timestamp, ValidatorIndex,
+};
 
 use self::{
     check::Job,
@@ -59,15 +61,14 @@ pub use self::{
     pace::{Load, Queued},
     writer::{Ended, Writer},
 };
-use crate::{PeerId, term::Term};
+use crate::{PeerId, Roster, term::Term};
 
 pub struct Config {
     pub spec: Arc<ChainSpec>,
-    /// That of the next block. It has one lane for each of its validators.
+    /// Each of its validators has a lane.
     pub epoch: Arc<Epoch>,
     pub me: PeerId,
-    /// Validators and followers.
-    pub nodes: usize,
+    pub roster: Roster,
     /// How many [`Action::Check`]s may be under way at once.
     pub checks_max: usize,
     /// For salts, and for choosing among peers. No peer may be able to guess it.
@@ -94,7 +95,7 @@ pub enum Event {
     Checked(Checked),
     /// Get what this leader's cut names before anything else, in place of any earlier cut.
     Seek {
-        leader: PeerId,
+        leader: ValidatorIndex,
         cut: Arc<Cut>,
         parent: Arc<Block>,
     },
@@ -121,7 +122,7 @@ pub enum Action {
     /// Run it on another thread, and bring back [`Event::Checked`].
     Check(Check),
     /// This validator's lane has forked. Save the proof, and send it to every node.
-    Closed(PeerId, Box<ForkProof>),
+    Closed(ValidatorIndex, Box<ForkProof>),
     /// Another validator has changed its stance.
     StanceChanged,
     /// The peer has sent something that no honest node would.
@@ -133,14 +134,17 @@ pub struct Lanes {
     spec: Arc<ChainSpec>,
     epoch: Arc<Epoch>,
     limits: LaneLimits,
+    roster: Roster,
     me: PeerId,
+    /// `None` on a follower.
+    own_lane: Option<ValidatorIndex>,
     rng: ChaCha8Rng,
     /// By validator.
     lanes: Vec<Lane>,
     /// By node.
     exchanges: Vec<Exchange>,
     /// What each other validator last said of itself.
-    heard: BTreeMap<PeerId, Heard>,
+    heard: BTreeMap<ValidatorIndex, Heard>,
     actions: Vec<Action>,
 
     is_current: bool,
@@ -208,7 +212,7 @@ type News = (Room, Stance, Vec<(LaneTip, u64)>);
 /// A validator to which transfers can be forwarded.
 #[derive(Clone, Copy, Debug)]
 pub struct Offer {
-    pub lane: PeerId,
+    pub lane: ValidatorIndex,
     pub room: Room,
     /// The number of the last batch that this node has of that lane.
     pub end: u64,
@@ -217,7 +221,7 @@ pub struct Offer {
 /// Changing the machine.
 impl Lanes {
     pub fn new(
-        Config { spec, epoch, me, nodes, checks_max, seed }: Config,
+        Config { spec, epoch, me, roster, checks_max, seed }: Config,
         now: SystemTime,
     ) -> Self {
         let limits = LaneLimits::new(epoch.rules(), epoch.validators().len());
@@ -232,10 +236,12 @@ impl Lanes {
         };
         Self {
             lanes: (0..limits.lanes).map(lane).collect(),
-            exchanges: (0..nodes).map(|_| Exchange::new(&limits, now)).collect(),
+            exchanges: (0..roster.nodes()).map(|_| Exchange::new(&limits, now)).collect(),
             spec,
             epoch,
             limits,
+            own_lane: roster.index_of(me),
+            roster,
             me,
             rng: ChaCha8Rng::seed_from_u64(seed),
             heard: BTreeMap::new(),
@@ -277,7 +283,12 @@ impl Lanes {
             Event::Stance(stance) => (self.stance, self.frame_at) = (stance, now),
             Event::Queued(queued) => self.queued = queued,
             Event::Written(batch, checked) => {
-                self.receive(Slot::new(batch.clone(), self.me, now, Stage::Checked(checked)), now);
+                let lane = self.own_lane.expect("only a validator writes a lane");
+                self.receive(
+                    lane,
+                    Slot::new(batch.clone(), self.me, now, Stage::Checked(checked)),
+                    now,
+                );
                 self.send_frame(Some(batch), now);
             }
             Event::Frame(from, frame) if self.is_current => self.on_frame(from, frame, now),
@@ -321,21 +332,22 @@ impl Lanes {
 
     fn on_frame(&mut self, from: PeerId, frame: Frame, now: SystemTime) {
         let Frame { batch, capacity, stance, salt, claims } = frame;
-        if from.index() >= self.lanes.len() || claims.len() != self.lanes.len() {
+        let Some(sender) = self.roster.index_of(from).filter(|_| claims.len() == self.lanes.len())
+        else {
             return self.actions.push(Action::Disconnect(from, "a frame that fits no validator"));
-        }
-        let before = self.heard.insert(from, Heard { capacity, stance, at: now });
+        };
+        let before = self.heard.insert(sender, Heard { capacity, stance, at: now });
         if before.is_none_or(|before| before.stance != stance) {
             self.actions.push(Action::StanceChanged);
         }
-        if let Some(batch) = batch.filter(|_| !self.lanes[from.index()].is_closed_at(self.time)) {
-            self.receive(Slot::new(batch, from, now, Stage::Unchecked), now);
+        if let Some(batch) = batch.filter(|_| !self.lanes[sender.index()].is_closed_at(self.time)) {
+            self.receive(sender, Slot::new(batch, from, now, Stage::Unchecked), now);
         }
         let (mut mismatches, mut is_lacking) = (0, false);
-        for ((id, lane), claim) in (0..).map(PeerId).zip(&mut self.lanes).zip(claims) {
+        for ((id, lane), claim) in (0..).map(ValidatorIndex).zip(&mut self.lanes).zip(claims) {
             let end = lane.log.end().number;
             is_lacking |= claim.held.near(end) > end;
-            if let Err(Mismatch) = lane.claims.record(from, claim, salt, &lane.log)
+            if let Err(Mismatch) = lane.claims.record(sender, claim, salt, &lane.log)
                 && !lane.is_closed_at(self.time)
             {
                 // One of them at random, so that many forks at once are all found.
@@ -351,15 +363,14 @@ impl Lanes {
     }
 
     /// Takes a batch from its own gateway.
-    fn receive(&mut self, slot: Slot, now: SystemTime) {
-        let lane = slot.from;
+    fn receive(&mut self, lane: ValidatorIndex, slot: Slot, now: SystemTime) {
         if let Some(slot) = self.append(lane, slot, now) {
             self.lanes[lane.index()].log.keep_early(slot);
         }
     }
 
     /// Gives the batch back unless it is the lane's next.
-    fn append(&mut self, id: PeerId, slot: Slot, now: SystemTime) -> Option<Slot> {
+    fn append(&mut self, id: ValidatorIndex, slot: Slot, now: SystemTime) -> Option<Slot> {
         // Timers tell no less than a millisecond.
         let delay = (self.frame_pause(now) / CHECK_DELAY_DIVISOR).as_millis() as u64;
         let lane = &mut self.lanes[id.index()];
@@ -375,8 +386,8 @@ impl Lanes {
         None
     }
 
-    fn seek(&mut self, leader: PeerId, cut: &Cut, parent: &Block, now: SystemTime) {
-        self.is_leading = leader == self.me;
+    fn seek(&mut self, leader: ValidatorIndex, cut: &Cut, parent: &Block, now: SystemTime) {
+        self.is_leading = Some(leader) == self.own_lane;
         for (index, (lane, reach)) in self.lanes.iter_mut().zip(&cut.reaches).enumerate() {
             let number = parent.compact().lane(index).number + u64::from(reach.batches);
             let sought = Sought { number, salt: cut.salt, tag: reach.tag };
@@ -400,7 +411,9 @@ impl Lanes {
             while idle_lanes < self.lanes.len() && transfers < CHECK_TOGETHER_TRANSFERS {
                 self.check_turn = (self.check_turn + 1) % self.lanes.len();
                 let Lane { log, claims, sought, .. } = &mut self.lanes[self.check_turn];
-                let is_relayed = |slot: &Slot| slot.from.index() != self.check_turn;
+                let id = ValidatorIndex(self.check_turn as u16);
+                let gateway = self.roster.peer_of(id);
+                let is_relayed = |slot: &Slot| slot.from != gateway;
                 let is_near = |number| {
                     let ahead = log.between(claims.ready(), number - 1);
                     ahead.map(|slot| slot.batch.length()).sum::<u64>() < checked_ahead
@@ -417,7 +430,7 @@ impl Lanes {
                 };
                 (idle_lanes, transfers) = (0, transfers + batch.length());
                 jobs.push(Job {
-                    lane: PeerId(self.check_turn as u16),
+                    lane: id,
                     gateway: self.epoch.validators()[self.check_turn].identity,
                     tip,
                     from,
@@ -520,7 +533,7 @@ impl Lanes {
     pub fn load(&self, now: SystemTime) -> Load {
         let open = self.lanes.iter().filter(|lane| !lane.is_closed_at(self.time));
         let all: u64 = open.map(|lane| lane.log.transfers()).sum();
-        let lane = self.lanes.get(self.me.index());
+        let lane = self.own_lane.map(|own| &self.lanes[own.index()]);
         let own = lane
             .filter(|lane| !lane.is_closed_at(self.time))
             .map_or(0, |lane| lane.log.transfers());
@@ -558,7 +571,7 @@ impl Lanes {
 
     /// What the other validators whose lanes are open have lately offered.
     pub fn offers(&self, now: SystemTime) -> Vec<Offer> {
-        let offer = |(id, Heard { capacity, .. }): (PeerId, Heard)| {
+        let offer = |(id, Heard { capacity, .. }): (ValidatorIndex, Heard)| {
             let lane =
                 Some(&self.lanes[id.index()]).filter(|lane| !lane.is_closed_at(self.time))?;
             Some(Offer { lane: id, room: capacity.room, end: lane.log.end().number })
@@ -568,7 +581,12 @@ impl Lanes {
 
     /// The lane's batches numbered above `after` that even a full block would take now: they are ready,
     /// and begin within the lane's equal part.
-    pub fn ready_batches(&self, lane: PeerId, after: u64, now: SystemTime) -> Vec<Arc<Batch>> {
+    pub fn ready_batches(
+        &self,
+        lane: ValidatorIndex,
+        after: u64,
+        now: SystemTime,
+    ) -> Vec<Arc<Batch>> {
         let Lane { log, claims, .. } = &self.lanes[lane.index()];
         let (part, mut ahead) = (self.load(now).equal_part(), 0);
         let fits = |slot: &&Slot| {
@@ -586,16 +604,16 @@ impl Lanes {
     }
 
     /// The validators whose lanes are closed.
-    pub fn closed(&self) -> impl Iterator<Item = PeerId> {
+    pub fn closed(&self) -> impl Iterator<Item = ValidatorIndex> {
         (0..)
-            .map(PeerId)
+            .map(ValidatorIndex)
             .zip(&self.lanes)
             .filter(|(_, lane)| lane.is_closed_at(self.time))
             .map(|(id, _)| id)
     }
 
     /// How far a validator last said that it had executed.
-    pub fn executed_by(&self, validator: PeerId) -> Option<Height> {
+    pub fn executed_by(&self, validator: ValidatorIndex) -> Option<Height> {
         Some(self.heard.get(&validator)?.capacity.executed)
     }
 
@@ -609,8 +627,8 @@ impl Lanes {
     }
 
     /// When a validator last sent a frame, if it was then voting.
-    pub fn voter_heard_at(&self, validator: PeerId, now: SystemTime) -> Option<SystemTime> {
-        if validator == self.me {
+    pub fn voter_heard_at(&self, validator: ValidatorIndex, now: SystemTime) -> Option<SystemTime> {
+        if Some(validator) == self.own_lane {
             return Some(now);
         }
         self.heard
@@ -637,7 +655,7 @@ impl Lanes {
         Load { budget: load.budget.max(self.own_budget.into()), ..load }
     }
 
-    fn lately_heard(&self, now: SystemTime) -> impl Iterator<Item = (PeerId, Heard)> {
+    fn lately_heard(&self, now: SystemTime) -> impl Iterator<Item = (ValidatorIndex, Heard)> {
         let heard = self.heard.iter().map(|(&validator, &heard)| (validator, heard));
         heard.filter(move |(_, heard)| now < heard.at + FRAME_MEMORY)
     }
@@ -663,6 +681,6 @@ impl Lanes {
     }
 
     fn is_validator(&self) -> bool {
-        self.me.index() < self.lanes.len()
+        self.own_lane.is_some()
     }
 }

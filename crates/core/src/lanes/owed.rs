@@ -6,24 +6,24 @@
 
 use std::time::SystemTime;
 
-use tollway_protocol::CompactBlock;
+use tollway_protocol::{CompactBlock, ValidatorIndex};
 
 use super::{
     Lanes,
     limits::{LAPSES_MAX, OVERFULL_BUDGETS},
 };
-use crate::{PeerId, term::Term};
+use crate::term::Term;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Owed {
     /// When the oldest work became owed.
     pub since: SystemTime,
     /// The lane that it is in. `None` if it is only the next commit, which is owed from the last.
-    pub lane: Option<PeerId>,
+    pub lane: Option<ValidatorIndex>,
     /// The last term with a block that was far over the budget.
     pub overfilled_in: Term,
     /// A lane whose owed batches have expired several times in a row, and the term in which they did.
-    pub passed_over: Option<(PeerId, Term)>,
+    pub passed_over: Option<(ValidatorIndex, Term)>,
 }
 
 /// What the next committed block is judged by.
@@ -52,8 +52,12 @@ impl Expectation {
 impl Lanes {
     pub fn owed(&self) -> Owed {
         let Expectation { committed_at, overfilled_in, term, .. } = self.expectation;
-        let open =
-            || (0..).map(PeerId).zip(&self.lanes).filter(|(_, lane)| !lane.is_closed_at(self.time));
+        let open = || {
+            (0..)
+                .map(ValidatorIndex)
+                .zip(&self.lanes)
+                .filter(|(_, lane)| !lane.is_closed_at(self.time))
+        };
         let oldest = open().filter_map(|(id, lane)| Some((lane.claims.owed_since(&lane.log)?, id)));
         let (since, lane) = match oldest.min().filter(|&(since, _)| since < committed_at) {
             Some((since, lane)) => (since, Some(lane)),

@@ -6,7 +6,9 @@
 use std::time::SystemTime;
 
 use rand::RngExt;
-use tollway_protocol::{ChainSpec, ForkProof, LaneTip, SignedBatchHeader, Timestamp};
+use tollway_protocol::{
+    ChainSpec, ForkProof, LaneTip, SignedBatchHeader, Timestamp, ValidatorIndex,
+};
 
 use super::{
     Action, Lane, LaneBatch, LaneLimits, Lanes, Repair, Salt,
@@ -23,7 +25,7 @@ pub(super) struct Exchange {
     /// When an answer of the peer's was last of no use. Those that failed longest ago are asked first.
     pub failed_at: SystemTime,
     /// A lane of which its tag differed from ours, and when it may next be asked about such a one.
-    pub disputed: Option<PeerId>,
+    pub disputed: Option<ValidatorIndex>,
     dispute_at: SystemTime,
     /// Its share of this node's link.
     share: Bucket,
@@ -32,7 +34,7 @@ pub(super) struct Exchange {
 
 #[derive(Clone, Copy)]
 struct Asked {
-    lane: PeerId,
+    lane: ValidatorIndex,
     /// How much of the lane the peer then claimed.
     claimed: u64,
     at: SystemTime,
@@ -104,7 +106,7 @@ impl Lanes {
         // not take the answers.
         let awaiting = self.lanes.iter().filter(|lane| lane.log.awaits_block()).count();
         let (is_behind, mut is_lacking) = (awaiting > self.epoch.faults(), false);
-        for (gateway, lane) in (0..).map(PeerId).zip(&mut self.lanes) {
+        for (gateway, lane) in (0..).map(ValidatorIndex).zip(&mut self.lanes) {
             let worth = lane.claims.worth_repairing(gateway, self.epoch.faults() + 1);
             lane.overdue = if lane.is_closed_at(self.time) || (is_behind && lane.log.awaits_block())
             {
@@ -114,7 +116,7 @@ impl Lanes {
             };
             is_lacking |= lane.needs().next().is_some();
         }
-        for peer in (0..self.lanes.len() as u16).map(PeerId) {
+        for peer in self.roster.validators() {
             let exchange = &mut self.exchanges[peer.index()];
             if exchange.is_free(now)
                 && now >= exchange.dispute_at
@@ -134,7 +136,7 @@ impl Lanes {
     /// can see to it that they are asked first, and f of them would otherwise cost f ticks.
     pub(super) fn request_missing(&mut self, now: SystemTime) {
         let is_due = |(_, lane): &(_, &Lane)| now >= lane.ask_at && lane.needs().next().is_some();
-        let due = (0..).map(PeerId).zip(&self.lanes).filter(is_due);
+        let due = (0..).map(ValidatorIndex).zip(&self.lanes).filter(is_due);
         let mut due =
             Vec::from_iter(due.map(|(id, lane)| (lane.unfound().is_none(), lane.ask_at, id)));
         due.sort_unstable();
@@ -153,19 +155,21 @@ impl Lanes {
         self.seek_at = unfound.map(|lane| lane.ask_at).filter(|&at| at > now).min();
     }
 
-    fn pick_holder(&mut self, id: PeerId, now: SystemTime) -> Option<PeerId> {
-        let Self { lanes, exchanges, rng, me, .. } = self;
+    fn pick_holder(&mut self, id: ValidatorIndex, now: SystemTime) -> Option<PeerId> {
+        let Self { lanes, exchanges, rng, roster, me, .. } = self;
         let lane = &lanes[id.index()];
         lane.needs().find_map(|number| {
             let is_free = |peer: &PeerId| peer != me && exchanges[peer.index()].is_free(now);
-            let free = lane.claims.holders(number).filter(is_free);
+            let free =
+                lane.claims.holders(number).map(|holder| roster.peer_of(holder)).filter(is_free);
             free.min_by_key(|peer| (exchanges[peer.index()].failed_at, rng.random::<u32>()))
         })
     }
 
-    fn request(&mut self, peer: PeerId, id: PeerId, now: SystemTime) {
+    fn request(&mut self, peer: PeerId, id: ValidatorIndex, now: SystemTime) {
         let (exchange, lane) = (&mut self.exchanges[peer.index()], &self.lanes[id.index()]);
-        let asked = Asked { lane: id, claimed: lane.claims.claimed_by(peer), at: now };
+        let holder = self.roster.index_of(peer).expect("only validators are asked");
+        let asked = Asked { lane: id, claimed: lane.claims.claimed_by(holder), at: now };
         if exchange.asked.replace(asked).is_some() {
             exchange.failed_at = now;
         }
@@ -177,7 +181,7 @@ impl Lanes {
         let lane = match message {
             Repair::Request { lane, after } => return self.serve(from, lane, after, now),
             Repair::Fork(proof) => return self.on_fork(from, *proof),
-            Repair::Batches { lane, .. } | Repair::Headers { lane, .. } => PeerId(lane),
+            Repair::Batches { lane, .. } | Repair::Headers { lane, .. } => ValidatorIndex(lane),
         };
         let asked = self.exchanges[from.index()].asked.take_if(|asked| asked.lane == lane);
         let is_of_use = match (asked, message) {
@@ -250,7 +254,12 @@ impl Lanes {
 
     /// Closes the lane if the headers show a fork, and changes to their version if the cut names it.
     /// Returns whether they did either.
-    fn take_headers(&mut self, id: PeerId, headers: &[SignedBatchHeader], now: SystemTime) -> bool {
+    fn take_headers(
+        &mut self,
+        id: ValidatorIndex,
+        headers: &[SignedBatchHeader],
+        now: SystemTime,
+    ) -> bool {
         let lane = &self.lanes[id.index()];
         if headers.len() as u64 > self.limits.batches_kept {
             return false;
@@ -280,8 +289,8 @@ impl Lanes {
     }
 
     fn on_fork(&mut self, from: PeerId, proof: ForkProof) {
-        let lane = self.epoch.validator_number(&proof.0[0].header.gateway);
-        let known = lane.map(|lane| self.lanes[usize::from(lane)].closed_until).unwrap_or_default();
+        let lane = self.epoch.index_of(&proof.0[0].header.gateway);
+        let known = lane.map(|lane| self.lanes[lane.index()].closed_until).unwrap_or_default();
         if self.closed_until(&proof) <= known.max(self.time) {
             return;
         }
@@ -293,8 +302,8 @@ impl Lanes {
 
     /// `proof` has been verified.
     fn close(&mut self, proof: ForkProof) {
-        let gateway = self.epoch.validator_number(&proof.0[0].header.gateway);
-        let gateway = PeerId(gateway.expect("the proof convicts a validator"));
+        let gateway = self.epoch.index_of(&proof.0[0].header.gateway);
+        let gateway = gateway.expect("the proof convicts a validator");
         let until = self.closed_until(&proof);
         let closed_until = &mut self.lanes[gateway.index()].closed_until;
         *closed_until = until.max(*closed_until);

@@ -6,16 +6,17 @@
 
 use std::collections::VecDeque;
 
-use tollway_protocol::{BatchHeader, CompactBlock, Header, LaneTip, Rules, Timestamp};
+use tollway_protocol::{
+    BatchHeader, CompactBlock, Header, LaneTip, Rules, Timestamp, ValidatorIndex,
+};
 
 use super::{LaneLimits, Load, pace::Bucket};
-use crate::PeerId;
 
 /// `T` is what the gateway remembers of each batch.
 pub struct Writer<T> {
     rules: Rules,
     limits: LaneLimits,
-    lane: PeerId,
+    lane: ValidatorIndex,
     /// Before this start, the gateway saw no block of a later view committed.
     earlier_view: u64,
     /// None of the batches that it signed then was born after this.
@@ -39,7 +40,7 @@ pub struct Ended<T> {
 }
 
 impl<T> Writer<T> {
-    pub fn new(rules: Rules, limits: LaneLimits, lane: PeerId, earlier_view: u64) -> Self {
+    pub fn new(rules: Rules, limits: LaneLimits, lane: ValidatorIndex, earlier_view: u64) -> Self {
         Self {
             rules,
             limits,
@@ -54,7 +55,7 @@ impl<T> Writer<T> {
         }
     }
 
-    pub fn lane(&self) -> PeerId {
+    pub fn lane(&self) -> ValidatorIndex {
         self.lane
     }
 

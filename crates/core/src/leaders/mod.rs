@@ -32,7 +32,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use tollway_protocol::{Height, Rules};
+use tollway_protocol::{Height, Rules, ValidatorIndex};
 
 use self::{
     bound::Bound,
@@ -45,7 +45,6 @@ pub use self::{
     rest::Rest,
 };
 use crate::{
-    PeerId,
     lanes::{Owed, Stance, limits::HEARTBEAT},
     term::Term,
 };
@@ -89,7 +88,7 @@ pub enum Grievance {
     Silent,
     NoCommit,
     /// The oldest work that is overdue is a batch of this lane.
-    Overdue(PeerId),
+    Overdue(ValidatorIndex),
 }
 
 /// A term that ended before its last view.
@@ -239,7 +238,7 @@ impl Watchdog {
 
     /// On very slow disks a batch expires before its deadline, and the one that replaces it has a new clock.
     /// Only then do expiries count, since a lying gateway can arrange them.
-    fn passed_over(&self, facts: &Facts) -> Option<PeerId> {
+    fn passed_over(&self, facts: &Facts) -> Option<ValidatorIndex> {
         let (lane, term) = facts.owed.passed_over?;
         let is_deadline_blind = facts.delays.two_views() >= self.batch_lifetime / 2;
         (is_deadline_blind && term == self.tenure.term).then_some(lane)

@@ -13,7 +13,7 @@ const DELAYS: Delays = Delays {
     quorum_sync: Duration::from_millis(2),
 };
 const BOUND_MS: u64 = ALLOWANCE.as_millis() as u64 + 3 * 20 + 7 * 2;
-const LANE: PeerId = PeerId(7);
+const LANE: ValidatorIndex = ValidatorIndex(7);
 
 fn at(ms: u64) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_secs(1000) + Duration::from_millis(ms)

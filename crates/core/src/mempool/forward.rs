@@ -8,16 +8,13 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use foldhash::{HashMap, HashSet};
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
-use tollway_protocol::{Batch, SignedTransfer, Timestamp};
+use tollway_protocol::{Batch, SignedTransfer, Timestamp, ValidatorIndex};
 
 use super::{
     limits::FORWARD_LOSSES_DECAY_BLOCKS,
     pending::{Key, key_of},
 };
-use crate::{
-    PeerId,
-    lanes::{Load, Offer, Room, limits::FRAME_PAUSE_MAX},
-};
+use crate::lanes::{Load, Offer, Room, limits::FRAME_PAUSE_MAX};
 
 /// What a forwarder may take of a lane that has nothing spare.
 #[derive(Clone, Copy)]
@@ -35,11 +32,11 @@ pub(super) struct Forwarder {
     /// Oldest first.
     handovers: Vec<Handover>,
     /// How many transfers each validator has lately failed to carry.
-    losses: HashMap<PeerId, u64>,
+    losses: HashMap<ValidatorIndex, u64>,
 }
 
 struct Handover {
-    to: PeerId,
+    to: ValidatorIndex,
     /// The last batch of that lane when they were handed over.
     after: u64,
     at: Timestamp,
@@ -137,7 +134,7 @@ impl Forwarder {
     pub fn review(
         &mut self,
         is_overdue: impl Fn(Timestamp) -> bool,
-        ready_batches: impl Fn(PeerId, u64) -> Vec<Arc<Batch>>,
+        ready_batches: impl Fn(ValidatorIndex, u64) -> Vec<Arc<Batch>>,
     ) -> Vec<Key> {
         // A lane that has expired goes back, so the oldest handover need not have the lowest number.
         let mut first_batches = BTreeMap::new();

@@ -37,7 +37,7 @@ use std::{sync::Arc, time::Duration};
 use foldhash::HashMap;
 use tollway_protocol::{
     AccountId, Amount, Batch, Block, Code, Epoch, Height, SignedTransfer, Timestamp, Transfer,
-    TransferId, stream::Row,
+    TransferId, ValidatorIndex, stream::Row,
 };
 
 use self::{
@@ -55,7 +55,7 @@ pub use self::{
     lifetime::BlockTimes,
 };
 use crate::{
-    Caller, PeerId,
+    Caller, Roster,
     chain::Tip,
     lanes::{LaneLimits, Load, Offer, Queued, Writer},
 };
@@ -80,25 +80,27 @@ pub struct Mempool<R> {
     checks: Checks<R>,
     backlog: Backlog<R>,
     outlet: Outlet,
+    roster: Roster,
     /// The last committed block that was followed.
     height: Option<Height>,
 }
 
 impl<R: Clone> Mempool<R> {
     /// Up to `cores` checks run at once. `seed` is for choosing whom to forward to.
-    pub fn new(cores: usize, seed: u64) -> Self {
+    pub fn new(roster: Roster, cores: usize, seed: u64) -> Self {
         Self {
             tip: None,
             checks: Checks::new(cores),
             backlog: Backlog::new(),
             outlet: Outlet::new(seed),
+            roster,
             height: None,
         }
     }
 
     /// Lets a validator write its lane, once all that it may have signed before this start has expired.
     /// It then saw no block committed whose view is after `earlier_view`.
-    pub fn open_lane(&mut self, epoch: &Epoch, me: PeerId, earlier_view: u64) {
+    pub fn open_lane(&mut self, epoch: &Epoch, me: ValidatorIndex, earlier_view: u64) {
         let limits = LaneLimits::new(epoch.rules(), epoch.validators().len());
         let mut lane = Lane::new(Writer::new(*epoch.rules(), limits, me, earlier_view));
         if let Some(tip) = &self.tip {
@@ -118,7 +120,7 @@ impl<R: Clone> Mempool<R> {
         let Submission { caller, handed_at, undecided, verdict, .. } = &mut submission;
         if let Some(peer) = caller.peer() {
             *handed_at = Some(now);
-            if u64::from(peer.0) < load.limits.lanes {
+            if self.roster.index_of(peer).is_some() {
                 *caller = Caller::new(self.outlet.copiers.source_of(peer.0), peer.0);
             }
         }
@@ -226,7 +228,7 @@ impl<R: Clone> Mempool<R> {
         &mut self,
         load: &Load,
         now: Timestamp,
-        ready_batches: impl Fn(PeerId, u64) -> Vec<Arc<Batch>>,
+        ready_batches: impl Fn(ValidatorIndex, u64) -> Vec<Arc<Batch>>,
     ) {
         if let Some(tip) = &self.tip {
             self.outlet.recall(&mut self.backlog, tip, load, now, ready_batches);
@@ -240,7 +242,7 @@ impl<R: Clone> Mempool<R> {
         load: &Load,
         now: Timestamp,
         offers: impl FnOnce() -> Vec<Offer>,
-    ) -> Vec<(PeerId, Vec<SignedTransfer>)> {
+    ) -> Vec<(ValidatorIndex, Vec<SignedTransfer>)> {
         let Some(tip) = &self.tip else { return Vec::new() };
         self.outlet.forward(&mut self.backlog, tip, load, now, offers)
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tollway_protocol::{Batch, Block, SignedTransfer, Timestamp};
+use tollway_protocol::{Batch, Block, SignedTransfer, Timestamp, ValidatorIndex};
 
 use super::{
     backlog::{Backlog, Class},
@@ -15,7 +15,7 @@ use super::{
     review::Reviews,
 };
 use crate::{
-    PeerId, Source,
+    Source,
     chain::Tip,
     lanes::{Load, Offer, Queued},
 };
@@ -122,7 +122,7 @@ impl Outlet {
         load: &Load,
         now: Timestamp,
         offers: impl FnOnce() -> Vec<Offer>,
-    ) -> Vec<(PeerId, Vec<SignedTransfer>)> {
+    ) -> Vec<(ValidatorIndex, Vec<SignedTransfer>)> {
         let kept = self.lane.as_ref().and_then(|lane| lane.room_in_time(load));
         let queue = backlog.queue(Class::Client);
         let mut excess = queue.size().saturating_sub(kept.unwrap_or(0));
@@ -165,7 +165,7 @@ impl Outlet {
         tip: &Tip,
         load: &Load,
         now: Timestamp,
-        ready_batches: impl Fn(PeerId, u64) -> Vec<Arc<Batch>>,
+        ready_batches: impl Fn(ValidatorIndex, u64) -> Vec<Arc<Batch>>,
     ) {
         let Some(overdue) = self.reviews.hold(tip.ordered.time, load, now) else { return };
         backlog.overdue = overdue;

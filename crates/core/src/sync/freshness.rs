@@ -7,10 +7,9 @@
 use std::time::{Duration, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollway_protocol::{Height, Rules};
+use tollway_protocol::{Height, Rules, ValidatorIndex};
 
 use super::limits::{LEASE_ROUNDS_A_PERIOD, LEFT_BEHIND_SYNC_MIN, QUORUM_TIMEOUT};
-use crate::PeerId;
 
 /// A validator's answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -125,7 +124,7 @@ impl Lease {
         self.period / LEASE_ROUNDS_A_PERIOD
     }
 
-    pub fn record(&mut self, validator: PeerId, asked_at: SystemTime, answer: Progress) {
+    pub fn record(&mut self, validator: ValidatorIndex, asked_at: SystemTime, answer: Progress) {
         let latest = &mut self.latest[validator.index()];
         if latest.is_none_or(|(earlier, _)| earlier < asked_at) {
             *latest = Some((asked_at, answer));
@@ -216,7 +215,7 @@ mod tests {
             ("no quorum", [Some(1), Some(900), None, None], None),
         ] {
             let (mut lease, now) = (Lease::new(&Rules::default(), 3, 1), SystemTime::UNIX_EPOCH);
-            for (validator, said) in (0..).map(PeerId).zip(said) {
+            for (validator, said) in (0..).map(ValidatorIndex).zip(said) {
                 let (is_voting, sync_ms) = (said.is_some(), said.unwrap_or(0));
                 lease.record(validator, now, Progress { is_voting, sync_ms, ..VOTER });
             }
@@ -229,7 +228,7 @@ mod tests {
         for usual_ms in [0, 5, 100] {
             let (mut lease, now) = (Lease::new(&Rules::default(), 3, 1), SystemTime::UNIX_EPOCH);
             let said = [(usual_ms, true), (usual_ms, true), (20, false), (600, true)];
-            for (validator, (sync_ms, is_voting)) in (0..).map(PeerId).zip(said) {
+            for (validator, (sync_ms, is_voting)) in (0..).map(ValidatorIndex).zip(said) {
                 lease.record(validator, now, Progress { is_voting, sync_ms, ..VOTER });
             }
             assert_eq!(lease.quorum_sync(now), Some(Duration::from_millis(600)), "{usual_ms} ms");
@@ -241,7 +240,7 @@ mod tests {
         for usual_ms in [2, 150] {
             let (mut lease, now) = (Lease::new(&Rules::default(), 3, 1), SystemTime::UNIX_EPOCH);
             let said = [(1, true), (usual_ms, true), (200, false), (u16::MAX, true)];
-            for (validator, (sync_ms, is_voting)) in (0..).map(PeerId).zip(said) {
+            for (validator, (sync_ms, is_voting)) in (0..).map(ValidatorIndex).zip(said) {
                 lease.record(validator, now, Progress { is_voting, sync_ms, ..VOTER });
             }
             assert_eq!(lease.quorum_sync(now), Some(Duration::from_millis(200)));
@@ -270,7 +269,7 @@ mod tests {
             let mut lease = Lease::new(&Rules { k: 0, ..Rules::default() }, 3, 1);
             for &(validator, ms, height) in heard {
                 let answer = Progress { voted: Height(HIGH), committed: Height(height), ..VOTER };
-                lease.record(PeerId(validator), at(ms), answer);
+                lease.record(ValidatorIndex(validator), at(ms), answer);
             }
             assert_eq!(lease.quorum_height(at(2000)), expected.map(Height), "{case}");
         }
@@ -283,7 +282,7 @@ mod tests {
         let (mut lease, now) = (Lease::new(&Rules::default(), 3, 1), SystemTime::UNIX_EPOCH);
         for (validator, height, proven) in [(0, u64::MAX, 0), (1, 7, 7), (2, 9, 9), (3, 8, 9)] {
             let answer = Progress { committed: Height(height), ..VOTER };
-            lease.record(PeerId(validator), now, answer);
+            lease.record(ValidatorIndex(validator), now, answer);
             assert_eq!(lease.proven_height(now), Height(proven));
         }
     }

@@ -72,7 +72,7 @@ impl Deriver {
             loop {
                 self.host.sleep(limits::PROPOSAL_GRACE).await;
                 let answer = self.peers.ask(
-                    self.leaders.of(view),
+                    self.peers.peer_of(self.leaders.of(view)),
                     Request::Cut(view),
                     limits::PROPOSAL_WAIT,
                 );
@@ -155,7 +155,7 @@ impl Deriver {
         let mut inbox = self.peers.take_inbox(Channel::Cuts);
         while let Some((peer, bytes)) = inbox.next().await {
             if let Ok(cut) = decode::<Cut>(&bytes)
-                && peer == self.leaders.of(cut.view)
+                && self.peers.index_of(peer) == Some(self.leaders.of(cut.view))
             {
                 self.keep(cut);
             }
@@ -248,8 +248,8 @@ mod tests {
             let (sender, messages) = mpsc::unbounded();
             let deriver = start(&bed, bed.peers_sending(Channel::Cuts, messages.boxed())).await;
             let leaders = Leaders::new(&bed.spec);
-            let view = (1..).find(|&view| leaders.of(view) != ME).unwrap();
-            let leader = leaders.of(view);
+            let view = (1..).find(|&view| leaders.of(view).0 != ME.0).unwrap();
+            let leader = PeerId(leaders.of(view).0);
             let stranger = (1..4).map(PeerId).find(|&peer| peer != leader).unwrap();
             let genesis = bed.spec.genesis_header();
             let kept_after = async |peer, salt| {

@@ -9,10 +9,10 @@ use tollway_core::{
     voter::{Ballot, Proposal, may_repeat_in},
 };
 use tollway_ledger::Reserve;
-use tollway_protocol::{Block, Hash, Height};
+use tollway_protocol::{Block, Hash, Height, ValidatorIndex};
 
 use super::{ENGINE_START, Oversight, Voter};
-use crate::{Priority, executor::Executor, limits, p2p::PeerId};
+use crate::{Priority, executor::Executor, limits};
 
 #[derive(Clone)]
 pub struct Proposer {
@@ -20,7 +20,8 @@ pub struct Proposer {
     pub voter: Voter,
     pub executor: Executor,
     pub oversight: Oversight,
-    pub me: PeerId,
+    /// `None` on a follower, which is never asked to propose.
+    pub me: Option<ValidatorIndex>,
 }
 
 impl Proposer {
@@ -105,7 +106,7 @@ impl Proposer {
     /// With k = 0 a block carries its own root, so it is executed before anyone hears of it.
     async fn execute_first(&self, cut: Cut, reserve: Reserve, parent: Arc<Block>) -> Option<Cut> {
         let Voter { host, chain, lanes, deriver, .. } = &self.voter;
-        let named = lanes.named(self.me, Arc::new(cut.clone()), parent.clone()).await.ok()?;
+        let named = lanes.named(self.me?, Arc::new(cut.clone()), parent.clone()).await.ok()?;
         let (deriver, before, block) = (deriver.clone(), reserve.base().clone(), parent.clone());
         let derive = move || deriver.derive(&reserve, &block, cut.time, &named);
         let body = Arc::new(host.compute(Priority::Vote, derive).await.ok()?);

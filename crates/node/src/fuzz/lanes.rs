@@ -9,7 +9,7 @@ use std::{
 };
 
 use tollway_core::{
-    Caller, PeerId,
+    Caller, PeerId, Roster,
     chain::{self, Chain, Tip, ValidBlock},
     lanes::{
         Action, Capacity, ChainTip, Claim, Config, Cut, Event, Frame, LaneBatch, Lanes, Offer,
@@ -20,7 +20,7 @@ use tollway_core::{
 };
 use tollway_protocol::{
     Batch, BatchHeader, ForkProof, Header, Height, LaneTip, SecretKey, SignedBatchHeader,
-    SignedTransfer, Timestamp, ValidatorSecret, encode,
+    SignedTransfer, Timestamp, ValidatorIndex, ValidatorSecret, encode,
 };
 
 use super::{Samples, decode_exactly, fuzz, is_one_in};
@@ -41,6 +41,14 @@ struct Start {
     liars: [LaneBatch; 2],
     rival: LaneBatch,
     honest: LaneBatch,
+}
+
+fn roster() -> Roster {
+    Roster::new((0..4).map(PeerId), 4)
+}
+
+fn lane_of(validator: PeerId) -> ValidatorIndex {
+    roster().index_of(validator).unwrap()
 }
 
 fn identity(validator: PeerId) -> SecretKey {
@@ -108,7 +116,7 @@ impl Start {
                 epoch: self.samples.spec.epoch_at(Height::GENESIS).clone(),
                 spec,
                 me: ME,
-                nodes: 4,
+                roster: roster(),
                 checks_max: 1,
                 seed: 0,
             },
@@ -161,7 +169,7 @@ impl Node<'_> {
                     actions.extend(self.lanes.apply(checked, self.now));
                 }
                 Action::Closed(lane, proof) => {
-                    assert_eq!((lane, proof.verify(spec)), (LIAR, Ok(LIAR.0)));
+                    assert_eq!((lane, proof.verify(spec)), (ValidatorIndex(LIAR.0), Ok(LIAR.0)));
                 }
                 Action::Disconnect(peer, _) => assert_eq!(peer, LIAR),
                 Action::Send(peer, Repair::Request { .. }) => self.asked.push(peer),
@@ -191,7 +199,7 @@ impl Node<'_> {
         let parent = start.tip.block.compact();
         let reaches = lanes.choose(parent, lanes.budget(*now), SALT, *now);
         assert!(reaches.iter().all(|reach| reach.batches == 0), "one liar made a batch ready");
-        assert!(lanes.offers(*now).iter().any(|offer| offer.lane == HONEST));
+        assert!(lanes.offers(*now).iter().any(|offer| offer.lane == lane_of(HONEST)));
         lanes.batches().count() > 2 || lanes.closed().count() > 0
     }
 }
@@ -265,7 +273,7 @@ fn cuts() {
                 Verdict::Wait(Need::Batches(parent)) => {
                     let mut node = start.node();
                     node.apply(Event::Seek {
-                        leader: LIAR,
+                        leader: lane_of(LIAR),
                         cut: cut.clone(),
                         parent: parent.clone(),
                     });
@@ -307,7 +315,7 @@ fn forwarded_transfers() {
         if is_one_in(2, bytes) {
             transfers = transfers.into_iter().map(sign).collect();
         }
-        let mut mempool = Mempool::new(1, 0);
+        let mut mempool = Mempool::new(roster(), 1, 0);
         mempool.update(None, Some(start.tip.clone()), TIME, |_| {});
         for part in transfers.chunks(SIGNATURE_BATCH_MAX) {
             mempool.submit(Submission::new(Caller::forwarder(LIAR), (), 0, part), &load, TIME);
@@ -318,7 +326,7 @@ fn forwarded_transfers() {
         let held =
             transfers.iter().map(|signed| mempool.get(signed.transfer.from, signed.transfer.id));
         assert!(held.flatten().all(|signed| signed == sign(signed)), "a forgery is pending");
-        let offers = || vec![Offer { lane: HONEST, room: Room::Spare(100), end: 0 }];
+        let offers = || vec![Offer { lane: lane_of(HONEST), room: Room::Spare(100), end: 0 }];
         assert_eq!(mempool.forward(&load, TIME, offers), [], "it is forwarded a second time");
         mempool.counts().accepted == 2
     });

@@ -7,7 +7,7 @@ mod fetch;
 use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
 
 use tollway_core::lanes::{self, Action, Check, Config, Cut, Event, Forgery, Named, Repair};
-use tollway_protocol::{Block, ChainSpec, api::Hex, encode};
+use tollway_protocol::{Block, ChainSpec, ValidatorIndex, api::Hex, encode};
 
 pub use self::fetch::Fetcher;
 use crate::{
@@ -15,7 +15,7 @@ use crate::{
     executor::Executor,
     metrics::Metrics,
     misbehaviour::{Accusation, Recorder},
-    p2p::{Channel, PeerId, Peers, To},
+    p2p::{Channel, Peers, To},
     store::Store,
 };
 
@@ -52,9 +52,9 @@ impl Lanes {
     ) -> Self {
         let config = Config {
             spec: spec.clone(),
-            epoch: spec.epoch_at(store.next_height()).clone(),
+            epoch: peers.epoch().clone(),
             me: peers.me(),
-            nodes: peers.directory().keys().len(),
+            roster: peers.roster().clone(),
             checks_max: host.parallelism(),
             seed: host.random(),
         };
@@ -81,8 +81,10 @@ impl Lanes {
     /// Gives the machine an event, and carries out its actions.
     pub fn apply(&self, event: Event) {
         let Shared { peers, store, wake_at, .. } = &*self.0;
-        if let Event::Written(_, batch) = &event {
-            store.stage(peers.me().0, batch);
+        if let Event::Written(_, batch) = &event
+            && let Some(lane) = peers.index_of(peers.me())
+        {
+            store.stage(lane.0, batch);
         }
         let actions = self.update(|machine, now| {
             let actions = machine.apply(event, now);
@@ -107,7 +109,7 @@ impl Lanes {
     /// The batches that `leader`'s cut names, however long it takes to get and check them.
     pub async fn named(
         &self,
-        leader: PeerId,
+        leader: ValidatorIndex,
         cut: Arc<Cut>,
         parent: Arc<Block>,
     ) -> Result<Named, Forgery> {

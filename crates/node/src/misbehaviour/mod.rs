@@ -8,11 +8,11 @@ mod tests;
 
 use commonware_codec::{Copying, Decode, Encode};
 use commonware_consensus::simplex::types::Attributable;
-use commonware_cryptography::certificate::{Scheme, Verifier};
+use commonware_cryptography::certificate::Verifier;
 use commonware_parallel::Sequential;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use tollway_protocol::{ChainSpec, ForkProof, ProofError, PublicKey, api::Hex};
+use tollway_protocol::{ChainSpec, ForkProof, ProofError, api::Hex};
 
 pub(crate) use self::recorder::Recorder;
 use crate::{consensus::ENGINE_START, sync::fence::Activity};
@@ -78,7 +78,7 @@ impl Accusation {
     }
 }
 
-/// The number in genesis of the validator whose votes conflict. The engine numbers them by key.
+/// The number in genesis of the validator whose votes conflict.
 fn voter(spec: &ChainSpec, activity: &Activity) -> Option<u16> {
     let signer = match activity {
         Activity::ConflictingNotarize(votes) => votes.signer(),
@@ -86,7 +86,5 @@ fn voter(spec: &ChainSpec, activity: &Activity) -> Option<u16> {
         Activity::NullifyFinalize(votes) => votes.signer(),
         _ => return None,
     };
-    let key =
-        spec.epoch_at(ENGINE_START).vote_verifier().participants().get(usize::from(signer))?;
-    spec.epoch_at(ENGINE_START).validator_number(&PublicKey(key.as_ref().try_into().ok()?))
+    Some(spec.epoch_at(ENGINE_START).voter(signer)?.0)
 }

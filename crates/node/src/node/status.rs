@@ -8,7 +8,7 @@ use tollway_core::{
     voter::Hindrance,
 };
 use tollway_ledger::State;
-use tollway_protocol::{Height, api};
+use tollway_protocol::{Height, ValidatorIndex, api};
 
 use super::{Node, ordered_height};
 use crate::{limits, metrics::Metrics};
@@ -23,14 +23,14 @@ impl Node {
         let ordered = ordered_height(&chain, &self.store);
         let condition = self.condition(&chain, ordered);
         let now = self.host.now();
-        let describe = |peer| {
+        let describe = |(validator, peer): (ValidatorIndex, _)| {
             let heard = if peer == peers.me() { now } else { peers.last_heard(peer) };
             api::Peer {
-                validator: peer.0,
+                validator: validator.0,
                 silent_ms: (heard.0 > 0).then(|| now.since(heard).as_millis() as u64),
                 executed_height: executed
                     .filter(|_| peer == peers.me())
-                    .or(lanes.read(|machine, _| machine.executed_by(peer))),
+                    .or(lanes.read(|machine, _| machine.executed_by(validator))),
             }
         };
         let gaps = self.retention.gaps().into_iter().take(limits::KEPT_RUNS_MAX);
@@ -62,7 +62,7 @@ impl Node {
             leaders: self.leaders.from(view).take(3).map(|leader| leader.0).collect(),
             leader_bound_ms: report.bound.map(|bound| bound.as_millis() as u64),
             evictions: report.endings.iter().map(describe_ending).collect(),
-            peers: peers.validators().map(describe).collect(),
+            peers: (0..).map(ValidatorIndex).zip(peers.validators()).map(describe).collect(),
         }
     }
 

@@ -12,7 +12,8 @@ use commonware_runtime::Quota;
 use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
 pub use tollway_core::PeerId;
-use tollway_protocol::{ChainSpec, Height, PublicKey};
+use tollway_core::Roster;
+use tollway_protocol::{ChainSpec, Epoch, Height, PublicKey, Validator};
 
 use super::unsent::BoundedOutbox;
 use crate::limits;
@@ -137,6 +138,15 @@ impl Directory {
 
     pub fn peer(&self, key: &ed25519::PublicKey) -> Option<PeerId> {
         self.peers.get(key).copied()
+    }
+
+    /// # Panics
+    /// If one of the epoch's validators is not listed.
+    pub fn roster(&self, epoch: &Epoch) -> Roster {
+        let peer = |validator: &Validator| {
+            self.peer_with_identity(&validator.identity).expect("every validator is listed")
+        };
+        Roster::new(epoch.validators().iter().map(peer), self.keys.len())
     }
 
     pub fn peer_with_identity(&self, identity: &PublicKey) -> Option<PeerId> {

@@ -21,8 +21,8 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
-use tollway_core::lanes::LaneLimits;
-use tollway_protocol::{ChainSpec, Epoch, Height, Timestamp, decode, encode};
+use tollway_core::{Roster, lanes::LaneLimits};
+use tollway_protocol::{ChainSpec, Epoch, Height, Timestamp, ValidatorIndex, decode, encode};
 
 use self::{
     fetch::Conduct,
@@ -44,6 +44,7 @@ struct Shared {
     host: Host,
     me: PeerId,
     epoch: Arc<Epoch>,
+    roster: Roster,
     directory: Directory,
     outbox: Arc<dyn Outbox>,
     inbound: Inbound,
@@ -80,6 +81,7 @@ impl Peers {
         let peers = Self(Arc::new(Shared {
             host: host.clone(),
             me,
+            roster: directory.roster(&epoch),
             epoch,
             directory,
             outbox,
@@ -103,17 +105,30 @@ impl Peers {
     }
 
     /// The epoch whose validators are [`Self::validators`]. Their answers count towards its quorum.
-    pub fn epoch(&self) -> &Epoch {
+    pub fn epoch(&self) -> &Arc<Epoch> {
         &self.0.epoch
     }
 
+    pub fn roster(&self) -> &Roster {
+        &self.0.roster
+    }
+
+    /// `None` for a follower.
+    pub fn index_of(&self, peer: PeerId) -> Option<ValidatorIndex> {
+        self.0.roster.index_of(peer)
+    }
+
+    pub fn peer_of(&self, validator: ValidatorIndex) -> PeerId {
+        self.0.roster.peer_of(validator)
+    }
+
     pub fn is_validator(&self, peer: PeerId) -> bool {
-        peer.index() < self.epoch().validators().len()
+        self.index_of(peer).is_some()
     }
 
     /// Every validator, this node included if it is one.
     pub fn validators(&self) -> impl Iterator<Item = PeerId> + use<> {
-        (0..self.epoch().validators().len() as u16).map(PeerId)
+        self.0.roster.validators()
     }
 
     /// Every other node, followers included.

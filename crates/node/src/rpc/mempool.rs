@@ -193,7 +193,8 @@ impl Task {
         mut requests: mpsc::Receiver<Request>,
     ) -> Option<()> {
         let (node, host) = (&self.node, &self.node.host);
-        let mut mempool = Machine::new(host.parallelism(), host.random());
+        let mut mempool =
+            Machine::new(node.peers.roster().clone(), host.parallelism(), host.random());
         let load = || {
             let load = node.lanes.read(Lanes::load);
             lanes::Load { is_closed: load.is_closed || node.forwards_all.get(), ..load }
@@ -213,8 +214,11 @@ impl Task {
                 request = requests.recv() => Input::Request(request?),
                 _ = or_never(pause.map(|pause| host.sleep(pause))) => Input::Timer,
             };
-            if !has_lane && let Some(earlier_view) = node.earlier_view.get() {
-                mempool.open_lane(node.epoch(), node.peers.me(), earlier_view);
+            if !has_lane
+                && let Some(earlier_view) = node.earlier_view.get()
+                && let Some(lane) = node.peers.index_of(node.peers.me())
+            {
+                mempool.open_lane(node.epoch(), lane, earlier_view);
                 has_lane = true;
             }
             let mut decided = Vec::new();
@@ -257,7 +261,11 @@ impl Task {
                 is_batching = true;
             }
             for (to, transfers) in mempool.forward(&load, now, || node.lanes.read(Lanes::offers)) {
-                node.peers.send(To::One(to), Channel::Forwards, encode(&transfers));
+                node.peers.send(
+                    To::One(node.peers.peer_of(to)),
+                    Channel::Forwards,
+                    encode(&transfers),
+                );
             }
             // The queue looks empty while its batch is being signed, and a frame would not wait for it.
             let queued = mempool.queued_for_lane(&load);

@@ -11,7 +11,6 @@ use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::{
     Viewable,
     simplex::types::{self, Proposal},
-    types::{Epoch, Round, View},
 };
 use commonware_cryptography::sha256;
 use commonware_macros::select;
@@ -95,7 +94,8 @@ impl Resumer {
     async fn sign(&self, choice: Choice) {
         let BlockSource { host, spec, store, chain, .. } = &self.source;
         let Some(signer) = &self.signer else { return pending().await };
-        let rules = *spec.epoch_at(choice.height.next()).rules();
+        let epoch = spec.epoch_at(choice.height.next());
+        let rules = *epoch.rules();
         let with_base = |chain: &Chain| {
             let chosen = chain.ordered().filter(|header| header.hash() == choice.hash)?;
             let base = chain.state_at(choice.hash, rules.base_height(chosen.height.next()))?;
@@ -108,8 +108,8 @@ impl Resumer {
         let carried = host.compute(Priority::Background, carried).await;
         let carried = carried.expect("an empty block touches no account");
         let block = choice.next_block(spec, &chosen, *carried.summary());
-        let round = Round::new(Epoch::zero(), View::new(choice.view()));
-        let proposal = Proposal::new(round, View::new(chosen.view), block.hash().into());
+        let round = epoch.round(choice.view());
+        let proposal = Proposal::new(round, epoch.round(chosen.view).view(), block.hash().into());
         store.put(block.into()).await;
         self.vote.set(Finalize::sign(signer, proposal));
         tracing::info!(after = %choice.height, "signed the operators' choice of a chain");

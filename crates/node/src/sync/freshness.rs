@@ -13,12 +13,12 @@ use tollway_core::{
         limits::{QUORUM_TIMEOUT, READ_GAP_A_VALIDATOR, UNHEARD_AFTER},
     },
 };
-use tollway_protocol::{ChainSpec, Height};
+use tollway_protocol::{ChainSpec, Height, ValidatorIndex};
 
 use crate::{
     Host, Watch,
     chain::ChainHandle,
-    p2p::{PeerId, Peers, Request, Response},
+    p2p::{Peers, Request, Response},
 };
 
 #[derive(Clone)]
@@ -125,7 +125,7 @@ impl Freshness {
     }
 
     /// What the validators say of their disks. Without a quorum of them, this node goes by its own.
-    pub fn syncs(&self, leader: PeerId) -> Syncs {
+    pub fn syncs(&self, leader: ValidatorIndex) -> Syncs {
         let (now, own) = (self.host.clock(), self.sync.read(Delay::median));
         self.lease.read(|lease| {
             let Some(quorum) = lease.quorum_sync(now) else {
@@ -179,7 +179,8 @@ impl Freshness {
         let mut answers = FuturesUnordered::from_iter(peers.validators().map(ask))
             .filter_map(ready)
             .inspect(|&(peer, answer)| {
-                lease.update(|lease| lease.record(peer, asked_at, answer));
+                let validator = peers.index_of(peer).expect("only validators were asked");
+                lease.update(|lease| lease.record(validator, asked_at, answer));
                 answered += 1;
                 // A round that a pause or a cut held up says nothing of the links.
                 if answered == peers.epoch().quorum() && host.since(asked_at) < period {
@@ -210,7 +211,10 @@ mod tests {
     use futures::future::join_all;
 
     use super::*;
-    use crate::testbed::{ME, Testbed};
+    use crate::{
+        p2p::PeerId,
+        testbed::{ME, Testbed},
+    };
 
     /// A validator's height, and how many milliseconds it takes to name it.
     type Says = Option<(u64, u64)>;

@@ -33,9 +33,8 @@ pub struct Surveys {
 impl Surveys {
     /// This validator's own answer. It has one only while it answers for fresh reads.
     pub fn answer(&self, challenge: Hash) -> Option<SignedHeight> {
-        let (me, voted) = (self.peers.me(), self.freshness.answer()?.voted);
-        let sign = || SignedHeight::sign(&self.spec, me.0, &self.identity, challenge, voted);
-        self.peers.is_validator(me).then(sign)
+        let (me, voted) = (self.peers.index_of(self.peers.me())?, self.freshness.answer()?.voted);
+        Some(SignedHeight::sign(&self.spec, me.0, &self.identity, challenge, voted))
     }
 
     /// `None` if no quorum answers in time.
@@ -99,8 +98,9 @@ impl Surveys {
         }
         let response = self.peers.ask(peer, Request::SignedHeight(challenge), QUORUM_TIMEOUT);
         let Response::SignedHeight(signed) = response.await? else { return None };
-        (signed.validator == peer.0 && signed.verify(&self.spec, challenge).is_ok())
-            .then_some(signed)
+        (signed.validator == self.peers.index_of(peer)?.0
+            && signed.verify(&self.spec, challenge).is_ok())
+        .then_some(signed)
     }
 }
 

@@ -59,7 +59,9 @@ impl Tactic for BadVotes {
         let view = proposal.view().get();
         let is_its_turn = |round: &u64| round % liar.liars() as u64 == liar.rank() as u64;
         let turn = [2 * view, 2 * view + 1].into_iter().find(is_its_turn);
-        let Some(round) = turn.filter(|_| liar.leaders.of(view) == peer) else { return true };
+        let Some(round) = turn.filter(|_| liar.leaders_from(view).next() == Some(peer)) else {
+            return true;
+        };
         if tactic.spoiled.lock().replace(round) == Some(round) {
             return true;
         }

@@ -11,7 +11,7 @@ use std::{
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, family::Family};
 use rayon::prelude::*;
-use tollway_core::{lanes::LaneLimits, term::Term};
+use tollway_core::{Roster, lanes::LaneLimits, term::Term};
 use tollway_node::{
     Host, Leaders, Setup, Watch,
     p2p::{Link, Outbox, PeerId},
@@ -36,7 +36,8 @@ pub struct Liar {
     /// Without this validator.
     pub(super) allies: Vec<PeerId>,
     pub(super) honest: Vec<PeerId>,
-    pub(super) leaders: Leaders,
+    leaders: Leaders,
+    roster: Roster,
     pub(super) identity: SecretKey,
     pub(super) signer: VoteScheme,
     /// The way to the peers that passes no lie.
@@ -91,6 +92,11 @@ impl Lies {
 }
 
 impl Liar {
+    /// The leader of `view`, and then those of the terms that follow.
+    pub(super) fn leaders_from(&self, view: u64) -> impl Iterator<Item = PeerId> {
+        self.leaders.from(view).map(|leader| self.roster.peer_of(leader))
+    }
+
     pub(super) fn epoch(&self) -> &Epoch {
         self.spec.newest_epoch()
     }
@@ -127,6 +133,7 @@ impl Liar {
             allies,
             honest,
             leaders: Leaders::new(&spec),
+            roster: link.directory.roster(spec.newest_epoch()),
             identity: setup.secret.identity.clone(),
             signer: spec
                 .newest_epoch()
@@ -177,7 +184,7 @@ impl Liar {
 
     /// Whether this liar or an ally leads in `term`.
     pub(super) fn has_term(&self, term: Term) -> bool {
-        !self.honest.contains(&self.leaders.of_term(term))
+        !self.honest.contains(&self.roster.peer_of(self.leaders.of_term(term)))
     }
 
     /// The term that the node is in.
@@ -187,7 +194,7 @@ impl Liar {
 
     /// The leader if it is honest, or else the next one that is.
     pub(super) fn honest_leader(&self) -> PeerId {
-        let mut leaders = self.leaders.from(self.view.load(Relaxed));
+        let mut leaders = self.leaders_from(self.view.load(Relaxed));
         leaders.find(|leader| self.honest.contains(leader)).expect("every validator leads")
     }
 

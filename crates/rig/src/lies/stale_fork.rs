@@ -61,7 +61,7 @@ fn send_proof(liar: &Liar, time: Timestamp) {
     // The lane has to stay open for a quorum, so each liar keeps to one of the first leaders.
     let victims = liar.liars().min(STRIKES_MAX as usize);
     let first_view = super::first_term().first_view();
-    let mut leaders = liar.leaders.from(first_view).filter(|it| liar.honest.contains(it));
+    let mut leaders = liar.leaders_from(first_view).filter(|it| liar.honest.contains(it));
     let victim = leaders.nth(liar.rank() % victims).expect("every validator leads");
     let proof = Repair::Fork(Box::new(ForkProof([0, 1].map(sign))));
     liar.wire.send(To::One(victim), Channel::Gaps, encode(&proof).into());

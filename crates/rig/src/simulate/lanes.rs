@@ -52,8 +52,8 @@ impl LaneTraffic {
     pub fn failures(&self, plan: &Plan, spec: &ChainSpec) -> Vec<String> {
         let is_honest = |gateway: &PublicKey| {
             spec.newest_epoch()
-                .validator_number(gateway)
-                .is_some_and(|number| plan.is_honest(PeerId(number)))
+                .index_of(gateway)
+                .is_some_and(|number| plan.is_honest(PeerId(number.0)))
         };
         let mut proofs = self.rivals().into_iter().map(ForkProof);
         let fork = proofs
@@ -62,7 +62,7 @@ impl LaneTraffic {
         let closed = self.closed.iter().find(|gateway| is_honest(gateway)).map(|gateway| {
             format!(
                 "no honest lane is closed: that of {:?} is",
-                spec.newest_epoch().validator_number(gateway)
+                spec.newest_epoch().index_of(gateway)
             )
         });
         fork.into_iter().chain(closed).collect()

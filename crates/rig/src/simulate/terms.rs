@@ -23,7 +23,8 @@ impl Terms {
         let (leaders, last) = (Leaders::new(spec), Term::of(record.view));
         let views = Vec::from_iter(record.history.ledger.iter().map(|block| block.header.view));
         let served = |term: Term| {
-            let (leader, last_view) = (leaders.of_term(term), term.next().first_view() - 1);
+            let (leader, last_view) =
+                (PeerId(leaders.of_term(term).0), term.next().first_view() - 1);
             let has_begun = views.first().is_some_and(|&first| first <= last_view);
             let was_cut_short = has_begun && term < last && !views.contains(&last_view);
             Served { term, leader, is_honest: plan.is_honest(leader), was_cut_short }

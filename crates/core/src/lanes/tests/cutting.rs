@@ -29,7 +29,10 @@ fn a_batch_is_ready_once_this_node_and_a_quorum_hold_it_however_often_one_says_s
     network.send(1, 0, &batches[2..]);
     network.run(50);
     assert_eq!((network.ready(0, 1), network.reaches(100)[1]), (2, 2));
-    assert_eq!(network.peers[0].machine.ready_batches(PeerId(1), 1, network.now()).len(), 1);
+    assert_eq!(
+        network.peers[0].machine.ready_batches(ValidatorIndex(1), 1, network.now()).len(),
+        1
+    );
 }
 
 #[test]
@@ -207,7 +210,7 @@ fn a_liar_can_neither_lower_nor_raise_the_budget_but_a_slow_validator_that_is_ne
         for (from, &budget) in (1..).zip(reported) {
             let capacity = Capacity { budget, ..Capacity::default() };
             let frame = Frame { capacity, ..network.frame(from, None) };
-            network.apply(0, Event::Frame(PeerId(from as u16), frame));
+            network.apply(0, Event::Frame(peer(from), frame));
         }
         assert_eq!(network.peers[0].machine.budget(network.now()), budget, "{case}");
         network.run(FRAME_MEMORY.as_millis() as u64);
@@ -245,8 +248,9 @@ fn a_forwarder_counts_only_the_ready_batches_that_begin_within_the_lanes_equal_p
     (0..3).for_each(|node| network.send(3, node, &batches));
     network.run(300);
     assert_eq!(network.ready(0, 3), 5);
-    let counted =
-        |after| network.peers[0].machine.ready_batches(PeerId(3), after, network.now()).len();
+    let counted = |after| {
+        network.peers[0].machine.ready_batches(ValidatorIndex(3), after, network.now()).len()
+    };
     assert_eq!([0, 2, 3].map(counted), [3, 1, 0]);
 }
 
@@ -302,7 +306,7 @@ fn a_short_batch_is_in_the_next_block_however_small_the_blocks_and_long_the_liar
                     claim.held = ShortNumber::of(end.number);
                     claim.tag = frame.salt.tag(end.hash);
                 }
-                network.apply(0, Event::Frame(PeerId(from as u16), frame));
+                network.apply(0, Event::Frame(peer(from), frame));
             }
             network.run(100);
             let cut = network.choose(0, budget);

@@ -92,7 +92,7 @@ fn a_lane_opens_again_at_a_round_time_that_does_not_depend_on_when_its_proof_cam
             network.node.batch(3, LaneTip::default(), birth, &fares).signed
         }));
         for node in nodes {
-            network.apply(node, Event::Repair(PeerId(3), Repair::Fork(proof.into())));
+            network.apply(node, Event::Repair(peer(3), Repair::Fork(proof.into())));
         }
     }
     assert_eq!(network.closings, [(0, 3), (1, 3)]);
@@ -175,7 +175,7 @@ fn no_false_proof_or_headers_close_an_honest_lane() {
     let rewritten = network.write(1, 1).unwrap();
     for (from, other) in [(2, made_up), (3, rewritten)] {
         let proof = ForkProof([real.signed, other.signed]);
-        network.apply(0, Event::Repair(PeerId(from), Repair::Fork(proof.into())));
+        network.apply(0, Event::Repair(peer(from), Repair::Fork(proof.into())));
     }
     assert_eq!((network.closings, network.disconnects), (vec![], vec![(0, 2), (0, 3)]));
 }

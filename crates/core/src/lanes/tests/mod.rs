@@ -269,9 +269,9 @@ fn a_check_of_one_copy_of_a_batch_says_nothing_of_another_with_the_same_header()
 fn a_frame_from_a_follower_or_with_too_few_claims_gets_its_sender_disconnected() {
     let mut network = Network::new(4, 1);
     let mut frame = network.frame(1, None);
-    network.apply(0, Event::Frame(PeerId(4), frame.clone()));
+    network.apply(0, Event::Frame(peer(4), frame.clone()));
     frame.claims.pop();
-    network.apply(0, Event::Frame(PeerId(1), frame));
+    network.apply(0, Event::Frame(peer(1), frame));
     assert_eq!(network.disconnects, [(0, 4), (0, 1)]);
 }
 

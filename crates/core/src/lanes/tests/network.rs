@@ -11,6 +11,9 @@ pub const LONGEST: usize = 64;
 pub const BATCHES_KEPT: u64 = 40;
 pub const DELAY_MS: u64 = 5;
 
+/// Peers numbered ahead of the validators, so that taking a peer's number for a lane's fails.
+const FOLLOWERS_FIRST: usize = 2;
+
 /// How many blocks may name a batch.
 pub const LIFETIME_BLOCKS: usize = 8;
 
@@ -102,13 +105,15 @@ impl Network {
 
     /// A validator that remembers nothing.
     pub fn start(&mut self, me: usize, earlier_view: u64) -> Peer {
-        let (spec, me, seed) = (self.node.spec.clone(), PeerId(me as u16), self.serial());
-        let writer = Writer::new(spec.genesis().rules, self.limits, me, earlier_view);
+        let (spec, seed) = (self.node.spec.clone(), self.serial());
+        let validators = spec.genesis().validators.len();
+        let writer =
+            Writer::new(spec.genesis().rules, self.limits, ValidatorIndex(me as u16), earlier_view);
         let config = Config {
             epoch: spec.epoch_at(Height::GENESIS).clone(),
-            nodes: spec.genesis().validators.len() + 1,
+            roster: Roster::new((0..validators).map(peer), validators + 1 + FOLLOWERS_FIRST),
             spec,
-            me,
+            me: peer(me),
             checks_max: 1,
             seed,
         };
@@ -201,7 +206,7 @@ impl Network {
     pub fn send(&mut self, lane: usize, to: usize, batches: &[LaneBatch]) {
         for batch in batches {
             let frame = self.frame(lane, Some(batch.clone()));
-            self.apply(to, Event::Frame(PeerId(lane as u16), frame));
+            self.apply(to, Event::Frame(peer(lane), frame));
         }
     }
 
@@ -210,7 +215,7 @@ impl Network {
         self.claims.insert((from, lane), (held, ready));
         for to in 0..self.peers.len() {
             let frame = self.frame(from, None);
-            self.apply(to, Event::Frame(PeerId(from as u16), frame));
+            self.apply(to, Event::Frame(peer(from), frame));
         }
     }
 
@@ -223,8 +228,8 @@ impl Network {
                     self.broadcast(me, Message::Frame(frame));
                 }
                 Action::Send(to, repair) => {
-                    self.repairs.push((me, to.index(), repair.clone()));
-                    self.post(me, to.index(), Message::Repair(repair));
+                    self.repairs.push((me, number(to), repair.clone()));
+                    self.post(me, number(to), Message::Repair(repair));
                 }
                 Action::Check(check) => match &mut self.held_checks {
                     Some(checks) => checks.push(check),
@@ -234,7 +239,7 @@ impl Network {
                     self.closings.push((me, lane.index()));
                     self.broadcast(me, Message::Repair(Repair::Fork(proof)));
                 }
-                Action::Disconnect(peer, _) => self.disconnects.push((me, peer.index())),
+                Action::Disconnect(peer, _) => self.disconnects.push((me, number(peer))),
                 Action::StanceChanged => {}
             }
         }
@@ -274,7 +279,7 @@ impl Network {
     }
 
     fn deliver(&mut self, from: usize, to: usize, message: Message) {
-        let sender = PeerId(from as u16);
+        let sender = peer(from);
         match message {
             Message::Frame(frame) => self.apply(to, Event::Frame(sender, frame)),
             Message::Repair(repair) if to < self.peers.len() => {
@@ -315,7 +320,7 @@ impl Network {
     }
 
     pub fn seek(&mut self, me: usize, leader: usize, cut: &Arc<Cut>) {
-        let (leader, cut) = (PeerId(leader as u16), cut.clone());
+        let (leader, cut) = (ValidatorIndex(leader as u16), cut.clone());
         self.apply(me, Event::Seek { leader, cut, parent: self.top() });
     }
 
@@ -367,6 +372,15 @@ impl Network {
         let requests = sent.filter(|(.., repair)| matches!(repair, Repair::Request { .. }));
         requests.map(|&(_, to, _)| to).collect()
     }
+}
+
+/// What the machines call the node that the tests call `number`.
+pub fn peer(number: usize) -> PeerId {
+    PeerId((FOLLOWERS_FIRST + number) as u16)
+}
+
+fn number(peer: PeerId) -> usize {
+    peer.index() - FOLLOWERS_FIRST
 }
 
 pub fn tip(batch: &LaneBatch) -> LaneTip {

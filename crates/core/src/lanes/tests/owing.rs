@@ -54,7 +54,7 @@ fn a_batch_is_no_longer_owed_once_it_has_expired_or_its_lane_is_closed() {
         assert_eq!(network.owed_lane(), Some(3));
         if closes {
             let proof = ForkProof([batch.signed, rival.signed]);
-            network.apply(0, Event::Repair(PeerId(1), Repair::Fork(proof.into())));
+            network.apply(0, Event::Repair(peer(1), Repair::Fork(proof.into())));
         } else {
             network.pass_blocks(LIFETIME_BLOCKS - 1);
         }
@@ -162,7 +162,7 @@ fn no_liar_can_make_an_honest_leaders_block_look_too_large() {
         for (from, &budget) in (1..).zip(budgets) {
             let mut frame = network.frame(from, None);
             frame.capacity.budget = budget;
-            network.apply(0, Event::Frame(PeerId(from as u16), frame));
+            network.apply(0, Event::Frame(peer(from), frame));
         }
         assert_eq!(network.peers[0].machine.largest_honest_block(network.now()), largest);
     }
@@ -172,7 +172,7 @@ fn no_liar_can_make_an_honest_leaders_block_look_too_large() {
 fn a_stance_reaches_the_others_at_once_and_counts_only_for_its_term_and_while_it_is_repeated() {
     let mut network = Network::new(4, 3);
     let heard = |network: &Network, peer| {
-        network.peers[0].machine.voter_heard_at(PeerId(peer), network.now()).is_some()
+        network.peers[0].machine.voter_heard_at(ValidatorIndex(peer), network.now()).is_some()
     };
     let complaints =
         |network: &Network, term| network.peers[0].machine.complaints(Term(term), network.now());
@@ -199,7 +199,7 @@ fn a_block_of_one_longest_batch_is_not_overfull_however_low_the_floor_and_the_bu
     for from in 1..4 {
         let mut frame = network.frame(from, None);
         frame.capacity.budget = 10;
-        network.apply(0, Event::Frame(PeerId(from as u16), frame));
+        network.apply(0, Event::Frame(peer(from), frame));
     }
     let largest = network.peers[0].machine.largest_honest_block(network.now());
     let cut = network.choose(0, 10);

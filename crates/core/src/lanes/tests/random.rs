@@ -75,17 +75,17 @@ impl Trial {
                     .node
                     .spec
                     .epoch_at(Height::GENESIS)
-                    .validator_number(&batch.signed.header.gateway)
+                    .index_of(&batch.signed.header.gateway)
                     .unwrap();
                 let claimed = LaneTip {
-                    number: network.log(to, lane.into()).end().number + 1,
+                    number: network.log(to, lane.index()).end().number + 1,
                     ..tip(&batch)
                 };
                 let batches = vec![if is_signed { batch } else { unsigned(batch) }];
                 network.lie = Box::new(move |lane, _| {
                     Some((Repair::Batches { lane, batches: batches.clone() }, 1))
                 });
-                network.claim(LIAR, lane.into(), claimed, claimed.number);
+                network.claim(LIAR, lane.index(), claimed, claimed.number);
             }
             Step::Replay(..) => {}
             Step::Lead(leader, seen) => {

@@ -28,7 +28,9 @@ impl Network {
     /// As if each of these had just failed one of the first node's requests.
     fn ask_last(&mut self, peers: Range<usize>) {
         let now = self.now();
-        self.peers[0].machine.exchanges[peers].iter_mut().for_each(|peer| peer.failed_at = now);
+        for number in peers {
+            self.peers[0].machine.exchanges[peer(number).index()].failed_at = now;
+        }
     }
 }
 
@@ -187,7 +189,7 @@ fn an_answer_that_was_not_asked_for_is_ignored() {
     let (sought, other) = (network.batches(1, 1, 1), network.batches(2, 1, 1));
     network.seek(0, 3, &network.cut_to(&[(1, tip(&sought[0]))]));
     for (from, lane, batches) in [(2, 1, sought), (3, 2, other.clone()), (3, 999, other)] {
-        network.apply(0, Event::Repair(PeerId(from), Repair::Batches { lane, batches }));
+        network.apply(0, Event::Repair(peer(from), Repair::Batches { lane, batches }));
     }
     assert_eq!([1, 2].map(|lane| network.log(0, lane).end().number), [0, 0]);
 }
@@ -208,9 +210,9 @@ fn a_greedy_peer_is_served_its_own_share_and_no_more_and_takes_none_of_anothers(
     let batches = network.batches(1, 20, LONGEST);
     network.send(1, 0, &batches);
     network.run(50);
-    let served = |network: &mut Network, peer| {
+    let served = |network: &mut Network, asker| {
         let request = Repair::Request { lane: 1, after: LaneTip::default() };
-        network.apply(0, Event::Repair(PeerId(peer), request));
+        network.apply(0, Event::Repair(peer(asker), request));
         let Some((_, _, Repair::Batches { batches, .. })) = network.repairs.pop() else { panic!() };
         batches.iter().map(LaneBatch::length).sum::<u64>()
     };
@@ -232,7 +234,7 @@ fn only_checked_batches_are_served() {
     network.send(1, 0, &batches);
     for lane in [1, 999] {
         let request = Repair::Request { lane, after: LaneTip::default() };
-        network.apply(0, Event::Repair(PeerId(2), request));
+        network.apply(0, Event::Repair(peer(2), request));
     }
     assert_eq!(network.repairs, [(0, 2, Repair::Batches { lane: 1, batches: Vec::new() })]);
 }
@@ -256,7 +258,9 @@ fn liars_that_are_all_asked_first_and_stall_cost_a_tick_for_each_doubling_of_the
     let last = tip(&network.batches(99, 1, 1)[0]);
     (1..100).for_each(|from| network.claim(from, 99, last, 0));
     let later = network.now() + REPAIR_TICK;
-    network.peers[0].machine.exchanges[..67].iter_mut().for_each(|honest| honest.failed_at = later);
+    network.peers[0].machine.exchanges[..peer(67).index()]
+        .iter_mut()
+        .for_each(|honest| honest.failed_at = later);
     network.seek(0, 1, &network.cut_to(&[(99, last)]));
     let has_asked_honest = |network: &Network| network.asked_by(0).iter().any(|&peer| peer < 67);
     assert_eq!(network.time_until(1000, has_asked_honest), Some(5 * TICK_MS));

@@ -22,7 +22,8 @@ fn a_restarted_gateway_writes_only_a_lifetime_after_the_last_block_that_it_may_h
 #[test]
 fn a_gateway_learns_which_batches_were_cut_and_which_dropped_even_if_it_skips_blocks() {
     let mut network = Network::new(4, 1);
-    let mut writer = Writer::new(network.node.spec.genesis().rules, network.limits, PeerId(1), 0);
+    let mut writer =
+        Writer::new(network.node.spec.genesis().rules, network.limits, ValidatorIndex(1), 0);
     network.blocks.iter().for_each(|block| _ = writer.follow(block.compact()));
     let batches = network.batches(1, 4, 1);
     (1..)

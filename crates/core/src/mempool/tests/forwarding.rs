@@ -1,6 +1,7 @@
 //! What a gateway hands to other validators, and what it does when they fail it.
 
 use super::{network::STEPS_A_BLOCK, *};
+use crate::PeerId;
 
 impl Network {
     /// Offers a gateway ten fares in each step of an interval. Returns the size of the block after it.

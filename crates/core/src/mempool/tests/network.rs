@@ -5,11 +5,11 @@ use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 use foldhash::HashMap;
 use tollway_protocol::{
     AccountId, Amount, Batch, BatchHeader, Block, Code, Hash, Height, Payee, Rules, SignedTransfer,
-    Timestamp, Transfer, stream::Row,
+    Timestamp, Transfer, ValidatorIndex, stream::Row,
 };
 
 use crate::{
-    Caller, PeerId, Source,
+    Caller, PeerId, Roster, Source,
     chain::{
         Update,
         tests::{Node, payment},
@@ -53,7 +53,7 @@ pub struct Network {
     pub burying: Vec<usize>,
     /// From whom and to whom each transfer has been forwarded.
     pub forwarded: Vec<(usize, usize)>,
-    in_transit: Vec<(usize, PeerId, Vec<SignedTransfer>)>,
+    in_transit: Vec<(usize, ValidatorIndex, Vec<SignedTransfer>)>,
     /// How many transfers the lanes have carried, and the rows of which clients have had notice.
     pub spread: usize,
     pub ordered: Vec<Row>,
@@ -75,7 +75,9 @@ impl Network {
         balances[PAYER as usize] = Amount(100);
         let mut network = Self {
             node: Node::among(validators, rules, &balances),
-            gateways: (0..=validators).map(|seed| Mempool::new(2, seed as u64)).collect(),
+            gateways: (0..=validators)
+                .map(|seed| Mempool::new(roster(validators), 2, seed as u64))
+                .collect(),
             limits: LaneLimits::new(&rules, validators),
             now: Timestamp(START.0 * BLOCK_MS),
             budget: 100_000,
@@ -91,7 +93,7 @@ impl Network {
             ordered: Vec::new(),
             released: Vec::new(),
         };
-        for (me, mempool) in (0..validators as u16).map(PeerId).zip(&mut network.gateways) {
+        for (me, mempool) in (0..validators as u16).map(ValidatorIndex).zip(&mut network.gateways) {
             mempool.open_lane(network.node.spec.epoch_at(Height::GENESIS), me, 0);
         }
         network.publish();
@@ -101,10 +103,14 @@ impl Network {
 
     /// Its lane opens again a lifetime later.
     pub fn restart(&mut self, validator: usize) {
-        let mut mempool = Mempool::new(2, 0);
+        let mut mempool = Mempool::new(roster(self.lanes.len()), 2, 0);
         let view = self.node.block(self.node.top()).header().view;
         mempool.update(None, self.gateways[validator].tip.clone(), self.now, |_| {});
-        mempool.open_lane(self.node.spec.epoch_at(Height::GENESIS), PeerId(validator as u16), view);
+        mempool.open_lane(
+            self.node.spec.epoch_at(Height::GENESIS),
+            ValidatorIndex(validator as u16),
+            view,
+        );
         self.gateways[validator] = mempool;
     }
 
@@ -207,7 +213,7 @@ impl Network {
         let offers = Vec::from_iter((0..self.lanes.len()).filter_map(|lane| {
             let queued = self.gateways[lane].queued_for_lane(&loads[lane])?;
             let (room, end) = (loads[lane].offer(queued), self.end(lane));
-            Some(Offer { lane: PeerId(lane as u16), room, end })
+            Some(Offer { lane: ValidatorIndex(lane as u16), room, end })
                 .filter(|_| !self.silent.contains(&lane))
         }));
         for _ in 0..STEP_MS / TICK_MS {
@@ -350,4 +356,9 @@ impl Network {
 
 fn length(run: &[(BatchHeader, Arc<Batch>)]) -> u64 {
     run.iter().map(|(header, _)| u64::from(header.length)).sum()
+}
+
+/// The validators, and then one follower.
+fn roster(validators: usize) -> Roster {
+    Roster::new((0..validators as u16).map(PeerId), validators + 1)
 }

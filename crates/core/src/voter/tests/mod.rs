@@ -6,11 +6,12 @@ use std::time::SystemTime;
 
 use tollway_protocol::{
     AccountId, Amount, Batch, Height, LaneTip, Payee, Rules, Signature, SignedTransfer, Transfer,
+    ValidatorIndex,
 };
 
 use super::*;
 use crate::{
-    PeerId,
+    PeerId, Roster,
     chain::{
         Event,
         tests::{BALANCE, Node, another_root},
@@ -63,7 +64,7 @@ impl Offer {
             epoch: node.spec.epoch_at(Height::GENESIS).clone(),
             spec,
             me: PeerId(1),
-            nodes: 2,
+            roster: Roster::new([PeerId(0)], 2),
             checks_max: 1,
             seed: 0,
         };
@@ -83,7 +84,7 @@ impl Offer {
             };
             lanes::Event::Frame(PeerId(0), frame)
         });
-        let seek = lanes::Event::Seek { leader: PeerId(0), cut, parent };
+        let seek = lanes::Event::Seek { leader: ValidatorIndex(0), cut, parent };
         for event in [lanes::Event::Tip(Some(tip))].into_iter().chain(frames).chain([seek]) {
             let mut actions = lanes.apply(event, now);
             while let Some(action) = actions.pop() {
