@@ -34,10 +34,10 @@ use crate::{
     process::data_files,
 };
 
-/// `F` stands in for the runtime's own storage, unless it is `()`.
+/// `F` stands in for the runtime's own storage or its sockets, unless it is `()`.
 pub struct Reclocked<R, F = ()> {
     runtime: R,
-    files: F,
+    stand_in: F,
     clock: Option<Arc<dyn Fn() -> SystemTime + Send + Sync>>,
     alarm: Option<Alarm>,
     folder: Option<Arc<Path>>,
@@ -102,7 +102,7 @@ impl<R> Reclocked<R> {
     pub fn new(runtime: R, clock: impl Fn() -> SystemTime + Send + Sync + 'static) -> Self {
         Self {
             runtime,
-            files: (),
+            stand_in: (),
             clock: Some(Arc::new(clock)),
             alarm: None,
             folder: None,
@@ -115,13 +115,19 @@ impl<R> Reclocked<R> {
     pub fn in_folder(self, folder: &Path) -> Self {
         Self { folder: Some(folder.into()), ..self }
     }
+
+    /// For the transport, which then listens, dials and looks up names through `sockets`.
+    pub fn with_sockets<S: Network + Resolver>(self, sockets: S) -> Reclocked<R, S> {
+        let Self { runtime, stand_in: (), clock, alarm, folder, label, pace } = self;
+        Reclocked { runtime, stand_in: sockets, clock, alarm, folder, label, pace }
+    }
 }
 
 impl<R: Supervisor> Reclocked<R, FewFiles<R>> {
     /// For the engine and its journal, on the runtime's own clock. `syncs` gets the time of each.
     pub fn with_few_files(runtime: R, syncs: Watch<Delay>, waits: DiskWaits) -> Self {
-        let files = FewFiles::new(runtime.child("files"), syncs, waits);
-        Self { runtime, files, clock: None, alarm: None, folder: None, label: "", pace: None }
+        let stand_in = FewFiles::new(runtime.child("files"), syncs, waits);
+        Self { runtime, stand_in, clock: None, alarm: None, folder: None, label: "", pace: None }
     }
 
     /// In a child context with this `label`, `sleep_until` also returns when `rings` does. In those
@@ -195,7 +201,7 @@ impl<R: Supervisor, F: Clone + Send + Sync + 'static> Supervisor for Reclocked<R
         let alarm = self.alarm.as_ref().filter(|alarm| alarm.slowed.contains(&label));
         Self {
             runtime: self.runtime.child(label),
-            files: self.files.clone(),
+            stand_in: self.stand_in.clone(),
             clock: self.clock.clone(),
             alarm: self.alarm.clone(),
             folder: self.folder.clone(),
@@ -224,9 +230,10 @@ impl<R: Spawner, F: Clone + Send + Sync + 'static> Spawner for Reclocked<R, F> {
         Task: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { runtime, files, clock, alarm, folder, label, pace } = self;
-        runtime
-            .spawn(move |runtime| start(Self { runtime, files, clock, alarm, folder, label, pace }))
+        let Self { runtime, stand_in, clock, alarm, folder, label, pace } = self;
+        runtime.spawn(move |runtime| {
+            start(Self { runtime, stand_in, clock, alarm, folder, label, pace })
+        })
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
@@ -253,21 +260,21 @@ impl<R: Metrics, F: Clone + Send + Sync + 'static> Metrics for Reclocked<R, F> {
     }
 }
 
-impl<R: Network> Network for Reclocked<R> {
-    type Listener = R::Listener;
+impl<R: Send + Sync + 'static, S: Network> Network for Reclocked<R, S> {
+    type Listener = S::Listener;
 
     async fn bind(&self, socket: SocketAddr) -> Result<Self::Listener, Error> {
-        self.runtime.bind(socket).await
+        self.stand_in.bind(socket).await
     }
 
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
-        self.runtime.dial(socket).await
+        self.stand_in.dial(socket).await
     }
 }
 
-impl<R: Resolver> Resolver for Reclocked<R> {
+impl<R: Send + Sync + 'static, S: Resolver> Resolver for Reclocked<R, S> {
     async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
-        self.runtime.resolve(host).await
+        self.stand_in.resolve(host).await
     }
 }
 
@@ -314,15 +321,15 @@ impl<R: Storage + Clock> Storage for Reclocked<R, FewFiles<R>> {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        self.files.open_versioned(partition, name, versions).await
+        self.stand_in.open_versioned(partition, name, versions).await
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.files.remove(partition, name).await
+        self.stand_in.remove(partition, name).await
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        self.files.scan(partition).await
+        self.stand_in.scan(partition).await
     }
 }
 

@@ -149,7 +149,7 @@ fn a_peer_port_that_is_taken_is_reported_with_its_setting() {
     fail(root.path(), NODE, "`listen`");
     drop(taken);
 
-    // The node's own API takes the port after the node has found it free, as any program might.
+    // The node's own API takes the port.
     config.listen.set_ip(Ipv4Addr::LOCALHOST.into());
     config.api.listen = (Ipv4Addr::UNSPECIFIED, config.listen.port()).into();
     config.write(&dir).unwrap();

@@ -13,17 +13,29 @@ pub const FOLLOWERS_MAX: usize = 64;
 /// Messages waiting for one peer's socket, for urgent ones and for the rest.
 pub const PEER_QUEUE_MESSAGES_MAX: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
-/// Those that leave in one write.
-pub const PEER_WRITE_MESSAGES_MAX: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+/// Those that leave in one write. An urgent message cannot pass any of them, and each may be a megabyte.
+pub const PEER_WRITE_MESSAGES_MAX: NonZeroUsize = NonZeroUsize::new(1).unwrap();
+
+/// What the kernel may hold for one peer beyond the bytes in flight. An urgent message waits behind it.
+pub const PEER_SOCKET_UNSENT_BYTES: u32 = 64 << 10;
+
+/// What one read of a peer's socket can take.
+pub const PEER_READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// Handshakes under way at once.
-pub const HANDSHAKES_MAX: NonZeroU32 = NonZeroU32::new(1024).unwrap();
+pub const HANDSHAKES_MAX: u64 = 1024;
 
 /// They take at most one in this many of the files that the process may open. Anyone can begin one.
 pub const HANDSHAKE_FILES_ONE_IN: u64 = 8;
 
 /// Handshakes accepted from one address.
 pub const HANDSHAKES_PER_SECOND: NonZeroU32 = NonZeroU32::new(256).unwrap();
+
+/// What a listener sends during a handshake. It sends more only to a peer that has proved its key.
+pub const HANDSHAKE_REPLIES: u64 = 1;
+
+/// How long a dial waits for a name's first addresses. A later dial uses those that come after that.
+pub const LOOKUP_WAIT: Duration = Duration::from_secs(1);
 
 /// The kernel would wait ever longer between tries. A fresh dial finds a healed link sooner.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -38,7 +50,7 @@ pub const DIAL_SPACING: Duration = Duration::from_millis(10);
 
 pub const PING_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A connection is dead once one message takes this long to arrive or to leave.
+/// A connection is dead once no byte has arrived for this long, or a write has made no progress.
 pub const CONNECTION_SILENCE: Duration = Duration::from_secs(4);
 
 /// How long a peer that broke a rule is kept out. It may be an honest one with a damaged disk.

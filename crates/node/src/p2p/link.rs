@@ -59,8 +59,8 @@ impl Channel {
         Self::Responses,
     ];
 
-    /// Messages from one peer. Far above honest need, since the transport drops what is over.
-    /// It sizes its queues by the burst.
+    /// Messages from one peer. Far above honest need: a sender drops what is over, and a receiver stops
+    /// reading the whole connection until the quota allows more. The transport sizes its queues by the burst.
     pub fn quota(self) -> Quota {
         let (per_second, burst) = match self {
             Self::Votes | Self::Certificates | Self::Repairs | Self::Cuts => (512, 64),

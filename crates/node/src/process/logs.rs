@@ -98,19 +98,15 @@ pub fn exit_on_panic() {
     }));
 }
 
-/// A panic is the engine's only way to report that a vote could not be saved, the transport's that its
-/// port is taken, and the runtime's that it cannot write to the folder. The vote is not sent, so none is a bug.
+/// A panic is the engine's only way to report that a vote could not be saved, and the runtime's that it
+/// cannot write to the folder or sync it. The vote is not sent, so neither is a bug.
 fn failure_of_machine(panic: &PanicHookInfo) -> Option<String> {
     let (file, message) = (panic.location()?.file(), panic.payload_as_str()?);
-    if file.contains("commonware-consensus") && message.contains(" journal: Runtime(")
-        || file.contains("commonware-runtime") && message.contains("storage directory hold")
-    {
-        Some(format!("{message}. Is the disk full or failing?"))
-    } else if file.contains("commonware-p2p") && message.contains("failed to bind listener") {
-        Some("cannot listen for peers. Is the port of `listen` in node.toml in use?".into())
-    } else {
-        None
-    }
+    let is_engines =
+        file.contains("commonware-consensus") && message.contains(" journal: Runtime(");
+    let is_runtimes = file.contains("commonware-runtime")
+        && (message.contains("storage directory hold") || message.contains("sync storage"));
+    (is_engines || is_runtimes).then(|| format!("{message}. Is the disk full or failing?"))
 }
 
 /// Reading a mapped file that was truncated, or that the disk cannot give, raises SIGBUS. That would

@@ -9,12 +9,14 @@ pub(crate) mod data_files;
 pub mod data_folder;
 pub mod durable;
 mod folder;
+mod handshakes;
 pub mod last_state;
 mod logs;
 mod metrics;
 mod os;
 pub mod progress;
 pub mod secret_file;
+mod sockets;
 mod transport;
 
 use std::{
@@ -96,9 +98,8 @@ fn run_until_stopped(
     // Read under the lock, since a process that is still stopping may write it.
     let (progress, last_vote) = (Progress::of(dir, &setup.spec, identity), setup.last_vote.clone());
     last_vote.set(progress.last_vote());
-    // The transport binds its own port, and tries only once. So wait here until the port is free.
-    drop(os::bind(config.listen, "listen")?);
     let api = os::bind(config.api.listen, "api.listen")?;
+    let peers = os::bind(config.listen, "listen")?;
 
     let threads = options.threads.or(config.threads).map(NonZeroUsize::get);
     let threads = threads.unwrap_or_else(|| config.default_threads(identity));
@@ -109,10 +110,7 @@ fn run_until_stopped(
     let runtime = runtime::Config::new()
         .with_storage_directory(&data)
         .with_worker_threads(threads.clamp(2, limits::SOCKET_THREADS_MAX))
-        .with_max_blocking_threads(limits::DISK_THREADS_MAX)
-        .with_tcp_nodelay(Some(true))
-        .with_connect_timeout(limits::CONNECT_TIMEOUT)
-        .with_read_write_timeout(limits::CONNECTION_SILENCE);
+        .with_max_blocking_threads(limits::DISK_THREADS_MAX);
     let clients = clients_runtime(threads)?;
     let resources =
         http::Resources { open_files: os::open_files_max(), memory_bytes: os::memory_bytes_max() };
@@ -123,7 +121,8 @@ fn run_until_stopped(
         let host = Host::with_wall_clock(context.child("host"), workers, SystemTime::now);
         host.collect(metrics::ProcessMetrics { data: data.clone() });
         let serve = async {
-            let link = transport::connect(context.child("transport"), &config, &setup)?;
+            let transport = context.child("transport").with_sockets(sockets::Sockets::new(peers)?);
+            let link = transport::connect(transport, &config, &setup)?;
             let link = wrap_link(link, &host, &setup);
             let network = setup.spec.id();
             let node = crate::start(context.child("node"), host.clone(), link, setup).await;

@@ -20,7 +20,7 @@ use commonware_stream::{
 use commonware_utils::{NZUsize, ordered::Map};
 use tollway_protocol::{ChainSpec, Height, PublicKey, SecretKey};
 
-use super::Config;
+use super::{Config, sockets::Sockets};
 use crate::{
     Setup, limits,
     p2p::{Channel, Directory, Link, bridge},
@@ -28,14 +28,14 @@ use crate::{
 };
 
 /// Handshakes cannot be replayed even without their timestamps, so a wrong clock need not keep a
-/// node from connecting.
-const CLOCK_SKEW_MAX: Duration = Duration::from_hours(24 * 365);
+/// node from connecting. That includes one that read 1970 at the start, since it is never set again.
+const CLOCK_SKEW_MAX: Duration = Duration::from_hours(24 * 365 * 1000);
 
 /// Stands where the transport wants an address that it will not use.
 const NOWHERE: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
 pub fn connect(
-    context: Reclocked<commonware_runtime::tokio::Context>,
+    context: Reclocked<commonware_runtime::tokio::Context, Sockets>,
     config: &Config,
     setup: &Setup,
 ) -> Result<Link> {
@@ -125,21 +125,16 @@ fn settings(
         mailbox_size: limits::PEER_QUEUE_MESSAGES_MAX,
         send_batch_size: limits::PEER_WRITE_MESSAGES_MAX,
         handshake_timeout: limits::HANDSHAKE_TIMEOUT,
-        dial_timeout: limits::CONNECT_TIMEOUT + limits::HANDSHAKE_TIMEOUT,
+        dial_timeout: limits::LOOKUP_WAIT + limits::CONNECT_TIMEOUT + limits::HANDSHAKE_TIMEOUT,
         peer_connection_cooldown: limits::REDIAL_PAUSE,
         dial_frequency: limits::DIAL_SPACING,
-        max_concurrent_handshakes: handshakes_max(),
+        // The transport's own bound is first come, first served. `Sockets` keeps a fair one.
+        max_concurrent_handshakes: NonZeroU32::MAX,
         allowed_handshake_rate_per_ip: handshake_rate,
         allowed_handshake_rate_per_subnet: handshake_rate,
         ping_frequency: limits::PING_INTERVAL,
         block_duration: limits::PEER_BAN,
     }
-}
-
-fn handshakes_max() -> NonZeroU32 {
-    let files = super::os::open_files_max() / limits::HANDSHAKE_FILES_ONE_IN;
-    let files = NonZeroU32::new(files.try_into().unwrap_or(u32::MAX)).unwrap_or(NonZeroU32::MIN);
-    files.min(limits::HANDSHAKES_MAX)
 }
 
 #[cfg(test)]

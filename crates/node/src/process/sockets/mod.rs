@@ -1,0 +1,201 @@
+//! The sockets and name look-ups under the transport, in place of the runtime's own.
+//!
+//! The runtime's time each whole message, so they close a thin link that is working. They also let the
+//! kernel queue megabytes ahead of a vote, and look names up on the threads that write to disk.
+
+use std::{
+    collections::HashSet,
+    io::{self, ErrorKind},
+    net::{IpAddr, Shutdown, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::{Buf, BufMut};
+use commonware_runtime::{Error, IoBufMut, IoBufs};
+use parking_lot::Mutex;
+use socket2::SockRef;
+use tokio::{
+    io::{AsyncReadExt, BufReader},
+    net::{
+        TcpListener, TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
+    time::{sleep, timeout},
+};
+use tollway_names::{LookupError, Names};
+
+use super::handshakes::Handshakes;
+use crate::limits;
+
+#[derive(Clone)]
+pub struct Sockets {
+    listener: Arc<TcpListener>,
+    handshakes_max: usize,
+    silence_max: Duration,
+    names: Names,
+    /// Those that the log has reported.
+    slow_names: Arc<Mutex<HashSet<String>>>,
+}
+
+impl Sockets {
+    /// `listener` is where peers connect.
+    pub fn new(listener: std::net::TcpListener) -> io::Result<Self> {
+        SockRef::from(&listener).listen(limits::ACCEPT_BACKLOG)?;
+        listener.set_nonblocking(true)?;
+        let files = super::os::open_files_max() / limits::HANDSHAKE_FILES_ONE_IN;
+        Ok(Self {
+            listener: Arc::new(TcpListener::from_std(listener)?),
+            handshakes_max: files.clamp(1, limits::HANDSHAKES_MAX) as usize,
+            silence_max: limits::CONNECTION_SILENCE,
+            names: Names::default(),
+            slow_names: Arc::default(),
+        })
+    }
+
+    fn split(&self, socket: TcpStream) -> io::Result<(Sink, Stream)> {
+        socket.set_nodelay(true)?;
+        // A closed connection frees its buffers and its port at once.
+        socket.set_zero_linger()?;
+        #[cfg(target_os = "linux")]
+        SockRef::from(&socket).set_tcp_notsent_lowat(limits::PEER_SOCKET_UNSENT_BYTES)?;
+        let (reader, writer) = socket.into_split();
+        let reader = BufReader::with_capacity(limits::PEER_READ_BUFFER_BYTES, reader);
+        let silence_max = self.silence_max;
+        let sink =
+            Sink { socket: Arc::new(writer), silence_max, sends: 0, is_torn: false, place: None };
+        Ok((sink, Stream { reader, silence_max, is_torn: false }))
+    }
+}
+
+impl commonware_runtime::Network for Sockets {
+    type Listener = Listener;
+
+    /// The port is bound already, so that failing to was an error and not the transport's panic.
+    async fn bind(&self, _: SocketAddr) -> Result<Listener, Error> {
+        Ok(Listener { sockets: self.clone(), handshakes: Handshakes::new(self.handshakes_max) })
+    }
+
+    async fn dial(&self, address: SocketAddr) -> Result<(Sink, Stream), Error> {
+        let socket = timeout(limits::CONNECT_TIMEOUT, TcpStream::connect(address)).await;
+        let socket = socket.map_err(|_| Error::Timeout)?;
+        socket.and_then(|socket| self.split(socket)).map_err(|_| Error::ConnectionFailed)
+    }
+}
+
+impl commonware_runtime::Resolver for Sockets {
+    async fn resolve(&self, name: &str) -> Result<Vec<IpAddr>, Error> {
+        self.names.resolve(name, limits::LOOKUP_WAIT).await.map_err(|error| {
+            if let LookupError::Slow { name } = &error
+                && self.slow_names.lock().insert(name.clone())
+            {
+                tracing::warn!(name, "a peer's name is slow to look up. Is a name server down?");
+            }
+            Error::ResolveFailed(error.to_string())
+        })
+    }
+}
+
+pub struct Listener {
+    sockets: Sockets,
+    handshakes: Handshakes<Arc<OwnedWriteHalf>>,
+}
+
+impl commonware_runtime::Listener for Listener {
+    type Sink = Sink;
+    type Stream = Stream;
+
+    async fn accept(&mut self) -> Result<(SocketAddr, Sink, Stream), Error> {
+        let (socket, address) = match self.sockets.listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "could not accept a peer's connection");
+                sleep(limits::ACCEPT_PAUSE).await;
+                return Err(Error::Closed);
+            }
+        };
+        let address = SocketAddr::new(address.ip().to_canonical(), address.port());
+        let (mut sink, stream) = self.sockets.split(socket).map_err(|_| Error::Closed)?;
+        let place = Arc::new(sink.socket.clone());
+        if let Some(displaced) = self.handshakes.admit(address.ip(), &place) {
+            // It fails only if the other end has closed it already.
+            drop(SockRef::from(OwnedWriteHalf::as_ref(&displaced)).shutdown(Shutdown::Both));
+        }
+        sink.place = Some(place);
+        Ok((address, sink, stream))
+    }
+
+    fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.sockets.listener.local_addr()
+    }
+}
+
+pub struct Sink {
+    socket: Arc<OwnedWriteHalf>,
+    silence_max: Duration,
+    sends: u64,
+    /// Whether a send failed or was cancelled, and so may have left part of a message.
+    is_torn: bool,
+    /// Its place among the [`Handshakes`], until the peer has proved its key.
+    place: Option<Arc<Arc<OwnedWriteHalf>>>,
+}
+
+impl commonware_runtime::Sink for Sink {
+    async fn send(&mut self, bytes: impl Into<IoBufs> + Send) -> Result<(), Error> {
+        if std::mem::replace(&mut self.is_torn, true) {
+            return Err(Error::Closed);
+        }
+        self.sends += 1;
+        if self.sends > limits::HANDSHAKE_REPLIES {
+            self.place = None;
+        }
+        let mut bytes = bytes.into();
+        while bytes.has_remaining() {
+            let writable = timeout(self.silence_max, self.socket.writable()).await;
+            match writable
+                .map_err(|_| Error::Timeout)?
+                .and_then(|()| self.socket.try_write(bytes.chunk()))
+            {
+                Ok(written) => bytes.advance(written),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                Err(_) => return Err(Error::SendFailed),
+            }
+        }
+        self.is_torn = false;
+        Ok(())
+    }
+}
+
+pub struct Stream {
+    reader: BufReader<OwnedReadHalf>,
+    silence_max: Duration,
+    /// Whether a read failed or was cancelled, and so may have taken part of a message.
+    is_torn: bool,
+}
+
+impl commonware_runtime::Stream for Stream {
+    async fn recv(&mut self, length: usize) -> Result<IoBufs, Error> {
+        if std::mem::replace(&mut self.is_torn, true) {
+            return Err(Error::Closed);
+        }
+        let mut bytes = IoBufMut::with_capacity(length);
+        let mut room = (&mut bytes).limit(length);
+        while room.has_remaining_mut() {
+            match timeout(self.silence_max, self.reader.read_buf(&mut room)).await {
+                Ok(Ok(1..)) => {}
+                Ok(Ok(0) | Err(_)) => return Err(Error::RecvFailed),
+                Err(_) => return Err(Error::Timeout),
+            }
+        }
+        self.is_torn = false;
+        Ok(bytes.freeze().into())
+    }
+
+    fn peek(&self, length_max: usize) -> &[u8] {
+        let buffered = self.reader.buffer();
+        &buffered[..buffered.len().min(length_max)]
+    }
+}
+
+#[cfg(test)]
+mod tests;
