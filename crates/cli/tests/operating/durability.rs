@@ -5,12 +5,11 @@ use std::{
     fs,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    process::Command,
 };
 
 use tempfile::tempdir;
 
-use crate::program::{running_network, tollway};
+use crate::program::{preload, running_network, tollway};
 
 fn everything_in(folder: &Path) -> BTreeSet<PathBuf> {
     let mut found = BTreeSet::new();
@@ -53,9 +52,7 @@ fn unsynced(root: &Path, arguments: &str) -> Vec<String> {
 async fn every_command_syncs_what_it_wrote_and_the_folders_that_list_it() {
     let folder = tempdir().unwrap();
     let root = folder.path();
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operating/log_syncs.c");
-    let compile = ["-shared", "-fPIC", "-o", "log_syncs.so", source];
-    assert!(Command::new("cc").current_dir(root).args(compile).status().unwrap().success());
+    preload(root, "log_syncs");
     fs::create_dir(root.join("out")).unwrap();
 
     let mut network = running_network(root, "--snapshot-interval 1h").await;

@@ -18,4 +18,5 @@ mod node;
 mod payments;
 mod program;
 mod released;
+mod surroundings;
 mod traffic;

@@ -86,8 +86,8 @@ async fn a_fork_and_conflicting_votes_raise_alerts_and_leave_proofs_that_need_on
                 if let Ok(proof) = fs::read(network.data_path(node).join(&file))
                     && proof.ends_with(b"}\n")
                     && network.probe(node).metrics().await.is_ok_and(|text| text.contains(metric))
+                    && network.log(node).contains(&file)
                 {
-                    assert!(network.log(node).contains(&file));
                     return Some(proof);
                 }
             }

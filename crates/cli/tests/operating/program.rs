@@ -2,7 +2,7 @@
 
 use std::{
     ffi::OsStr,
-    path::Path,
+    path::{Path, PathBuf},
     process::{Command, ExitStatus},
     time::{Duration, Instant},
 };
@@ -65,6 +65,16 @@ pub async fn running_network(root: &Path, init_arguments: &str) -> LocalNetwork 
             .await;
     }
     network
+}
+
+/// Compiles `NAME.c`, which is beside this file, into a library in `root` for `LD_PRELOAD`.
+pub fn preload(root: &Path, name: &str) -> PathBuf {
+    let source = format!("{}/tests/operating/{name}.c", env!("CARGO_MANIFEST_DIR"));
+    let library = root.join(format!("{name}.so"));
+    let mut compile = Command::new("cc");
+    compile.args(["-shared", "-fPIC", "-o"]).arg(&library).args([&source, "-ldl"]);
+    assert!(compile.status().unwrap().success());
+    library
 }
 
 pub async fn eventually<T>(what: &str, mut find: impl AsyncFnMut() -> Option<T>) -> T {

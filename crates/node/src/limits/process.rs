@@ -101,3 +101,12 @@ pub const PROGRESS_SYNC_PAUSE: Duration = Duration::from_secs(1);
 
 /// A validator that has lost votes usually waits for three blocks. After this long, its operator is told.
 pub const LOSS_REPORTED_AFTER: Duration = Duration::from_secs(10);
+
+/// Lines that wait for standard error to take them. Later ones are dropped.
+pub const LOG_QUEUE_LINES_MAX: usize = 4096;
+
+/// How long a process that is ending waits for standard error.
+pub const LOG_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How often a node looks whether the files that it reloads have changed.
+pub const RELOAD_POLL: Duration = Duration::from_secs(2);

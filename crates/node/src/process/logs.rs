@@ -2,21 +2,24 @@
 
 use std::{
     backtrace::Backtrace,
-    io::{IsTerminal, stderr},
+    io::{self, IsTerminal, stderr},
     panic::PanicHookInfo,
     sync::{Once, OnceLock},
-    time::Instant,
+    thread,
+    time::{Instant, SystemTime},
 };
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use serde_json::json;
 use tracing::{Dispatch, Event, Level, Subscriber, callsite::Identifier};
 use tracing_subscriber::{
     EnvFilter, Layer, fmt::writer::BoxMakeWriter, layer::Context, prelude::*,
 };
 
-use crate::limits::{LOG_BURST_LINES, LOG_LINE_GAP};
+use super::log_queue::LogQueue;
+use crate::limits::{LOG_BURST_LINES, LOG_DRAIN_TIMEOUT, LOG_LINE_GAP, LOG_QUEUE_LINES_MAX};
 
 /// The engine warns of every slow or absent peer, which our own logs and metrics tell better.
 const DEFAULT_FILTER: &str = "error,tollway=info";
@@ -27,13 +30,50 @@ const PANICKED: i32 = 101;
 /// The exit code of a node that cannot go on.
 const FAILED: i32 = 1;
 
+static QUEUE: OnceLock<LogQueue> = OnceLock::new();
+
 /// `TOLLWAY_LOG` chooses what is logged, and `TOLLWAY_LOG_FORMAT` is `text` or `json`.
-pub fn start() {
+///
+/// Returns the count of lines that were dropped.
+pub fn start() -> io::Result<Counter> {
     let filter = EnvFilter::try_from_env("TOLLWAY_LOG").unwrap_or_else(|_| DEFAULT_FILTER.into());
     let has_colours = stderr().is_terminal();
     let format = if is_json() { Format::Json } else { Format::Text { has_colours } };
+    let queue = LogQueue::start(stderr(), LOG_QUEUE_LINES_MAX, notice_of_loss)?;
+    let queue = QUEUE.get_or_init(|| queue);
     // A program that embeds the node may have set up logs of its own, and those stay.
-    drop(subscriber(filter, format, BoxMakeWriter::new(stderr)).try_init());
+    drop(subscriber(filter, format, BoxMakeWriter::new(move || queue)).try_init());
+    Ok(queue.dropped.clone())
+}
+
+/// It is made by hand, since no filter should hide that the log has a gap.
+fn notice_of_loss(lines: u64) -> String {
+    const MESSAGE: &str = "lines were dropped, since standard error did not take them";
+    let time = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
+    if is_json() {
+        let line =
+            json!({ "timestamp": time, "level": "WARN", "message": MESSAGE, "lines": lines });
+        format!("{line}\n")
+    } else {
+        format!("{time}  WARN {MESSAGE} lines={lines}\n")
+    }
+}
+
+/// Gives the last lines a moment to be written, before the process ends.
+pub fn finish() {
+    if let Some(queue) = QUEUE.get() {
+        queue.drain(LOG_DRAIN_TIMEOUT);
+    }
+}
+
+/// The program prints a failure too, and that would wait for ever on a full pipe. A node that neither
+/// runs nor exits is not restarted.
+pub fn exit_soon_with_failure() {
+    // Without the thread, the exit still comes unless the pipe is full.
+    drop(thread::Builder::new().spawn(|| {
+        thread::sleep(LOG_DRAIN_TIMEOUT);
+        std::process::exit(FAILED)
+    }));
 }
 
 enum Format {
@@ -91,9 +131,11 @@ pub fn exit_on_panic() {
     std::panic::set_hook(Box::new(|panic| {
         if let Some(failure) = failure_of_machine(panic) {
             tracing::error!("the node stops: {failure}");
+            finish();
             std::process::exit(FAILED);
         }
         tracing::error!(backtrace = %Backtrace::capture(), "the node stops: {panic}");
+        finish();
         std::process::exit(PANICKED);
     }));
 }
@@ -124,9 +166,12 @@ pub fn exit_on_unreadable_mapping() {
     });
     extern "C" fn stop(_: libc::c_int) {
         let lines = LINES.get().map_or("", String::as_str);
-        // SAFETY: both calls are allowed in a signal handler, and the bytes are static.
+        let mut log = libc::pollfd { fd: libc::STDERR_FILENO, events: libc::POLLOUT, revents: 0 };
+        // SAFETY: all three calls are allowed in a signal handler, and the pointers are valid for them.
         unsafe {
-            libc::write(libc::STDERR_FILENO, lines.as_ptr().cast(), lines.len());
+            if libc::poll(&raw mut log, 1, LOG_DRAIN_TIMEOUT.as_millis() as libc::c_int) == 1 {
+                libc::write(log.fd, lines.as_ptr().cast(), lines.len());
+            }
             libc::_exit(FAILED);
         }
     }

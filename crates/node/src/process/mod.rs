@@ -11,10 +11,12 @@ pub mod durable;
 mod folder;
 mod handshakes;
 pub mod last_state;
+mod log_queue;
 mod logs;
 mod metrics;
 mod os;
 pub mod progress;
+mod reloads;
 pub mod secret_file;
 mod sockets;
 mod transport;
@@ -29,6 +31,7 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use axum::{Extension, Router};
 use commonware_runtime::{Runner, Spawner, Supervisor, tokio as runtime};
+use prometheus_client::metrics::counter::Counter;
 use tokio::task::JoinSet;
 use tollway_protocol::{Height, ValidatorSecret};
 
@@ -39,6 +42,7 @@ pub use folder::{Cluster, ClusterNode, Folder, read_json};
 pub use os::{StopSignals, bind};
 use progress::Progress;
 
+use self::reloads::{Load, Reloads};
 use crate::{
     Host, Node, Pools, Setup, Watch, Workers, limits,
     p2p::Link,
@@ -63,7 +67,8 @@ pub struct Options {
     pub until_stdin_closes: bool,
 }
 
-/// Runs a node until it is told to stop, or cannot go on.
+/// Runs a node until it is told to stop, or cannot go on. After an error the caller has a moment to report
+/// it, and then the process ends.
 ///
 /// All that passes between the node and its peers goes through what `wrap_link` returns, and all
 /// between it and its clients through what `wrap_router` returns.
@@ -72,24 +77,29 @@ pub fn run(
     wrap_link: impl FnOnce(Link, &Host, &Setup) -> Link,
     wrap_router: impl FnOnce(Router, &Node) -> Router,
 ) -> Result<()> {
-    logs::start();
+    let dropped_lines = logs::start()?;
     logs::exit_on_panic();
     logs::exit_on_unreadable_mapping();
-    run_until_stopped(options, wrap_link, wrap_router).inspect_err(logs::failure)
+    let result = run_until_stopped(options, dropped_lines, wrap_link, wrap_router);
+    let result = result.inspect_err(logs::failure);
+    logs::finish();
+    result.inspect_err(|_| logs::exit_soon_with_failure())
 }
 
 fn run_until_stopped(
     options: &Options,
+    dropped_lines: Counter,
     wrap_link: impl FnOnce(Link, &Host, &Setup) -> Link,
     wrap_router: impl FnOnce(Router, &Node) -> Router,
 ) -> Result<()> {
     os::allow_open_files();
+    let mut reloads = Reloads::new()?;
     let dir = &options.dir;
     let config = Config::read(dir)?;
     let setup = load(dir, &config)?;
-    let tls = config.api.tls.as_ref();
-    let tls = tls.map(|it| http::Tls::load(&dir.join(&it.certificate), &dir.join(&it.key)));
-    let tls = tls.transpose().context("cannot use `api.tls`")?;
+    let tls =
+        config.api.tls.as_ref().map(|files| load_tls(dir, files, &mut reloads)).transpose()?;
+    reloads.start()?;
     let data = dir.join("data");
     let _lock = os::lock_folder(&data)?;
     let identity = setup.secret.identity.public();
@@ -119,6 +129,7 @@ fn run_until_stopped(
         let context = Reclocked::new(context, move || wall + start.elapsed()).in_folder(&data);
         let mut signals = StopSignals::listen()?;
         let host = Host::with_wall_clock(context.child("host"), workers, SystemTime::now);
+        host.metric("log_lines_dropped", "Lines that standard error did not take", dropped_lines);
         host.collect(metrics::ProcessMetrics { data: data.clone() });
         let serve = async {
             let transport = context.child("transport").with_sockets(sockets::Sockets::new(peers)?);
@@ -166,6 +177,14 @@ fn run_until_stopped(
     });
     clients.shutdown_background();
     result
+}
+
+fn load_tls(dir: &Path, files: &TlsFiles, reloads: &mut Reloads) -> Result<Watch<http::Tls>> {
+    let (certificate, key) = (dir.join(&files.certificate), dir.join(&files.key));
+    reloads.load("api.tls", vec![certificate.clone(), key.clone()], move |load| match load {
+        Load::First => http::Tls::load(&certificate, &key),
+        Load::Again => http::Tls::load_renewed(&certificate, &key),
+    })
 }
 
 /// Clients have threads of their own, or each vote would wait behind all of their requests.

@@ -60,7 +60,10 @@ fn http2_is_spoken_in_the_clear_and_over_tls() {
         std::fs::write(&key, issued.signing_key.serialize_pem()).unwrap();
 
         let tls = Tls::load(&certificate, &key).unwrap();
-        let address = listen(Server::new(served.gateway.clone(), AMPLE).with_tls(Some(tls)));
+        let address = listen(
+            Server::new(served.gateway.clone(), AMPLE)
+                .with_tls(Some(tollway_node::Watch::new(tls))),
+        );
         let url = format!("https://{address}/v1/status");
         let root = Certificate::from_der(issued.cert.der()).unwrap();
         let secure = reqwest::Client::builder().no_proxy().tls_certs_only([root]).build().unwrap();

@@ -77,6 +77,11 @@ impl Process {
         self.signal(Signal::TERM)
     }
 
+    /// Asks a node to read its certificate again.
+    pub fn hang_up(&self) -> Result<()> {
+        self.signal(Signal::HUP)
+    }
+
     /// How the process ended, if it has.
     pub fn exit(&self) -> Result<Option<ExitStatus>> {
         Ok(self.child.lock().try_wait()?)

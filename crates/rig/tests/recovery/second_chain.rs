@@ -417,7 +417,8 @@ async fn after_a_choice_the_other_chain_is_reported_and_halts_only_the_node_that
     for node in 0..3 {
         let shown = async || nodes.network.probe(node).count(ABANDONED_PROOFS).await;
         nodes.network.until("it is reported", async || shown().await.is_ok_and(|n| n > 0)).await?;
-        ensure!(nodes.network.log(node).contains("proof of the abandoned chain"));
+        let is_logged = async || nodes.network.log(node).contains("proof of the abandoned chain");
+        nodes.network.until("it is logged", is_logged).await?;
     }
     nodes.halts(3).await?;
     nodes.has_paid(0..3, 3).await?;
@@ -841,7 +842,8 @@ impl Nodes {
         self.network.until(&format!("node {node} raises the alarm"), is_alarmed).await?;
         ensure!(!probe.status().await?.voting, "node {node} says that it votes");
         ensure!(probe.count("tollway_conflicting_chain").await? == 1);
-        ensure!(self.network.log(node).contains("conflicting chain"));
+        let is_logged = async || self.network.log(node).contains("conflicting chain");
+        self.network.until("it is logged", is_logged).await?;
         let folder = self.network.data_path(node).join("conflict");
         let is_saved = async || files_under(&folder).is_ok_and(|files| !files.is_empty());
         self.network.until("the evidence is saved", is_saved).await?;

@@ -16,6 +16,7 @@ mod reads;
 mod requests;
 mod server;
 mod socket;
+mod tls;
 mod transfers;
 
 use std::sync::Arc;
@@ -36,7 +37,8 @@ pub use self::{
     problem::{Parameters, Segments},
     proxies::{ForwardingHeader, Proxies},
     quota::Resources,
-    server::{Server, Tls},
+    server::Server,
+    tls::Tls,
 };
 use super::{Gateway, Rejection};
 

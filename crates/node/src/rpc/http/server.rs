@@ -1,28 +1,18 @@
 //! Takes connections, each of which is charged to its address until it is closed.
 
-use std::{io, path::Path, sync::Arc, time::Instant};
+use std::{io, sync::Arc, time::Instant};
 
-use anyhow::{Context, Result, anyhow};
 use axum::Router;
 use socket2::SockRef;
 use tokio::{net::TcpListener, task::JoinSet, time::sleep};
-use tokio_rustls::{
-    TlsAcceptor,
-    rustls::{
-        self, ServerConfig,
-        pki_types::{
-            CertificateDer, PrivateKeyDer,
-            pem::{self, PemObject},
-        },
-    },
-};
 
 use super::{
-    Api, Proxies, Resources,
+    Api, Proxies, Resources, Tls,
     connection::{Connection, requeue},
     quota::Quotas,
 };
 use crate::{
+    Watch,
     limits::{ACCEPT_BACKLOG, ACCEPT_PAUSE},
     rpc::{
         Gateway, Holder, Rejection,
@@ -30,35 +20,9 @@ use crate::{
     },
 };
 
-/// A certificate chain and its key.
-#[derive(Clone)]
-pub struct Tls(pub(super) TlsAcceptor);
-
-impl Tls {
-    /// Both files are PEM.
-    pub fn load(certificate: &Path, key: &Path) -> Result<Self> {
-        let chain = read_pem(certificate, |text| CertificateDer::pem_slice_iter(text).collect())?;
-        let key = read_pem(key, PrivateKeyDer::from_pem_slice)?;
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let mut config = ServerConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain, key)?;
-        config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        Ok(Self(Arc::new(config).into()))
-    }
-}
-
-/// The parser's own error would quote the file. Even the chain's may hold the key.
-fn read_pem<T>(path: &Path, parse: impl FnOnce(&[u8]) -> Result<T, pem::Error>) -> Result<T> {
-    let text = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let advice = "Is it the right file, and has it kept its line breaks?";
-    parse(&text).map_err(|_| anyhow!("{} is not the PEM that is needed. {advice}", path.display()))
-}
-
 pub struct Server {
     api: Api,
-    tls: Option<Tls>,
+    tls: Option<Watch<Tls>>,
     proxies: Option<Arc<Proxies>>,
 }
 
@@ -68,7 +32,8 @@ impl Server {
         Self { api, tls: None, proxies: None }
     }
 
-    pub fn with_tls(self, tls: Option<Tls>) -> Self {
+    /// Each connection gets what `tls` holds when it is accepted.
+    pub fn with_tls(self, tls: Option<Watch<Tls>>) -> Self {
         Self { tls, ..self }
     }
 
@@ -111,7 +76,7 @@ impl Server {
             let proxies = self.proxies.clone().filter(|proxies| proxies.lists(address.ip()));
             let (api, router) = (self.api.clone(), router.clone());
             let connection = Connection { api, router, holder, proxies };
-            let tls = self.tls.clone();
+            let tls = self.tls.as_ref().map(Watch::get);
             connections.spawn(async move {
                 connection.unless_closed(&closer, connection.serve(socket, tls, newcomer)).await;
                 drop(permit);
