@@ -37,6 +37,7 @@ mod outcome;
 mod per_runtime;
 mod pipeline;
 mod reader;
+mod resolver;
 pub mod submitter;
 mod timing;
 

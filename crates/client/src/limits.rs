@@ -39,6 +39,9 @@ pub const TICK: Duration = Duration::from_millis(20);
 
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The part of that for a name's first look-up. A later connection uses an answer that comes after it.
+pub const LOOKUP_WAIT: Duration = Duration::from_secs(2);
+
 /// A connection is pinged after this much silence, and dropped after as much again.
 pub const KEEP_ALIVE: Duration = Duration::from_secs(5);
 

@@ -20,7 +20,9 @@ use tollway_protocol::{
     stream::{self, Submission},
 };
 
-use crate::{Attempt, Error, attempt::Verifier, limits, per_runtime::PerRuntime};
+use crate::{
+    Attempt, Error, attempt::Verifier, limits, per_runtime::PerRuntime, resolver::Resolver,
+};
 
 /// A connection to one node, with no retries and no failing over. Cheap to clone.
 #[derive(Clone)]
@@ -38,6 +40,7 @@ pub struct Node {
 /// The pools of connections that a client's nodes share.
 struct Connections {
     needs_tls: bool,
+    resolver: Resolver,
     pools: PerRuntime<reqwest::Client>,
     /// These keep no connection.
     single_use: PerRuntime<reqwest::Client>,
@@ -47,16 +50,25 @@ impl Connections {
     fn new(needs_tls: bool) -> Result<Arc<Self>, Error> {
         // Certificate roots that cannot be loaded are reported now, and not as a node's failure.
         http_client(needs_tls).build()?;
-        Ok(Arc::new(Self { needs_tls, pools: PerRuntime::new(), single_use: PerRuntime::new() }))
+        Ok(Arc::new(Self {
+            needs_tls,
+            resolver: Resolver::default(),
+            pools: PerRuntime::new(),
+            single_use: PerRuntime::new(),
+        }))
+    }
+
+    fn builder(&self) -> reqwest::ClientBuilder {
+        http_client(self.needs_tls).dns_resolver(self.resolver.clone())
     }
 
     fn pool(&self) -> Result<reqwest::Client, Error> {
-        Ok(self.pools.get_or_try(|| http_client(self.needs_tls).build())?)
+        Ok(self.pools.get_or_try(|| self.builder().build())?)
     }
 
     fn single_use(&self) -> Result<reqwest::Client, Error> {
         // The pings end a connection whose peer holds up its closing by not reading.
-        let builder = || http_client(self.needs_tls).http2_keep_alive_while_idle(true);
+        let builder = || self.builder().http2_keep_alive_while_idle(true);
         Ok(self.single_use.get_or_try(|| builder().pool_max_idle_per_host(0).build())?)
     }
 }
@@ -99,6 +111,7 @@ impl Node {
     pub async fn trusted(address: &str) -> Result<Self, Error> {
         let url = base_url(address)?;
         let connections = Connections::new(url.starts_with("https"))?;
+        connections.resolver.prepare(&url).await;
         let request = connections.pool()?.get(format!("{url}/v1/genesis"));
         let genesis = parse(send(request.timeout(limits::READ_TIMEOUT)).await?).await?;
         let spec = ChainSpec::new(genesis).map_err(|_| Malformed("genesis"))?;

@@ -105,7 +105,7 @@ async def test_a_paid_transfer_is_found_at_a_node_that_takes_no_submissions(
             return httpx.Response(503, stream=httpx.ByteStream(b'{"code": "not_ready"}'))
         return httpx.Response(200, stream=httpx.ByteStream(CERTIFIED))
 
-    monkeypatch.setattr(httpx, "AsyncHTTPTransport", lambda limits: httpx.MockTransport(answer))
+    monkeypatch.setattr("tollway.connections.transport", lambda limits: httpx.MockTransport(answer))
     monkeypatch.setattr(time, "time", lambda: TRANSFERS[0].transfer.expires_at / 1000 + 1)
     async with Client(SPEC, ["http://127.0.0.1:1"]) as client:
         [outcome] = await client.deliver(TRANSFERS)

@@ -84,7 +84,7 @@ def run(monkeypatch: pytest.MonkeyPatch) -> Iterator[Run]:
             async with payer.client:
                 await story(payer)
 
-        monkeypatch.setattr(httpx, "AsyncHTTPTransport", transport)
+        monkeypatch.setattr("tollway.connections.transport", transport)
         monkeypatch.setattr(Node, "post", post)
         with asyncio.Runner(loop_factory=lambda: loop) as runner:
             runner.run(main())

@@ -105,7 +105,7 @@ pub struct JoinOptions {
     #[arg(long, value_name = "HOST:PORT")]
     address: Option<Address>,
     /// Where to listen for clients.
-    #[arg(long, default_value = "127.0.0.1:9001")]
+    #[arg(long, default_value = "127.0.0.1:9001", value_parser = tollway_node::process::listen_address)]
     api: SocketAddr,
 }
 

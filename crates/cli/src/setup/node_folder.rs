@@ -84,10 +84,10 @@ pub fn config(
     }
 }
 
-/// What to listen on so as to be reached at `address`.
+/// What to listen on so as to be reached at `address`. A name may have addresses of either kind.
 pub fn every_interface(address: &Address) -> IpAddr {
     match address.host().parse() {
-        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-        _ => Ipv4Addr::UNSPECIFIED.into(),
+        Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
+        Ok(IpAddr::V6(_)) | Err(_) => Ipv6Addr::UNSPECIFIED.into(),
     }
 }

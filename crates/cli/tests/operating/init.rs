@@ -82,7 +82,7 @@ fn nodes_are_dealt_over_the_hosts_with_ports_that_count_up() {
     assert_eq!(cluster.unwrap(), expected);
 
     let follower = Config::read(&root.path().join("d/node-2")).unwrap();
-    assert_eq!(follower.listen.to_string(), "0.0.0.0:7004");
+    assert_eq!(follower.listen.to_string(), "[::]:7004");
     assert_eq!(follower.validators[1].address.to_string(), "10.0.0.2:7002");
     assert_eq!(follower.history.retention, Retention::Forever);
     let key = fs::metadata(root.path().join("d/node-2/node.key")).unwrap();

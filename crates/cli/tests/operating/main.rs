@@ -14,6 +14,7 @@ mod last_resort;
 mod launch;
 mod leaders;
 mod misbehaviour;
+mod names;
 mod node;
 mod payments;
 mod program;

@@ -39,6 +39,7 @@ fn a_mistake_in_the_configuration_is_reported_by_name() {
         ("# tls", "tls", "`api.tls`"),
         ("statements = false", "statements = true", "`history.statements`"),
         (&address, "nowhere", "`nowhere` is not"),
+        ("listen = \"127.0.0.1", "listen = \"localhost", "A name cannot be listened on"),
         (&second, &first, "twice"),
         (&second, &stranger, "which is not in genesis"),
     ];

@@ -8,15 +8,18 @@ use std::{
 
 use commonware_p2p::Ingress;
 use commonware_utils::Hostname;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
-/// `HOST:PORT`. A host that is a name is looked up anew for each connection.
+/// `HOST:PORT`. A host that is a name is looked up again when it is dialed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct Address(pub(super) Ingress);
 
 #[derive(Debug, thiserror::Error)]
-#[error("`{0}` is not an IP address or a host name, then a colon and a port")]
+#[error(
+    "`{0}` is not an IP address or a host name, then a colon and a port. A name has only letters, \
+     digits and hyphens, with dots between them. An IPv6 address goes in brackets"
+)]
 pub struct BadAddress(String);
 
 impl Address {
@@ -40,8 +43,27 @@ impl Address {
     }
 
     pub fn is_loopback(&self) -> bool {
-        self.0.ip().map_or_else(|| self.host() == "localhost", |ip| ip.is_loopback())
+        match self.0.ip() {
+            Some(ip) => ip.to_canonical().is_loopback(),
+            None => self.host().eq_ignore_ascii_case("localhost"),
+        }
     }
+}
+
+/// Reads an address to listen on.
+pub fn listen_address(text: &str) -> Result<SocketAddr, String> {
+    text.parse().map_err(|_| {
+        format!(
+            "`{text}` is not an IP address and a port, such as 127.0.0.1:9001. A name cannot be listened \
+             on: [::]:9001 is every address of this machine"
+        )
+    })
+}
+
+pub(super) fn deserialize_listen<'de, D: Deserializer<'de>>(
+    from: D,
+) -> Result<SocketAddr, D::Error> {
+    listen_address(&String::deserialize(from)?).map_err(D::Error::custom)
 }
 
 impl From<SocketAddr> for Address {

@@ -28,6 +28,7 @@ use crate::{Choice, limits, rpc::http::Proxies};
 pub struct Config {
     pub network: PathBuf,
     pub key: PathBuf,
+    #[serde(deserialize_with = "super::address::deserialize_listen")]
     pub listen: SocketAddr,
     pub threads: Option<NonZeroUsize>,
     /// Off by default. With it, a network begins its chain with no `tollway begin`. It is off because a
@@ -50,6 +51,7 @@ pub struct Config {
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Api {
+    #[serde(deserialize_with = "super::address::deserialize_listen")]
     pub listen: SocketAddr,
     /// Off by default. It hides clients' requests on the way, and shows them which node answers. It is off
     /// because it needs a certificate, and proofs hold without it. Turn it on wherever clients come over a

@@ -35,7 +35,7 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::task::JoinSet;
 use tollway_protocol::{Height, ValidatorSecret};
 
-pub use address::Address;
+pub use address::{Address, listen_address};
 pub use begin::{BeginOutcome, consent_to_begin};
 pub use config::{Api, Config, Follower, History, Peer, Retention, TlsFiles};
 pub use folder::{Cluster, ClusterNode, Folder, read_json};

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File, TryLockError},
     io::{self, ErrorKind},
-    net::{SocketAddr, TcpListener},
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener},
     path::Path,
     thread::sleep,
     time::{Duration, Instant},
@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{Domain, Socket, Type};
 use tokio::{
     signal::unix::{Signal, SignalKind, signal},
     sync::oneshot,
@@ -44,8 +45,26 @@ pub fn room_wanted_bytes(folder: &Path) -> u64 {
 }
 
 pub fn bind(address: SocketAddr, setting: &str) -> Result<TcpListener> {
-    retry_while_busy(|| TcpListener::bind(address), |error| error.kind() == ErrorKind::AddrInUse)
+    retry_while_busy(|| listen(address), |error| error.kind() == ErrorKind::AddrInUse)
         .with_context(|| format!("cannot listen on {address}, which is `{setting}` in node.toml"))
+}
+
+/// `[::]` is every address of either kind, whatever the system's default, and even if it has no IPv6.
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    if address.ip() != Ipv6Addr::UNSPECIFIED {
+        return TcpListener::bind(address);
+    }
+    let socket = match Socket::new(Domain::IPV6, Type::STREAM, None) {
+        Err(error) if error.raw_os_error() == Some(libc::EAFNOSUPPORT) => {
+            return TcpListener::bind((Ipv4Addr::UNSPECIFIED, address.port()));
+        }
+        socket => socket?,
+    };
+    socket.set_only_v6(false)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(limits::ACCEPT_BACKLOG)?;
+    Ok(socket.into())
 }
 
 /// A node that was killed a moment ago may not have released them yet.

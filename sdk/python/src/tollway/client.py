@@ -12,7 +12,7 @@ from typing import Any, Self
 
 import httpx
 
-from . import limits
+from . import connections, limits
 from .certificate import Position
 from .chain_spec import ChainSpec
 from .codes import Code
@@ -53,10 +53,9 @@ class Client:
             raise ValueError("a client needs the address of at least one node")
         self.spec = spec
         keep_alive = max(limits.KEEP_ALIVE_PER_NODE * len(distinct), limits.KEEP_ALIVE_MIN)
-        # A bare transport, since httpx's client acts on a node's cookies and redirections.
-        self._http = httpx.AsyncHTTPTransport(
+        self._http = connections.transport(
             # With a cap, requests stuck at a bad node would keep others from a good one.
-            limits=httpx.Limits(
+            httpx.Limits(
                 max_connections=None,
                 max_keepalive_connections=max(limits.REQUESTS_UNDER_WAY_MAX, len(distinct) * 8),
                 keepalive_expiry=min(keep_alive, limits.KEEP_ALIVE_MAX),
@@ -66,7 +65,8 @@ class Client:
         uplink, sharers = Uplink(), list[Delivery]()
         self._submissions = Delivery(self._endpoints, uplink, sharers, submits=True)
         self._look_ups = Delivery(self._endpoints, uplink, sharers, submits=False)
-        self._read = Reader(self._endpoints).read
+        reader = Reader(self._endpoints)
+        self._read, self._within = reader.read, reader.within
         #: A block that is fresh for any read which began before the time beside it.
         self._latest: tuple[Header | None, float] = None, -math.inf
         self._asking_latest = asyncio.Lock()
@@ -112,7 +112,7 @@ class Client:
                 raise ProofError("the balance is older than was asked for")
             return Account(balance, height, int(answer["spendable"]))
 
-        async with asyncio.timeout(timeout):
+        async with self._within(timeout):
             while not 0 <= account < (state := (await self.latest_block(timeout)).carried).accounts:
                 if state.height >= min_height:
                     raise RefusedError(Code.UNKNOWN_ACCOUNT)
@@ -127,7 +127,7 @@ class Client:
         That rests on the signed word of a quorum. Concurrent calls share a request.
         """
         began_at = time.monotonic()
-        async with asyncio.timeout(timeout), self._asking_latest:
+        async with self._within(timeout), self._asking_latest:
             header, asked_at = self._latest
             if header is None or asked_at <= began_at:
                 asked_at, nonce = time.monotonic(), secrets.token_bytes(NONCE_BYTES)

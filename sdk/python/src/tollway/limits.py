@@ -56,6 +56,17 @@ REMEMBERED_BLOCKS = 256
 
 CONNECT_TIMEOUT = 3.0
 
+#: How long a connection waits for a name's first look-up, and for any later one before it uses the
+#: last addresses. An answer that comes after that serves the next connection.
+LOOKUP_WAIT = 2.0
+FRESH_ANSWER_WAIT = 0.25
+
+#: The least time from the end of one look-up of a name to the start of the next.
+LOOKUP_PAUSE = 1.0
+
+#: How long one of a name's addresses has to answer before the next is tried too.
+NEXT_ADDRESS_DELAY = 0.25
+
 #: How long an idle connection is kept. Nodes take turns, so with many each waits long for its next
 #: request, and a new connection costs two round trips. But those that a router has forgotten
 #: swallow requests for as long, which must be well under a transfer's life.

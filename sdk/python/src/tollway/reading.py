@@ -1,9 +1,11 @@
 """Getting one read answered, by whichever node can."""
 
 import asyncio
+import math
 import random
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
+from contextlib import asynccontextmanager
 from typing import Any, TypeVar
 
 from . import limits
@@ -21,6 +23,21 @@ class Reader:
         self._room = asyncio.Semaphore(limits.READS_STARTING_MAX)
         #: How long each node's last read took, at the least, and when that was.
         self._took: dict[Node, tuple[float, float]] = {}
+        #: The last failure of any read, and when that was.
+        self._failure: tuple[TollwayError | None, float] = None, -math.inf
+
+    @asynccontextmanager
+    async def within(self, timeout: float) -> AsyncIterator[None]:
+        """As `asyncio.timeout`, but the error says how a node last failed meanwhile."""
+        began_at = time.monotonic()
+        try:
+            async with asyncio.timeout(timeout):
+                yield
+        except TimeoutError:
+            failure, failed_at = self._failure
+            if failed_at < began_at:
+                raise
+            raise TimeoutError(f"no node answered in time: {failure}") from failure
 
     def _rank(self, node: Node) -> float:
         """The quickest is asked first. A slow read is forgiven in time."""
@@ -82,7 +99,7 @@ class Reader:
             return unasked.pop(random.randrange(len(unasked)) if has_any_begun else 0)
 
         try:
-            async with asyncio.timeout(timeout):
+            async with self.within(timeout):
                 while True:
                     # Room is held for one interval, so a read that waits holds up no other.
                     async with self._room:
@@ -107,7 +124,8 @@ class Reader:
                                 deniers.add(node)
                             if len(deniers) >= witnesses:
                                 raise
-                        except TollwayError:
+                        except TollwayError as error:
+                            self._failure = error, time.monotonic()
                             endpoints.avoid(node)
                     if done:
                         await asyncio.sleep(endpoints.pause(0))

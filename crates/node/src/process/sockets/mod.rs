@@ -98,8 +98,11 @@ impl commonware_runtime::Resolver for Sockets {
 
 pub struct Listener {
     sockets: Sockets,
-    handshakes: Handshakes<Arc<OwnedWriteHalf>>,
+    handshakes: Handshakes<Place>,
 }
+
+/// A connection's place among the [`Handshakes`], by which it can be closed.
+struct Place(Arc<OwnedWriteHalf>);
 
 impl commonware_runtime::Listener for Listener {
     type Sink = Sink;
@@ -116,10 +119,10 @@ impl commonware_runtime::Listener for Listener {
         };
         let address = SocketAddr::new(address.ip().to_canonical(), address.port());
         let (mut sink, stream) = self.sockets.split(socket).map_err(|_| Error::Closed)?;
-        let place = Arc::new(sink.socket.clone());
+        let place = Arc::new(Place(sink.socket.clone()));
         if let Some(displaced) = self.handshakes.admit(address.ip(), &place) {
             // It fails only if the other end has closed it already.
-            drop(SockRef::from(OwnedWriteHalf::as_ref(&displaced)).shutdown(Shutdown::Both));
+            drop(SockRef::from(OwnedWriteHalf::as_ref(&displaced.0)).shutdown(Shutdown::Both));
         }
         sink.place = Some(place);
         Ok((address, sink, stream))
@@ -136,8 +139,8 @@ pub struct Sink {
     sends: u64,
     /// Whether a send failed or was cancelled, and so may have left part of a message.
     is_torn: bool,
-    /// Its place among the [`Handshakes`], until the peer has proved its key.
-    place: Option<Arc<Arc<OwnedWriteHalf>>>,
+    /// Held until the peer has proved its key.
+    place: Option<Arc<Place>>,
 }
 
 impl commonware_runtime::Sink for Sink {
