@@ -66,6 +66,7 @@ tests:
     input_series:
       - { series: 'tollway_events_total{kind="divergence", instance="well"}', values: 1+0x20 }
       - { series: 'tollway_events_total{kind="divergence", instance="ill"}', values: _x15 1+0x5 }
+      - { series: 'tollway_uptime_seconds{instance="ill"}', values: _x15 10+60x5 }
     alert_rule_test:
       - alertname: Diverged
         eval_time: 20m
@@ -99,6 +100,7 @@ tests:
     input_series:
       - { series: 'tollway_events_total{kind="lane_forged", instance="well"}', values: 1+0x20 }
       - { series: 'tollway_events_total{kind="lane_forged", instance="ill"}', values: _x15 1+0x5 }
+      - { series: 'tollway_uptime_seconds{instance="ill"}', values: _x15 10+60x5 }
     alert_rule_test:
       - alertname: ForgedBatch
         eval_time: 20m
@@ -258,3 +260,43 @@ tests:
             exp_annotations: { summary: "For ten minutes, no leader has kept its place for three." }
           - exp_labels: { instance: both kinds, severity: ticket }
             exp_annotations: { summary: "For ten minutes, no leader has kept its place for three." }
+
+  # A scrape of `well` failed ten minutes ago. `ill` had the event, restarted, and had it again before a scrape.
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_events_total{kind="divergence", instance="well"}', values: 1+0x9 stale 1+0x9 }
+      - { series: 'tollway_uptime_seconds{instance="well"}', values: 3600+60x9 stale 4260+60x9 }
+      - { series: 'tollway_events_total{kind="divergence", instance="ill"}', values: 1+0x17 stale 1 1 }
+      - { series: 'tollway_uptime_seconds{instance="ill"}', values: 3600+60x17 stale 10 70 }
+    alert_rule_test:
+      - alertname: Diverged
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: page, kind: divergence }
+            exp_annotations: { summary: "The node's state differed from the committed one." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_events_total{kind="conflicting_votes_seen", instance="well"}', values: 1+0x9 stale 1+0x9 }
+      - { series: 'tollway_uptime_seconds{instance="well"}', values: 3600+60x9 stale 4260+60x9 }
+      - { series: 'tollway_events_total{kind="conflicting_votes_seen", instance="ill"}', values: 1+0x17 stale 1 1 }
+      - { series: 'tollway_uptime_seconds{instance="ill"}', values: 3600+60x17 stale 10 70 }
+    alert_rule_test:
+      - alertname: ConflictingVotes
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: page, kind: conflicting_votes_seen }
+            exp_annotations: { summary: "A validator signed votes that conflict." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_events_total{kind="lane_forged", instance="well"}', values: 1+0x9 stale 1+0x9 }
+      - { series: 'tollway_uptime_seconds{instance="well"}', values: 3600+60x9 stale 4260+60x9 }
+      - { series: 'tollway_events_total{kind="lane_forged", instance="ill"}', values: 1+0x17 stale 1 1 }
+      - { series: 'tollway_uptime_seconds{instance="ill"}', values: 3600+60x17 stale 10 70 }
+    alert_rule_test:
+      - alertname: ForgedBatch
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: ticket, kind: lane_forged }
+            exp_annotations: { summary: "A validator signed a batch that holds a forged transfer." }

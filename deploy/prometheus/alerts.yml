@@ -1,5 +1,5 @@
 # docs/operating.md says what each alert means and what to do.
-# A rare event's counter appears only with its first event, which increase() alone would miss.
+# increase() misses an event between a node's start and its first scrape, so rare ones also go by its uptime.
 groups:
   - name: tollway
     rules:
@@ -38,16 +38,16 @@ groups:
       - alert: Diverged
         expr: >-
           increase(tollway_events_total{kind="divergence"}[10m]) > 0
-          or (tollway_events_total{kind="divergence"}
-            unless tollway_events_total{kind="divergence"} offset 10m)
+          or (tollway_events_total{kind="divergence"} > 0
+            and ignoring (kind) tollway_uptime_seconds < 600)
         labels: { severity: page }
         annotations: { summary: "The node's state differed from the committed one." }
 
       - alert: ConflictingVotes
         expr: >-
           increase(tollway_events_total{kind="conflicting_votes_seen"}[10m]) > 0
-          or (tollway_events_total{kind="conflicting_votes_seen"}
-            unless tollway_events_total{kind="conflicting_votes_seen"} offset 10m)
+          or (tollway_events_total{kind="conflicting_votes_seen"} > 0
+            and ignoring (kind) tollway_uptime_seconds < 600)
         labels: { severity: page }
         annotations: { summary: "A validator signed votes that conflict." }
 
@@ -59,8 +59,8 @@ groups:
       - alert: ForgedBatch
         expr: >-
           increase(tollway_events_total{kind="lane_forged"}[10m]) > 0
-          or (tollway_events_total{kind="lane_forged"}
-            unless tollway_events_total{kind="lane_forged"} offset 10m)
+          or (tollway_events_total{kind="lane_forged"} > 0
+            and ignoring (kind) tollway_uptime_seconds < 600)
         labels: { severity: ticket }
         annotations: { summary: "A validator signed a batch that holds a forged transfer." }
 

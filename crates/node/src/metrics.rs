@@ -14,6 +14,9 @@ use tollway_protocol::Timestamp;
 
 use crate::Host;
 
+/// Alerts watch these, and see a rise only in a series that was there before it.
+const ALERTED_EVENTS: [&str; 3] = ["divergence", "conflicting_votes_seen", "lane_forged"];
+
 type Label = [(&'static str, &'static str); 1];
 
 /// How long each stage of a transfer's way takes.
@@ -53,6 +56,10 @@ impl Metrics {
         let gauge = |name, help| host.metric(name, help, Gauge::default());
         let buckets: fn() -> Histogram = || Histogram::new(exponential_buckets(0.0005, 1.3, 38));
         let stages = Family::new_with_constructor(buckets);
+        let events = Family::<Label, Counter>::default();
+        for kind in ALERTED_EVENTS {
+            events.get_or_create_owned(&[("kind", kind)]);
+        }
         Self {
             stages: Stages(host.metric("stage_seconds", "Time spent in each stage", stages)),
             ordered_transfers: counter("ordered_transfers", "Transfers in committed blocks"),
@@ -76,7 +83,7 @@ impl Metrics {
                 "How late a leader may be before this node complains",
             ),
             strikes: gauge("strikes", "Evictions that are not forgiven yet"),
-            events: host.metric("events", "Rare events, by kind", Family::default()),
+            events: host.metric("events", "Rare events, by kind", events),
             ordered_height: gauge("ordered_height", "The highest committed block"),
             executed_height: gauge("executed_height", "The highest committed block executed"),
             settled_height: gauge("settled_height", "The highest block whose root is committed"),

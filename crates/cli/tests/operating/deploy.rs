@@ -25,6 +25,11 @@ async fn every_metric_that_is_watched_or_documented_is_served() {
         let text = network.probe(node).metrics().await.unwrap();
         served.extend(text.split_inclusive('\n').filter(|line| !line.starts_with('#')));
     }
+    for alerted in ALERTS.split("increase(").filter_map(|rest| Some(rest.split_once("[10m]")?.0)) {
+        if alerted.starts_with("tollway_events_total{kind=\"") {
+            assert!(served.contains(&format!("{alerted} 0\n")), "{alerted} does not start at zero");
+        }
+    }
     let served = metric_names(&served);
     for text in [ALERTS, DASHBOARD, GUIDE] {
         let named = metric_names(text);

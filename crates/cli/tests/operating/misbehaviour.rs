@@ -76,16 +76,21 @@ async fn a_fork_and_conflicting_votes_raise_alerts_and_leave_proofs_that_need_on
     fs::copy(genesis, auditor.join("genesis.json")).unwrap();
     let verify = "verify --genesis genesis.json proof";
     let proofs = [
-        ("6c616e652d33", "forked_lane", "tollway_closed_lanes 1"),
-        ("766f7465732d33", "conflicting_votes", r#"{kind="conflicting_votes_seen"}"#),
+        ("6c616e652d33", "forked_lane", "tollway_closed_lanes", 1..=1),
+        (
+            "766f7465732d33",
+            "conflicting_votes",
+            r#"tollway_events_total{kind="conflicting_votes_seen"}"#,
+            1..=u64::MAX,
+        ),
     ];
-    for (name, offence, metric) in proofs {
+    for (name, offence, metric, counts) in proofs {
         let proof = eventually("a validator raises the alert and saves the proof", async || {
             for node in 0..3 {
                 let file = format!("misbehaviour/{name}");
                 if let Ok(proof) = fs::read(network.data_path(node).join(&file))
                     && proof.ends_with(b"}\n")
-                    && network.probe(node).metrics().await.is_ok_and(|text| text.contains(metric))
+                    && network.probe(node).count(metric).await.is_ok_and(|n| counts.contains(&n))
                     && network.log(node).contains(&file)
                 {
                     return Some(proof);

@@ -132,7 +132,9 @@ fn an_accusation_that_does_not_hold_is_neither_saved_nor_counted() {
         recorder.report(1, unsigned);
         recorder.report(2, bed.fork(3, 0));
         assert!(bed.saved().await.is_empty());
-        assert!(!bed.host.metrics_text().contains("tollway_events_total{"));
+        let metrics = bed.host.metrics_text();
+        let mut events = metrics.lines().filter(|line| line.starts_with("tollway_events_total{"));
+        assert!(events.all(|line| line.ends_with(" 0")), "{metrics}");
     });
 }
 

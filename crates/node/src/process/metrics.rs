@@ -1,6 +1,10 @@
 //! Metrics that are read when they are scraped.
 
-use std::{fmt, path::PathBuf, time::Duration};
+use std::{
+    fmt,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use prometheus_client::{
     collector::Collector,
@@ -16,6 +20,7 @@ use crate::{Node, limits};
 #[derive(Debug)]
 pub struct ProcessMetrics {
     pub data: PathBuf,
+    pub started: Instant,
 }
 
 impl Collector for ProcessMetrics {
@@ -31,10 +36,12 @@ impl Collector for ProcessMetrics {
             Some(1024 * rest.trim_end_matches("kB").trim().parse::<u64>().ok()?)
         };
         let free = os::free_bytes(&self.data);
+        let uptime = self.started.elapsed().as_secs();
         let gauges = [
             ("process_resident_memory_bytes", "Memory in use", memory("VmRSS:")),
             ("process_private_memory_bytes", "Memory that no file backs", memory("RssAnon:")),
             ("tollway_disk_free_bytes", "Room left for the data folder", free),
+            ("tollway_uptime_seconds", "Time since the node started", Some(uptime)),
         ];
         encode_gauges(&mut encoder, gauges)
     }

@@ -130,7 +130,7 @@ fn run_until_stopped(
         let mut signals = StopSignals::listen()?;
         let host = Host::with_wall_clock(context.child("host"), workers, SystemTime::now);
         host.metric("log_lines_dropped", "Lines that standard error did not take", dropped_lines);
-        host.collect(metrics::ProcessMetrics { data: data.clone() });
+        host.collect(metrics::ProcessMetrics { data: data.clone(), started: start });
         let serve = async {
             let transport = context.child("transport").with_sockets(sockets::Sockets::new(peers)?);
             let link = transport::connect(transport, &config, &setup)?;

@@ -227,7 +227,9 @@ pub fn events(gateway: &Gateway) -> Vec<(String, u64)> {
             ("tollway_gateway_recalled_total", _) => RECALLED.to_owned(),
             _ => return None,
         };
-        Some((name, times.parse().ok()?))
+        let times = times.parse().ok()?;
+        // Some kinds are served as zero from the start, and have not happened.
+        (times > 0 || !series.starts_with("tollway_events_total")).then_some((name, times))
     };
     let mut events = Vec::from_iter(gateway.node.host.metrics_text().lines().filter_map(event));
     // Apart too, since a few validators' recalls would hide that a follower had none.
