@@ -297,7 +297,12 @@ impl<R: Storage> Storage for Reclocked<R> {
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.runtime.remove(partition, name).await
+        match (&self.folder, name) {
+            (Some(folder), Some(name)) => {
+                data_files::remove(&self.runtime, folder, partition, name).await
+            }
+            _ => self.runtime.remove(partition, name).await,
+        }
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {

@@ -1,5 +1,5 @@
-//! What a node does where the runtime gives up on real files: for a stray name in a folder, and for
-//! damage to the header that the runtime puts before a file's contents. A command that only looks
+//! What a node does where the runtime gives up on real files: for a stray name in a folder, a large
+//! removal, and damage to the header that the runtime puts before a file's contents. A command that only looks
 //! does without the runtime, which writes to a file whose header it does not like.
 
 use std::{
@@ -19,6 +19,9 @@ use crate::disk::{self, Cache, Disk, DiskError, Io, read_again_on_failure};
 
 /// The folders whose files have checksums of their own, and may be the only copy.
 const MENDED_PARTITIONS: [&str; 2] = ["blocks", "snapshots"];
+
+/// The folders whose files can be large.
+const LARGE_PARTITIONS: [&str; 2] = ["blocks", "snapshots"];
 
 const BLANK_PARTITION: &str = "blank";
 
@@ -41,6 +44,24 @@ pub async fn names(folder: PathBuf) -> Result<Vec<Vec<u8>>, DiskError> {
         io::Result::Ok(names)
     };
     Ok(spawn_blocking(list).await.map_err(|_| DiskError::Closed)??)
+}
+
+/// The runtime removes a file under the lock that it also needs to make each view's file of votes. Most of
+/// that time goes to freeing the file's space, which for an open file happens only when it is closed.
+pub async fn remove(
+    storage: &impl Storage,
+    data: &Path,
+    partition: &str,
+    name: &[u8],
+) -> Result<(), DiskError> {
+    if !LARGE_PARTITIONS.contains(&partition) {
+        return storage.remove(partition, Some(name)).await;
+    }
+    let path = data.join(partition).join(hex::encode(name));
+    let kept_open = spawn_blocking(move || File::open(path)).await;
+    let removed = storage.remove(partition, Some(name)).await;
+    spawn_blocking(move || drop(kept_open)).await.map_err(|_| DiskError::Closed)?;
+    removed
 }
 
 /// Gives the file the header of a new one, which is the same for all. False if it could not.
@@ -144,4 +165,56 @@ async fn read_at(file: Option<Arc<File>>, offset: u64, length: usize) -> Result<
         }
     };
     spawn_blocking(read).await.map_err(|_| DiskError::Closed)?
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::ops::RangeInclusive;
+
+    use commonware_runtime::{BlobVersion, deterministic};
+
+    use super::*;
+
+    /// It unlinks its one file, and fails unless something keeps the file's space from being freed.
+    struct OneFile(PathBuf);
+
+    impl OneFile {
+        fn is_unlinked_and_open(&self) -> bool {
+            let unlinked = PathBuf::from(format!("{} (deleted)", self.0.display()));
+            let mut open = fs::read_dir("/proc/self/fd").unwrap().flatten();
+            open.any(|file| fs::read_link(file.path()).is_ok_and(|path| path == unlinked))
+        }
+    }
+
+    impl Storage for OneFile {
+        type Blob = <deterministic::Context as Storage>::Blob;
+
+        async fn open_versioned(
+            &self,
+            _: &str,
+            _: &[u8],
+            _: RangeInclusive<BlobVersion>,
+        ) -> Result<(Self::Blob, u64, BlobVersion), DiskError> {
+            Err(DiskError::Closed)
+        }
+
+        async fn remove(&self, _: &str, _: Option<&[u8]>) -> Result<(), DiskError> {
+            fs::remove_file(&self.0)?;
+            if self.is_unlinked_and_open() { Ok(()) } else { Err(DiskError::Closed) }
+        }
+
+        async fn scan(&self, _: &str) -> Result<Vec<Vec<u8>>, DiskError> {
+            Err(DiskError::Closed)
+        }
+    }
+
+    #[tokio::test]
+    async fn a_snapshots_space_is_freed_after_the_runtimes_removal_and_before_ours_returns() {
+        let data = tempfile::tempdir().unwrap();
+        let folder = data.path().canonicalize().unwrap().join("snapshots");
+        let storage = OneFile(folder.join("07"));
+        fs::create_dir(folder).and_then(|()| fs::write(&storage.0, "state")).unwrap();
+        remove(&storage, data.path(), "snapshots", &[7]).await.unwrap();
+        assert!(!storage.is_unlinked_and_open());
+    }
 }
