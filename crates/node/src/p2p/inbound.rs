@@ -8,7 +8,7 @@ use std::{future::ready, sync::Arc, time::SystemTime};
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tollway_core::lanes::LaneLimits;
 use tollway_protocol::limits::TRANSFER_BYTES_MAX;
 
@@ -105,16 +105,21 @@ impl Inbound {
     }
 
     /// Reads a channel of the engine, which on a follower never runs, into a queue of short
-    /// messages. What does not fit is dropped, as the transport would drop it.
+    /// messages. Each peer has its own places there, and what does not fit in them is dropped.
     fn queue(&self, mut inbox: Inbox) -> Inbox {
-        let (sender, mut queue) = mpsc::channel(self.peers.len() * limits::VOTES_QUEUED_A_PEER);
+        let places = |_| Arc::new(Semaphore::new(limits::VOTES_QUEUED_A_PEER));
+        let places: Vec<_> = self.peers.iter().map(places).collect();
+        let (sender, mut queue) = mpsc::unbounded_channel();
         self.host.spawn("inbound", async move {
-            while let Some(message) = inbox.next().await {
-                let _ = sender.try_send(message);
+            while let Some((peer, bytes)) = inbox.next().await {
+                if let Ok(place) = places[peer.index()].clone().try_acquire_owned() {
+                    let _ = sender.send(((peer, bytes), place));
+                }
             }
         });
         let this = self.clone();
         let queued = stream::poll_fn(move |context| queue.poll_recv(context));
+        let queued = queued.map(|(message, _place)| message);
         queued.filter(move |(peer, _)| ready(!this.is_blocked(*peer))).boxed()
     }
 }
@@ -164,6 +169,18 @@ mod tests {
         Testbed::run(4, 3, async |bed| {
             let sent = [(1, 100), (2, 100), (1, limits::MESSAGE_BYTES_MAX), (1, 100)];
             assert_eq!(deliver(&bed, Channel::Votes, &sent).await, [[PeerId(2)], [PeerId(1)]]);
+        });
+    }
+
+    #[test]
+    fn a_peer_that_floods_a_stalled_engine_takes_no_other_peers_places() {
+        Testbed::run(4, 3, async |bed| {
+            // Each is within its rate limit, and together they would fill the places of all 100.
+            let floods = [1, 3].map(|peer| vec![(peer, 1); 50 * limits::VOTES_QUEUED_A_PEER]);
+            let sent = [floods.concat(), vec![(2, 1)]].concat();
+            let [read, blocked] = deliver(&bed, Channel::Votes, &sent).await;
+            let expected = (2 * limits::VOTES_QUEUED_A_PEER + 1, Some(&PeerId(2)), 0);
+            assert_eq!((read.len(), read.last(), blocked.len()), expected);
         });
     }
 
