@@ -25,6 +25,9 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [leaders.md](leaders.md) | Long terms and one deadline, and how late an honest leader is when a third withhold their votes |
 | [attacks.md](attacks.md) | Giving each peer its own part of everything, and what attackers then found |
 | [attacks-through-honest-nodes.md](attacks-through-honest-nodes.md) | Unsigned openings, late answers and long proofs, with figures before and after |
+| [assumptions.md](assumptions.md) | What the node wrongly assumed of its libraries and its machine, and sockets of its own |
+| [names.md](names.md) | Looking up names so that a slow resolver stops nothing |
+| [log-and-signals.md](log-and-signals.md) | Dropping lines that nobody reads, and reloading a certificate |
 | [two-clocks.md](two-clocks.md) | Why timers do not read the time of day |
 
 | Recovery | |

@@ -21,6 +21,8 @@ NAT. One dial goes out every 10 ms, and a peer is tried again after 250 to 500 m
 - A peer that the engine blocks is kept out for 5 s rather than hours. An honest node with a damaged
   disk can earn a block, and the quorum may need it next.
 
+The timeout and the open handshakes were [changed later](assumptions.md#the-transports-sockets).
+
 **Measured** once, with 100 validators and 12 million accounts on one 32-core machine, idle, in a
 dev build. The machine was shared and badly overloaded (load average 100 to 270), so the times are
 ceilings. All 4,950 connections were up by the first sample after the last node had started, 32 s

@@ -1,4 +1,4 @@
-//! What goes on around a node: its log's reader, its disk, signals and renewed certificates.
+//! What goes on around a node: its log's reader, its disk, its clock, signals and renewed certificates.
 
 use std::{
     fs,
@@ -70,6 +70,20 @@ async fn a_disk_that_fails_its_first_sync_ends_the_node_as_a_failure_and_not_as_
     network.start_as(0, command).unwrap();
     assert_eq!(exit_of(network.process(0).unwrap()).await.code(), Some(1));
     assert!(network.log(0).contains("Is the disk full or failing?"), "{}", network.log(0));
+}
+
+#[tokio::test]
+async fn a_node_that_starts_with_a_clock_decades_wrong_takes_part_once_that_is_mended() {
+    let root = tempdir().unwrap();
+    let (mut network, is_wrong) = (network(root.path(), ""), root.path().join("wrong"));
+    fs::write(&is_wrong, "").unwrap();
+    let mut command = network.command(0);
+    command.env("LD_PRELOAD", preload(root.path(), "wrong_clock")).env("WRONG_CLOCK", &is_wrong);
+    network.start_as(0, command).unwrap();
+    network.wait_for(0, |_| true).await.unwrap();
+    fs::remove_file(is_wrong).unwrap();
+    network.start_all().unwrap();
+    network.wait_for(0, |status| status.voting && status.ordered_height > Height(5)).await.unwrap();
 }
 
 #[tokio::test]
