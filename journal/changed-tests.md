@@ -321,3 +321,9 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `light_clients_are_served_promptly_under_overload_with_k_0` | 24 seeds, every verdict | The same plan, seeds and bounds, but a light fare offered in the flood's first two blocks is not timed | That wait is an open bug, which shows in one seed of 200, so one harmless change of schedule in nine failed this test. The fixed bug has two forced scenes | Pending |
 | `known_bug_no_light_client_loses_a_block_as_a_flood_begins_with_k_0` | Seed 124 must fail | With 150 riders a block in place of 6, one of up to 144 seeds must fail, and only at the flood's beginning | Any change of schedule hid the bug from that seed | Pending |
 | `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | One of seeds 1, 5 and 7 must fail | One of up to 240 must | The same | Pending || Every test in `recovery/second_chain.rs` that wipes or restores, two in `operating/last_resort.rs`, and `no_restart_begins_a_real_network_again` | Removed `data` | Also remove `progress` | [With their notes](restored-backups.md), validators make no second chain, which these tests need. Their assertions are the same | Pending |
+| `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | One of seeds 1, 5 and 7 must fail | One of up to 240 must | The same | Pending |
+| The test of saved proofs in `crates/cli/tests/operating/misbehaviour.rs`, and `halts` and the test of the abandoned chain in `crates/rig/tests/recovery/second_chain.rs` | A line is in the log once its metric shows | They wait for the line | [Lines are written by a thread of their own](log-and-signals.md) | Pending |
+| That test of saved proofs, `an_accusation_that_does_not_hold_is_neither_saved_nor_counted`, and the simulation's tally of events | An event's series is there, or is not | Its count is above zero, or is zero | [Three counters start at zero](assumptions.md#the-rest) | Pending |
+| `Diverged` and `ForgedBatch` in `alerts.test.yml` | A series that first appears at 1 fires | The node also has the uptime of one that has just started. Failed scrapes and restarts are added | The same | Pending |
+| `nodes_are_dealt_over_the_hosts_with_ports_that_count_up` | A node at a name listens on `0.0.0.0` | On `[::]` | [A name may have only an IPv6 address](names.md) | Pending |
+| The mock transports of `test_liars.py` and `test_links.py` | Replace `httpx.AsyncHTTPTransport` | Replace `connections.transport` | The client makes its transport there | Pending |
