@@ -327,3 +327,4 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `Diverged` and `ForgedBatch` in `alerts.test.yml` | A series that first appears at 1 fires | The node also has the uptime of one that has just started. Failed scrapes and restarts are added | The same | Pending |
 | `nodes_are_dealt_over_the_hosts_with_ports_that_count_up` | A node at a name listens on `0.0.0.0` | On `[::]` | [A name may have only an IPv6 address](names.md) | Pending |
 | The mock transports of `test_liars.py` and `test_links.py` | Replace `httpx.AsyncHTTPTransport` | Replace `connections.transport` | The client makes its transport there | Pending |
+| `only_a_transfer_that_expired_unordered_is_declared_absent` | An expired transfer with the id of a paid one got an absence | It gets the paid one's certificate, and its forgery gets neither. The other row's assertions are the same | [That absence invited a second payment](paying-twice.md) | Pending |

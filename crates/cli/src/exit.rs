@@ -7,7 +7,8 @@ Exit codes:
   2  the command line is wrong
   3  the network refused, and nothing changed
   4  the outcome is not known: ask again before signing anew
-  5  a proof does not hold";
+  5  a proof does not hold
+  6  another payment has this one's id: do not sign it anew";
 
 /// Attach one to an error with [`anyhow::Context::context`] to choose the exit code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -20,6 +21,8 @@ pub enum Exit {
     Unknown = 4,
     #[error("the proof does not hold")]
     Unproven = 5,
+    #[error("another payment has its id")]
+    Duplicate = 6,
 }
 
 impl Exit {

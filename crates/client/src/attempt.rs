@@ -7,10 +7,11 @@ use reqwest::Response;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tollway_protocol::{
     Absence, Certificate, ChainSpec, Finality, Malformed, Position, ProofError, SignedTransfer,
+    Transfer,
     stream::{Event, QUEUE_HEADER, Refusal, Row},
 };
 
-use crate::Error;
+use crate::{Error, Holder};
 
 /// What a node said about some rows of a request. No row is answered twice.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,6 +22,8 @@ pub enum Answer {
     Certified { rows: Vec<Row>, positions: Vec<Position>, certificate: Arc<Certificate> },
     /// The signature is verified, but one validator may lie. A follower signs nothing.
     Expired { rows: Vec<Row>, absence: Option<Absence> },
+    /// Verified: another transfer with this row's sender and id is in the ledger.
+    Duplicate { row: Row, holder: Arc<Holder> },
 }
 
 /// A request that a node has begun to answer. Dropping it stops listening, and recalls nothing.
@@ -55,7 +58,9 @@ impl Attempt {
     pub async fn next(&mut self) -> Result<Option<Answer>, Error> {
         loop {
             if let Some(mut event) = Event::unframe(&mut self.received)? {
-                if let Event::Certified { inclusion, .. } = &mut event {
+                if let Event::Certified { inclusion, .. } | Event::Duplicate { inclusion, .. } =
+                    &mut event
+                {
                     self.verifier.prepare(&mut inclusion.finality).await?;
                 }
                 return self.checker.check(event).map(Some);
@@ -113,6 +118,22 @@ impl AnswerChecker {
                     absence.verify(&self.spec, &transfers)?;
                 }
                 Ok(Answer::Expired { rows, absence })
+            }
+            Event::Duplicate { row, holder, inclusion } => {
+                let (ours, signed) = (self.take([row].into_iter())?[0], *holder);
+                let Transfer { from, id, expires_at, .. } = signed.transfer;
+                let holds_id = signed != ours
+                    && (from, id) == (ours.transfer.from, ours.transfer.id)
+                    && ours.transfer.overlaps(expires_at, self.spec.rules());
+                if !holds_id {
+                    return Err(Error::Contradiction("that transfer does not hold the row's id"));
+                }
+                let certificate = Certificate { transfers: vec![signed], inclusion: *inclusion };
+                let position = certificate.verify(&self.spec)?[0];
+                Ok(Answer::Duplicate {
+                    row,
+                    holder: Holder { signed, position, certificate }.into(),
+                })
             }
         }
     }

@@ -22,6 +22,7 @@
 //! save(&tollway_protocol::encode(&signed));
 //! match &client.deliver(&[signed], Duration::from_secs(60)).await[0] {
 //!     Outcome::Certified { position, .. } => println!("paid in block {}", position.height),
+//!     Outcome::Duplicate(holder) => println!("its id is taken by {:?}", holder.signed),
 //!     Outcome::Refused(_) | Outcome::Expired { .. } => println!("not paid"),
 //!     Outcome::Unknown { .. } => println!("keep the saved bytes, and ask again later"),
 //! }
@@ -46,5 +47,5 @@ pub use client::Client;
 pub use error::Error;
 pub use limits::SLACK_INTERVALS;
 pub use node::Node;
-pub use outcome::Outcome;
+pub use outcome::{Holder, Outcome};
 pub use pipeline::{Delivered, Intake, Outcomes, Policy, Tag};

@@ -2,16 +2,21 @@
 
 use std::sync::Arc;
 
-use tollway_protocol::{Certificate, Code, Position};
+use tollway_protocol::{Certificate, Code, Position, SignedTransfer};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
     /// It is in the ledger, for good. The certificate may cover other transfers too.
     Certified { position: Position, certificate: Arc<Certificate> },
+    /// Another transfer with its sender and id is in the ledger, so it is offered no more. Do not
+    /// sign it again: compare the holder's terms with those of the payment that was meant.
+    ///
+    /// A node that has these bytes can still have them ordered, if they outlive the holder.
+    Duplicate(Arc<Holder>),
     /// No block of any network can hold it, as is plain from its fields.
     Refused(Code),
-    /// It is in no block and never will be, on the signed word of f + 1 validators. Signing the
-    /// payment again is safe.
+    /// It is in no block and never will be, and nor is another transfer with its id in a block that
+    /// could hold it, on the signed word of f + 1 validators. Signing the payment again is safe.
     Expired {
         /// Why a node last turned it away before it expired.
         last_refusal: Option<Code>,
@@ -32,7 +37,16 @@ pub enum Outcome {
     },
 }
 
+/// The transfer that holds an id. All of this is verified against genesis.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Holder {
+    pub signed: SignedTransfer,
+    pub position: Position,
+    pub certificate: Certificate,
+}
+
 impl Outcome {
+    /// Where the transfer itself is, if it is certified.
     pub fn position(&self) -> Option<Position> {
         match self {
             Self::Certified { position, .. } => Some(*position),

@@ -40,6 +40,8 @@ pub enum Event {
     Certified { rows: Vec<Row>, inclusion: Box<Inclusion> },
     /// These rows expired unordered. A follower signs no absence.
     Expired { rows: Vec<Row>, absence: Option<Absence> },
+    /// Another transfer with this row's sender and id is committed, as `inclusion` proves.
+    Duplicate { row: Row, holder: Box<SignedTransfer>, inclusion: Box<Inclusion> },
 }
 
 impl Event {

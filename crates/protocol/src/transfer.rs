@@ -43,6 +43,12 @@ impl Transfer {
         SignedTransfer { transfer: self, signature }
     }
 
+    /// Whether a transfer that expires at `expiry` may hold its id in a block that could hold this one.
+    /// An earlier use of the id has nothing to do with this transfer.
+    pub fn overlaps(&self, expiry: Timestamp, rules: &Rules) -> bool {
+        expiry >= self.expires_at.minus(rules.lifetime_max())
+    }
+
     /// The fee that execution charges.
     pub fn fee(&self, rules: &Rules) -> Amount {
         match self.to {

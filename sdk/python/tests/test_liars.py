@@ -16,7 +16,7 @@ import httpx
 import pytest
 from test_vectors import SPEC, VECTORS, signed
 
-from tollway import Certificate, Certified, Client, Code, Expired, SecretKey, Unknown
+from tollway import Certificate, Certified, Client, Code, Duplicate, Expired, SecretKey, Unknown
 from tollway.errors import RefusedError
 from tollway.node import Node
 from tollway.transfer import SignedTransfer
@@ -33,6 +33,10 @@ CERTIFIED = ACCEPTED + sized(b"\1" + ONLY_ROW + CERTIFICATE.inclusion.encode())
 
 def refused(code: Code, hint_ms: int = 0) -> bytes:
     return sized(b"\0" + u32(1) + u32(0) + bytes([list(Code).index(code)]) + u32(hint_ms))
+
+
+def duplicate(holder: SignedTransfer) -> bytes:
+    return ACCEPTED + sized(b"\3" + u32(0) + holder.encode() + CERTIFICATE.inclusion.encode())
 
 
 def expired(validator: int) -> bytes:
@@ -85,7 +89,7 @@ async def nodes_that_say(
 
 @pytest.mark.parametrize(
     "lie",
-    [None, b"", b"junk" * 9, ACCEPTED, CERTIFIED[:-1] + b"?", expired(0)]
+    [None, b"", b"junk" * 9, ACCEPTED, CERTIFIED[:-1] + b"?", expired(0), duplicate(TRANSFERS[0])]
     + [refused(code, 2**32 - 1) for code in (Code.BAD_SIGNATURE, Code.DUPLICATE, Code.OVERLOADED)],
     ids=lambda lie: sha256(lie or b"").hex()[:6],
 )
@@ -110,6 +114,24 @@ async def test_a_paid_transfer_is_found_at_a_node_that_takes_no_submissions(
     async with Client(SPEC, ["http://127.0.0.1:1"]) as client:
         [outcome] = await client.deliver(TRANSFERS)
         assert isinstance(outcome, Certified)
+
+
+async def test_only_a_proved_holder_of_the_id_makes_a_duplicate() -> None:
+    [holder], lifetime = TRANSFERS, SPEC.rules.lifetime_max_ms
+
+    def changed(**fields: Any) -> SignedTransfer:
+        return replace(holder, transfer=replace(holder.transfer, **fields))
+
+    latest = changed(expires_at=holder.transfer.expires_at + lifetime)
+    async with client_of(duplicate(holder)) as client:
+        [outcome] = await client.deliver([latest])
+        assert isinstance(outcome, Duplicate) and outcome.holder == holder
+        reuse = changed(expires_at=latest.transfer.expires_at + 1)
+        others = reuse, changed(id=b"another order id"), changed(sender=4000)
+        outcomes = await asyncio.gather(*(client.deliver([it], timeout=1) for it in others))
+        assert outcomes == [[Unknown(None)]] * 3
+    async with client_of(duplicate(changed(amount=77))) as client:
+        assert await client.deliver([latest], timeout=1) == [Unknown(None)]
 
 
 async def test_an_expiry_takes_more_validators_than_can_lie() -> None:

@@ -18,6 +18,7 @@ from tollway import (
     ChainSpec,
     Client,
     Code,
+    Duplicate,
     Expired,
     Folder,
     NewAccount,
@@ -154,3 +155,25 @@ async def test_payments_get_past_a_paused_validator(devnet: Devnet) -> None:
             assert (await client.balance(16, max(paid).height)).balance == BALANCE - 4 * 11
     finally:
         os.kill(devnet.pids[0], signal.SIGCONT)
+
+
+@pytest.mark.parametrize(("lifetime", "amount"), [(30, 250), (20, 251), (-1, 250)])
+async def test_a_second_transfer_with_an_id_ends_with_the_one_that_holds_it(
+    folder: Folder, lifetime: int, amount: int
+) -> None:
+    key, first = folder.test_key(60), Transfer.new(folder.spec, 60, 61, 250, lifetime=20)
+    holder = first.sign(folder.spec, key)
+    async with folder.client() as client:
+        [paid] = await client.deliver([holder])
+        assert isinstance(paid, Certified)
+        # The last case expires with the holder's block, so nodes search their disks for it.
+        block_time = paid.certificate.inclusion.finality.header.time_ms
+        expires_at = first.expires_at + (lifetime - 20) * 1000 if lifetime > 0 else block_time
+        second = replace(first, amount=amount, expires_at=expires_at).sign(folder.spec, key)
+        while lifetime < 0 and (await client.latest_block()).time_ms <= block_time:
+            await asyncio.sleep(0.05)
+        for ask in (client.deliver, client.resolve):
+            [outcome] = await ask([second])
+            assert isinstance(outcome, Duplicate)
+            assert (outcome.holder, outcome.position) == (holder, paid.position)
+            assert outcome.certificate.verify(folder.spec) == [paid.position]

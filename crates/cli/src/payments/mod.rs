@@ -4,6 +4,7 @@ pub mod ended;
 mod look;
 mod pay;
 mod record;
+mod unfinished;
 
 use std::{collections::HashMap, env, fmt, fs, path::PathBuf};
 
@@ -72,12 +73,12 @@ pub enum Command {
 pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Pay { to, amount, options } => {
-            output.print_done(&pay::pay(Payee::Account(to), amount, options).await?)
+            pay::pay(Payee::Account(to), amount, options, output).await
         }
         Command::Open { owner, amount, options } => {
-            output.print_done(&pay::pay(Payee::New(owner), amount, options).await?)
+            pay::pay(Payee::New(owner), amount, options, output).await
         }
-        Command::Resolve(options) => output.print_done(&pay::resolve(options).await?),
+        Command::Resolve(options) => pay::resolve(options, output).await,
         Command::Verify { file, trust } => verify(file, &trust.spec()?, output),
         Command::Balance(options) => output.print(&look::balance(options).await?),
         Command::Transfer(options) => output.print(&look::transfer(options).await?),

@@ -10,18 +10,18 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use serde::Serialize;
-use tollway_client::{Client, Node, Outcome};
+use tollway_client::{Client, Holder, Node, Outcome};
 use tollway_node::process::{durable, read_json, secret_file};
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Code, Payee, Position, PublicKey, SecretKey, SignedTransfer,
-    Timestamp, Transfer,
+    AccountId, Amount, ChainSpec, Code, Payee, Position, SecretKey, SignedTransfer, Timestamp,
+    Transfer,
     api::{self, Hex},
 };
 
-use super::{Connection, ended, record::Record};
+use super::{Connection, ended, record::Record, unfinished::Claim};
 use crate::{
     exit::Exit,
-    output::note,
+    output::{Output, note},
     setup::accounts::Accounts,
     state_proof::{ACCOUNTS_FILE, Proof},
 };
@@ -29,7 +29,10 @@ use crate::{
 pub const HELP: &str = "\
 The signed transfer is saved before it is sent. If the command is interrupted, or ends with
 exit code 4, run it again with --save naming that file: it can never pay twice. Once there
-is a file, only exit code 3 says that its payment was not made.";
+is a file, only exit code 3 says that its payment was not made.
+
+Without --save, the same command finishes a payment that it left unfinished, and makes no other.
+While another run is at that payment, it sends nothing and exits with 4.";
 
 const DAMAGED: &str = "the file may be damaged, so it may have been paid";
 
@@ -92,23 +95,40 @@ pub struct Paid {
     #[serde(skip_serializing_if = "Option::is_none")]
     opened: Option<AccountId>,
     file: PathBuf,
+    /// Whether an interrupted run of the same command made this payment, and this run made no other.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    resumed: bool,
 }
 
-pub async fn pay(to: Payee, amount: Amount, options: Options) -> Result<Paid> {
-    in_doubt_if_saved(options.save.clone(), send(to, amount, options)).await
+pub async fn pay(to: Payee, amount: Amount, options: Options, output: Output) -> Result<()> {
+    let mut claim = None;
+    let outcome = match &options.save {
+        Some(file) => in_doubt_if_saved(file, send(to, amount, file, &options, &mut claim)).await,
+        None => send_unnamed(to, amount, &options, &mut claim).await,
+    };
+    report(outcome, claim, output)
 }
 
-pub async fn resolve(options: ResolveOptions) -> Result<Paid> {
-    in_doubt_if_saved(Some(options.file.clone()), look_up(options)).await
+pub async fn resolve(options: ResolveOptions, output: Output) -> Result<()> {
+    let (file, mut claim) = (options.file.clone(), None);
+    let outcome = in_doubt_if_saved(&file, look_up(options, &mut claim)).await;
+    report(outcome, claim, output)
+}
+
+/// The claim goes last: a run that is killed before it has said that it paid is unfinished too.
+fn report(outcome: Result<Paid>, claim: Option<Claim>, output: Output) -> Result<()> {
+    let outcome = outcome.and_then(|paid| output.print_done(&paid));
+    let exit = outcome.as_ref().err().map(Exit::of);
+    if let (Some(claim), None | Some(Exit::Refused | Exit::Duplicate)) = (claim, exit) {
+        claim.release_or_warn();
+    }
+    outcome
 }
 
 /// What a file holds may have been paid, whatever then stops this run. Plain failure would invite
 /// paying again.
-async fn in_doubt_if_saved(
-    file: Option<PathBuf>,
-    run: impl Future<Output = Result<Paid>>,
-) -> Result<Paid> {
-    let may_be_saved = || file.as_ref().is_some_and(|file| file.try_exists().unwrap_or(true));
+async fn in_doubt_if_saved(file: &Path, run: impl Future<Output = Result<Paid>>) -> Result<Paid> {
+    let may_be_saved = || file.try_exists().unwrap_or(true);
     let was_saved = may_be_saved();
     match run.await {
         Err(error) if !error.is::<Exit>() && (was_saved || may_be_saved()) => {
@@ -118,20 +138,71 @@ async fn in_doubt_if_saved(
     }
 }
 
-async fn send(to: Payee, amount: Amount, options: Options) -> Result<Paid> {
-    let (client, timeout) = (options.connection.client()?, *options.connection.timeout);
-    let (file, record) = match &options.save {
-        Some(file) if file.try_exists()? => {
-            (file.clone(), Record::read_to_send(file, client.spec())?)
-        }
-        _ => {
-            let (signed, signer) = sign(&client, to, amount, &options)?;
-            let folder = options.connection.trust.dir.clone().unwrap_or_default().join("payments");
-            let file = options.save.unwrap_or(folder.join(format!("{}.json", signed.transfer.id)));
-            let record = Record::create_or_read(&file, client.spec(), signed, signer)?;
-            (file, record)
-        }
+/// Makes the payment, or finishes the one that `file` holds.
+async fn send(
+    to: Payee,
+    amount: Amount,
+    file: &Path,
+    options: &Options,
+    claim: &mut Option<Claim>,
+) -> Result<Paid> {
+    let client = options.connection.client()?;
+    let record = if file.try_exists()? {
+        Record::read_to_send(file, client.spec())?
+    } else {
+        sign(&client, to, amount, options)?.create_or_read(file, client.spec())?
     };
+    *claim = Claim::on(options.connection.trust.dir.as_deref(), client.spec(), &record);
+    deliver(&client, (to, amount), file.into(), record, options).await
+}
+
+/// Makes the payment, or finishes the one that the same command left unfinished.
+async fn send_unnamed(
+    to: Payee,
+    amount: Amount,
+    options: &Options,
+    claim: &mut Option<Claim>,
+) -> Result<Paid> {
+    let (client, dir) = (options.connection.client()?, options.connection.trust.dir.as_deref());
+    // It comes round again only after it has removed a claim that another run left.
+    loop {
+        let new = sign(&client, to, amount, options)?;
+        let new_id = new.signed().transfer.id;
+        let (taken, record) = Claim::take(dir, client.spec(), new)?;
+        let (id, claim_file) = (record.signed().transfer.id, taken.path().to_owned());
+        let file = dir.unwrap_or(Path::new("")).join(format!("payments/{id}.json"));
+        let resumed = id != new_id;
+        if resumed {
+            note(format_args!(
+                "The same payment was left unfinished, as {} shows. This run finishes that one, \
+                 and makes no other.",
+                claim_file.display()
+            ));
+        }
+        let run = async {
+            let record = record.create_or_read(&file, client.spec())?;
+            deliver(&client, (to, amount), file, record, options).await
+        };
+        match in_doubt_if_saved(&claim_file, run).await {
+            Err(error) if resumed && Exit::of(&error) == Exit::Refused => {
+                note(format_args!("That payment was not made, so it is signed anew ({error:#})."));
+                taken.release()?;
+            }
+            outcome => {
+                *claim = Some(taken);
+                return outcome.map(|paid| Paid { resumed, ..paid });
+            }
+        }
+    }
+}
+
+async fn deliver(
+    client: &Client,
+    (to, amount): (Payee, Amount),
+    file: PathBuf,
+    record: Record,
+    options: &Options,
+) -> Result<Paid> {
     let saved = record.signed().transfer;
     if (saved.from, saved.to, saved.amount) != (options.from, to, amount) {
         let another = anyhow!("{} holds another payment", file.display());
@@ -142,14 +213,15 @@ async fn send(to: Payee, amount: Amount, options: Options) -> Result<Paid> {
             another.context(DAMAGED)
         });
     }
-    let signed = [record.signed()];
-    finish(&client, file, record, timeout, client.deliver(&signed, timeout)).await
+    let (signed, timeout) = ([record.signed()], *options.connection.timeout);
+    finish(client, file, record, timeout, client.deliver(&signed, timeout)).await
 }
 
-async fn look_up(options: ResolveOptions) -> Result<Paid> {
+async fn look_up(options: ResolveOptions, claim: &mut Option<Claim>) -> Result<Paid> {
     let ResolveOptions { file, in_export, connection } = options;
     let (client, timeout) = (connection.client()?, *connection.timeout);
     let mut record = Record::read(&file, client.spec())?;
+    *claim = Claim::on(connection.trust.dir.as_deref(), client.spec(), &record);
     let signed = [record.signed()];
     let Some(proof) = in_export else {
         return finish(&client, file, record, timeout, client.resolve(&signed, timeout)).await;
@@ -165,7 +237,7 @@ async fn look_up(options: ResolveOptions) -> Result<Paid> {
         || format!("it is not in blocks 1 to {} (verified against genesis)", included.last);
     let position = record.position(client.spec())?.with_context(absent).context(Exit::Refused)?;
     let file = record.update(&file).context(Exit::Unknown)?;
-    Ok(Paid { transfer: signed[0].into(), position, opened: record.opened(), file })
+    Ok(Paid { transfer: signed[0].into(), position, opened: record.opened(), file, resumed: false })
 }
 
 /// A damaged copy is in no block, though the payment itself may be.
@@ -188,15 +260,10 @@ pub fn verify(file: PathBuf, spec: &ChainSpec) -> Result<Paid> {
     let position = record.position(spec)?;
     let position =
         position.context("the file has no certificate yet: `resolve` it").context(Exit::Unknown)?;
-    Ok(Paid { transfer: record.signed().into(), position, opened: None, file })
+    Ok(Paid { transfer: record.signed().into(), position, opened: None, file, resumed: false })
 }
 
-fn sign(
-    client: &Client,
-    to: Payee,
-    amount: Amount,
-    options: &Options,
-) -> Result<(SignedTransfer, PublicKey)> {
+fn sign(client: &Client, to: Payee, amount: Amount, options: &Options) -> Result<Record> {
     let key = match (&options.key, options.connection.trust.folder()) {
         (Some(file), _) => SecretKey::from_seed(secret_file::read(file)?),
         (None, folder) => {
@@ -212,7 +279,8 @@ fn sign(
     let lifetime = LIFETIME.max(Duration::from_millis(intervals_ms));
     let expires_at = unsigned.expires_at.min(Timestamp::from(SystemTime::now()).plus(lifetime));
     unsigned.worst_case_debit(client.spec().newest_epoch().rules()).context(Exit::Refused)?;
-    Ok((Transfer { expires_at, ..unsigned }.sign(client.spec(), &key), key.public()))
+    let signed = Transfer { expires_at, ..unsigned }.sign(client.spec(), &key);
+    Ok(Record::new(client.spec(), signed, Some(key.public())))
 }
 
 /// Runs `errand` unless the record has its certificate already.
@@ -233,6 +301,7 @@ async fn finish(
                 file = record.update(&file).context(Exit::Unknown)?;
                 position
             }
+            Outcome::Duplicate(holder) => return Err(duplicate(&file, &holder, client.spec())),
             Outcome::Refused(code) if record.is_intact(client.spec()) => {
                 return Err(unpaid(&file, anyhow!(code)));
             }
@@ -275,7 +344,20 @@ async fn finish(
         record.set_opened(receipt.with_context(advice).context(Exit::Unknown)?.opened);
         file = record.update(&file).context(Exit::Unknown)?;
     }
-    Ok(Paid { transfer: signed.into(), position, opened: record.opened(), file })
+    Ok(Paid { transfer: signed.into(), position, opened: record.opened(), file, resumed: false })
+}
+
+/// Names the payment that has the id, and saves its certificate beside `file` for `verify`.
+fn duplicate(file: &Path, holder: &Holder, spec: &ChainSpec) -> anyhow::Error {
+    let mut record = Record::new(spec, holder.signed, None);
+    record.certificate = Some(Hex(holder.certificate.clone()));
+    let (transfer, position) = (holder.signed.into(), holder.position);
+    let Position { height, index } = position;
+    let file = file.with_file_name(format!("{}-{height}-{index}.json", holder.signed.transfer.id));
+    let unsaved = record.create_or_read(&file, spec).err();
+    let unsaved = unsaved.map(|error| format!("\nThe certificate is not saved: {error:#}"));
+    let paid = Paid { transfer, position, opened: None, file, resumed: false };
+    anyhow!("do not sign it anew. {paid}{}", unsaved.unwrap_or_default()).context(Exit::Duplicate)
 }
 
 /// The file may now be removed. A run that is still saving a transfer of its own would then find the

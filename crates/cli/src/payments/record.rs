@@ -43,25 +43,16 @@ pub struct Record {
 }
 
 impl Record {
-    /// Saves `signed`, or reads what another run has saved first. Only that may be sent.
-    pub fn create_or_read(
-        path: &Path,
-        spec: &ChainSpec,
-        signed: SignedTransfer,
-        signer: PublicKey,
-    ) -> Result<Self> {
+    pub fn new(spec: &ChainSpec, signed: SignedTransfer, signer: Option<PublicKey>) -> Self {
         let (network, transfer) = (spec.id(), signed.into());
-        let record = Self {
-            network,
-            transfer,
-            signer: Some(signer),
-            certificate: None,
-            opened: None,
-            opened_checksum: None,
-        };
+        Self { network, transfer, signer, certificate: None, opened: None, opened_checksum: None }
+    }
+
+    /// Saves this, or reads what another run has saved first. Only that may be sent.
+    pub fn create_or_read(self, path: &Path, spec: &ChainSpec) -> Result<Self> {
         let cannot_write = || format!("cannot write {}", path.display());
-        match record.first_draft(path).map(NewFile::finish) {
-            Ok(Ok(())) => Ok(record),
+        match self.first_draft(path).map(NewFile::finish) {
+            Ok(Ok(())) => Ok(self),
             _ if path.exists() => Self::read_to_send(path, spec),
             Ok(Err(error)) if error.kind() == ErrorKind::NotFound => {
                 let file = path.display();
@@ -90,6 +81,10 @@ impl Record {
 
     pub fn signed(&self) -> SignedTransfer {
         self.transfer.into()
+    }
+
+    pub fn signer(&self) -> Option<PublicKey> {
+        self.signer
     }
 
     pub fn opened(&self) -> Option<AccountId> {
@@ -133,7 +128,7 @@ impl Record {
     /// A finished file is never replaced, since its owner may be moving it away at this moment. And
     /// while this run has the lock, no other can finish it.
     fn replace_own(&self, path: &Path) -> Result<bool> {
-        let Some(mut file) = lock(path)? else { return Ok(false) };
+        let Some(mut file) = lock(path, LOCK_TIMEOUT)? else { return Ok(false) };
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes)?;
         let saved = serde_json::from_slice::<Self>(&bytes).ok();
@@ -182,9 +177,9 @@ impl Record {
 }
 
 /// Locks the file that has this name now. `None` if there is none.
-fn lock(path: &Path) -> Result<Option<File>> {
-    let deadline = Instant::now() + LOCK_TIMEOUT;
-    while Instant::now() < deadline {
+pub fn lock(path: &Path, patience: Duration) -> Result<Option<File>> {
+    let deadline = Instant::now() + patience;
+    loop {
         let file = match File::open(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             file => file?,
@@ -196,11 +191,11 @@ fn lock(path: &Path) -> Result<Option<File>> {
                     return Ok(Some(file));
                 }
             }
-            Err(TryLockError::WouldBlock) => sleep(LOCK_PAUSE),
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => sleep(LOCK_PAUSE),
+            Err(TryLockError::WouldBlock) => bail!("another run has it locked"),
             Err(TryLockError::Error(error)) => return Err(error.into()),
         }
     }
-    bail!("another run has it locked")
 }
 
 #[cfg(test)]

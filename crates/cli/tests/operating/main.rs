@@ -16,6 +16,7 @@ mod leaders;
 mod misbehaviour;
 mod names;
 mod node;
+mod paying_twice;
 mod payments;
 mod program;
 mod released;

@@ -22,7 +22,7 @@ use crate::program::{
     running_network, succeed, tollway,
 };
 
-fn balance(root: &Path, account: u32, after: &Value) -> u64 {
+pub fn balance(root: &Path, account: u32, after: &Value) -> u64 {
     let height = &after["position"]["height"];
     let account = succeed(root, &format!("balance --dir network {account} --min-height {height}"));
     account["balance"].as_str().unwrap().parse().unwrap()

@@ -20,11 +20,13 @@ pub const WRONG_COMMAND: i32 = 2;
 pub const REFUSED: i32 = 3;
 pub const UNKNOWN: i32 = 4;
 pub const UNPROVEN: i32 = 5;
+pub const DUPLICATE: i32 = 6;
 
 /// `arguments` are split at spaces, and relative paths in them start at `folder`.
 pub fn tollway(folder: &Path, arguments: &str) -> Command {
     let mut command = Command::new(local::tollway().unwrap());
     command.current_dir(folder).args(arguments.split_whitespace().map(OsStr::new));
+    command.env("XDG_STATE_HOME", folder.join("state"));
     command
 }
 

@@ -171,6 +171,11 @@ impl<T: Ticket> Submitter<T> {
                     self.actions.push(transfer.done(Outcome::Certified { position, certificate }));
                 }
             }
+            Answer::Duplicate { row, holder } => {
+                if let Some(key) = request.take(row) {
+                    self.conclude(key, Outcome::Duplicate(holder));
+                }
+            }
             Answer::Expired { rows, absence } => {
                 let denial = Denial::Absent { validator: absence.map(|it| it.validator) };
                 let keys: Vec<_> = rows.into_iter().filter_map(|row| request.take(row)).collect();

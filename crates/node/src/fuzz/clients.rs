@@ -177,7 +177,7 @@ fn json_answers() {
     let answer = api::Answer {
         results: vec![
             api::Outcome::Ordered { position, certificate: 0 },
-            api::Outcome::Refused { problem, position: None },
+            api::Outcome::Refused { problem, position: None, certificate: None },
         ],
         ..api::Answer::default()
     };

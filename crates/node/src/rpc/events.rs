@@ -129,7 +129,7 @@ impl Events {
                 return Some(event);
             }
             if let Some(located) = self.located.front() {
-                let outcome = self.certify(located).await;
+                let outcome = self.lookup.certify(located).await;
                 self.located.pop_front();
                 self.record(outcome);
                 continue;
@@ -175,17 +175,6 @@ impl Events {
         let (height, outcome) = self.lookup.locate(&self.watched).await;
         (self.watched, self.looked) = (Vec::new(), height);
         self.record(outcome);
-    }
-
-    /// A row is unordered after all if another transfer took its id. A look-up then falls silent
-    /// about it, which again only a fresh node may do.
-    async fn certify(&self, located: &Located) -> Outcome {
-        let mut outcome = self.lookup.certify(located).await;
-        let needs_freshness = self.is_look_up && !outcome.unordered.is_empty();
-        if needs_freshness && tips::executed(&self.lookup.node).await.is_err() {
-            outcome.unreadable.append(&mut outcome.unordered);
-        }
-        outcome
     }
 
     fn record(&mut self, Outcome { events, located, absent, unordered, unreadable }: Outcome) {

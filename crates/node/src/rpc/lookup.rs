@@ -1,4 +1,4 @@
-//! Looks signed transfers up in the committed blocks: each is certified, expired, or undecided.
+//! Looks signed transfers up in the committed blocks: each is certified, a duplicate, expired, or undecided.
 //!
 //! It takes two steps, so that a request holds few certificates that its client has not read.
 //! [`Lookup::locate`] finds where in the ledger each row may be, and [`Lookup::certify`] proves a few.
@@ -7,9 +7,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use prometheus_client::metrics::counter::Counter;
 use tollway_core::mempool::check_each;
-use tollway_ledger::State;
+use tollway_ledger::{Ordered, State};
 use tollway_protocol::{
-    Absence, Code, Height, Position, SignedTransfer,
+    Absence, Code, Height, Inclusion, Position, SignedTransfer, Transfer,
     stream::{Event, Refusal, Row},
 };
 
@@ -53,8 +53,13 @@ pub struct Located {
 struct Candidate {
     index: u32,
     asked: Asked,
-    /// If so, and the transfer there is a different one, this one will never be ordered.
-    has_expired: bool,
+}
+
+/// A row whose sender and id are those of another transfer in the ledger.
+struct Duplicate {
+    asked: Asked,
+    holder: SignedTransfer,
+    inclusion: Inclusion,
 }
 
 /// An [`Outcome`] in the making.
@@ -63,6 +68,7 @@ struct Findings {
     candidates: BTreeMap<Height, Vec<Candidate>>,
     refused: Vec<Refusal>,
     certified: Vec<Event>,
+    duplicates: Vec<Duplicate>,
     absent: Vec<Asked>,
     unordered: Vec<Asked>,
     unreadable: Vec<Asked>,
@@ -91,11 +97,12 @@ impl Lookup {
             // next look, and what it made them drop is searched for in the store.
             let expires_at = transfer.expires_at;
             let ordered = self.node.live_ids.find_expiring(transfer.from, transfer.id, expires_at);
+            let ordered = ordered.or_else(|| self.live_holder(&transfer));
             let ordered = ordered.filter(|it| it.position.height <= tip.ordered.height);
             if expires_at < tip.ordered.time || !self.node.live_ids.remembers(expires_at) {
                 expired.push(asked);
             } else if let Some(ordered) = ordered {
-                findings.locate(ordered.position, asked, false);
+                findings.locate(ordered.position, asked);
             } else {
                 findings.unordered.push(asked);
             }
@@ -106,13 +113,18 @@ impl Lookup {
         (Some(tip.ordered.height), self.conclude(findings).await)
     }
 
+    fn live_holder(&self, transfer: &Transfer) -> Option<Ordered> {
+        let latest = self.node.live_ids.find(transfer.from, transfer.id);
+        latest.filter(|latest| transfer.overlaps(latest.expires_at, self.node.spec.rules()))
+    }
+
     /// A node that has not caught up can prove what its blocks hold, but rule nothing out.
     async fn locate_on_disk(&self, rows: &[Asked]) -> Outcome {
         let transfers: Vec<_> = rows.iter().map(|(_, signed)| signed.transfer).collect();
         let mut findings = Findings::default();
         for (&asked, found) in rows.iter().zip(self.node.old_blocks.find(&transfers).await) {
             match found {
-                Search::Found(position) => findings.locate(position, asked, false),
+                Search::Found(position) => findings.locate(position, asked),
                 Search::Absent | Search::Pruned => findings.unreadable.push(asked),
             }
         }
@@ -130,11 +142,15 @@ impl Lookup {
         if !findings.absent.is_empty() {
             self.refuse_unsigned(&mut findings).await;
         }
+        if !findings.duplicates.is_empty() {
+            self.name_holders(&mut findings).await;
+        }
         if self.node.is_halted() {
             // They may be in the conflicting chain, which the operators may choose to keep.
             findings.unordered.append(&mut findings.absent);
         }
-        let Findings { candidates, refused, certified, absent, unordered, unreadable } = findings;
+        let Findings { candidates, refused, certified, absent, unordered, unreadable, .. } =
+            findings;
         let mut located = Vec::new();
         for (height, mut candidates) in candidates {
             candidates.sort_by_key(|candidate| candidate.index);
@@ -151,8 +167,16 @@ impl Lookup {
         let transfers: Vec<_> = expired.iter().map(|(_, signed)| signed.transfer).collect();
         for (asked, found) in expired.into_iter().zip(self.history.search(&transfers).await) {
             match found {
-                Some(Search::Found(position)) => findings.locate(position, asked, true),
-                Some(Search::Absent) => findings.absent.push(asked),
+                Some(Search::Found(position)) => findings.locate(position, asked),
+                Some(Search::Absent) => {
+                    // One that was ordered before the blocks that were searched may have held the id.
+                    let transfer = &asked.1.transfer;
+                    let holder = self.live_holder(transfer);
+                    match holder.filter(|holder| holder.expires_at < transfer.expires_at) {
+                        Some(holder) => findings.locate(holder.position, asked),
+                        None => findings.absent.push(asked),
+                    }
+                }
                 Some(Search::Pruned) => findings.refuse(asked, Code::Pruned),
                 None => findings.unreadable.push(asked),
             }
@@ -185,23 +209,51 @@ impl Lookup {
         let (absent, unknown): (Vec<_>, Vec<_>) =
             absent.into_iter().partition(|asked| has_sender(&keys, asked));
         unknown.into_iter().for_each(|asked| findings.refuse(asked, Code::UnknownAccount));
-        let transfers: Vec<_> = absent.iter().map(|&(_, signed)| signed).collect();
-        let spec = self.node.spec.clone();
-        let check = move || check_each(&spec, &keys, transfers.iter());
-        match self.limiter.compute(check).await {
-            Ok(verdicts) => {
-                for (asked, is_signed) in absent.into_iter().zip(verdicts) {
-                    match is_signed {
-                        true => findings.absent.push(asked),
-                        false => findings.refuse(asked, Code::BadSignature),
-                    }
-                }
-            }
-            Err(damage) => {
-                self.node.report_damaged_key(damage);
-                findings.unreadable.extend(absent);
+        let Some(verdicts) = self.check_signatures(keys, &absent).await else {
+            return findings.unreadable.extend(absent);
+        };
+        for (asked, is_signed) in absent.into_iter().zip(verdicts) {
+            match is_signed {
+                true => findings.absent.push(asked),
+                false => findings.refuse(asked, Code::BadSignature),
             }
         }
+    }
+
+    /// A holder is shown only for bytes that the sender signed. Otherwise anyone who guessed an id
+    /// could read that payment.
+    async fn name_holders(&self, findings: &mut Findings) {
+        let duplicates = std::mem::take(&mut findings.duplicates);
+        let rows = Vec::from_iter(duplicates.iter().map(|duplicate| duplicate.asked));
+        let verdicts = match self.keys_of(&rows).await {
+            Ok(keys) if rows.iter().all(|asked| has_sender(&keys, asked)) => {
+                self.check_signatures(keys, &rows).await
+            }
+            _ => None,
+        };
+        let Some(verdicts) = verdicts else { return findings.unreadable.extend(rows) };
+        for (Duplicate { asked, holder, inclusion }, is_signed) in
+            duplicates.into_iter().zip(verdicts)
+        {
+            let (row, signed) = asked;
+            if is_signed {
+                let (holder, inclusion) = (holder.into(), inclusion.into());
+                findings.certified.push(Event::Duplicate { row, holder, inclusion });
+            } else if holder.transfer == signed.transfer {
+                findings.refuse(asked, Code::Duplicate);
+            } else {
+                findings.refuse(asked, Code::BadSignature);
+            }
+        }
+    }
+
+    /// Whether each row's sender signed it. `None` if one of their keys is damaged.
+    async fn check_signatures(&self, keys: State, rows: &[Asked]) -> Option<Vec<bool>> {
+        let transfers: Vec<_> = rows.iter().map(|&(_, signed)| signed).collect();
+        let spec = self.node.spec.clone();
+        let check = move || check_each(&spec, &keys, transfers.iter());
+        let verdicts = self.limiter.compute(check).await;
+        verdicts.map_err(|damage| self.node.report_damaged_key(damage)).ok()
     }
 
     /// The state whose keys `rows` are checked against. A node that is behind does not know the accounts
@@ -237,7 +289,7 @@ impl Findings {
         for excerpt in excerpts {
             let (mut rows, mut slots) = (Vec::new(), Vec::new());
             while let Some((slot, found)) = candidates.peek().and_then(|it| excerpt.at(it.index)) {
-                let Candidate { asked: asked @ (row, signed), has_expired, .. } =
+                let Candidate { asked: asked @ (row, signed), .. } =
                     candidates.next().expect("just seen");
                 if *found == signed && slots.last() == Some(&slot) {
                     // A proof names a slot once, and the request has these bytes twice.
@@ -246,14 +298,13 @@ impl Findings {
                 } else if *found == signed {
                     rows.push(row);
                     slots.push(slot);
-                } else if found.transfer == signed.transfer || found.signature == signed.signature {
-                    // The payment was made, and this is a wrong copy of it or another signature
-                    // of its fields. Calling it absent would invite a second payment.
+                } else if found.signature == signed.signature {
+                    // The payment was made, and this is a wrong copy of it. Calling it absent
+                    // would invite a second payment.
                     findings.refuse(asked, Code::Duplicate);
-                } else if has_expired {
-                    findings.absent.push(asked);
                 } else {
-                    findings.unordered.push(asked);
+                    let inclusion = excerpt.prove(vec![slot]);
+                    findings.duplicates.push(Duplicate { asked, holder: *found, inclusion });
                 }
             }
             if !rows.is_empty() {
@@ -265,8 +316,8 @@ impl Findings {
         findings
     }
 
-    fn locate(&mut self, Position { height, index }: Position, asked: Asked, has_expired: bool) {
-        self.candidates.entry(height).or_default().push(Candidate { index, asked, has_expired });
+    fn locate(&mut self, Position { height, index }: Position, asked: Asked) {
+        self.candidates.entry(height).or_default().push(Candidate { index, asked });
     }
 
     fn refuse(&mut self, (row, _): Asked, code: Code) {

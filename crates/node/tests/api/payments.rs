@@ -34,7 +34,9 @@ fn the_same_bytes_are_ordered_once_however_they_are_sent() {
             }
         }
         let again = served.submit(&[signed]).await.results.remove(0);
-        let Outcome::Refused { problem, position: told } = again else { panic!("{again:?}") };
+        let Outcome::Refused { problem, position: told, certificate: None } = again else {
+            panic!("{again:?}")
+        };
         assert_eq!((problem.code, problem.certain, told), (Code::Duplicate, false, Some(position)));
     });
 }
@@ -124,12 +126,24 @@ fn only_a_transfer_that_expired_unordered_is_declared_absent() {
         let namesake = served.sign(Transfer { id: paid.transfer.id, ..unsent.transfer });
         let namesake = served.sign(Transfer { to: unsigned(1, 3, 5).to, ..namesake.transfer });
 
-        let answer = served.look_up(&[unsent, namesake]).await;
+        let answer = served.look_up(&[unsent]).await;
         assert!(from_now(served.spec.genesis().rules.clock_tolerance_ms) >= expires_at);
-        assert_eq!(answer.results, vec![Outcome::Expired { absence: Some(0) }; 2]);
+        assert_eq!(answer.results, [Outcome::Expired { absence: Some(0) }]);
         let word = &answer.absences[0];
         let absence = Absence { validator: word.validator, signature: word.signature };
-        absence.verify(&served.spec, &[unsent, namesake]).unwrap();
+        absence.verify(&served.spec, &[unsent]).unwrap();
+
+        let answer = served.look_up(&[namesake, forge(namesake)]).await;
+        let Outcome::Refused { position: told, certificate: Some(number), .. } = answer.results[0]
+        else {
+            panic!("{answer:?}")
+        };
+        let holder = &answer.certificates[number].0;
+        assert_eq!((&holder.transfers[..], told), (&[paid][..], Some(position)));
+        assert_eq!(holder.verify(&served.spec).unwrap(), [position]);
+        let codes = [0, 1].map(|row| refusal(&answer.results[row]));
+        assert_eq!(codes, [Some(Code::Duplicate), Some(Code::BadSignature)]);
+        assert_eq!((answer.certificates.len(), answer.absences.len()), (1, 0));
 
         let answer = served.look_up(&[paid, forge(paid)]).await;
         assert_eq!(served.proved(&answer, 0, &paid), position);

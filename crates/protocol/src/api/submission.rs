@@ -107,6 +107,9 @@ pub enum Outcome {
         /// For a duplicate, where the transfer with that sender and id is.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         position: Option<Position>,
+        /// Which of the answer's certificates proves that transfer, if it is not the row's own.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        certificate: Option<usize>,
     },
 }
 

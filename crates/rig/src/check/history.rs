@@ -159,6 +159,13 @@ pub enum Heard {
     Withholds(String),
 }
 
+impl Heard {
+    /// Another transfer was proved to hold its id.
+    pub fn duplicate(ticket: Ticket) -> Self {
+        Self::Refused { ticket, code: Code::Duplicate, is_certain: false, retry_after_ms: None }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Progress {
     Unordered,

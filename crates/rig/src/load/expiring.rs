@@ -109,6 +109,7 @@ async fn send_once(node: &Node, rows: &[Signed], tally: &Mutex<Tally>) -> Result
                     tally.certify(slot(row), position, at);
                 }
             }
+            Answer::Duplicate { row, .. } => tally.refuse(slot(row), Code::Duplicate),
             Answer::Expired { rows, .. } => {
                 rows.into_iter().for_each(|row| tally.refuse(slot(row), Code::Expired));
             }

@@ -106,6 +106,11 @@ async fn attempt(node: &Node, rows: &mut [&mut Junk], tally: &Mutex<Tally>) -> R
                     }
                 }
             }
+            Answer::Duplicate { row, .. } => {
+                let row = &mut rows[row as usize];
+                row.is_answered = true;
+                tally.refuse(row.signed.slot, Code::Duplicate);
+            }
             Answer::Expired { rows: expired, .. } => {
                 for row in expired {
                     let row = &mut rows[row as usize];

@@ -97,7 +97,8 @@ fn note(tally: &mut Tally, delivered: Vec<Delivered>) -> Vec<(Tag, Transfer)> {
             | Outcome::Unknown { last_refusal: Some(code), always_refused: true } => {
                 tally.refuse(tag as Slot, code);
             }
-            Outcome::Unknown { .. } => {}
+            // The holder is not the transfer whose position the audit expects.
+            Outcome::Duplicate(_) | Outcome::Unknown { .. } => {}
         }
         tally.concluded += 1;
     }

@@ -130,6 +130,7 @@ async fn note_outcomes(recorder: Arc<Recorder>, mut outcomes: Outcomes) {
                 Outcome::Refused(code) => {
                     Heard::Refused { ticket, code, is_certain: true, retry_after_ms: None }
                 }
+                Outcome::Duplicate(_) => Heard::duplicate(ticket),
                 Outcome::Expired { .. } => Heard::Absent(vec![ticket]),
                 Outcome::Unknown { .. } => continue,
             };

@@ -146,6 +146,7 @@ pub async fn hear_next(
             let certified = rows.iter().map(ticket).zip(positions.iter().copied());
             notebook.hear(node, began, Heard::Certified(certified.collect()));
         }
+        Answer::Duplicate { row, .. } => notebook.hear(node, began, Heard::duplicate(ticket(row))),
         Answer::Expired { rows, .. } => {
             notebook.hear(node, began, Heard::Absent(rows.iter().map(ticket).collect()));
         }

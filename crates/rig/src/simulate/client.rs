@@ -177,6 +177,7 @@ impl Driver {
                 let heard = Heard::Refused { ticket, code, is_certain: true, retry_after_ms: None };
                 ("client_got_refusal", heard)
             }
+            Outcome::Duplicate(_) => ("client_got_refusal", Heard::duplicate(ticket)),
             Outcome::Expired { .. } => ("client_got_expiry", Heard::Absent(vec![ticket])),
             // That is all that a client can learn of a forgery.
             Outcome::Unknown { last_refusal: Some(code @ Code::BadSignature), .. }

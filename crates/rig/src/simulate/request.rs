@@ -146,6 +146,10 @@ impl Call {
                 self.hear(Heard::Certified(certified.collect()));
                 rows.clone()
             }
+            &Answer::Duplicate { row, .. } => {
+                self.hear(Heard::duplicate(self.request.rows[row as usize].0));
+                vec![row]
+            }
             Answer::Expired { rows, .. } => {
                 self.hear(Heard::Absent(self.tickets(rows)));
                 rows.clone()

@@ -82,6 +82,7 @@ async fn pay_through(payer: &Payer, node: &Node) {
                     unpaid -= rows.len();
                 }
                 Answer::Refused(refusals) => refused += refusals.len(),
+                Answer::Duplicate { .. } => panic!("two fares share an id"),
                 Answer::Expired { .. } => panic!("a fare expired"),
             }
         }

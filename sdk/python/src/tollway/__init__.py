@@ -9,7 +9,7 @@ from .folder import Folder
 from .history import FeedPage, Statement, StatementLine
 from .keys import SecretKey
 from .lane import ForkProof
-from .outcome import Certified, Expired, Outcome, Refused, Unknown
+from .outcome import Certified, Duplicate, Expired, Outcome, Refused, Unknown
 from .state import BalanceProof, Receipt, ReceiptProof
 from .transfer import NewAccount, SignedTransfer, Transfer
 
@@ -21,6 +21,7 @@ __all__ = [
     "Certified",
     "Client",
     "Code",
+    "Duplicate",
     "Expired",
     "FeedPage",
     "Folder",

@@ -4,12 +4,27 @@ from dataclasses import dataclass, field
 
 from .certificate import Certificate, Position
 from .codes import Code
+from .transfer import SignedTransfer
 
 
 @dataclass(frozen=True, slots=True)
 class Certified:
     """It is in the ledger, for good. The certificate may cover other transfers too."""
 
+    position: Position
+    certificate: Certificate = field(repr=False)
+
+
+@dataclass(frozen=True, slots=True)
+class Duplicate:
+    """Another transfer with its sender and id is in the ledger, so it is offered no more.
+
+    Do not sign it again: compare the holder's terms with those of the payment that was meant.
+    A node that has these bytes can still have them ordered, if they outlive the holder.
+    """
+
+    #: The other transfer, and its position and certificate, all verified against genesis.
+    holder: SignedTransfer
     position: Position
     certificate: Certificate = field(repr=False)
 
@@ -23,7 +38,10 @@ class Refused:
 
 @dataclass(frozen=True, slots=True)
 class Expired:
-    """It is in no block and never will be, say f + 1 validators. Signing it anew is safe."""
+    """It is in no block and never will be, say f + 1 validators. Signing it anew is safe.
+
+    Nor is another transfer with its id in a block that could hold it.
+    """
 
     last_refusal: Code | None
 
@@ -41,4 +59,4 @@ class Unknown:
     last_refusal: Code | None
 
 
-Outcome = Certified | Refused | Expired | Unknown
+Outcome = Certified | Duplicate | Refused | Expired | Unknown

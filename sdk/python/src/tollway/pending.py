@@ -3,7 +3,7 @@
 from .chain_spec import ChainSpec
 from .codes import Code
 from .node import Node
-from .outcome import Certified, Expired, Outcome, Refused, Unknown
+from .outcome import Certified, Duplicate, Expired, Outcome, Refused, Unknown
 from .stream import Absent, Answer, Refusal
 from .transfer import SignedTransfer
 
@@ -33,6 +33,8 @@ class Pending:
         match answer:
             case Certified():
                 self.outcome = answer
+            case Duplicate():
+                self.outcome = self.outcome or answer
             case Absent(int(validator)) if validator not in self._absent_by:
                 self._absent_by.add(validator)
                 if len(self._absent_by) > node.spec.faults:

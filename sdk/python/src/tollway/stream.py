@@ -7,8 +7,8 @@ from . import limits
 from .certificate import Absence, Certificate, Inclusion
 from .chain_spec import ChainSpec
 from .codes import Code
-from .errors import MalformedError
-from .outcome import Certified
+from .errors import MalformedError, ProofError
+from .outcome import Certified, Duplicate
 from .transfer import SignedTransfer
 from .wire import Reader, vector
 
@@ -30,7 +30,7 @@ class Absent:
     validator: int | None
 
 
-Answer = Certified | Refusal | Absent
+Answer = Certified | Duplicate | Refusal | Absent
 
 
 def submission(spec: ChainSpec, transfers: Sequence[SignedTransfer]) -> bytes:
@@ -56,7 +56,8 @@ class AnswerReader:
                 return
             reader = Reader(bytes(self._received[4 : 4 + length]))
             del self._received[: 4 + length]
-            answers = (self._refused, self._certified, self._expired)[reader.tag(3)](reader)
+            kinds = self._refused, self._certified, self._expired, self._duplicate
+            answers = kinds[reader.tag(len(kinds))](reader)
             reader.finish()
             self.events += 1
             # This bounds what a node can make the client check.
@@ -73,8 +74,7 @@ class AnswerReader:
         return list(refusals)
 
     def _certified(self, reader: Reader) -> list[tuple[int, Answer]]:
-        rows, inclusion = reader.vector(Reader.u32), Inclusion.read(reader)
-        inclusion = replace(inclusion, finality=inclusion.finality.cheapened(self._spec))
+        rows, inclusion = reader.vector(Reader.u32), self._inclusion(reader)
         certificate = Certificate(self._take(rows), inclusion)
         positions = zip(rows, certificate.verify(self._spec), strict=True)
         return [(row, Certified(position, certificate)) for row, position in positions]
@@ -84,6 +84,22 @@ class AnswerReader:
         transfers = self._take(rows)
         validator = Absence.read(reader).verify(self._spec, transfers) if reader.tag(2) else None
         return [(row, Absent(validator)) for row in rows]
+
+    def _duplicate(self, reader: Reader) -> list[tuple[int, Answer]]:
+        row, holder = reader.u32(), SignedTransfer.read(reader)
+        [ours] = self._take([row])
+        own, other = ours.transfer, holder.transfer
+        # An id is free again after its expiry, so a much earlier use proves nothing.
+        overlaps = other.expires_at >= own.expires_at - self._spec.rules.lifetime_max_ms
+        if holder == ours or (other.sender, other.id) != (own.sender, own.id) or not overlaps:
+            raise ProofError("that transfer does not hold the row's id")
+        certificate = Certificate((holder,), self._inclusion(reader))
+        [position] = certificate.verify(self._spec)
+        return [(row, Duplicate(holder, position, certificate))]
+
+    def _inclusion(self, reader: Reader) -> Inclusion:
+        inclusion = Inclusion.read(reader)
+        return replace(inclusion, finality=inclusion.finality.cheapened(self._spec))
 
     def _take(self, rows: Sequence[int]) -> tuple[SignedTransfer, ...]:
         try:

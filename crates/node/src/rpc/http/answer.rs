@@ -74,7 +74,8 @@ impl JsonAnswer {
                     let position =
                         (code == Code::Duplicate).then(same_id).flatten().map(|o| o.position);
                     let problem = Problem::new(code, retry_after_ms);
-                    self.results[row as usize] = Outcome::Refused { problem, position };
+                    self.results[row as usize] =
+                        Outcome::Refused { problem, position, certificate: None };
                 }
                 None
             }
@@ -87,9 +88,17 @@ impl JsonAnswer {
                     self.results[row as usize] = Outcome::Ordered { position, certificate };
                 }
                 let transfers = rows.iter().map(|&row| self.transfers[row as usize]).collect();
-                let text = to_json(&Hex(Certificate { transfers, inclusion: *inclusion }));
-                self.certificates += 1;
-                Some(if certificate == 0 { text } else { format!(",{text}") })
+                Some(self.list(Certificate { transfers, inclusion: *inclusion }))
+            }
+            Event::Duplicate { row, holder, inclusion } => {
+                let height = inclusion.finality.header.height;
+                let index = inclusion.entry.index_of(inclusion.slots[0]);
+                self.results[row as usize] = Outcome::Refused {
+                    problem: Problem::new(Code::Duplicate, 0),
+                    position: index.map(|index| Position { height, index }),
+                    certificate: Some(self.certificates),
+                };
+                Some(self.list(Certificate { transfers: vec![*holder], inclusion: *inclusion }))
             }
             Event::Expired { rows, absence } => {
                 let number = absence.is_some().then_some(self.absences.len());
@@ -104,6 +113,13 @@ impl JsonAnswer {
                 None
             }
         }
+    }
+
+    /// The next item of the answer's list of certificates.
+    fn list(&mut self, certificate: Certificate) -> String {
+        let text = to_json(&Hex(certificate));
+        self.certificates += 1;
+        if self.certificates == 1 { text } else { format!(",{text}") }
     }
 
     fn finish(self) -> String {

@@ -137,6 +137,7 @@ impl Said {
                     refusals.first().map_or(said, |it| Self::Refused(it.code))
                 }
                 Event::Certified { .. } => Self::Certified,
+                Event::Duplicate { .. } => Self::Refused(Code::Duplicate),
                 Event::Expired { .. } => Self::Expired,
             };
         }

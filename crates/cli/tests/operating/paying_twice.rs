@@ -1,0 +1,137 @@
+//! Ways in which one payment could be made twice: two signers of one id, and a command typed again.
+
+use std::{fs, path::Path, process::Stdio, sync::Arc, time::Duration};
+
+use serde_json::{Value, json};
+use tollway_client::{Client, Outcome};
+use tollway_node::process::{Folder, read_json};
+use tollway_protocol::{AccountId, Amount, Payee, SecretKey, Transfer, api};
+use tollway_rig::local::TIMEOUT;
+
+use crate::{
+    payments::balance,
+    program::{
+        ACCOUNTS, BALANCE, DUPLICATE, UNKNOWN, eventually, exit_with, running_network, succeed,
+        tollway,
+    },
+};
+
+const PAY: &str = "pay --dir network --from 1 --to 2 --amount 100";
+const UNSENT: &str = "--node http://127.0.0.1:1 --timeout 1ms";
+
+/// The ids of the payments that are saved in `folder`.
+fn saved_ids(folder: &Path) -> Vec<String> {
+    let entries = fs::read_dir(folder.join("payments")).into_iter().flatten();
+    let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    names.filter_map(|name| Some(name.strip_suffix(".json")?.into())).collect()
+}
+
+#[tokio::test]
+async fn a_second_transfer_with_an_id_ends_with_the_one_that_holds_it() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, network) = (root.path(), running_network(root.path(), "").await);
+    let folder = Folder::new(root.join("network"));
+    let (spec, from) = (Arc::new(folder.spec().unwrap()), AccountId(1));
+    let key = folder.test_seed().unwrap().account_key(from);
+    let client = Client::new(spec.clone(), (0..4).map(|node| network.folder().api(node))).unwrap();
+    let first = client.new_transfer(from, Payee::Account(AccountId(2)), Amount(100));
+    let paid = first.sign(&spec, &key);
+    let Outcome::Certified { position, certificate } = &client.deliver(&[paid], TIMEOUT).await[0]
+    else {
+        panic!("the first was not paid")
+    };
+    let paid_at = certificate.inclusion.finality.header.time;
+    let is_later = async || client.latest_block(TIMEOUT).await.ok().filter(|it| it.time > paid_at);
+    eventually("a later block is committed", is_later).await;
+
+    let seconds = [
+        Transfer { expires_at: first.expires_at.plus(Duration::from_secs(5)), ..first },
+        Transfer { amount: Amount(101), ..first },
+        Transfer { expires_at: paid_at, ..first },
+    ]
+    .map(|second| second.sign(&spec, &key));
+    let outcomes =
+        [client.deliver(&seconds, TIMEOUT).await, client.resolve(&seconds, TIMEOUT).await];
+    for outcome in outcomes.concat() {
+        let Outcome::Duplicate(holder) = outcome else { panic!("{outcome:?}") };
+        assert_eq!((holder.signed, holder.position), (paid, *position));
+    }
+
+    let record = json!({"network": spec.id(), "transfer": api::Transfer::from(seconds[0])});
+    fs::write(root.join("second.json"), record.to_string()).unwrap();
+    let holder = format!("{}-{}-{}.json", first.id, position.height, position.index);
+    exit_with(root, &format!("{PAY} --save second.json"), DUPLICATE, &holder);
+    exit_with(root, "resolve --dir network second.json", DUPLICATE, "Account 1 paid 100");
+    let verified = succeed(root, &format!("verify --dir network {holder}"));
+    assert_eq!(verified["position"], json!(position));
+}
+
+#[tokio::test]
+async fn a_command_that_is_typed_again_pays_anew_only_if_it_had_finished() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, network) = (root.path(), running_network(root.path(), "").await);
+    // With no quorum, nothing can be certified before the command is killed.
+    (0..2).for_each(|node| network.pause(node).unwrap());
+    let mut first = tollway(root, PAY).stderr(Stdio::null()).spawn().unwrap();
+    let id = eventually("it is saved", async || saved_ids(&root.join("network")).pop()).await;
+    exit_with(root, PAY, UNKNOWN, "this run sent nothing");
+    first.kill().unwrap();
+    first.wait().unwrap();
+    exit_with(root, &format!("{PAY} {UNSENT}"), UNKNOWN, &id);
+    (0..2).for_each(|node| network.resume(node).unwrap());
+
+    let other = succeed(root, &PAY.replace("100", "7"));
+    assert_eq!(other["resumed"], Value::Null);
+    // The first may have expired meanwhile, and is then signed anew.
+    let finished = succeed(root, PAY);
+    assert_eq!(finished["resumed"] == true, finished["id"] == id);
+    assert_eq!(balance(root, 2, &finished), BALANCE + 107);
+    let next = succeed(root, PAY);
+    assert_eq!((&next["resumed"], balance(root, 2, &next)), (&Value::Null, BALANCE + 207));
+
+    // Finishing a payment by its file counts too.
+    let before = saved_ids(&root.join("network"));
+    exit_with(root, &format!("{PAY} {UNSENT}"), UNKNOWN, "resolve");
+    let id = saved_ids(&root.join("network")).into_iter().find(|id| !before.contains(id)).unwrap();
+    succeed(root, &format!("{PAY} --save network/payments/{id}.json"));
+    assert_eq!(balance(root, 2, &succeed(root, PAY)), BALANCE + 407);
+}
+
+#[tokio::test]
+async fn an_unfinished_opening_is_noticed_from_another_folder() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, network) = (root.path(), running_network(root.path(), "").await);
+    let key = Folder::new(root.join("network")).test_seed().unwrap().account_key(AccountId(1));
+    tollway_node::process::secret_file::create(&root.join("sponsor.key"), &key.seed()).unwrap();
+    let owner = SecretKey::generate().public();
+    let open = |folder: &str, options: &str| {
+        fs::create_dir(root.join(folder)).unwrap();
+        let trust = "--genesis ../network/genesis.json --key ../sponsor.key";
+        let mut open =
+            tollway(root, &format!("open --json {trust} --from 1 --owner {owner} {options}"));
+        open.current_dir(root.join(folder)).output().unwrap()
+    };
+    assert_eq!(open("here", UNSENT).status.code(), Some(UNKNOWN));
+    let opened = open("there", &format!("--node {}", network.folder().api(0)));
+    let opened: Value = serde_json::from_slice(&opened.stdout).unwrap();
+    assert_eq!(opened["id"], saved_ids(&root.join("here"))[0]);
+    assert_eq!((&opened["resumed"], &opened["opened"]), (&json!(true), &json!(ACCOUNTS)));
+}
+
+#[tokio::test]
+async fn an_unfinished_payment_that_has_expired_unpaid_is_signed_anew() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, network) = (root.path(), running_network(root.path(), "--lifetime-ms 10000").await);
+    exit_with(root, &format!("{PAY} {UNSENT}"), UNKNOWN, "resolve");
+    let id = saved_ids(&root.join("network")).remove(0);
+    let saved: Value = read_json(&root.join(format!("network/payments/{id}.json"))).unwrap();
+    let expiry = saved["transfer"]["expires_at"].as_u64().unwrap();
+    let spec = Folder::new(root.join("network")).spec().unwrap();
+    let client = Client::new(spec.into(), [network.folder().api(0)]).unwrap();
+    let is_over = async || client.latest_block(TIMEOUT).await.ok().filter(|it| it.time.0 > expiry);
+    eventually("it has expired", is_over).await;
+
+    let paid = succeed(root, PAY);
+    assert_ne!(paid["id"], id);
+    assert_eq!(balance(root, 2, &paid), BALANCE + 100);
+}
