@@ -1,7 +1,7 @@
 """A fare back end that charges each tap exactly once, wherever it is killed.
 
 It reads taps (`tap,rider,amount`) from a CSV file, and can be run on the same file any number of
-times. Four rules do it all:
+times, with the same database. Four rules do it all:
 
 1. A signed transfer is on disk before it is sent.
 2. After a crash or a timeout, the saved bytes are sent again. They cannot be ordered twice.
@@ -14,9 +14,11 @@ It exits with 1 if a line is faulty or a fare is still open. Run it again for th
 import argparse
 import asyncio
 import csv
+import re
 import sqlite3
 import sys
 from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
 from pathlib import Path
 
 from tollway import (
@@ -53,15 +55,59 @@ PATIENCE = 5
 #: How often one run signs a fare anew.
 TRIES = 3
 
+COLUMNS = ("tap", "rider", "amount")
 
-def parse(line: bytes, columns: list[str]) -> tuple[str, int, int]:
+#: The header must be among so many first lines.
+HEAD_LINES = 100
+
+#: What a spreadsheet calls a row of sums.
+TOTAL = re.compile(r"(grand |sub-? ?)?totals?|sum", re.IGNORECASE)
+
+
+@dataclass(frozen=True)
+class Header:
+    #: Its place among the lines, from 0.
+    index: int
+    separator: str
+    columns: list[str]
+
+
+def find_header(lines: list[bytes]) -> Header | None:
+    """The first line that names each column once, in any case. A title may come before it."""
+    for index, line in enumerate(lines[:HEAD_LINES]):
+        text = line.decode("utf-8-sig", errors="replace")
+        for separator in ",;\t|":
+            try:
+                names = next(csv.reader([text], delimiter=separator, skipinitialspace=True), [])
+            except csv.Error:
+                continue
+            columns = [name.strip().lower() for name in names]
+            if all(columns.count(name) == 1 for name in COLUMNS):
+                return Header(index, separator, columns)
+    return None
+
+
+def parse(line: bytes, header: Header) -> tuple[str, int, int]:
     if not line.endswith(b"\n"):
-        raise ValueError("it has no end yet")
-    row = dict(zip(columns, next(csv.reader([line.decode()], strict=True)), strict=True))
-    tap, rider, amount = row["tap"], int(row["rider"]), int(row["amount"])
-    if not (tap and 0 <= rider < 2**32 and 0 < amount < 2**63):
-        raise ValueError("a field is empty or out of range")
-    return tap, rider, amount
+        raise ValueError("it has no end yet. If it is whole, add a line break")
+    cells = next(csv.reader([line.decode()], delimiter=header.separator, strict=True))
+    if len(cells) != len(header.columns):
+        raise ValueError(f"it has {len(cells)} values, and the header has {len(header.columns)}")
+    tap, rider, amount = (cells[header.columns.index(name)] for name in COLUMNS)
+    if TOTAL.fullmatch(tap.strip(" :")):
+        raise ValueError("it is a row of totals")
+    if not tap.strip():
+        raise ValueError("`tap` is empty")
+    return tap, number("rider", rider, range(2**32)), number("amount", amount, range(1, 2**63))
+
+
+def number(column: str, cell: str, allowed: range) -> int:
+    """Nothing but digits will do: 1.000 may be one or a thousand."""
+    if not re.fullmatch(r"[0-9]+", cell.strip()):
+        raise ValueError(f"`{column}` is {cell!r}, and must be a whole number in digits alone")
+    if int(cell) not in allowed:
+        raise ValueError(f"`{column}` must be from {allowed[0]} to {allowed[-1]}")
+    return int(cell)
 
 
 def lines_so_far(file: Iterable[bytes]) -> Iterator[bytes]:
@@ -72,9 +118,9 @@ def lines_so_far(file: Iterable[bytes]) -> Iterator[bytes]:
             return
 
 
-def row_length(lines: list[bytes]) -> int:
+def row_length(lines: list[bytes], separator: str) -> int:
     """How many of these lines the first row takes. All of them, if that cannot be told."""
-    rows = csv.reader(line.decode(errors="replace") for line in lines)
+    rows = csv.reader((line.decode(errors="replace") for line in lines), delimiter=separator)
     try:
         next(rows)
     except csv.Error:
@@ -82,39 +128,66 @@ def row_length(lines: list[bytes]) -> int:
     return rows.line_num
 
 
-def quoted_lines(lines: list[bytes]) -> range:
+def quoted_lines(lines: list[bytes], separator: str) -> range:
     """The indexes of those that may be in a quoted field of several lines, and pass for fares."""
     quoting = [index for index, line in enumerate(lines) if b'"' in line]
-    opening = [index for index in quoting if row_length([lines[index], b""]) > 1]
+    opening = [index for index in quoting if row_length([lines[index], b""], separator) > 1]
     if not opening:
         return range(0)
-    ends = [index + row_length(lines[index:]) for index in opening]
+    ends = [index + row_length(lines[index:], separator) for index in opening]
     odd = [index + 1 for index in quoting if lines[index].count(b'"') % 2]
     return range(opening[0], max(ends + odd))
 
 
 def store_taps(database: sqlite3.Connection, taps: Path) -> Iterator[str]:
     """Yields what is wrong with each line that is left out. A stored tap is charged for good."""
-    with database, taps.open("rb") as file:
-        heading, *lines = [*lines_so_far(file), b""]
-        columns = next(csv.reader([heading.decode("utf-8-sig")]), [])
-        quoted = quoted_lines([heading, *lines])
-        for number, line in enumerate(lines, start=2):
-            if not line.strip():
-                continue
-            if number - 1 in quoted:
-                yield f"line {number} is not charged: it may be part of a quoted field"
+    try:
+        with taps.open("rb") as file:
+            lines = list(lines_so_far(file))
+    except OSError as error:
+        yield f"cannot read {taps}: {error.strerror}"
+        return
+    header = find_header(lines)
+    if header is None:
+        cause = "has no header" if any(line.strip() for line in lines) else "is empty"
+        yield f"{taps} {cause}: it must be CSV in UTF-8, with the columns {','.join(COLUMNS)}"
+        return
+    quoted, padding = quoted_lines(lines, header.separator), f'{header.separator}" \r\n'.encode()
+    count = riders = amounts = 0
+    with database:
+        for index, line in enumerate(lines):
+            if index == header.index or not line.strip(padding):
                 continue
             try:
-                fare = parse(line, columns)
-            except (ValueError, KeyError, csv.Error) as error:
-                yield f"line {number} is not charged: {error!r}"
+                if index in quoted:
+                    raise ValueError("it may be part of a quoted field")
+                tap, rider, amount = parse(line, header)
+            except (ValueError, csv.Error) as error:
+                if index > header.index:
+                    yield f"line {index + 1} is not charged: {error}"
                 continue
-            insert = "INSERT OR IGNORE INTO fares (tap, rider, amount) VALUES (?, ?, ?)"
-            database.execute(insert, fare)
-            query = "SELECT tap, rider, amount FROM fares WHERE tap = ?"
-            if database.execute(query, fare[:1]).fetchone() != fare:
-                yield f"line {number} is not charged: its tap is stored with other terms"
+            if index < header.index:
+                fault = "it is above the header"
+            elif count > 1 and amount == amounts and rider in (riders, count):
+                fault = "it adds up the rows above it. If it is a fare, move it"
+            else:
+                fault = store(database, tap, rider, amount)
+                count, riders, amounts = count + 1, riders + rider, amounts + amount
+            if fault:
+                yield f"line {index + 1} is not charged: {fault}"
+    if not count:
+        print(f"{taps} has no taps", file=sys.stderr)
+
+
+def store(database: sqlite3.Connection, tap: str, rider: int, amount: int) -> str:
+    """Says what is wrong, if anything. Spaces around a tap do not make it another."""
+    query = "SELECT rider, amount FROM fares WHERE tap = ?"
+    if database.execute(query, [tap]).fetchone() is None:
+        tap = tap.strip()
+    insert = "INSERT OR IGNORE INTO fares (tap, rider, amount) VALUES (?, ?, ?)"
+    database.execute(insert, [tap, rider, amount])
+    is_same = database.execute(query, [tap]).fetchone() == (rider, amount)
+    return "" if is_same else "its tap is stored with other terms"
 
 
 class BackEnd:
@@ -220,6 +293,12 @@ class BackEnd:
         return None if can_pay else Code.INSUFFICIENT_RESERVE
 
 
+def may_be_elsewhere(database: Path, network: Folder) -> bool:
+    """Whether it is missing, and the same words would name another file from another folder."""
+    is_fixed = database.is_absolute() or database.resolve().is_relative_to(network.path.resolve())
+    return not is_fixed and not database.exists()
+
+
 async def main(options: argparse.Namespace) -> bool:
     """Returns whether every line has its verdict."""
     database = sqlite3.connect(options.database)
@@ -240,7 +319,13 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("--dir", type=Folder, required=True, help="a test network's folder")
     parser.add_argument("--taps", type=Path, required=True)
-    parser.add_argument("--database", type=Path, default="fares.sqlite")
+    parser.add_argument("--database", type=Path, required=True, help="the record of every fare")
     parser.add_argument("--collector", type=int, default=1, help="the account that is paid")
     parser.add_argument("--timeout", type=float, default=60, help="seconds to wait for a fare")
-    sys.exit(0 if asyncio.run(main(parser.parse_args())) else 1)
+    options = parser.parse_args()
+    if may_be_elsewhere(options.database, options.dir):
+        parser.error(
+            f"--database {options.database} is not in this folder, and a new one would charge"
+            " every tap again. If there is none yet, give the full path at which to make it"
+        )
+    sys.exit(0 if asyncio.run(main(options)) else 1)

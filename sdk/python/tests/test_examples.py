@@ -160,6 +160,69 @@ def test_nor_is_one_whose_field_opens_in_an_odd_place(tmp_path: Path, start: str
         assert database.execute("SELECT tap FROM fares").fetchall() == []
 
 
+def stored(tmp_path: Path, *files: bytes) -> tuple[list[tuple[str, int, int]], str]:
+    """The fares that these files of taps leave in one database, and what is said of them."""
+    example, taps, faults = runpy.run_path(str(EXAMPLES / "fares.py")), tmp_path / "taps.csv", []
+    with closing(sqlite3.connect(":memory:")) as database:
+        database.execute(example["SCHEMA"])
+        for file in files:
+            taps.write_bytes(file)
+            faults += example["store_taps"](database, taps)
+        fares = database.execute("SELECT tap, rider, amount FROM fares").fetchall()
+    return fares, "\n".join(faults)
+
+
+TWO_TAPS, TWO_FARES = b"tap,rider,amount\nx,40,5\ny,41,6\n", [("x", 40, 5), ("y", 41, 6)]
+
+
+@pytest.mark.parametrize(
+    "file",
+    [
+        b"\xef\xbb\xbfTap;Rider;Amount\r\nx;40;5\r\n;;\r\ny;41;6\r\n",
+        b"Monday,,\n\nrider, amount, tap\n40, 5, x\n41, 6, y\n,,\n",
+        b'"tap"\t"rider"\t"amount"\n"x"\t40\t5\n"y"\t41\t6\n',
+    ],
+)
+def test_taps_that_are_saved_another_way_are_the_same_taps(tmp_path: Path, file: bytes) -> None:
+    assert stored(tmp_path, file) == stored(tmp_path, TWO_TAPS, file) == (TWO_FARES, "")
+
+
+@pytest.mark.parametrize("row", [b"Total,40,11", b"Grand total:,7,7", b"Summe,81,11", b"n,2,11"])
+def test_a_row_of_totals_is_not_a_fare(tmp_path: Path, row: bytes) -> None:
+    fares, faults = stored(tmp_path, TWO_TAPS + row + b"\n")
+    assert fares == TWO_FARES and faults.startswith("line 4 is not charged")
+
+
+@pytest.mark.parametrize(
+    ("file", "cause"),
+    [
+        (b"", "is empty"),
+        (b"\r\n", "is empty"),
+        (b"x,40,5\n", "has no header"),
+        (b"x,40,5\ntap,rider,amount\n", "line 1 is not charged: it is above the header"),
+        (b"tap,rider,amount\nx,40,1.000\n", "`amount` is '1.000'"),
+    ],
+)
+def test_a_file_without_fares_is_refused_with_its_cause(
+    tmp_path: Path, file: bytes, cause: str
+) -> None:
+    fares, faults = stored(tmp_path, file)
+    assert not fares and cause in faults
+
+
+async def test_fares_are_not_charged_again_from_another_folder(
+    folder: Folder, tmp_path: Path
+) -> None:
+    assert charge(folder.path, tmp_path, "tap,rider,amount\nx,38,5\n") == (0, ["paid: 1"])
+    (tmp_path / "other").mkdir()
+    words = command("fares.py", "--dir", folder.path, "--taps", tmp_path / "taps.csv")
+    for more in ([], ["--database", "fares.sqlite"]):
+        done = subprocess.run(words + more, cwd=tmp_path / "other", capture_output=True, text=True)
+        assert done.returncode == 2 and "--database" in done.stderr
+    assert subprocess.check_output(words + more, cwd=tmp_path, text=True) == "paid: 1\n"
+    assert await final_balance(folder, 38) == BALANCE - 6
+
+
 async def test_a_faulty_line_is_charged_only_once_it_is_mended(
     folder: Folder, tmp_path: Path
 ) -> None:
