@@ -11,8 +11,8 @@ use tollway_protocol::{AccountId, Hash, Height, api::Hex};
 use crate::{
     export::Table,
     output::progress,
-    setup::{create_folder, is_vacant, write_json},
-    state_proof::{ACCOUNTS_FILE, EXPORT_HEADER, PROOF_FILE, Proof},
+    setup::{accounts::EXPORTED_BALANCE, create_folder, is_vacant, write_json},
+    state_proof::{ACCOUNTS_FILE, PROOF_FILE, Proof},
 };
 
 #[derive(Args)]
@@ -63,7 +63,7 @@ pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
     } = last_state::read(&dir, through.map(Height))?;
 
     create_folder(&out)?;
-    let mut accounts = Table::create(&out, ACCOUNTS_FILE, EXPORT_HEADER)?;
+    let mut accounts = Table::create(&out, ACCOUNTS_FILE, &format!("key,{EXPORTED_BALANCE}"))?;
     let bar = progress("writing accounts", state.accounts().into());
     for account in bar.wrap_iter(0..state.accounts()).map(AccountId) {
         let row = state.key(account)?.zip(state.balance(account));
@@ -77,8 +77,8 @@ pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
             || lacks_later_block
             || later_blocks.iter().any(|(_, transfers)| *transfers > 0),
     );
-    let (network, summary) = (spec.id(), *state.summary());
-    let proof = Proof { network, state: summary, carrier, block, leaves_out_transfers };
+    let (network, summary, rules) = (spec.id(), *state.summary(), Some(*spec.rules()));
+    let proof = Proof { network, state: summary, carrier, block, leaves_out_transfers, rules };
     write_json(&out.join(PROOF_FILE), &proof)?;
     accounts.finish()?;
 

@@ -2,6 +2,7 @@
 
 mod burn;
 mod conviction;
+mod csv_file;
 mod demo;
 mod devnet;
 mod exit;

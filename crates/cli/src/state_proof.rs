@@ -1,31 +1,24 @@
 //! `proof.json`, which ties exported accounts to the chain that they came from.
 
-use std::{
-    fmt,
-    fs::File,
-    io::{BufRead, BufReader},
-    path::Path,
-};
+use std::{fmt, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tollway_node::process::{durable, read_json};
-use tollway_protocol::{ChainSpec, Finality, Hash, Height, StateSummary, api::Hex};
+use tollway_protocol::{ChainSpec, Finality, Hash, Height, Rules, StateSummary, api::Hex};
 
 use crate::{exit::Exit, payments::ended::Included, setup::accounts::Accounts};
 
 pub const PROOF_FILE: &str = "proof.json";
 pub const ACCOUNTS_FILE: &str = "accounts.csv";
 
-/// Tells an export from any other list, even when it is parted from its proof.
-pub const EXPORT_HEADER: &str = "key,exported_balance";
-
-/// What `join` needs of the file, whichever version of the protocol wrote it.
+/// What `genesis` and `join` need of the file, whichever version of the protocol wrote it.
 #[derive(Deserialize)]
 pub struct Coverage {
     state: StateHeight,
     /// Older programs did not say.
     leaves_out_transfers: Option<bool>,
+    pub rules: Option<Rules>,
 }
 
 #[derive(Deserialize)]
@@ -45,6 +38,8 @@ pub struct Proof {
     /// Whether the node knew of a later committed block that has transfers, or that it lacked.
     /// Older programs did not say.
     pub leaves_out_transfers: Option<bool>,
+    /// The network's rules, for the next one to keep. Older programs did not say.
+    pub rules: Option<Rules>,
 }
 
 #[derive(Serialize)]
@@ -56,17 +51,10 @@ pub struct Proved {
 }
 
 impl Coverage {
-    /// `None` unless the accounts were exported from an earlier network.
-    pub fn of(accounts: &Path) -> Result<Option<Self>> {
+    /// That of the proof in the same folder as `accounts`, if there is one.
+    pub fn beside(accounts: &Path) -> Result<Option<Self>> {
         let path = accounts.with_file_name(PROOF_FILE);
-        if path.try_exists()? {
-            return read_json(&path).map(Some);
-        }
-        let mut header = String::new();
-        BufReader::new(File::open(accounts)?).read_line(&mut header)?;
-        let is_export = header.trim() == EXPORT_HEADER;
-        ensure!(!is_export, "{} is an export: keep its {PROOF_FILE} beside it", accounts.display());
-        Ok(None)
+        if path.try_exists()? { read_json(&path).map(Some) } else { Ok(None) }
     }
 
     pub fn ensure_whole(&self, leave_out_above: Option<Height>) -> Result<()> {
@@ -129,6 +117,7 @@ impl Proof {
 
     fn check(&self, accounts: &Accounts, spec: &ChainSpec) -> Result<()> {
         self.included(spec)?;
+        ensure!(self.rules.is_none_or(|rules| rules == *spec.rules()), "it has other rules");
         let are_same = accounts.are_those_of(&self.state, spec.genesis());
         ensure!(are_same, "{ACCOUNTS_FILE} has other keys or balances");
         Ok(())

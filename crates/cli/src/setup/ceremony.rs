@@ -21,7 +21,10 @@ use tollway_protocol::{
 };
 
 use super::{Accounts, found, is_vacant, node_folder, rules::RuleOptions, write_json};
-use crate::{output::note, state_proof::Coverage};
+use crate::{
+    output::note,
+    state_proof::{Coverage, PROOF_FILE},
+};
 
 const CARD_FILE: &str = "card.json";
 
@@ -54,7 +57,9 @@ pub struct GenesisOptions {
     /// The network's name.
     #[arg(long)]
     name: String,
-    /// A CSV file of `key,balance`, a row for each account from 0. Account 0 collects the fees.
+    /// A CSV file of `key,balance`, a row for each account from 0, in order or numbered by a column
+    /// `account`. Account 0 collects the fees. With a file from `export-state`, the rules default to
+    /// the old network's.
     #[arg(long, value_name = "FILE")]
     accounts: PathBuf,
     /// The validators' cards, in the order that numbers them.
@@ -92,12 +97,12 @@ pub struct JoinOptions {
     // `journal/bug-late-starter-stops-the-chain.md`.
     #[arg(long)]
     first_time: bool,
-    /// What you agreed that a transfer costs.
-    #[arg(long, default_value_t = Rules::default().fee)]
-    fee: Amount,
-    /// What you agreed that opening an account costs.
-    #[arg(long, default_value_t = Rules::default().opening_fee)]
-    opening_fee: Amount,
+    /// What you agreed that a transfer costs [default: 1, or as on the network of an export]
+    #[arg(long)]
+    fee: Option<Amount>,
+    /// What you agreed that opening an account costs [default: 100, or as on the network of an export]
+    #[arg(long)]
+    opening_fee: Option<Amount>,
     /// The card of every validator, each from its own operator. Never take them from whoever made genesis.
     #[arg(required = true, value_name = "CARD")]
     cards: Vec<PathBuf>,
@@ -144,8 +149,17 @@ pub fn keygen(options: KeygenOptions) -> Result<Card> {
 pub fn genesis(options: &GenesisOptions) -> Result<Agreement> {
     ensure!(is_vacant(&options.dir)?, "{} is not empty", options.dir.display());
     let cards = options.cards.iter().map(|path| read_json(path)).collect::<Result<Vec<Card>>>()?;
-    let rules = options.rules.rules();
+    let given = &options.rules;
+    ensure!(!given.has_rounds_without_time(), "--burn-rounds needs --burn-us");
     let accounts = Accounts::read(&options.accounts)?;
+    let coverage = Coverage::beside(&options.accounts)?;
+    let rules = match old_rules(&accounts, coverage.as_ref(), (given.fee, given.opening_fee))? {
+        Some(old) => {
+            note("Rules that were not given are the old network's, but with no burn.");
+            given.after(old)
+        }
+        None => given.first(0),
+    };
     let (addresses, validators): (Vec<_>, _) =
         cards.into_iter().map(|card| (card.address, card.keys)).unzip();
     let spec = found(&Folder::new(&options.dir), &options.name, rules, validators, accounts)?;
@@ -161,8 +175,8 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
     let spec = folder.spec()?;
     folder.account_keys(spec.genesis())?;
     folder.account_balances(spec.genesis())?;
-    check_accounts(options, spec.genesis())?;
-    check_fees(options, &spec)?;
+    let old_rules = check_accounts(options, spec.genesis())?;
+    check_fees(options, old_rules.unwrap_or_default(), &spec)?;
     let addresses: Vec<Address> = read_json(&folder.path().join(ADDRESSES_FILE))?;
     check_validators(options, &spec, &addresses)?;
     let seed = secret_file::read(&options.dir.join(node_folder::KEY_FILE))?;
@@ -216,7 +230,9 @@ pub fn begin(options: &BeginOptions) -> Result<Consent> {
 }
 
 /// Whoever assembles a genesis could give itself any account, so each operator brings its own list.
-fn check_accounts(options: &JoinOptions, genesis: &Genesis) -> Result<()> {
+///
+/// Returns the rules of the network that the list was exported from.
+fn check_accounts(options: &JoinOptions, genesis: &Genesis) -> Result<Option<Rules>> {
     let path = &options.accounts;
     let accounts = Accounts::read(path).context(
         "give --accounts, with your own copy of the first accounts, to check genesis against",
@@ -224,17 +240,42 @@ fn check_accounts(options: &JoinOptions, genesis: &Genesis) -> Result<()> {
     let (keys, state) = accounts.as_genesis();
     ensure!(keys == genesis.account_keys, "genesis has other keys than {}", path.display());
     ensure!(state == genesis.state, "genesis has other balances than {}", path.display());
-    match Coverage::of(path)? {
-        Some(coverage) => coverage.ensure_whole(options.leave_out_above),
-        None => Ok(()),
+    let coverage = Coverage::beside(path)?;
+    match &coverage {
+        Some(coverage) => coverage.ensure_whole(options.leave_out_above)?,
+        None => ensure!(
+            !accounts.is_export,
+            "{} is an export: keep its {PROOF_FILE} beside it",
+            path.display()
+        ),
     }
+    old_rules(&accounts, coverage.as_ref(), (options.fee, options.opening_fee))
+}
+
+/// The rules of the network that `accounts` come from. If there was one and they are not on record,
+/// both `fees` must be given, since the defaults would change them unasked.
+fn old_rules(
+    accounts: &Accounts,
+    coverage: Option<&Coverage>,
+    fees: (Option<Amount>, Option<Amount>),
+) -> Result<Option<Rules>> {
+    let rules = coverage.and_then(|coverage| coverage.rules);
+    let is_export = accounts.is_export || coverage.is_some();
+    ensure!(
+        !is_export || rules.is_some() || matches!(fees, (Some(_), Some(_))),
+        "the accounts are an export, and no {PROOF_FILE} beside them has the old network's rules. \
+         Give --fee and --opening-fee. The old genesis.json has those, and the other rules"
+    );
+    Ok(rules)
 }
 
 /// A fee could empty any account into account 0.
-fn check_fees(options: &JoinOptions, spec: &ChainSpec) -> Result<()> {
+fn check_fees(options: &JoinOptions, usual: Rules, spec: &ChainSpec) -> Result<()> {
     let Rules { fee, opening_fee, .. } = *spec.epoch_at(Height::GENESIS).rules();
+    let agreed =
+        (options.fee.unwrap_or(usual.fee), options.opening_fee.unwrap_or(usual.opening_fee));
     ensure!(
-        (fee, opening_fee) == (options.fee, options.opening_fee),
+        (fee, opening_fee) == agreed,
         "genesis has other fees. If you agreed to them, add --fee {fee} --opening-fee {opening_fee}"
     );
     Ok(())

@@ -3,31 +3,35 @@
 use std::io::Read;
 
 use anyhow::{Context, Result, ensure};
-use serde::Deserialize;
 use tollway_protocol::{Amount, limits::ACCOUNTS_MAX};
 
-#[derive(Deserialize)]
-struct Run {
-    first_account: u32,
-    count: u32,
-    balance: u64,
-}
+use crate::csv_file::{Column, CsvFile};
+
+const COLUMNS: [Column; 3] = [
+    Column { names: &["first_account"], is_required: true },
+    Column { names: &["count"], is_required: true },
+    Column { names: &["balance"], is_required: true },
+];
 
 /// The first row covers every account, and later rows override it.
 pub fn read(file: impl Read) -> Result<Vec<Amount>> {
-    let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(file);
-    let mut runs = reader.deserialize::<Run>();
-    let all = runs.next().context("there are no rows")??;
-    ensure!(all.first_account == 0, "the first row must start at account 0");
-    ensure!((1..=ACCOUNTS_MAX).contains(&all.count), "there can be 1 to {ACCOUNTS_MAX} accounts");
-    let mut balances = vec![Amount(all.balance); all.count as usize];
-    for (run, line) in runs.zip(3_u64..) {
-        let run = run?;
-        let first = run.first_account as usize;
-        let accounts = balances.get_mut(first..first + run.count as usize);
-        let beyond = || format!("line {line} goes past the first row's {} accounts", all.count);
-        accounts.with_context(beyond)?.fill(Amount(run.balance));
-    }
+    let mut balances = Vec::new();
+    CsvFile::new(file, &COLUMNS)?.for_each(|[first, count, balance]| {
+        let (first, count) = (first.number::<u32>()? as usize, count.number::<u32>()?);
+        let balance = Amount(balance.number()?);
+        if balances.is_empty() {
+            ensure!(first == 0, "the first row must start at account 0");
+            ensure!(
+                (1..=ACCOUNTS_MAX).contains(&count),
+                "there can be 1 to {ACCOUNTS_MAX} accounts"
+            );
+            balances.resize(count as usize, balance);
+        }
+        let all = balances.len();
+        let run = balances.get_mut(first..first + count as usize);
+        run.with_context(|| format!("it goes past the first row's {all} accounts"))?.fill(balance);
+        Ok(())
+    })?;
     Ok(balances)
 }
 
@@ -52,10 +56,10 @@ mod tests {
             ("1,5,7\n", "account 0"),
             ("0,0,7\n", "1 to"),
             ("0,5,7\n0,1,1\n4,2,1\n", "line 4"),
-            ("0,5,-7\n", "line: 2"),
+            ("0,5,-7\n", "line 2: `balance`"),
         ];
         for (rows, expected) in cases {
-            let message = balances(rows).unwrap_err().to_string();
+            let message = format!("{:#}", balances(rows).unwrap_err());
             assert!(message.contains(expected), "{rows:?} gave {message:?}");
         }
     }

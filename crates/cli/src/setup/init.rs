@@ -2,12 +2,11 @@
 
 use std::{
     fmt,
-    fs::File,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use clap::{Args, value_parser};
 use rayon::prelude::*;
@@ -27,12 +26,15 @@ use tollway_protocol::{
 };
 
 use super::{Accounts, found, funding, is_vacant, node_folder, rules::RuleOptions, supply};
-use crate::output::progress;
+use crate::{csv_file, output::progress};
 
 /// Keys that a thread makes between two steps of the progress bar.
 const KEYS_PER_STEP: usize = 4096;
 
 const VALIDATORS: u16 = 4;
+
+/// Test networks are for measuring, so theirs stands in for heavier execution.
+const BURN_US: u64 = 25;
 
 #[derive(Args)]
 pub struct Options {
@@ -89,7 +91,7 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
     // Refused now, before the long wait for the keys.
     supply(&balances)?;
     // Timed before the keys occupy every core.
-    let rules = options.rules.rules();
+    let rules = options.rules.first(BURN_US);
     let seed = TestSeed(match &options.seed {
         Some(text) => Hash::tagged("tollway/test-seed", text).0,
         None => rand::random(),
@@ -101,7 +103,8 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
     let followers = publics.split_off(options.validators().into());
 
     let folder = Folder::new(dir);
-    let accounts = Accounts { keys: account_keys(&seed, balances.len()), balances };
+    let accounts =
+        Accounts { keys: account_keys(&seed, balances.len()), balances, is_export: false };
     let spec = found(&folder, "test", rules, publics, accounts)?;
     folder.write_test_seed(&seed)?;
 
@@ -175,12 +178,7 @@ impl Options {
         let Some(path) = &self.funding else {
             return Ok(vec![self.balance; self.accounts as usize]);
         };
-        let read = || {
-            let file = File::open(path)?;
-            let bar = progress("reading the funding file", file.metadata()?.len());
-            funding::read(bar.wrap_read(file))
-        };
-        read().with_context(|| format!("cannot read {}", path.display()))
+        csv_file::read(path, |file| funding::read(file))
     }
 
     fn history(&self, node: u16) -> History {

@@ -13,60 +13,87 @@ const BLOCK_WORK_INTERVALS_MAX: u64 = 12;
 #[derive(Args)]
 #[command(next_help_heading = "Rules")]
 pub struct RuleOptions {
-    /// How many blocks execution may trail ordering. With 0, blocks are executed before any vote.
-    #[arg(long, default_value_t = Rules::default().k)]
-    k: u64,
-    /// Microseconds of computation that executing a transfer includes, timed on this machine.
-    #[arg(long, default_value_t = 25, value_parser = value_parser!(u64).range(..=burn::MICROSECONDS_MAX))]
-    burn_us: u64,
+    /// How many blocks execution may trail ordering. With 0, blocks are executed before any vote
+    /// [default: 3]
+    #[arg(long)]
+    k: Option<u64>,
+    /// Microseconds of made-up work in executing a transfer, for benchmarks, timed on this machine
+    /// [default: 25 in a test network, and 0 in a real one]
+    #[arg(long, value_parser = value_parser!(u64).range(..=burn::MICROSECONDS_MAX))]
+    burn_us: Option<u64>,
     /// Take this as what --burn-us comes to, and time nothing. `tollway burn` finds it.
     #[arg(long)]
     burn_rounds: Option<u64>,
-    /// The time between blocks.
-    #[arg(long, default_value_t = Rules::default().block_interval_ms)]
-    block_interval_ms: u64,
-    /// How far ahead a transfer's expiry may be.
-    #[arg(long, default_value_t = Rules::default().lifetime_max_ms)]
-    lifetime_ms: u64,
-    /// How far a block's time may be ahead of a voter's clock before the voter waits.
-    #[arg(long, default_value_t = Rules::default().clock_tolerance_ms)]
-    clock_tolerance_ms: u64,
-    /// What a transfer costs.
-    #[arg(long, default_value_t = Rules::default().fee)]
-    fee: Amount,
-    /// What opening an account costs.
-    #[arg(long, default_value_t = Rules::default().opening_fee)]
-    opening_fee: Amount,
+    /// The time between blocks [default: 500]
+    #[arg(long)]
+    block_interval_ms: Option<u64>,
+    /// How far ahead a transfer's expiry may be [default: 60000]
+    #[arg(long)]
+    lifetime_ms: Option<u64>,
+    /// How far a block's time may be ahead of a voter's clock before the voter waits [default: 200]
+    #[arg(long)]
+    clock_tolerance_ms: Option<u64>,
+    /// What a transfer costs [default: 1]
+    #[arg(long)]
+    pub fee: Option<Amount>,
+    /// What opening an account costs [default: 100]
+    #[arg(long)]
+    pub opening_fee: Option<Amount>,
     /// The most transfers in a block [default: as many as the burn allows]
     #[arg(long)]
     block_transfers_max: Option<u32>,
     /// A block size that every validator must be able to execute [default: two thirds of what 8 cores can]
     #[arg(long)]
     block_transfers_floor: Option<u32>,
-    /// The most transfers that all lanes together carry in a block interval. Lower it for slow links.
-    #[arg(long, default_value_t = Rules::default().lanes_transfers_max)]
-    lanes_transfers_max: u32,
+    /// The most transfers that all lanes together carry in a block interval. Lower it for slow links
+    /// [default: 480000]
+    #[arg(long)]
+    lanes_transfers_max: Option<u32>,
 }
 
 impl RuleOptions {
-    pub fn rules(&self) -> Rules {
+    /// The rules of a network that follows no other, with a burn of `burn_us` unless one is given.
+    pub fn first(&self, burn_us: u64) -> Rules {
+        self.over(Rules::default(), burn_us)
+    }
+
+    /// What is not given is as it was in `old`, but for the burn, which is left out.
+    pub fn after(&self, old: Rules) -> Rules {
+        let mut rules = self.over(old, 0);
+        // The sizes of blocks were chosen for that pace, and follow it if it changes.
+        if (rules.block_interval_ms, rules.burn_us) == (old.block_interval_ms, old.burn_us) {
+            rules.block_transfers_max = self.block_transfers_max.unwrap_or(old.block_transfers_max);
+            let old_floor = old.block_transfers_floor.min(rules.block_transfers_max);
+            rules.block_transfers_floor = self.block_transfers_floor.unwrap_or(old_floor);
+        }
+        rules
+    }
+
+    fn over(&self, base: Rules, burn_us: u64) -> Rules {
+        let burn_us = self.burn_us.unwrap_or(burn_us);
+        let block_interval_ms = self.block_interval_ms.unwrap_or(base.block_interval_ms);
         let rules = Rules {
-            k: self.k,
-            block_interval_ms: self.block_interval_ms,
-            clock_tolerance_ms: self.clock_tolerance_ms,
-            lifetime_max_ms: self.lifetime_ms,
-            fee: self.fee,
-            opening_fee: self.opening_fee,
-            burn_us: self.burn_us,
-            burn_rounds: self.burn_rounds.unwrap_or_else(|| burn::calibrate(self.burn_us)),
+            k: self.k.unwrap_or(base.k),
+            block_interval_ms,
+            clock_tolerance_ms: self.clock_tolerance_ms.unwrap_or(base.clock_tolerance_ms),
+            lifetime_max_ms: self.lifetime_ms.unwrap_or(base.lifetime_max_ms),
+            fee: self.fee.unwrap_or(base.fee),
+            opening_fee: self.opening_fee.unwrap_or(base.opening_fee),
+            burn_us,
+            burn_rounds: self.burn_rounds.unwrap_or_else(|| burn::calibrate(burn_us)),
             block_transfers_max: self
                 .block_transfers_max
-                .unwrap_or(block_transfers_max(self.block_interval_ms, self.burn_us)),
-            lanes_transfers_max: self.lanes_transfers_max,
-            ..Rules::default()
+                .unwrap_or(block_transfers_max(block_interval_ms, burn_us)),
+            lanes_transfers_max: self.lanes_transfers_max.unwrap_or(base.lanes_transfers_max),
+            ..base
         };
         let floor = self.block_transfers_floor.unwrap_or_else(|| throttle::floor(&rules));
         Rules { block_transfers_floor: floor, ..rules }
+    }
+
+    /// Rounds with no time beside them would be a burn that block sizes do not allow for.
+    pub fn has_rounds_without_time(&self) -> bool {
+        self.burn_us.is_none() && self.burn_rounds.is_some_and(|rounds| rounds > 0)
     }
 }
 

@@ -365,3 +365,30 @@ fn no_genesis_is_joined_without_the_cards_or_with_other_addresses_than_theirs() 
     assert!(!root.join("0/node.toml").exists());
     succeed(root, &join);
 }
+
+#[test]
+fn only_a_test_network_burns_unasked() {
+    let root = tempdir().unwrap();
+    prepare(root.path(), 7000, &SecretKey::generate());
+    let unasked = GENESIS.replace("--burn-us 0", "");
+    fail(root.path(), &format!("{unasked} --burn-rounds 5"), "needs --burn-us");
+    let real = succeed(root.path(), &unasked)["rules"].take();
+    assert_eq!((&real["burn_us"], &real["burn_rounds"]), (&0.into(), &0.into()));
+    let test = succeed(root.path(), "init --dir test --accounts 2 --burn-rounds 5");
+    assert_eq!(test["rules"]["burn_us"], 25);
+}
+
+#[test]
+fn genesis_and_join_go_by_the_numbers_in_a_sorted_sheet() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    prepare(root, 7000, &SecretKey::generate());
+    let plain = fs::read_to_string(root.join("accounts.csv")).unwrap().replace(',', ";");
+    let [_, collector, holder] = Vec::from_iter(plain.lines())[..] else { panic!("{plain}") };
+    let sheet =
+        format!("Members;;\r\nAccount;Key;Balance\r\n1;{holder}\r\n0;{collector}\r\n;;\r\n");
+    fs::write(root.join("sheet.csv"), sheet).unwrap();
+    succeed(root, &GENESIS.replace("accounts.csv", "sheet.csv"));
+    succeed(root, &format!("join --dir 0 --network public {CARDS}"));
+    succeed(root, &format!("join --dir 1 --network public --accounts sheet.csv {CARDS}"));
+}

@@ -324,3 +324,36 @@ async fn a_lone_follower_proves_whether_a_payment_is_in_the_blocks_that_were_inc
     network.start(0).unwrap();
     exit_with(root, &resolve("paid.json", "second"), REFUSED, "not in blocks");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_genesis_keeps_the_old_rules_unless_it_is_given_others() {
+    let root = tempdir().unwrap();
+    let old = "--fee 7 --opening-fee 30 --lifetime-ms 40000 --block-transfers-floor 2000";
+    let (root, mut network) = (root.path(), running_network(root.path(), old).await);
+    network.wait_for(0, |status| status.executed_height > Height(5)).await.unwrap();
+    stop(&mut network, 0, root);
+    export(&network, 0, &root.join("last"), "");
+    let old: Value = read_json(&root.join("network/genesis.json")).unwrap();
+    succeed(root, "keygen --dir node --address example.org:9000");
+    let files = "--accounts last/accounts.csv node/card.json";
+    let genesis = |name: &str| format!("genesis --dir {name} --name {name} {files}");
+    let join = |name: &str| format!("join --dir node --network {name} {files}");
+
+    assert_eq!(succeed(root, &genesis("same"))["rules"], old["rules"]);
+    let cheap = succeed(root, &format!("{} --fee 1 --opening-fee 100", genesis("cheap")));
+    assert_eq!(
+        (&cheap["rules"]["fee"], &cheap["rules"]["lifetime_max_ms"]),
+        (&"1".into(), &40000.into())
+    );
+    fail(root, &join("cheap"), "genesis has other fees");
+    succeed(root, &join("same"));
+
+    // An older program recorded no rules.
+    let path = root.join("last/proof.json");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"rules\"", "\"other\"")).unwrap();
+    fail(root, &join("cheap"), "Give --fee and --opening-fee");
+    fail(root, &genesis("older"), "Give --fee and --opening-fee");
+    fs::remove_file(path).unwrap();
+    fail(root, &format!("{} --fee 7", genesis("older")), "Give --fee and --opening-fee");
+    succeed(root, &format!("{} --fee 7 --opening-fee 30", genesis("older")));
+}
