@@ -160,9 +160,10 @@ impl<'a, const N: usize> CsvFile<'a, N> {
             return self.reader.position().record();
         }
         let inner = self.record.as_slice().iter().filter(|&&byte| byte == b'\n').count() as u64;
-        // A quote that is never closed has taken the last line end too.
-        let last = if self.reader.is_done() { 0 } else { 1 };
-        self.reader.position().line() - inner - last
+        let from_end = self.reader.position().line() - inner - 1;
+        // That is one short if a quote is never closed, and this is if empty lines came before.
+        let from_start = self.record.position().map_or(0, csv::Position::line);
+        from_end.max(from_start)
     }
 }
 

@@ -150,7 +150,8 @@ def store_taps(database: sqlite3.Connection, taps: Path) -> Iterator[str]:
     header = find_header(lines)
     if header is None:
         cause = "has no header" if any(line.strip() for line in lines) else "is empty"
-        yield f"{taps} {cause}: it must be CSV in UTF-8, with the columns {','.join(COLUMNS)}"
+        form = "CSV in UTF-8, with lines that end in LF or CRLF"
+        yield f"{taps} {cause}: it must be {form}, and the columns {','.join(COLUMNS)}"
         return
     quoted, padding = quoted_lines(lines, header.separator), f'{header.separator}" \r\n'.encode()
     count = riders = amounts = 0
