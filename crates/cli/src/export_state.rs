@@ -77,7 +77,8 @@ pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
             || lacks_later_block
             || later_blocks.iter().any(|(_, transfers)| *transfers > 0),
     );
-    let (network, summary, rules) = (spec.id(), *state.summary(), Some(*spec.rules()));
+    let (network, summary, rules) =
+        (spec.id(), *state.summary(), Some(*spec.epoch_at(state.height()).rules()));
     let proof = Proof { network, state: summary, carrier, block, leaves_out_transfers, rules };
     write_json(&out.join(PROOF_FILE), &proof)?;
     accounts.finish()?;

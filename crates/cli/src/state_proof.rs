@@ -117,7 +117,10 @@ impl Proof {
 
     fn check(&self, accounts: &Accounts, spec: &ChainSpec) -> Result<()> {
         self.included(spec)?;
-        ensure!(self.rules.is_none_or(|rules| rules == *spec.rules()), "it has other rules");
+        ensure!(
+            self.rules.is_none_or(|rules| rules == *spec.epoch_at(self.state.height).rules()),
+            "it has other rules"
+        );
         let are_same = accounts.are_those_of(&self.state, spec.genesis());
         ensure!(are_same, "{ACCOUNTS_FILE} has other keys or balances");
         Ok(())

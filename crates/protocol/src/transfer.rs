@@ -45,8 +45,8 @@ impl Transfer {
 
     /// Whether a transfer that expires at `expiry` may hold its id in a block that could hold this one.
     /// An earlier use of the id has nothing to do with this transfer.
-    pub fn overlaps(&self, expiry: Timestamp, rules: &Rules) -> bool {
-        expiry >= self.expires_at.minus(rules.lifetime_max())
+    pub fn overlaps(&self, expiry: Timestamp, spec: &ChainSpec) -> bool {
+        expiry >= self.expires_at.minus(spec.longest_lifetime())
     }
 
     /// The fee that execution charges.

@@ -19,7 +19,7 @@ fn only_a_proved_transfer_that_could_have_held_the_id_makes_a_duplicate() {
         let event = Event::Duplicate { row: 0, holder: holder.into(), inclusion };
         AnswerChecker::new(chain.spec.clone(), vec![ours]).check(event)
     };
-    let (first, lifetime_ms) = (paid.transfer, chain.spec.rules().lifetime_max_ms);
+    let (first, lifetime_ms) = (paid.transfer, chain.spec.genesis().rules.lifetime_max_ms);
     let later = |ms: u64| Transfer { expires_at: Timestamp(1000 + ms), ..first };
 
     for ours in [later(1), later(lifetime_ms), Transfer { amount: Amount(11), ..first }] {

@@ -115,7 +115,7 @@ impl Lookup {
 
     fn live_holder(&self, transfer: &Transfer) -> Option<Ordered> {
         let latest = self.node.live_ids.find(transfer.from, transfer.id);
-        latest.filter(|latest| transfer.overlaps(latest.expires_at, self.node.spec.rules()))
+        latest.filter(|latest| transfer.overlaps(latest.expires_at, &self.node.spec))
     }
 
     /// A node that has not caught up can prove what its blocks hold, but rule nothing out.
