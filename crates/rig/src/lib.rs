@@ -10,6 +10,7 @@ pub mod lies;
 pub mod limits;
 pub mod load;
 pub mod local;
+pub mod model;
 pub mod outcomes;
 pub mod plot;
 pub mod probe;

@@ -88,6 +88,18 @@ pub const CUT_TAKES_EFFECT: Duration = Duration::from_millis(250);
 /// Messages of one channel that a tapped node holds back at once.
 pub const DELAYED_MESSAGES_MAX: usize = 4096;
 
+/// How often a capped link that is busy moves on, and how far ahead of the cap it may get. With less
+/// than a timer's tick, every message would wait for one.
+pub const CAP_TICK: Duration = Duration::from_millis(1);
+pub const CAP_BURST: Duration = Duration::from_millis(1);
+
+/// What one peer's channel may have waiting on a capped link.
+pub const CAP_FLOW_BYTES_MAX: usize = 64 << 20;
+
+/// How often a benchmark asks a returning validator whether it votes, and how long that has to answer.
+pub const RETURN_POLL: Duration = Duration::from_millis(100);
+pub const RETURN_STATUS_WAIT: Duration = Duration::from_secs(1);
+
 /// Times that a tapped node looks for the header of a block that it voted for.
 pub const HEADER_LOOKS_MAX: usize = 100;
 

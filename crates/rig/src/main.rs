@@ -1,6 +1,6 @@
 //! The `tollway-rig` program.
 
-use std::{fs, path::PathBuf};
+use std::{collections::BTreeMap, fs, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
@@ -12,10 +12,11 @@ use tollway_rig::{
     folder::{Folder, write_json},
     lies::{self, first_leaders},
     load,
+    model::Model,
     plot::Picture,
     probe::Probe,
     record::{Check, Record},
-    report::{self, REPORT_FILE, Report, Window},
+    report::{self, Causes, REPORT_FILE, Report, Window},
     simulate::Simulate,
     tap::TappedNode,
     trace::{Trace, Traffic},
@@ -30,7 +31,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(version)]
 enum Command {
     /// Measure a fresh local network under rush-hour traffic, and check every answer.
-    Bench(Bench),
+    Bench(Box<Bench>),
+    /// Measure a third of the validators failing or lying, in a model of the full network on 12 cores.
+    Model(Model),
     /// Write a funding.csv and a trace.csv of rush-hour traffic.
     Trace {
         #[arg(long)]
@@ -65,6 +68,12 @@ enum Command {
         // There is no gain to measure. See `journal/load-tool.md`.
         #[arg(long)]
         timeline: bool,
+        /// Print what the nodes were doing too, to show why waits were long.
+        //
+        // It names the slow node and the slow stage. It is off because it is long. Use it when a figure is
+        // worse than expected. There is no gain to measure. See `journal/small-model.md`.
+        #[arg(long)]
+        explain: bool,
     },
     /// Run one repeatable schedule of faults for each seed, on simulated machines.
     Simulate(Simulate),
@@ -129,15 +138,22 @@ struct Audit {
 }
 
 fn main() -> Result<()> {
-    let command = Command::parse();
-    match &command {
-        Command::Simulate(simulate) => return simulate.run(),
-        Command::Bench(bench) => bench.confine()?,
-        Command::Node(node) => return node.run(),
-        _ => {}
+    match Command::parse() {
+        Command::Simulate(simulate) => simulate.run(),
+        Command::Node(node) => node.run(),
+        Command::Bench(bench) => {
+            let cores = bench.check()?;
+            cores.confine_load()?;
+            block_on(bench.run(&cores))
+        }
+        Command::Model(model) => block_on(model.prepare()?.run()),
+        command => block_on(command.run()),
     }
+}
+
+fn block_on(work: impl Future<Output = Result<()>>) -> Result<()> {
     let runtime = tokio::runtime::Runtime::new()?;
-    let result = runtime.block_on(command.run());
+    let result = runtime.block_on(work);
     // After a failure, a sender may still be working through its trace.
     runtime.shutdown_background();
     result
@@ -146,7 +162,6 @@ fn main() -> Result<()> {
 impl Command {
     async fn run(self) -> Result<()> {
         match self {
-            Self::Bench(bench) => bench.run().await,
             Self::Trace { out, funding_only, traffic } => {
                 fs::create_dir_all(&out)?;
                 traffic.funding().write(&out.join("funding.csv"))?;
@@ -157,10 +172,17 @@ impl Command {
             }
             Self::Load(load) => load.run().await,
             Self::Audit(audit) => audit.run().await,
-            Self::Report { records, window, out, timeline } => {
-                let report = Report::of(&report::gather(&records)?, window);
+            Self::Report { records, window, out, timeline, explain } => {
+                let record = report::gather(&records)?;
+                let report = Report::of(&record, window);
                 if timeline {
                     println!("{}", report.timeline_text());
+                }
+                if explain {
+                    println!(
+                        "{}",
+                        Causes { record: &record, report: &report, roles: BTreeMap::new() }
+                    );
                 }
                 println!("{report}");
                 out.map_or(Ok(()), |out| write_json(&out, &report))
@@ -169,7 +191,9 @@ impl Command {
             Self::Faults(faults) => faults.run().await,
             Self::Record(record) => record.run().await,
             Self::Check(check) => check.run(),
-            Self::Node(_) | Self::Simulate(_) => unreachable!("each makes its own runtime"),
+            Self::Bench(_) | Self::Model(_) | Self::Node(_) | Self::Simulate(_) => {
+                unreachable!("each makes its own runtime")
+            }
             Self::Status { dir } => status(&Folder::open(dir)?).await,
             Self::Leaders { dir } => {
                 let spec = Folder::open(dir)?.spec()?;

@@ -141,7 +141,8 @@ fn is_postponed(liar: &Liar, view: View) -> bool {
 }
 
 fn is_silent(liar: &Liar) -> bool {
-    liar.tells(Lie::NoVotes) || (liar.lies.contains(&Lie::Scatter) && liar.has_seen_load.get())
+    let scatters = liar.lies.contains(&Lie::Scatter) && liar.has_seen_load.get();
+    liar.tells(Lie::NoVotes) || (scatters && !liar.tells(Lie::ScatterAndVote))
 }
 
 fn remember(liar: &Liar, channel: Channel, bytes: &Bytes) {

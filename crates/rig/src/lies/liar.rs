@@ -73,10 +73,9 @@ pub(super) struct Start {
 
 impl Lies {
     fn new(plot: &Plot, rank: usize, now: Timestamp) -> Self {
-        let settle = |&lie| if lie == Lie::Mixed { Lie::mixed(rank).to_vec() } else { vec![lie] };
         let at = Timestamp((plot.lie_from.unwrap_or(0.0) * 1000.0) as u64);
         Self {
-            planned: plot.lies.iter().flat_map(settle).collect(),
+            planned: plot.lies.iter().flat_map(|lie| lie.expand(rank)).collect(),
             start: Start { at, needs_load: plot.lie_under_load },
             have_begun: Watch::new(at <= now && !plot.lie_under_load),
         }

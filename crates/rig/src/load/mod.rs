@@ -27,6 +27,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
     runtime::Handle,
+    sync::watch,
     task::{JoinHandle, spawn_blocking},
 };
 use tollway_client::Client;
@@ -35,7 +36,7 @@ use tollway_protocol::{AccountId, Height};
 
 use self::{
     expiring::Expiring,
-    monitor::Monitor,
+    monitor::{Monitor, SCRAPE_SECONDS},
     payments::Payments,
     script::{Part, Prospect, Script},
     sender::Sender,
@@ -77,6 +78,12 @@ pub struct Options {
     /// Let `expiring` rows live long enough for so many blocks, to aim past a gateway's margin.
     #[arg(long, value_name = "BLOCKS", default_value_t = 0)]
     pub expiring_blocks: u32,
+    /// How often to read the nodes' metrics.
+    #[arg(long, value_name = "SECONDS", default_value_t = SCRAPE_SECONDS, value_parser = clap::value_parser!(u16).range(1..))]
+    pub scrape_seconds: u16,
+    /// Is told time zero, as soon as that is chosen.
+    #[arg(skip)]
+    pub zero: watch::Sender<Option<Instant>>,
     /// The nodes' process ids, if they are known, to read their usage from the kernel.
     #[arg(skip)]
     pub process_ids: Vec<u32>,
@@ -108,6 +115,8 @@ impl Options {
             start_at: None,
             sign_ahead: SIGN_AHEAD_ROWS,
             expiring_blocks: 0,
+            scrape_seconds: SCRAPE_SECONDS,
+            zero: watch::Sender::default(),
             process_ids: Vec::new(),
             other_senders: Vec::new(),
         }
@@ -150,6 +159,7 @@ pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<R
     };
     let lead = wall_zero.duration_since(SystemTime::now());
     let zero = Instant::now() + lead.context("--start-at had passed once the trace was read")?;
+    options.zero.send_replace(Some(zero));
     let (ready, signed) = mpsc::sync_channel(options.sign_ahead / SIGNING_ROWS + 1);
     let signing = spawn_blocking({
         let signer = signer.clone();
@@ -179,7 +189,7 @@ pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<R
     let watched = watched
         .step_by(options.shard.count as usize)
         .map(|&node| (node, Probe::new(folder.api(node)), options.process_ids.get(node).copied()));
-    let monitor = Monitor::start(zero, watched);
+    let monitor = Monitor::start(zero, options.scrape_seconds, watched);
 
     tokio::time::sleep_until(zero.into()).await;
     println!("started at {:.3}", wall_zero.duration_since(UNIX_EPOCH)?.as_secs_f64());
@@ -190,6 +200,7 @@ pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<R
 
     let mut record = Record::new(script.length_us, spec.newest_epoch().validators().len());
     record.nodes = monitor.finish().await;
+    record.scrape_seconds = options.scrape_seconds.into();
     let cpu_seconds = Usage::of(std::process::id())?.cpu_seconds - usage_before.cpu_seconds;
     let busy_seconds = (tally.lock().last_commit - zero).as_secs_f64().max(record.seconds as f64);
     record.load_cores = cpu_seconds / busy_seconds;

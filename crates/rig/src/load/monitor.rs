@@ -21,7 +21,7 @@ use crate::{
 const INTERVAL: Duration = Duration::from_secs(1);
 
 /// A node's metrics are long, so reading them costs it more than its status does.
-const SECONDS_BETWEEN_SCRAPES: u64 = 5;
+pub const SCRAPE_SECONDS: u16 = 5;
 
 pub struct Monitor {
     watchers: JoinSet<(usize, Vec<Sample>)>,
@@ -30,11 +30,15 @@ pub struct Monitor {
 
 impl Monitor {
     /// Each node comes with its number, and with its process id if that is known.
-    pub fn start(zero: Instant, nodes: impl Iterator<Item = (usize, Probe, Option<u32>)>) -> Self {
+    pub fn start(
+        zero: Instant,
+        scrape_seconds: u16,
+        nodes: impl Iterator<Item = (usize, Probe, Option<u32>)>,
+    ) -> Self {
         let (stop, stopped) = watch::channel(());
         let watch = |(node, probe, process_id)| {
             let stopped = stopped.clone();
-            async move { (node, watch(zero, probe, process_id, stopped).await) }
+            async move { (node, watch(zero, scrape_seconds, probe, process_id, stopped).await) }
         };
         Self { watchers: nodes.map(watch).collect(), stop }
     }
@@ -47,6 +51,7 @@ impl Monitor {
 
 async fn watch(
     zero: Instant,
+    scrape_seconds: u16,
     probe: Probe,
     process_id: Option<u32>,
     mut stopped: watch::Receiver<()>,
@@ -65,7 +70,7 @@ async fn watch(
         if let Ok(Ok(status)) = timeout(INTERVAL, probe.status()).await {
             sample.lag = Some(status.ordered_height.above(status.executed_height));
         }
-        if (is_last || at.as_secs().is_multiple_of(SECONDS_BETWEEN_SCRAPES))
+        if (is_last || at.as_secs().is_multiple_of(scrape_seconds.into()))
             && let Ok(Ok((usage, gauges))) = timeout(INTERVAL, scrape(&probe)).await
         {
             (sample.usage, sample.gauges) = (sample.usage.or(Some(usage)), Some(gauges));
@@ -104,6 +109,10 @@ async fn scrape(probe: &Probe) -> Result<(Usage, Gauges)> {
             "process_private_memory_bytes" => usage.private_bytes = value as u64,
             "sent_bytes_total" => gauges.sent_bytes = value,
             "received_bytes_total" => gauges.received_bytes = value,
+            "events_total" => _ = gauges.events.insert(label(labels, "kind").to_owned(), value),
+            name if labels.is_empty() && value.is_finite() => {
+                _ = gauges.series.insert(name.to_owned(), value)
+            }
             _ => {}
         }
     }

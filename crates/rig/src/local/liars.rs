@@ -3,10 +3,11 @@
 use std::env;
 
 use anyhow::{Result, ensure};
+use clap::ValueEnum;
 use tollway_node::Leaders;
 
 use super::{LocalNetwork, POLL_INTERVAL};
-use crate::lies::first_leaders;
+use crate::lies::{Lie, first_leaders};
 
 /// With `--liars-lead`, the leader and the next two.
 const LEADING_LIARS: usize = 3;
@@ -15,10 +16,13 @@ const LEADING_LIARS: usize = 3;
 pub struct Liars {
     /// How many validators lie. They are the last ones, and count among the f.
     #[arg(long = "liars", value_name = "LIARS", default_value_t = 0, requires = "lie")]
-    count: usize,
+    pub count: usize,
     /// How they lie: the value of `tollway-rig node --lie`.
-    #[arg(long)]
+    #[arg(long, value_parser = lies)]
     lie: Option<String>,
+    /// How the last of them lies instead.
+    #[arg(long, value_name = "LIE", value_parser = lies, requires = "lie")]
+    last_lie: Option<String>,
     /// Have the first leader and the next two among them. They all behave until the load starts.
     //
     // In a short run no liar might lead otherwise. It is off because it is the worst case and not the usual
@@ -46,9 +50,12 @@ impl Liars {
         let Some(lie) = &self.lie else { return Ok(()) };
         let (liars, rig) = (self.among(network)?, env::current_exe()?);
         let allies = liars.iter().map(|liar| liar.to_string()).collect::<Vec<_>>().join(",");
-        let mut arguments = vec!["node", "--lie", lie, "--allies", &allies];
-        arguments.extend(self.lead.then_some("--lie-under-load"));
-        liars.into_iter().for_each(|liar| network.set_command(liar, &rig, &arguments));
+        for liar in &liars {
+            let lie = self.last_lie.as_ref().filter(|_| liars.last() == Some(liar)).unwrap_or(lie);
+            let mut arguments = vec!["node", "--lie", lie, "--allies", &allies];
+            arguments.extend(self.lead.then_some("--lie-under-load"));
+            network.set_command(*liar, &rig, &arguments);
+        }
         Ok(())
     }
 
@@ -72,4 +79,13 @@ impl Liars {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
+}
+
+/// Refuses an unknown lie now, which would otherwise stop the liars as they start.
+fn lies(text: &str) -> Result<String> {
+    for name in text.split(',') {
+        let is_known = Lie::from_str(name, false).is_ok();
+        ensure!(is_known, "`{name}` is no lie: `tollway-rig node --help` lists them");
+    }
+    Ok(text.to_owned())
 }

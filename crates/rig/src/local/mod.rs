@@ -1,9 +1,11 @@
 //! A network on this machine: one real process a node, each of which can be killed or paused.
 
+pub mod cores;
 mod liars;
 mod ports;
 mod process;
 mod program;
+mod steal;
 
 use std::{
     fs,
@@ -24,6 +26,7 @@ pub use self::{
     ports::Ports,
     process::{Process, Usage},
     program::tollway,
+    steal::Steal,
 };
 use crate::{
     folder::Folder,
@@ -92,6 +95,8 @@ struct Node {
     probe: Probe,
     /// The program and the arguments that come before `--dir`.
     command: (PathBuf, Vec<String>),
+    /// Without any, it may use those of the thread that starts it.
+    cores: Option<Vec<usize>>,
     process: Option<Process>,
 }
 
@@ -116,6 +121,7 @@ impl LocalNetwork {
         let node = |api: &String| Node {
             probe: Probe::new(api),
             command: (tollway.to_owned(), vec!["node".to_owned()]),
+            cores: None,
             process: None,
         };
         let nodes = folder.apis().iter().map(node).collect();
@@ -168,11 +174,27 @@ impl LocalNetwork {
     /// From their next start, all nodes run as `rig node`, `round_trip` apart from one another.
     pub fn set_round_trip(&mut self, rig: &Path, round_trip: Duration) -> Result<()> {
         let latency_us = (round_trip / 2).as_micros().try_into()?;
+        self.tap_all(rig, &Disturbance { latency_us, ..Disturbance::default() })
+    }
+
+    /// From their next start, all nodes run as `rig node`, and each suffers `disturbance`.
+    pub fn tap_all(&mut self, rig: &Path, disturbance: &Disturbance) -> Result<()> {
         for node in 0..self.nodes.len() {
             self.set_command(node, rig, &["node"]);
-            Disturbance { latency_us, ..Disturbance::default() }
-                .write(&self.folder.node_path(node))?;
+            disturbance.write(&self.folder.node_path(node))?;
         }
+        Ok(())
+    }
+
+    /// From its next start, the node runs on these cores.
+    pub fn set_cores(&mut self, node: usize, cores: Vec<usize>) {
+        self.nodes[node].cores = Some(cores);
+    }
+
+    /// Takes part of the node's time until it is killed, or stops doing so. It must be started.
+    pub fn set_steal(&mut self, node: usize, steal: Option<Steal>) -> Result<()> {
+        let process = self.nodes[node].process.as_mut();
+        process.with_context(|| format!("node {node} is not started"))?.set_steal(steal);
         Ok(())
     }
 
@@ -189,7 +211,12 @@ impl LocalNetwork {
 
     pub fn start_as(&mut self, node: usize, command: Command) -> Result<()> {
         ensure!(self.nodes[node].process.is_none(), "node {node} is already started");
-        self.nodes[node].process = Some(Process::spawn(command, &self.log_path(node))?);
+        let spawn = || Process::spawn(command, &self.log_path(node));
+        let process = match &self.nodes[node].cores {
+            Some(own) => cores::on(own, spawn)?,
+            None => spawn()?,
+        };
+        self.nodes[node].process = Some(process);
         Ok(())
     }
 
@@ -207,6 +234,16 @@ impl LocalNetwork {
     /// Crashes the node, if it is started, and waits until it is gone.
     pub fn kill(&mut self, node: usize) {
         self.nodes[node].process = None;
+    }
+
+    /// Crashes the node and deletes its data.
+    pub fn wipe(&mut self, node: usize) -> Result<()> {
+        self.kill(node);
+        let data = self.data_path(node);
+        if data.exists() {
+            fs::remove_dir_all(&data).with_context(|| format!("deleting {}", data.display()))?;
+        }
+        Ok(())
     }
 
     /// Sends the node SIGTERM, and waits until it is gone.

@@ -6,8 +6,9 @@ use std::{
     os::unix::process::CommandExt,
     path::Path,
     process::{Child, Command, ExitStatus, Stdio},
-    sync::mpsc,
+    sync::{Arc, mpsc},
     thread,
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -15,11 +16,20 @@ use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
+use super::Steal;
+
 /// Dropping it kills the process, and waits until it is gone.
 pub struct Process {
-    child: Mutex<Child>,
-    pid: Pid,
+    running: Arc<Mutex<Running>>,
+    /// The thread that steals its time goes on for as long as this is held.
+    theft: Option<Arc<()>>,
     _parent_thread: mpsc::SyncSender<()>,
+}
+
+struct Running {
+    child: Child,
+    /// The end of a stall must not end a pause.
+    is_paused: bool,
 }
 
 /// What a process has used, by the kernel's count.
@@ -53,51 +63,69 @@ impl Process {
             dropped.recv().ok();
         });
         let child = child.recv()?.context(description)?;
-        Ok(Self {
-            pid: Pid::from_child(&child),
-            child: Mutex::new(child),
-            _parent_thread: parent_thread,
-        })
+        let running = Arc::new(Mutex::new(Running { child, is_paused: false }));
+        Ok(Self { running, theft: None, _parent_thread: parent_thread })
     }
 
     pub fn id(&self) -> u32 {
-        self.child.lock().id()
+        self.running.lock().child.id()
     }
 
     pub fn pause(&self) -> Result<()> {
-        self.signal(Signal::STOP)
+        let mut running = self.running.lock();
+        running.is_paused = true;
+        running.signal(Signal::STOP)
     }
 
     pub fn resume(&self) -> Result<()> {
-        self.signal(Signal::CONT)
+        let mut running = self.running.lock();
+        running.is_paused = false;
+        running.signal(Signal::CONT)
+    }
+
+    /// Takes part of the process's time from now on, or stops doing so.
+    pub fn set_steal(&mut self, steal: Option<Steal>) {
+        self.theft = None;
+        let Some(steal) = steal else { return };
+        let (theft, running) =
+            (Arc::downgrade(self.theft.insert(Arc::default())), self.running.clone());
+        let stall = move |length: Duration| {
+            theft.upgrade().context("the theft is over")?;
+            running.lock().signal(Signal::STOP)?;
+            thread::sleep(length);
+            let mut running = running.lock();
+            if running.is_paused { Ok(()) } else { running.signal(Signal::CONT) }
+        };
+        thread::spawn(move || steal.run(stall));
     }
 
     /// Asks the process to shut down cleanly.
     pub fn terminate(&self) -> Result<()> {
-        self.signal(Signal::TERM)
+        self.running.lock().signal(Signal::TERM)
     }
 
     /// Asks a node to read its certificate again.
     pub fn hang_up(&self) -> Result<()> {
-        self.signal(Signal::HUP)
+        self.running.lock().signal(Signal::HUP)
     }
 
     /// How the process ended, if it has.
     pub fn exit(&self) -> Result<Option<ExitStatus>> {
-        Ok(self.child.lock().try_wait()?)
+        Ok(self.running.lock().child.try_wait()?)
     }
+}
 
-    fn signal(&self, signal: Signal) -> Result<()> {
+impl Running {
+    fn signal(&mut self, signal: Signal) -> Result<()> {
         // Once a process is reaped, its id may be another's.
-        let mut child = self.child.lock();
-        anyhow::ensure!(child.try_wait()?.is_none(), "the process has ended");
-        Ok(kill_process(self.pid, signal)?)
+        anyhow::ensure!(self.child.try_wait()?.is_none(), "the process has ended");
+        Ok(kill_process(Pid::from_child(&self.child), signal)?)
     }
 }
 
 impl Drop for Process {
     fn drop(&mut self) {
-        let child = self.child.get_mut();
+        let child = &mut self.running.lock().child;
         child.kill().and_then(|()| child.wait()).ok();
     }
 }

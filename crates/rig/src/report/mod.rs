@@ -1,5 +1,6 @@
 //! Turns what a run recorded into the figures that people read.
 
+mod causes;
 mod nodes;
 mod record;
 mod text;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tollway_node::process::read_json;
 
 pub use self::{
+    causes::{Causes, Role, slowest_execution_ms},
     nodes::{NodeCost, StageTime},
     record::{Class, Gauges, Group, Record, Sample, Stage},
     waits::{Wait, Waits},
@@ -130,6 +132,11 @@ impl Report {
             groups,
             timeline,
         }
+    }
+
+    /// The longest wait.
+    pub fn worst_ms(&self) -> Wait {
+        self.groups.iter().map(|group| group.worst_ms).max().unwrap_or(self.p99_ms)
     }
 
     /// The CPU time for each transfer of the node that used the most.

@@ -97,7 +97,7 @@ fn per_second(samples: &[Sample], seconds: &Range<usize>, read: fn(&Sample) -> O
 }
 
 /// Each reading with the next, for the steps that lie mostly within `seconds`.
-fn steps<'a, T: Copy>(
+pub(super) fn steps<'a, T: Copy>(
     samples: &'a [Sample],
     seconds: &Range<usize>,
     read: fn(&'a Sample) -> Option<T>,

@@ -24,6 +24,9 @@ pub struct Record {
     #[serde(default)]
     pub expired: u64,
     pub nodes: BTreeMap<usize, Vec<Sample>>,
+    /// How far apart the samples with gauges are.
+    #[serde(default)]
+    pub scrape_seconds: usize,
     pub send_lateness: Waits,
     pub read_lateness: Waits,
     pub load_cores: f64,
@@ -64,6 +67,12 @@ pub struct Gauges {
     pub sent_bytes: f64,
     pub received_bytes: f64,
     pub stages: BTreeMap<String, Stage>,
+    /// Every series that has no label, by its name without `tollway_`.
+    #[serde(default)]
+    pub series: BTreeMap<String, f64>,
+    /// By kind.
+    #[serde(default)]
+    pub events: BTreeMap<String, f64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -136,6 +145,7 @@ impl Record {
         }
         self.expired += other.expired;
         self.nodes.extend(other.nodes);
+        self.scrape_seconds = self.scrape_seconds.max(other.scrape_seconds);
         self.send_lateness.merge(&other.send_lateness);
         self.read_lateness.merge(&other.read_lateness);
         self.load_cores += other.load_cores;

@@ -25,7 +25,7 @@ impl Report {
 
     pub fn last_line(&self) -> String {
         let Self { p99_ms, rate, offered, longest_gap_ms, lag_max, fifo_worst_ms, .. } = self;
-        let worst_ms = self.groups.iter().map(|group| group.worst_ms).max().unwrap_or(*p99_ms);
+        let worst_ms = self.worst_ms();
         let never: u64 = self.groups.iter().map(|group| group.never_committed).sum();
         let private_mb = self.nodes.iter().map(|node| node.private_mb).max().unwrap_or(0);
         format!(

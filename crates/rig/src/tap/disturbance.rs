@@ -1,8 +1,9 @@
-//! Faults of a node's link and clock, as a file in its folder asks for them.
+//! Faults of a node's link, clock and state, as a file in its folder asks for them.
 
 use std::{
     collections::BTreeSet,
     fs,
+    num::NonZeroU32,
     path::{Path, PathBuf},
     sync::Arc,
     thread,
@@ -19,12 +20,12 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 use tollway_node::{
-    Host,
+    Host, Node, Setup,
     p2p::{Inbox, Link, PeerId},
     process::read_json,
 };
 
-use super::clock;
+use super::{cap::cap, clock};
 use crate::{
     folder::write_json,
     limits::{CONTROL_POLL, DELAYED_MESSAGES_MAX},
@@ -32,7 +33,7 @@ use crate::{
 
 const FILE: &str = "disturbance.json";
 
-/// All of it acts on what the node receives, so a two-way fault is set at both ends.
+/// Loss and delay act on what the node receives, so a two-way fault is set at both ends.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Disturbance {
@@ -43,6 +44,10 @@ pub struct Disturbance {
     pub latency_us: u64,
     pub loss_percent: u32,
     pub clock_ahead_ms: i64,
+    /// A cap on each direction of its link, in megabits a second. It is read only when the node starts.
+    pub link_mbit_s: Option<NonZeroU32>,
+    /// Whenever this rises, a running node is told that its state is wrong.
+    pub divergences: u32,
 }
 
 impl Disturbance {
@@ -82,8 +87,26 @@ impl Controls {
         controls
     }
 
-    pub fn disturb(&self, link: Link, host: &Host) -> Link {
+    pub fn disturb(&self, link: Link, host: &Host, setup: &Setup) -> Link {
+        let link = match self.current.read().link_mbit_s {
+            Some(mbit_s) => cap(link, mbit_s.get(), host, setup),
+            None => link,
+        };
         Link { inboxes: link.inboxes.map(|inbox| self.disturb_inbox(inbox, host)), ..link }
+    }
+
+    pub fn diverge_when_told(&self, node: &Node) {
+        let (current, told) = (self.current.clone(), node.clone());
+        let mut obeyed = current.read().divergences;
+        node.host.spawn("diverge", async move {
+            loop {
+                tokio::time::sleep(CONTROL_POLL).await;
+                let divergences = current.read().divergences;
+                if divergences > std::mem::replace(&mut obeyed, divergences) {
+                    told.report_damage(format!("{FILE} says so"));
+                }
+            }
+        });
     }
 
     fn reload(&self) {

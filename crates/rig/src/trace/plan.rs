@@ -21,6 +21,10 @@ impl Plan {
         Self(vec![Stage { seconds, from: rate, to: rate }])
     }
 
+    pub fn seconds(&self) -> u32 {
+        self.0.iter().fold(0, |sum, stage| sum.saturating_add(stage.seconds))
+    }
+
     /// Transfers a second at this moment, unless the plan is over.
     pub fn rate_at(&self, at_us: u64) -> Option<f64> {
         let mut seconds = at_us as f64 / 1e6;

@@ -101,6 +101,10 @@ impl Traffic {
             .with(newcomers.start, penniless.end - newcomers.start, 0)
     }
 
+    pub fn length_seconds(&self) -> u32 {
+        self.plan.as_ref().map_or(self.seconds, Plan::seconds)
+    }
+
     pub fn rows(&self) -> impl Iterator<Item = Row> + use<> {
         Generator {
             plan: self.plan.clone().unwrap_or_else(|| Plan::steady(self.seconds, self.rate)),

@@ -19,7 +19,7 @@ use tollway_rig::{
 
 use crate::attack::Attack;
 
-pub const LIES: [Lie; 11] = [
+pub const LIES: [Lie; 12] = [
     Scatter,
     Ambush,
     Decoy,
@@ -31,6 +31,7 @@ pub const LIES: [Lie; 11] = [
     Overfill,
     FillPool,
     SlowSnapshots,
+    ScatterAndVote,
 ];
 
 const ACCOUNTS: u32 = 2000;
@@ -69,6 +70,24 @@ async fn batches_scattered_over_different_quorums_do_not_stop_the_chain() -> Res
     ensure!(attack.told().await? >= 200, "the liars scattered few batches");
     ensure_lanes_stayed_open(&attack).await?;
     ensure_served_within(&report, 5000)?;
+    attack.end()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_liar_that_scatters_and_votes_completes_a_quorum() -> Result<()> {
+    let mut attack =
+        Attack::start(ScatterAndVote, &setup(4, 500, &[SMALL_BLOCKS]), ACCOUNTS).await?;
+    let liar = attack.network.probe(attack.liars.start).clone();
+    let has_scattered = async || {
+        let batches = liar.count(r#"tollway_lies_total{lie="scatter"}"#).await;
+        batches.is_ok_and(|batches| batches > 0)
+    };
+    attack.pay(50, 2).await?;
+    attack.network.until("it scatters", has_scattered).await?;
+
+    attack.network.kill(2);
+    let height = attack.network.probe(0).status().await?.ordered_height;
+    attack.network.wait_for(0, |status| status.ordered_height > height.plus(4)).await?;
     attack.end()
 }
 

@@ -1,0 +1,101 @@
+//! What stands in for each node's machine: its cores, its link, and the time that is stolen from it.
+
+use std::{env, num::NonZeroU32, time::Duration};
+
+use anyhow::{Result, ensure};
+use clap::value_parser;
+
+use crate::{
+    local::{LocalNetwork, Steal, cores},
+    tap::Disturbance,
+};
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Machines {
+    /// Run the nodes and the load on only this many cores.
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    cores: Option<u16>,
+    /// Give each node this many cores that no other node uses.
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    pin: Option<u16>,
+    /// Keep the load off those cores too.
+    //
+    // The load then takes no time from a validator. It is off because a high rate needs more cores than the
+    // nodes leave. Use it when a validator has few cores. Its gain was not measured. See `journal/small-model.md`.
+    #[arg(long, requires = "pin")]
+    pin_load: bool,
+    /// The round trip between any two nodes. Clients reach the nodes with no delay.
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    round_trip_ms: u64,
+    /// Cap what each node sends to its peers, and what it receives from them, in megabits a second.
+    #[arg(long, value_name = "MBIT_S")]
+    link_mbit_s: Option<NonZeroU32>,
+    /// How many honest validators are slow. They are the last to lead, and no --fault strikes them.
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    pub slow: usize,
+    /// The percentage of its time for which a slow validator is stopped.
+    #[arg(long, value_name = "PERCENT", default_value_t = 40, value_parser = value_parser!(u32).range(1..100))]
+    steal: u32,
+    /// The mean length of one such stop.
+    #[arg(long, value_name = "MS", default_value_t = 25, value_parser = value_parser!(u64).range(1..=1000))]
+    stall_ms: u64,
+}
+
+/// The cores of a run.
+pub struct Cores {
+    pub all: Vec<usize>,
+    load: Vec<usize>,
+    /// By node.
+    nodes: Vec<Vec<usize>>,
+}
+
+impl Machines {
+    /// Shares out the cores that this thread may run on.
+    pub fn cores(&self, nodes: usize) -> Result<Cores> {
+        let mut all = cores::allowed()?;
+        if let Some(wanted) = self.cores.map(usize::from) {
+            ensure!(wanted <= all.len(), "--cores is {wanted}, but there are {}", all.len());
+            all.truncate(wanted);
+        }
+        let Some(share) = self.pin.map(usize::from) else {
+            return Ok(Cores { load: all.clone(), nodes: vec![all.clone(); nodes], all });
+        };
+        let pinned = nodes * share;
+        let needed = if self.pin_load { pinned + 1 } else { pinned };
+        ensure!(
+            needed <= all.len(),
+            "with --pin {share}, {nodes} nodes and the load need {needed} cores, but there are {}",
+            all.len()
+        );
+        let load = if self.pin_load { all[pinned..].to_vec() } else { all.clone() };
+        Ok(Cores { load, nodes: all[..pinned].chunks(share).map(Vec::from).collect(), all })
+    }
+
+    pub fn steal(&self) -> Steal {
+        Steal { percent: self.steal, stall: Duration::from_millis(self.stall_ms) }
+    }
+
+    /// Every node's link while no fault is in force.
+    pub fn link(&self) -> Disturbance {
+        let latency_us = self.round_trip_ms.saturating_mul(500);
+        Disturbance { latency_us, link_mbit_s: self.link_mbit_s, ..Disturbance::default() }
+    }
+
+    /// From their next start, all nodes run as `tollway-rig node`, behind [`Self::link`].
+    pub fn tap(&self, network: &mut LocalNetwork) -> Result<()> {
+        network.tap_all(&env::current_exe()?, &self.link())
+    }
+}
+
+impl Cores {
+    /// Moves this thread to the load's cores. Threads inherit that, so it must come before any is started.
+    pub fn confine_load(&self) -> Result<()> {
+        cores::move_to(&self.load)
+    }
+
+    pub fn pin_nodes(&self, network: &mut LocalNetwork) {
+        for (node, cores) in self.nodes.iter().enumerate() {
+            network.set_cores(node, cores.clone());
+        }
+    }
+}
