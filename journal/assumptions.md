@@ -35,7 +35,7 @@ the oldest of the subnet that has most. The library's rate for each subnet stays
 | Mismatch | How it was confirmed | What was done |
 |---|---|---|
 | Three alerts took a missing series for a first event | With `promtool`, each fired ten minutes after a failed scrape, and missed an event that recurred just after a restart | The counters start at zero. `increase` alone was not enough: it misses an event before the first scrape, which is when a replay would diverge. So a count above zero also fires while the uptime is under ten minutes |
-| Handshakes used the time of day as it was at the start, within a year | A validator that started with its clock 50 years back never joined after the clock was mended | Any clock is accepted. The guide names the services that make `time-sync.target` wait |
+| Handshakes used the time of day as it was at the start, within a year | A validator that started with its clock 50 years back had not joined two minutes after the clock was mended | Any clock is accepted. The guide names the services that make `time-sync.target` wait |
 | The unit did not wait for a volume at `data` | By reading only: there was no systemd to run it under. `systemd-analyze verify` accepts the new unit | `RequiresMountsFor`, and a note about links |
 | Python trusted certifi's authorities and not the system's | By reading httpx, and a test with a stand-in for the system's store | It trusts both. Dropping certifi would break machines that have no store |
 | The engine's queues were first come, first served | In a unit test, peers within their limits filled every place, and another's vote was dropped | Each peer has its own 64 places. The transport's queue before it is still shared, but is read all the time, and holds a burst from every peer |

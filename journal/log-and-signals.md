@@ -8,6 +8,7 @@ SIGHUP killed a node with no message, and a renewed TLS certificate was not used
 - Making standard error non-blocking was rejected. The flag is shared with whoever else holds the pipe, and does nothing for a file on a disk that hangs.
 - The queue alone was not enough. Three ways out still wrote directly, or needed the last lines written: a panic, the handler of SIGBUS, and the program's own `error:` line. Each now waits 2 s at most,
   since a node that neither runs nor exits is never restarted.
+- A fourth was missed at first: the rig's log of votes exited by itself on a full disk, and lost its last line. An existing test caught it.
 - The price is that SIGKILL can lose the last lines, and that a line can appear just after the metric that it explains.
 
 **Reloading.** The certificate's files are looked at every 2 s, and read on any change or on SIGHUP. The signal alone would leave a node to fail on the day of expiry wherever nobody had set up a hook.

@@ -66,6 +66,12 @@ pub fn finish() {
     }
 }
 
+/// Ends the process from any thread. A bare exit would lose the line that says why.
+pub fn exit_with_failure() -> ! {
+    finish();
+    std::process::exit(FAILED)
+}
+
 /// The program prints a failure too, and that would wait for ever on a full pipe. A node that neither
 /// runs nor exits is not restarted.
 pub fn exit_soon_with_failure() {
@@ -131,8 +137,7 @@ pub fn exit_on_panic() {
     std::panic::set_hook(Box::new(|panic| {
         if let Some(failure) = failure_of_machine(panic) {
             tracing::error!("the node stops: {failure}");
-            finish();
-            std::process::exit(FAILED);
+            exit_with_failure();
         }
         tracing::error!(backtrace = %Backtrace::capture(), "the node stops: {panic}");
         finish();

@@ -39,6 +39,7 @@ pub use address::{Address, listen_address};
 pub use begin::{BeginOutcome, consent_to_begin};
 pub use config::{Api, Config, Follower, History, Peer, Retention, TlsFiles};
 pub use folder::{Cluster, ClusterNode, Folder, read_json};
+pub use logs::exit_with_failure;
 pub use os::{StopSignals, bind};
 use progress::Progress;
 

@@ -126,7 +126,7 @@ impl Scribe {
             tracing::error!(
                 "the node stops: cannot write the log of votes ({error}). Is the disk full or failing?"
             );
-            std::process::exit(1);
+            tollway_node::process::exit_with_failure();
         }
     }
 }
