@@ -9,6 +9,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [reserve.md](reserve.md) | Admission as one pure rule, derived afresh on every fork |
 | [replay-protection.md](replay-protection.md) | Millions of live ids, in place of sequence numbers |
 | [paying-twice.md](paying-twice.md) | Proving who holds an id, and noticing a command that is typed again |
+| [files-that-people-write.md](files-that-people-write.md) | One reader for CSV files, and the rules that a new genesis keeps |
 | [state-tree.md](state-tree.md) | A copy-on-write tree, and what having no rollback code costs |
 | [throttle.md](throttle.md) | Five laws for shrinking blocks when execution lags |
 | [calibrating-the-burn.md](calibrating-the-burn.md) | Turning microseconds into a fixed computation |

@@ -1,0 +1,41 @@
+# Files that people write, and the rules of a new genesis
+
+## One reader
+
+`genesis`, `join` and `init` each gave the `csv` crate a struct to fill. That ignored an `account` column, so a sheet sorted by name put money under other numbers, and `join` agreed because
+it misread the file in the same way. A header in another case, semicolons, a title or a row of empty cells gave "missing field" or "invalid length".
+
+`csv_file.rs` now finds the header in the first 64 KB, by trying four separators until a row names every required column. Nothing else is guessed.
+
+| Question | Chosen | Why not the other |
+|---|---|---|
+| Unknown columns | Passed over, but `id`, `number` and several spellings of `account` number the accounts | Refusing them all would refuse every list with the holders' names. A numbering column in another language is still passed over |
+| Rows above the header | A title, unless one looks like data | Sorting a sheet can move the header down, and the accounts above it would vanish |
+| `1,000`, `5.00`, `1E+11` | Refused, with the line | Amounts are in minor units, so `5.00` may mean 5 or 500, and a spreadsheet's exponent has lost digits |
+| More cells than the header has | Refused, unless they are empty and every column is read | `1,000` without quotes would be a balance of 1 |
+| A line break in a quoted cell | Allowed, unless a separator follows it | One unclosed quote in a note swallows all later accounts |
+
+The crate's position of a record is one line short after CRLF, and does not count the empty lines before it. So the reader ends rows at the line feed alone, and counts back from the row's end.
+
+`tollway genesis` on 12 million rows (50,000 keys, repeated), in release builds, alternately, with 8 threads on a machine that was busy with other work. Both gave the same network.
+
+| | Processor time of the thread that reads, s | Of all threads, s | Wall time, s | Memory, MB |
+|---|---|---|---|---|
+| Before | 7.2, 8.6, 7.4 | 69, 72, 66 | 17, 33, 30 | 651 |
+| After | 5.9, 6.5, 5.7 | 73, 68, 68 | 27, 31, 24 | 658 |
+
+The wall times are noise. Nine tenths of the work is outside the reading thread, so I left the reader on one.
+
+## `fares.py`
+
+It made `fares.sqlite` wherever it was run, so from another folder it charged every tap again. A default in the network's folder would do the same once to everyone who has an old database.
+Requiring `--database` is not enough, since `--database fares.sqlite` has the same fault. So it makes a new database only at a path that does not depend on the current folder.
+
+A row of totals was charged when the sheet had summed the riders' numbers too. It is now known by its label or, in any language, by having the sum of the amounts above it with the sum or count of their riders.
+A last line without a line break is still held back, since it may be half written.
+
+## Rules
+
+A genesis made from an export had the default fee of 1, and `join` expected that default, so nobody was told. The other rules were reset in the same way.
+`proof.json` now records the rules, and both commands start from them. Each operator has its own export, so the assembler is still not trusted. For an export without rules I considered
+a warning, but a fee cannot be changed later, so both fees must be given. The burn is never inherited: it is for benchmarks, and a real network of 0.1.0 most likely has it by accident.
