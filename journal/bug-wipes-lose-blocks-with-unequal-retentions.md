@@ -1,6 +1,6 @@
 # With unequal retentions, wiping validators one by one lost blocks that no follower held
 
-Found by an independent tester. It broke P1, D6 and O4.
+**Closed:** [validators no longer prune](validators-keep-history.md), and the rules and tests below are gone. Found by an independent tester. It broke P1, D6 and O4.
 
 **How it showed.** Four validators had retentions of 25 s, 25 s, 70 s and for ever, and their follower was down. Each was wiped in turn, once all said `voting` with no gaps. Over 200 certified payments were then on no node.
 

@@ -202,17 +202,6 @@ tests:
 
   - interval: 1m
     input_series:
-      - { series: 'tollway_history_held_blocks{instance="well"}', values: 0+0x17 120+120x2 }
-      - { series: 'tollway_history_held_blocks{instance="ill"}', values: 0+0x10 120+120x9 }
-    alert_rule_test:
-      - alertname: PruningHeldBack
-        eval_time: 20m
-        exp_alerts:
-          - exp_labels: { instance: ill, severity: page }
-            exp_annotations: { summary: "The validator cannot prune, since no follower holds its old blocks." }
-
-  - interval: 1m
-    input_series:
       - { series: 'tollway_ordered_height{instance="well"}', values: 0+120x20 }
       - { series: 'tollway_ordered_height{instance="stalled"}', values: 0+120x5 600+0x14 }
       - { series: 'tollway_ordered_height{instance="ill"}', values: 0+120x20 }

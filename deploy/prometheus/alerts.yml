@@ -86,12 +86,6 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The node lacks blocks that it has to keep." }
 
-      - alert: PruningHeldBack
-        expr: tollway_history_held_blocks > 0
-        for: 5m
-        labels: { severity: page }
-        annotations: { summary: "The validator cannot prune, since no follower holds its old blocks." }
-
       - alert: ExecutionLagging
         expr: >-
           avg_over_time((tollway_ordered_height - tollway_executed_height)[2m:10s]) > tollway_k - 1

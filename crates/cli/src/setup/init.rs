@@ -60,8 +60,8 @@ pub struct Options {
     /// The names or IP addresses that the nodes are dealt over, in turn.
     #[arg(long, value_delimiter = ',', default_value = "127.0.0.1")]
     hosts: Vec<String>,
-    /// How long validators keep blocks, such as 90s, 2h or forever. A time turns pruning on.
-    // `History::retention` says what pruning gains, and why it is off.
+    /// The validators' `retention`. It has no effect on `tollway node`, where they keep every block.
+    // The rig's validators obey it, so that tests can have peers without old blocks.
     #[arg(long, default_value_t = History::default().retention)]
     retention: Retention,
     /// The least time between two snapshots of a node's state.

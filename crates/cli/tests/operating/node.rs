@@ -34,6 +34,7 @@ fn a_mistake_in_the_configuration_is_reported_by_name() {
     let cases = [
         ("retention =", "retension =", "unknown field `retension`"),
         ("retention = \"forever\"", "retention = \"soon\"", "retention = \"soon\""),
+        ("retention = \"forever\"", "retention = \"6m\"", "minutes or months"),
         ("key = \"node.key\"", "", "missing field `key`"),
         ("# threads = 8", "threads = 0", "threads = 0"),
         ("# tls", "tls", "`api.tls`"),

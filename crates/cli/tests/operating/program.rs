@@ -56,7 +56,10 @@ pub fn exit_with(folder: &Path, arguments: &str, code: i32, expected: &str) {
 pub fn network(root: &Path, init_arguments: &str) -> LocalNetwork {
     let init_arguments = init_arguments.split_whitespace().map(String::from).collect();
     let setup = Setup { block_interval_ms: 100, init_arguments, ..Setup::default() };
-    LocalNetwork::init(root, &setup, &Funding::uniform(ACCOUNTS, BALANCE)).unwrap()
+    let mut network =
+        LocalNetwork::init(root, &setup, &Funding::uniform(ACCOUNTS, BALANCE)).unwrap();
+    network.let_validators_prune().unwrap();
+    network
 }
 
 pub async fn running_network(root: &Path, init_arguments: &str) -> LocalNetwork {

@@ -23,7 +23,7 @@ pub use self::{
     fence::{BLANK_TERMS, Fence, FenceAction, FenceEvent, PeerStatus},
     floor::Floor,
     freshness::{Lease, Progress, ReadRound, VotedHeight},
-    history::{Archive, FillRound, Refill, first_unarchived, held_by_honest},
+    history::{FillRound, Refill},
     join::Join,
     votes::{Kind, SeenVotes, Signed, VoteLog},
 };

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use commonware_codec::{Copying, Decode, DecodeExt, Encode};
 use commonware_consensus::simplex::types::{Certificate, Vote};
 use commonware_cryptography::{certificate::Verifier, sha256::Digest};
-use tollway_core::sync::{Archive, Progress};
+use tollway_core::sync::Progress;
 use tollway_ledger::Restore;
 use tollway_protocol::{
     Batch, Block, CompactBlock, Entry, Hash, Height, LaneTip, Signature, SignedHeight, VoteScheme,
@@ -67,8 +67,6 @@ fn requests() {
         Request::Choice,
         Request::Compare(Box::new(Samples::new().finality)),
         Request::Kept { from: Height(3) },
-        Request::Archive,
-        Request::HeldFrom,
         Request::Debut(None),
         Request::Ancestors { top: Height(3), count: 2 },
         Request::Snapshot(SnapshotRequest::Offers),
@@ -100,12 +98,6 @@ fn responses() {
         }),
         Response::Compared(Box::new(finality.clone())),
         Response::Kept(vec![(Height(3), Height(9))]),
-        Response::Archive(Archive {
-            floor: Height(2),
-            runs: vec![(Height(3), Height(9))],
-            prunes: true,
-        }),
-        Response::HeldFrom(Some(Height(3))),
         Response::SignedHeight(SignedHeight {
             validator: 1,
             voted: Height(9),

@@ -77,13 +77,6 @@ pub const PROOF_DESCENDANTS_TOLERATED: u64 = 8;
 /// The runs of kept blocks in one answer to a peer, and the gaps in one status.
 pub const KEPT_RUNS_MAX: usize = 16;
 
-/// The runs of blocks that a follower names to a validator. Blocks in further runs are not pruned.
-pub const ARCHIVE_RUNS_MAX: usize = 512;
-
-/// How many of those runs, the newest first, a validator compares with its own blocks. For older ones it
-/// relies on the follower, which stops if its log is of two chains.
-pub const ARCHIVE_RUNS_COMPARED: usize = 8;
-
 /// A validator that is fetching its history votes all the same once the chain has stood still for this
 /// long, and for so many block intervals more. Both are longer than replacing a leader takes.
 pub const REFILL_STALL: Duration = Duration::from_secs(2);

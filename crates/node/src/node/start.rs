@@ -24,8 +24,8 @@ use crate::{
     p2p::{Link, Peers},
     store::Store,
     sync::{
-        BlockSource, Committer, Conflicts, Debuts, Finalizations, Freshness, FullDisk, Joiner,
-        Journal, Proofs, Resumer, Retention, Server, Snapshots, Surveys, Syncer, Upkeep, Witness,
+        BlockSource, Committer, Conflicts, Debuts, Finalizations, Freshness, Joiner, Journal,
+        Proofs, Resumer, Retention, Server, Snapshots, Surveys, Syncer, Upkeep, Witness,
         stop_if_abandoned,
     },
 };
@@ -37,9 +37,10 @@ pub struct Setup {
     pub genesis_keys: GenesisKeys,
     /// Their balances, 8 bytes each, little-endian.
     pub genesis_balances: Bytes,
-    /// How long blocks are kept. `None` keeps them all.
+    /// How long blocks are kept. `None` keeps them all. Only a test gives a validator one, to have peers
+    /// that lack old blocks: nothing here checks that another copy exists.
     pub retention: Option<Duration>,
-    /// Missing blocks below this height are not fetched, whatever the retention.
+    /// Missing blocks below this height are no gap, whatever the retention.
     pub first_height: Height,
     /// How many bytes to try to free before anything is written, if the disk is nearly full.
     pub room_wanted_bytes: Box<dyn Fn() -> u64 + Send + Sync>,
@@ -71,20 +72,8 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     let snapshots =
         Snapshots::open(context.child("snapshots"), host.clone(), spec.clone(), keys).await;
     let retention = Retention::new(log.store.clone(), &setup);
-    let room_wanted_bytes = &*setup.room_wanted_bytes;
-    if room_wanted_bytes() > 0 {
-        let (store, snapshots, retention) = (&log.store, &snapshots, &retention);
-        let disk = FullDisk {
-            host: &host,
-            spec: &spec,
-            peers: &peers,
-            store,
-            snapshots,
-            retention,
-            room_wanted_bytes,
-        };
-        let folder = |name| disk::partition(context.child("full_disk"), name);
-        disk.make_room(folder).await;
+    if (setup.room_wanted_bytes)() > 0 {
+        retention.prune(&snapshots).await;
     }
     let store = log.start().await;
     if let Some(choice) = setup.choice {
@@ -217,7 +206,6 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     let server = Server {
         source: source.clone(),
         snapshots: snapshots.clone(),
-        retention: node.retention.clone(),
         resumer: resumer.clone(),
         deriver,
         surveys,

@@ -4,10 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tollway_core::{
-    lanes::Cut,
-    sync::{Archive, Progress},
-};
+use tollway_core::{lanes::Cut, sync::Progress};
 use tollway_protocol::{
     CompactBlock, Finality, Finalization, Hash, Header, Height, SignedHeight,
     limits::VALIDATORS_MAX, stream::FRAME_BYTES_MAX,
@@ -56,10 +53,6 @@ pub enum Request {
     Choice,
     /// The peer's own cut, as the leader of this view.
     Cut(u64),
-    /// Which blocks a follower holds and wants, so that the asker may prune them.
-    Archive,
-    /// The lowest block that a pruning validator keeps for the followers, or else its lowest.
-    HeldFrom,
     /// How far the peer has voted, signed together with this challenge.
     SignedHeight(Hash),
     /// The same as `Headers`, with no finalizations, and also where the blocks are pruned.
@@ -103,8 +96,6 @@ impl Request {
             | Self::FirstBlock
             | Self::Kept { .. }
             | Self::Choice
-            | Self::Archive
-            | Self::HeldFrom
             | Self::Cut(_) => limits::ROUTINE_ANSWER_BYTES_MAX,
         }
     }
@@ -134,8 +125,6 @@ pub enum Response {
         vote: Option<Bytes>,
     },
     Cut(Box<Cut>),
-    Archive(Archive),
-    HeldFrom(Option<Height>),
     SignedHeight(SignedHeight),
     Debuts(Vec<Debut>),
 }

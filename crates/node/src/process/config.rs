@@ -17,7 +17,7 @@ use serde::{Deserialize, Deserializer, de::Error};
 use tollway_protocol::{ChainSpec, Height, PublicKey};
 
 use super::{
-    Address,
+    Address, Retention,
     durable::{NewFile, Readers},
 };
 use crate::{Choice, limits, rpc::http::Proxies};
@@ -75,13 +75,11 @@ pub struct TlsFiles {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct History {
-    /// Pruning, which is off by default. It bounds the disk, which otherwise grows by 113 bytes a
-    /// transfer, or 293 GB a day at 30,000 a second. It also lets the node write batches ahead of their
-    /// block, which cut the median time to store one of 45,500 transfers from 18 to 4.4 ms.
+    /// Pruning, which is off by default, and only for followers. It bounds the disk, which otherwise grows
+    /// by 113 bytes a transfer, or 293 GB a day at 30,000 a second.
     ///
-    /// It is off because a transfer keeps its position for ever, and a pruned block is gone unless a
-    /// follower has it. Turn it on for validators once followers that are backed up keep the history.
-    /// See `journal/bug-history-pruned-by-default.md` and `journal/block-log.md`.
+    /// It is off because most followers are there to serve old blocks. Turn it on for one that serves only
+    /// recent ones. See `journal/validators-keep-history.md`.
     #[serde(deserialize_with = "parsed")]
     pub retention: Retention,
     pub first_height: Height,
@@ -110,13 +108,6 @@ impl Default for History {
             statements: false,
         }
     }
-}
-
-/// How long committed blocks are kept.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Retention {
-    For(Duration),
-    Forever,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -260,26 +251,6 @@ impl fmt::Display for Config {
             validators = validators.collect::<String>(),
             followers = followers.collect::<String>(),
         )
-    }
-}
-
-impl FromStr for Retention {
-    type Err = humantime::DurationError;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text {
-            "forever" => Ok(Self::Forever),
-            _ => humantime::parse_duration(text).map(Self::For),
-        }
-    }
-}
-
-impl fmt::Display for Retention {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::For(duration) => humantime::format_duration(*duration).fmt(formatter),
-            Self::Forever => formatter.write_str("forever"),
-        }
     }
 }
 

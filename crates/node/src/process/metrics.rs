@@ -59,7 +59,6 @@ impl Collector for NetworkMetrics {
         let (spec, is_validator) = (&node.spec, node.validator.is_some().into());
         let voting = node.validators_voting();
         let missing = node.retention.missing_blocks() as usize;
-        let held = node.retention.held_blocks() as usize;
         let gauges = [
             ("tollway_is_validator", "1 unless this is a follower", is_validator),
             ("tollway_validators", "Validators in genesis", node.epoch().validators().len()),
@@ -68,7 +67,6 @@ impl Collector for NetworkMetrics {
             ("tollway_quorum", "Validators that it takes to commit", node.epoch().quorum()),
             ("tollway_k", "How far execution may trail ordering", spec.k() as usize),
             ("tollway_history_missing_blocks", "Blocks that the node must keep and lacks", missing),
-            ("tollway_history_held_blocks", "Expired blocks that wait for a follower", held),
         ];
         let gauges = gauges.map(|(name, help, value)| (name, help, Some(value as u64)));
         encode_gauges(&mut encoder, gauges)

@@ -17,6 +17,7 @@ mod metrics;
 mod os;
 pub mod progress;
 mod reloads;
+mod retention;
 pub mod secret_file;
 mod sockets;
 mod transport;
@@ -37,11 +38,12 @@ use tollway_protocol::{Height, ValidatorSecret};
 
 pub use address::{Address, listen_address};
 pub use begin::{BeginOutcome, consent_to_begin};
-pub use config::{Api, Config, Follower, History, Peer, Retention, TlsFiles};
+pub use config::{Api, Config, Follower, History, Peer, TlsFiles};
 pub use folder::{Cluster, ClusterNode, Folder, read_json};
 pub use logs::exit_with_failure;
 pub use os::{StopSignals, bind};
 use progress::Progress;
+pub use retention::Retention;
 
 use self::reloads::{Load, Reloads};
 use crate::{
@@ -72,10 +74,10 @@ pub struct Options {
 /// it, and then the process ends.
 ///
 /// All that passes between the node and its peers goes through what `wrap_link` returns, and all
-/// between it and its clients through what `wrap_router` returns.
+/// between it and its clients through what `wrap_router` returns. `wrap_link` may also change the setup.
 pub fn run(
     options: &Options,
-    wrap_link: impl FnOnce(Link, &Host, &Setup) -> Link,
+    wrap_link: impl FnOnce(Link, &Host, &mut Setup) -> Link,
     wrap_router: impl FnOnce(Router, &Node) -> Router,
 ) -> Result<()> {
     let dropped_lines = logs::start()?;
@@ -90,14 +92,14 @@ pub fn run(
 fn run_until_stopped(
     options: &Options,
     dropped_lines: Counter,
-    wrap_link: impl FnOnce(Link, &Host, &Setup) -> Link,
+    wrap_link: impl FnOnce(Link, &Host, &mut Setup) -> Link,
     wrap_router: impl FnOnce(Router, &Node) -> Router,
 ) -> Result<()> {
     os::allow_open_files();
     let mut reloads = Reloads::new()?;
     let dir = &options.dir;
     let config = Config::read(dir)?;
-    let setup = load(dir, &config)?;
+    let mut setup = load(dir, &config)?;
     let tls =
         config.api.tls.as_ref().map(|files| load_tls(dir, files, &mut reloads)).transpose()?;
     reloads.start()?;
@@ -135,7 +137,8 @@ fn run_until_stopped(
         let serve = async {
             let transport = context.child("transport").with_sockets(sockets::Sockets::new(peers)?);
             let link = transport::connect(transport, &config, &setup)?;
-            let link = wrap_link(link, &host, &setup);
+            let link = wrap_link(link, &host, &mut setup);
+            Retention::log(setup.retention);
             let network = setup.spec.id();
             let node = crate::start(context.child("node"), host.clone(), link, setup).await;
             // Only now have the block log and the vote journal been found to be this node's.
@@ -219,6 +222,9 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
     config.check(&spec, secret.identity.public()).with_context(mistake)?;
     let data = dir.join("data");
     let History { retention, first_height, snapshot_interval, .. } = config.history;
+    let is_validator =
+        spec.epoch_at(Height::GENESIS).validator_number(&secret.identity.public()).is_some();
+    let retention = if is_validator { retention.for_validator() } else { retention };
     // Only a node without a snapshot needs them, and that one can do with a peer's.
     let genesis_balances = folder.account_balances(spec.genesis()).unwrap_or_else(|error| {
         tracing::warn!("{error:#}. Until then this node can start only from a snapshot");
@@ -228,10 +234,7 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
         secret,
         genesis_keys: folder.account_keys(spec.genesis())?,
         genesis_balances,
-        retention: match retention {
-            Retention::For(duration) => Some(duration),
-            Retention::Forever => None,
-        },
+        retention: retention.period(),
         first_height,
         room_wanted_bytes: Box::new(move || os::room_wanted_bytes(&data)),
         snapshot_interval: (snapshot_interval.as_millis() as u64)

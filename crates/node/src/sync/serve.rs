@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use tollway_core::lanes::Cut;
 use tollway_protocol::{Hash, Height, Timestamp, decode};
 
-use super::{BlockSource, Debuts, Freshness, Resumer, Retention, Snapshots, Surveys, Witness};
+use super::{BlockSource, Debuts, Freshness, Resumer, Snapshots, Surveys, Witness};
 use crate::{
     Host,
     consensus::Deriver,
@@ -25,7 +25,6 @@ type Queue = mpsc::Receiver<(SystemTime, Numbered<Request>)>;
 pub struct Server {
     pub source: BlockSource,
     pub snapshots: Snapshots,
-    pub retention: Retention,
     pub resumer: Resumer,
     pub deriver: Deriver,
     pub surveys: Surveys,
@@ -127,10 +126,6 @@ impl Server {
                 conflicts.first_block.get().map(Box::new).map(Response::Compared)
             }
             Request::Kept { from } => Some(kept(store, from)),
-            // Its blocks may be of another chain than the asker's.
-            Request::Archive if conflicts.is_halted() => None,
-            Request::Archive => Some(Response::Archive(self.retention.archive())),
-            Request::HeldFrom => Some(Response::HeldFrom(self.retention.claim())),
             Request::Debut(theirs) => Some(self.debuts.answer(theirs).await),
             Request::Choice => Some(self.resumer.answer()),
             Request::VoteReport

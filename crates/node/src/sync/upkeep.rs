@@ -3,7 +3,6 @@
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use commonware_consensus::Viewable;
 use futures::{
     StreamExt,
     future::{join, join_all},
@@ -36,7 +35,7 @@ impl Upkeep {
     /// Acts after every `interval` of settled blocks, unless it is still busy with the last.
     pub async fn snapshot_and_prune(self, interval: u64) {
         let (mut updates, mut transfers) = (self.source.chain.subscribe(), 0);
-        // Apart, since pruning waits for followers that are down, and a snapshot is due only at some heights.
+        // Apart, since a snapshot is due only at some heights.
         let [saving, pruning] = [(); 2].map(|()| Arc::new(Mutex::new(())));
         while let Some(update) = updates.recv().await {
             let Some(settled) = update.settled else { continue };
@@ -55,8 +54,7 @@ impl Upkeep {
                     upkeep.source.chain.report_damage(damage);
                 }
                 if let Ok(_turn) = pruning.try_lock_owned() {
-                    let BlockSource { peers, spec, .. } = &upkeep.source;
-                    upkeep.retention.prune(peers, spec, &upkeep.snapshots).await;
+                    upkeep.retention.prune(&upkeep.snapshots).await;
                 }
             });
         }
@@ -67,11 +65,10 @@ impl Upkeep {
     ///
     /// It never gives a gap up, since a node that has the blocks may come back at any time.
     pub async fn backfill(self) {
-        let BlockSource { host, spec, peers, .. } = &self.source;
+        let host = &self.source.host;
         let mut was_whole = true;
         loop {
-            self.until_caught_up().await;
-            let knows_floor = self.retention.ask_what_is_held(peers, spec).await;
+            self.source.chain.until(Chain::is_current).await;
             let gaps = self.retention.gaps();
             match (std::mem::replace(&mut was_whole, gaps.is_empty()), gaps.first()) {
                 (true, Some(lowest)) => tracing::warn!(
@@ -82,26 +79,12 @@ impl Upkeep {
                 (false, None) => tracing::info!("history has no gap any more"),
                 _ => {}
             }
-            let round = match gaps.is_empty() {
-                true if knows_floor => FillRound::NoGaps,
-                true => FillRound::Failed,
-                false => self.fill(&gaps).await,
-            };
+            let wanted = self.retention.wanted();
+            let round =
+                if wanted.is_empty() { FillRound::NoGaps } else { self.fill(&wanted).await };
             self.refill.update(|refill| refill.record(round));
             host.sleep(limits::BACKFILL_PAUSE).await;
         }
-    }
-
-    /// For a follower it is enough to have reached the latest finalization that it knows. Validators
-    /// with full disks do not say where the chain is until it has their old blocks.
-    async fn until_caught_up(&self) {
-        let BlockSource { peers, chain, conflicts, .. } = &self.source;
-        let is_follower = !peers.is_validator(peers.me());
-        let has_latest = |chain: &Chain| {
-            let latest = conflicts.finalized.read(|latest| Some(latest.as_ref()?.view().get()));
-            latest.is_some() && chain.ordered_view() >= latest && !conflicts.is_halted()
-        };
-        chain.until(|chain| chain.is_current() || (is_follower && has_latest(chain))).await;
     }
 
     /// Tries once to fill each of the gaps, of which there is at least one.
@@ -208,7 +191,7 @@ impl Upkeep {
     /// Stores some of the highest headers up to `top` that the run lacks, and tells how far down they go.
     async fn fetch_next_headers(&self, run: &Run, top: Height) -> Option<Height> {
         let BlockSource { store, conflicts, .. } = &self.source;
-        let floor = self.retention.floor().max(*run.start());
+        let floor = self.retention.first_wanted().max(*run.start());
         let top = store.highest_without_header(floor..=top)?;
         let ancestry = match store.header(top.next()).await {
             Some((child, _)) => self.source.ancestors(&child).await.ok()?,
@@ -227,7 +210,7 @@ impl Upkeep {
     async fn fetch_shared_headers(&self, run: &Run) -> Option<()> {
         let BlockSource { store, conflicts, .. } = &self.source;
         let chosen = conflicts.choice?.height;
-        let lacking = overlap(&(*run.start()..=chosen.min(*run.end())), &self.retention.gaps())?;
+        let lacking = overlap(&(*run.start()..=chosen.min(*run.end())), &self.retention.wanted())?;
         let lowest = *lacking.start();
         if store.header(lowest).await.is_some() {
             return None;
@@ -258,7 +241,7 @@ impl Upkeep {
             store.put(block).await;
             Some(header.transfers)
         };
-        let floor = self.retention.floor().max(*run.start());
+        let floor = self.retention.first_wanted().max(*run.start());
         let heights = store.awaiting_blocks(floor..=*run.end()).take(most);
         let mut fetched = stream::iter(heights).map(fetch).buffered(limits::CATCH_UP_BLOCKS_AHEAD);
         let mut stored = 0;

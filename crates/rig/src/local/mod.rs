@@ -171,6 +171,18 @@ impl LocalNetwork {
         self.nodes[node].command = (program.into(), arguments);
     }
 
+    /// From their next start, validators that have a `retention` run as `tollway-rig node`, which obeys it.
+    pub fn let_validators_prune(&mut self) -> Result<()> {
+        let rig = tollway()?.with_file_name("tollway-rig");
+        for node in 0..self.validators {
+            let config = tollway_node::process::Config::read(&self.folder.node_path(node))?;
+            if config.history.retention.period().is_some() {
+                self.set_command(node, &rig, &["node"]);
+            }
+        }
+        Ok(())
+    }
+
     /// From their next start, all nodes run as `rig node`, `round_trip` apart from one another.
     pub fn set_round_trip(&mut self, rig: &Path, round_trip: Duration) -> Result<()> {
         let latency_us = (round_trip / 2).as_micros().try_into()?;

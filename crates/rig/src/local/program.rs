@@ -42,7 +42,7 @@ fn find() -> Result<PathBuf> {
 fn build_into(folder: &Path) -> Result<()> {
     let mut cargo = Command::new(env!("CARGO"));
     cargo.current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."));
-    cargo.args(["build", "--quiet", "--bin", "tollway"]);
+    cargo.args(["build", "--quiet", "--bin", "tollway", "--bin", "tollway-rig"]);
     cargo.arg("--target-dir").arg(folder.parent().context("no target folder")?);
     if !folder.ends_with("debug") {
         cargo.arg("--profile").arg(folder.file_name().context("no profile folder")?);

@@ -1,11 +1,11 @@
-//! Validators that prune, and a follower that does not.
+//! Validators keep every block. Those that the rig makes prune stand for peers that lack old ones.
 
 use std::{fs, path::Path, time::Duration};
 
 use anyhow::{Result, ensure};
 use tollway_client::Client;
 use tollway_node::process::{Config, Retention};
-use tollway_protocol::{AccountId, Code, Height};
+use tollway_protocol::{AccountId, Code, Height, api};
 
 use crate::trial::{MARKED, Trial};
 
@@ -13,7 +13,6 @@ const FOLLOWER: usize = 4;
 const SHORT_RETENTION: [&str; 2] = ["--retention", "10s"];
 
 const MISSING: &str = "tollway_history_missing_blocks";
-const HELD: &str = "tollway_history_held_blocks";
 
 /// What a validator logs when it votes without its history, since the chain needs it to.
 const NEEDED: &str = "the chain stands still";
@@ -87,28 +86,41 @@ async fn a_follower_takes_transfers_and_keeps_what_validators_prune() -> Result<
     trial.audit().await
 }
 
+/// One follower keeps everything, until it loses its disk. The other prunes, and so shows when the validators
+/// would have.
 #[tokio::test(flavor = "multi_thread")]
-async fn validators_keep_what_their_only_follower_misses_even_if_one_is_wiped() -> Result<()> {
-    let arguments = ["--retention", "1s", "--followers", "1"];
-    let mut trial = Trial::begin(3, &arguments).await?;
-    trial.network.kill(FOLLOWER);
-    let missed = trial.certified().plus(10);
-    for node in 0..4 {
-        // Further than a snapshot, after each of which a validator prunes.
-        let is_held = async || trial.network.probe(node).count(HELD).await.unwrap_or(0);
-        let is_pruned = async || trial.nodes[node].block(Height(1)).await.is_err();
-        let has_expired = async || is_held().await > missed.0 + 40 || is_pruned().await;
-        trial.network.until("the missed block has expired", has_expired).await?;
-        ensure!(!is_pruned().await, "validator {node} has pruned what no follower holds");
+async fn no_setting_and_no_series_of_wipes_loses_a_block() -> Result<()> {
+    let mut trial = Trial::prepare(3, &["--followers", "2"]).await?;
+    let configure = |trial: &Trial, node, retention: &str, first_height| {
+        let folder = trial.network.folder().node_path(node);
+        let mut config = Config::read(&folder)?;
+        (config.history.retention, config.history.first_height) =
+            (retention.parse()?, first_height);
+        config.write(&folder)
+    };
+    for (node, retention) in ["1s", "1s", "5s", "forever", "forever", "1s"].iter().enumerate() {
+        configure(&trial, node, retention, Height(1))?;
     }
+    trial.network.start_all()?;
+    trial.certifies(30).await?;
+    let early = trial.certified();
+    prunes(&trial, [FOLLOWER + 1], early).await?;
+    trial.logs(0, "a `retention` of 1 second has no effect").await?;
+    trial.logs(FOLLOWER + 1, "deleting blocks once they are older than 1 second").await?;
 
-    wipe(&mut trial, 0).await?;
-    let has_block = async || trial.nodes[0].block(missed).await.is_ok();
-    trial.network.until("the wiped validator has it again", has_block).await?;
-
+    trial.network.kill(FOLLOWER);
+    fs::remove_dir_all(trial.network.data_path(FOLLOWER))?;
+    for node in 0..4 {
+        configure(&trial, node, "1s", trial.certified())?;
+        wipe(&mut trial, node).await?;
+        trial.recovers(node).await?;
+        let has_all = |status: &api::Status| status.earliest_height == Some(Height(1));
+        let has_all = async || trial.nodes[node].status().await.is_ok_and(|it| has_all(&it));
+        trial.network.until("the wiped validator has every block again", has_all).await?;
+    }
     trial.network.start(FOLLOWER)?;
-    prunes(&trial, 0..4, missed).await?;
-    trial.nodes[FOLLOWER].block_transfers(missed).await?;
+    let has_early = async || trial.nodes[FOLLOWER].block_transfers(early).await.is_ok();
+    trial.network.until("the wiped follower has the early block again", has_early).await?;
     trial.audit().await
 }
 

@@ -131,7 +131,6 @@ async fn a_follower_knows_a_longer_chain_that_has_pruned_every_height_they_share
     let brief = "--followers 2 --snapshot-interval 100ms --retention 1s --lifetime-ms 3000";
     let mut nodes = Nodes::begin(brief).await?;
     let own = nodes.set_aside(FOLLOWER).await?;
-    // Validators prune only what some follower holds.
     let spare = FOLLOWER + 1;
     nodes.wipe(spare..spare + 1)?;
     nodes.wipe(VALIDATORS)?;
@@ -602,7 +601,10 @@ impl Nodes {
         let init_arguments = init_arguments.split_whitespace().map(String::from).collect();
         let setup = Setup { k, block_interval_ms: 100, init_arguments, ..Setup::default() };
         let funding = Funding::uniform(50, 1_000_000).with(PAYEE.0, 1, 0);
-        let network = LocalNetwork::launch(root.path(), &setup, &funding).await?;
+        let mut network = LocalNetwork::init(root.path(), &setup, &funding)?;
+        network.let_validators_prune()?;
+        network.start_all()?;
+        network.wait_until_committing().await?;
         let folder = network.folder();
         let client = Client::new(folder.spec()?.into(), &folder.apis()[VALIDATORS])?;
         let nodes = Self { network, client, root };

@@ -68,7 +68,8 @@ impl Trial {
         let init_arguments = quick.iter().chain(init_arguments).map(ToString::to_string).collect();
         let setup = Setup { k, block_interval_ms: 100, init_arguments, ..Setup::default() };
         let funding = Funding::uniform(ACCOUNTS, BALANCE.0).with(MARKED.0, 1, MARKED_BALANCE.0);
-        let network = LocalNetwork::init(root.path(), &setup, &funding)?;
+        let mut network = LocalNetwork::init(root.path(), &setup, &funding)?;
+        network.let_validators_prune()?;
 
         let folder = network.folder();
         let (spec, apis) = (Arc::new(folder.spec()?), folder.apis());
