@@ -37,6 +37,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [vote-fence.md](vote-fence.md) | Keeping a validator that lost its disk from voting twice, and what a model check of that found |
 | [restored-backups.md](restored-backups.md) | How a validator notices that its `data` was put back |
 | [validators-keep-history.md](validators-keep-history.md) | Why no validator prunes |
+| [refused-handshakes.md](refused-handshakes.md) | Reporting a peer of another version, and not beginning a chain that it may hold |
 | [second-chain.md](second-chain.md) | Keeping a ledger from starting again when too many disks are lost |
 | [choosing-a-chain.md](choosing-a-chain.md) | Why naming a block cannot end a fork, and a leap in views can |
 | [last-resort.md](last-resort.md) | A new genesis from one stopped node's disk |

@@ -328,7 +328,9 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `nodes_are_dealt_over_the_hosts_with_ports_that_count_up` | A node at a name listens on `0.0.0.0` | On `[::]` | [A name may have only an IPv6 address](names.md) | Pending |
 | The mock transports of `test_liars.py` and `test_links.py` | Replace `httpx.AsyncHTTPTransport` | Replace `connections.transport` | The client makes its transport there | Pending |
 | `only_a_transfer_that_expired_unordered_is_declared_absent` | An expired transfer with the id of a paid one got an absence | It gets the paid one's certificate, and its forgery gets neither. The other row's assertions are the same | [That absence invited a second payment](paying-twice.md) | Pending |
+| `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | One of seeds 1, 5 and 7 must fail | One of up to 240 must | The same | Pending || Every test in `recovery/second_chain.rs` that wipes or restores, and two in `operating/last_resort.rs` | Removed `data` | Also remove `progress` | [With their notes](restored-backups.md), validators make no second chain, which these tests need. Their assertions are the same | Pending |
 | `known_bug_a_wiped_validator_wants_unarchived_blocks_from_those_that_keep_all`, `known_bug_a_validator_does_not_fetch_again_what_a_longer_retention_keeps` and `validators_keep_what_their_only_follower_misses_even_if_one_is_wiped` | What pruning validators keep and fetch for a follower | `no_setting_and_no_series_of_wipes_loses_a_block`, on real processes | [No validator prunes](validators-keep-history.md) | Pending |
 | `a_validator_holds_nothing_for_a_follower_on_account_of_blocks_that_it_lacks_itself`, `a_wiped_validator_wants_the_unarchived_blocks_that_others_have_not_yet_expired`, `a_follower_that_falls_silent_has_no_validator_fetch_what_it_held`, `a_follower_of_another_chain_releases_no_block`, `a_follower_that_has_pruned_its_way_past_this_chain_releases_no_block`, `a_block_is_kept_until_a_follower_holds_it_or_all_do_without_it` and `liars_alone_make_no_validator_fetch_old_blocks` | When a follower lets a validator prune | Deleted | The same. Their code is gone | Pending |
 | `validators_with_full_disks_hand_their_blocks_to_the_follower_and_then_go_on`, `validators_with_full_disks_hand_their_blocks_to_a_follower_from_an_old_backup`, `validators_with_full_disks_hand_their_blocks_to_a_new_follower` and `a_validator_that_waits_on_a_full_disk_goes_on_once_the_disk_is_grown` | A full validator serves its follower until it can prune | Deleted. `a_follower_that_starts_on_a_full_disk_waits_for_no_peer` covers what is left | The same | Pending |
 | Every test that gives `init` a `--retention`, and `gaps` in `blackbox/` | Validators run as `tollway node` | They run as `tollway-rig node`, which still prunes, and waits for no follower. The assertions are the same | They need peers that lack old blocks | Pending |
+| `no_restart_begins_a_real_network_again` | After each of two losses, the validators wait for `begin` | Both losses with the notes kept, where they wait for their operators and `begin` is refused, and both again without the notes, as before | [A key that has run is refused](refused-handshakes.md) | Pending |

@@ -289,3 +289,14 @@ tests:
         exp_alerts:
           - exp_labels: { instance: ill, severity: ticket, kind: lane_forged }
             exp_annotations: { summary: "A validator signed a batch that holds a forged transfer." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_peers_refusing{instance="well"}', values: 0+0x18 1 1 }
+      - { series: 'tollway_peers_refusing{instance="ill"}', values: 0+0x10 1+0x9 }
+    alert_rule_test:
+      - alertname: PeerRefusesHandshake
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: ticket }
+            exp_annotations: { summary: "A listed peer is reached, and refuses the handshake." }

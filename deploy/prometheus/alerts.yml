@@ -86,6 +86,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The node lacks blocks that it has to keep." }
 
+      - alert: PeerRefusesHandshake
+        expr: tollway_peers_refusing > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "A listed peer is reached, and refuses the handshake." }
+
       - alert: ExecutionLagging
         expr: >-
           avg_over_time((tollway_ordered_height - tollway_executed_height)[2m:10s]) > tollway_k - 1

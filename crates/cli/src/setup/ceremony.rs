@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use tollway_node::{
     UnusedKey,
     process::{
-        Address, BeginOutcome, Config, Folder, Peer, consent_to_begin, data_folder, read_json,
-        secret_file,
+        Address, BeginOutcome, Config, Folder, KeyHistory, Peer, consent_to_begin, data_folder,
+        progress::Progress, read_json, secret_file,
     },
 };
 use tollway_protocol::{
@@ -119,6 +119,12 @@ pub struct BeginOptions {
     /// The folder of the validator, which must be running.
     #[arg(long)]
     dir: PathBuf,
+    /// Say that this genesis has never had a chain, where the validator's data cannot show that its key is unused.
+    //
+    // It lets a copied key, or one whose data was removed before the first block, begin. It is off because
+    // every disk may have been lost instead. There is no gain to measure. See `journal/refused-handshakes.md`.
+    #[arg(long)]
+    first_time: bool,
 }
 
 #[derive(Serialize)]
@@ -207,6 +213,12 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
     }
     config.check(&spec, keys.identity)?;
     ensure!(!Config::path(&options.dir).exists(), "this node has a configuration already");
+    let progress = Progress::of(&options.dir, &spec, keys.identity);
+    ensure!(
+        !(options.first_time && progress.path().exists()),
+        "this key has run on this network, as {} shows: leave out --first-time",
+        progress.path().display()
+    );
     let is_unused =
         node_folder::take_new_key_note(&options.dir, keys.identity)? || options.first_time;
     match listed {
@@ -226,7 +238,8 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
 }
 
 pub fn begin(options: &BeginOptions) -> Result<Consent> {
-    Ok(Consent { dir: options.dir.clone(), outcome: consent_to_begin(&options.dir)? })
+    let key = if options.first_time { KeyHistory::NeverRun } else { KeyHistory::Unknown };
+    Ok(Consent { dir: options.dir.clone(), outcome: consent_to_begin(&options.dir, key)? })
 }
 
 /// Whoever assembles a genesis could give itself any account, so each operator brings its own list.

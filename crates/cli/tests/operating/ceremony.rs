@@ -103,14 +103,18 @@ impl Operators {
         }
     }
 
-    /// Watches for several times as long as a network takes to begin.
     async fn all_wait_to_begin(&self) {
+        self.all_wait("tollway begin").await;
+    }
+
+    /// Watches for several times as long as a network takes to begin.
+    async fn all_wait(&self, activity: &str) {
         let probes: Vec<_> = self.apis.iter().map(|api| Probe::new(api)).collect();
         for _ in 0..30 {
             for probe in &probes {
                 let status = async || probe.json::<Value>("/v1/status").await.ok();
                 let status = eventually("the node is up", status).await;
-                assert!(status["activity"].as_str().unwrap().contains("tollway begin"), "{status}");
+                assert!(status["activity"].as_str().unwrap().contains(activity), "{status}");
                 assert_eq!(status["ordered_height"], 0);
                 let balance = probe.request("/v1/accounts/1").send().await.unwrap();
                 assert_eq!(balance.status(), 503);
@@ -203,12 +207,62 @@ async fn no_restart_begins_a_real_network_again() {
     operators.begin(0..4);
     assert_eq!(operators.pay().await, Amount(400));
 
-    for loss in ["rm -r data progress", "rm -r data; mv early data"] {
+    let root = operators.root.path().to_owned();
+    operators.all_vote().await;
+    for operator in 0..4 {
+        let is_noted =
+            async || fs::read_dir(root.join(format!("{operator}/progress"))).ok()?.next();
+        eventually("a vote is noted", is_noted).await.unwrap();
+    }
+    for loss in ["rm -r data", "rm -r data; cp -a early data"] {
+        operators.nodes.clear();
+        operators.each_data_folder(loss);
+        operators.start();
+        operators.all_wait("wiped or put back").await;
+        fail(&root, "begin --dir 0 --first-time", "its key has run on this network");
+    }
+    shell(&root, "mv 0/node.toml 0/kept.toml");
+    let join = format!("join --dir 0 --network public --first-time {CARDS}");
+    fail(&root, &join, "this key has run on this network");
+    shell(&root, "mv 0/kept.toml 0/node.toml");
+
+    for loss in ["rm -r data progress; mv early data", "rm -r data"] {
         operators.nodes.clear();
         operators.each_data_folder(loss);
         operators.start();
         operators.all_wait_to_begin().await;
     }
+    fail(&root, "begin --dir 0", "its key may have run on this network");
+}
+
+#[tokio::test]
+async fn wiped_validators_are_not_begun_until_a_peer_that_refused_their_handshake_has_connected() {
+    let mut operators = Operators::join();
+    let root = operators.root.path().to_owned();
+    succeed(&root, &GENESIS.replace("--dir public --name trial", "--dir other --name other"));
+    operators.each_data_folder("rm -r data");
+    shell(&root, "sed -i 's|/public\"|/other\"|' 3/node.toml");
+    operators.start();
+    for operator in 0..3 {
+        let probe = Probe::new(&operators.apis[operator]);
+        let is_reported =
+            async || probe.count("tollway_peers_refusing").await.ok().filter(|&n| n == 1);
+        eventually("the refusal is reported", is_reported).await;
+        fail(&root, &format!("begin --dir {operator} --first-time"), "has refused its handshake");
+    }
+    operators.nodes.truncate(3);
+    fail(&root, "begin --dir 0 --first-time", "has refused its handshake");
+
+    shell(&root, "sed -i 's|/other\"|/public\"|' 3/node.toml; rm -r 3/data");
+    let node = tollway(&root, "node --dir 3 --threads 2");
+    operators.nodes.push(Process::spawn(node, &root.join("3.log")).unwrap());
+    for operator in 0..3 {
+        let begin = format!("begin --dir {operator} --first-time");
+        let is_told =
+            async || tollway(&root, &begin).output().ok().filter(|it| it.status.success());
+        eventually("the validator is told", is_told).await;
+    }
+    assert_eq!(operators.pay().await, Amount(400));
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 use std::{fs, process::Command};
 
 use tempfile::tempdir;
+use tollway_node::process::Config;
 use tollway_protocol::Height;
 
 use crate::program::network;
@@ -41,4 +42,32 @@ async fn a_copy_of_the_disk_from_before_the_first_start_is_exposed_as_old() {
     network.until("it is fenced", async || network.log(0).contains(FENCED)).await.unwrap();
     network.start(3).unwrap();
     network.wait_for(0, |status| status.voting).await.unwrap();
+}
+
+/// Another genesis fails the handshake just as another version does. Validators dial no follower.
+#[tokio::test]
+async fn a_wiped_test_network_does_not_begin_again_while_a_follower_refuses_its_handshake() {
+    const FOLLOWER: usize = 4;
+    let (root, elsewhere) = (tempdir().unwrap(), tempdir().unwrap());
+    let mut network = network(root.path(), "--followers 1 --seed same");
+    let other = crate::program::network(elsewhere.path(), "--followers 1 --seed same --fee 7");
+    let folder = network.folder().node_path(FOLLOWER);
+    let genesis = other.folder().node_path(FOLLOWER).join("..");
+    Config { network: genesis, ..Config::read(&folder).unwrap() }.write(&folder).unwrap();
+    network.start(FOLLOWER).unwrap();
+    network.wait_for(FOLLOWER, |_| true).await.unwrap();
+    (0..4).for_each(|node| network.erase(node).unwrap());
+    network.start_all().unwrap();
+
+    for node in 0..=FOLLOWER {
+        let is_logged = async || network.log(node).contains("refuses the handshake");
+        network.until("the refusal is logged", is_logged).await.unwrap();
+    }
+    // Several times as long as such a network takes to begin.
+    tokio::time::sleep(3 * tollway_node::limits::REFUSALS_AWAITED).await;
+    for node in 0..4 {
+        let status = network.probe(node).full_status().await.unwrap();
+        assert_eq!(status.ordered_height, Height::GENESIS);
+        assert!(status.activity.contains("has refused its handshake"), "{}", status.activity);
+    }
 }

@@ -63,7 +63,7 @@ pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How often a node and `tollway begin` look for each other's file, and how long the command waits.
 pub const BEGIN_POLL: Duration = Duration::from_millis(50);
-pub const BEGIN_TIMEOUT: Duration = Duration::from_secs(5);
+pub const BEGIN_TIMEOUT: Duration = Duration::from_secs(5).saturating_add(REFUSALS_AWAITED);
 
 /// How long tasks have to wind down once the node is told to stop.
 pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -110,3 +110,13 @@ pub const LOG_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How often a node looks whether the files that it reloads have changed.
 pub const RELOAD_POLL: Duration = Duration::from_secs(2);
+
+/// So many handshakes in a row must fail before a peer is said to refuse them. One fails by chance when a
+/// node is killed, or when two dial each other.
+pub const REFUSED_HANDSHAKES: u32 = 4;
+
+/// For so long after its last failed handshake, a peer counts in the metric of those that refuse.
+pub const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(30);
+
+/// A validator that may have lost its votes gives peers this long to refuse it before it may begin a chain.
+pub const REFUSALS_AWAITED: Duration = Duration::from_secs(3);

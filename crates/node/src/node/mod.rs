@@ -47,6 +47,8 @@ pub struct Node {
     pub forwards_all: Watch<bool>,
     /// On a validator: no block that it saw committed before this start is of a later view.
     pub(crate) earlier_view: Watch<Option<u64>>,
+    /// Why the validator would not begin a chain even with consent.
+    pub(crate) objection_to_begin: Watch<Option<String>>,
     leaders: Leaders,
     oversight: Oversight,
     standing: Standing,

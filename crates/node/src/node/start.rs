@@ -155,6 +155,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         finalized: finalized.clone(),
         witness: witness.clone(),
         lost_vote,
+        objection_to_begin: Watch::default(),
         may_begin: Watch::new(setup.may_begin),
         join: Watch::default(),
         is_behind: Watch::default(),

@@ -92,7 +92,10 @@ impl Node {
         match activity {
             Activity::Halted => "halted".into(),
             Activity::WaitingForChoice => "waiting for a quorum to sign the same `choice`".into(),
-            Activity::WaitingToBegin => "waiting for `tollway begin`, or to hear of a block".into(),
+            Activity::WaitingToBegin => match self.objection_to_begin.get() {
+                Some(reason) => format!("it will not begin a chain: {reason}"),
+                None => "waiting for `tollway begin`, or to hear of a block".into(),
+            },
             Activity::OldData => {
                 "its data was wiped or put back: waiting for validators that remember the views in \
                  which it may have voted. If a third or more say this, they wait for their operators"

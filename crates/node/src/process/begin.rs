@@ -3,8 +3,11 @@
 //! It is given to the running process and kept only in its memory. So no restart has it, whatever
 //! the command line and whatever has become of the data folder. The node asks by creating a file,
 //! and `tollway begin` answers by renaming it. The node then shows why it no longer asks, with a
-//! notice: an empty file that it keeps locked. One that a dead process left is unlocked, and so
+//! notice: a file that it keeps locked. One that a dead process left is unlocked, and so
 //! says nothing.
+//!
+//! A test network needs no consent. On either kind, a validator that may have lost its votes does not begin
+//! while a listed peer refuses its handshake, since that peer may have the chain.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -19,13 +22,15 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use tollway_protocol::ValidatorSecret;
 
-use super::{Config, secret_file};
-use crate::{Node, limits};
+use super::{Config, refusals::Refusals, secret_file};
+use crate::{Journal, Node, UnusedKey, limits};
 
 const QUESTION: &str = "waiting-to-begin";
 const ANSWER: &str = "begin";
 const TOLD_NOTICE: &str = "told-to-begin";
 const BEGUN_NOTICE: &str = "chain-has-begun";
+/// It holds the reason.
+const OBJECTION_NOTICE: &str = "will-not-begin";
 
 /// In each of these the operator has nothing more to do.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -37,48 +42,112 @@ pub enum BeginOutcome {
     ChainHasBegun,
 }
 
-/// Removes what an earlier process, or a copy of its folder, has left. Call it with `data` locked.
-pub(super) fn forget(data: &Path) -> Result<()> {
-    for name in [QUESTION, ANSWER, TOLD_NOTICE, BEGUN_NOTICE] {
-        remove(&data.join(name))?;
-    }
-    Ok(())
+/// A validator's part, from its start until it knows of a block.
+pub(super) struct Beginning {
+    data: PathBuf,
+    is_test_network: bool,
+    has_journal: bool,
 }
 
-/// Waits for consent for as long as the validator needs it, and then holds its notices.
-pub(super) async fn ask(node: Node, data: PathBuf) {
-    match wait_for_a_block(&node, &data).await {
-        Ok(_notices) => pending().await,
-        Err(error) => node.host.fail(format_args!("could not wait for `tollway begin`: {error:#}")),
-    }
-}
-
-async fn wait_for_a_block(node: &Node, data: &Path) -> Result<Vec<File>> {
-    let mut notices = Vec::new();
-    if node.waits_to_begin() {
-        fs::write(data.join(QUESTION), "")?;
-        tracing::info!("no block is known: if the network is new, run `tollway begin`");
-    }
-    while !node.knows_a_block() {
-        if node.waits_to_begin() && remove(&data.join(ANSWER))? {
-            tracing::info!("the operator consents to begin from genesis");
-            node.consent_to_begin();
-            notices.push(post(&data.join(TOLD_NOTICE))?);
+impl Beginning {
+    /// Removes what an earlier process, or a copy of its folder, has left. Call it with `data` locked.
+    pub fn prepare(data: &Path, config: &Config) -> Result<Self> {
+        for name in [QUESTION, ANSWER, TOLD_NOTICE, BEGUN_NOTICE, OBJECTION_NOTICE] {
+            remove(&data.join(name))?;
         }
-        node.host.sleep(limits::BEGIN_POLL).await;
+        let (is_test_network, has_journal) = (config.test_network, has_journal(data));
+        Ok(Self { data: data.into(), is_test_network, has_journal })
     }
-    remove(&data.join(QUESTION))?;
-    remove(&data.join(ANSWER))?;
-    notices.push(post(&data.join(BEGUN_NOTICE))?);
-    Ok(notices)
+
+    /// Whether the validator may begin at once.
+    pub fn needs_nothing(&self) -> bool {
+        self.is_test_network && self.has_journal
+    }
+
+    /// Waits for consent for as long as the validator needs it, and then holds its notice.
+    pub async fn run(self, node: Node, refusals: Refusals) {
+        if self.needs_nothing() {
+            return;
+        }
+        match self.wait_for_a_block(&node, &refusals).await {
+            Ok(_notices) => pending().await,
+            Err(error) => {
+                node.host.fail(format_args!("could not wait for `tollway begin`: {error:#}"));
+            }
+        }
+    }
+
+    async fn wait_for_a_block(&self, node: &Node, refusals: &Refusals) -> Result<Vec<File>> {
+        let path = |name| self.data.join(name);
+        let (started, mut notices) = (Instant::now(), Vec::new());
+        let (mut objecting, mut has_asked) = (None, false);
+        while !node.knows_a_block() || node.lost_view().is_some() {
+            let objection = self.objection(node, refusals);
+            if node.objection_to_begin.replace(objection.clone()) != objection {
+                drop(objecting.take());
+                if let Some(reason) = &objection {
+                    objecting = Some(post(&path(OBJECTION_NOTICE), reason)?);
+                }
+            }
+            let has_listened = self.has_journal || started.elapsed() >= limits::REFUSALS_AWAITED;
+            if node.waits_to_begin() && objection.is_none() && has_listened {
+                if self.is_test_network {
+                    node.consent_to_begin();
+                } else if !std::mem::replace(&mut has_asked, true) {
+                    fs::write(path(QUESTION), "")?;
+                    tracing::info!("no block is known: if the network is new, run `tollway begin`");
+                } else if remove(&path(ANSWER))? {
+                    tracing::info!("the operator consents to begin from genesis");
+                    node.consent_to_begin();
+                    notices.push(post(&path(TOLD_NOTICE), "")?);
+                }
+            }
+            node.host.sleep(limits::BEGIN_POLL).await;
+        }
+        remove(&path(QUESTION))?;
+        remove(&path(ANSWER))?;
+        remove(&path(OBJECTION_NOTICE))?;
+        notices.push(post(&path(BEGUN_NOTICE), "")?);
+        Ok(notices)
+    }
+
+    fn objection(&self, node: &Node, refusals: &Refusals) -> Option<String> {
+        if let Some(view) = node.lost_view() {
+            return Some(format!(
+                "its key has run on this network, and voted in view {view}. Put back up-to-date disks, \
+                 or make a genesis with another name"
+            ));
+        }
+        let peer = refusals.unresolved().filter(|_| !self.has_journal && node.waits_to_begin())?;
+        Some(format!(
+            "peer {peer} has refused its handshake, and may have the chain. Start that node with this \
+             version and genesis"
+        ))
+    }
+}
+
+/// Whether `data` has votes, or the mark that stands for them until the first. If not, it may have been wiped.
+fn has_journal(data: &Path) -> bool {
+    let has_file = |folder| {
+        let mut entries = fs::read_dir(data.join(folder)).into_iter().flatten().flatten();
+        entries.any(|entry| entry.path().is_file())
+    };
+    has_file(Journal::PARTITION) || has_file(UnusedKey::PARTITION)
+}
+
+/// What the operator says of a key whose `data` does not show whether it has run.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum KeyHistory {
+    Unknown,
+    NeverRun,
 }
 
 /// Gives consent to the validator that is running in `dir`, if it needs any.
-pub fn consent_to_begin(dir: &Path) -> Result<BeginOutcome> {
+pub fn consent_to_begin(dir: &Path, key: KeyHistory) -> Result<BeginOutcome> {
     ensure_real_validator(dir)?;
     let data = dir.join("data");
     let deadline = Instant::now() + limits::BEGIN_TIMEOUT;
-    let mut has_answered = false;
+    let (mut has_answered, mut objection) = (false, None);
     while Instant::now() < deadline {
         let is_told = is_locked(&data.join(TOLD_NOTICE))?;
         if is_told && has_answered {
@@ -88,16 +157,32 @@ pub fn consent_to_begin(dir: &Path) -> Result<BeginOutcome> {
         } else if is_told {
             return Ok(BeginOutcome::ToldAlready);
         }
-        match fs::rename(data.join(QUESTION), data.join(ANSWER)) {
-            Ok(()) => has_answered = true,
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            Err(error) => bail!("cannot write in {}: {error}", data.display()),
+        if is_locked(&data.join(OBJECTION_NOTICE))? {
+            objection = fs::read_to_string(data.join(OBJECTION_NOTICE)).ok();
+            break;
+        }
+        if key == KeyHistory::NeverRun || has_journal(&data) {
+            match fs::rename(data.join(QUESTION), data.join(ANSWER)) {
+                Ok(()) => has_answered = true,
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                Err(error) => bail!("cannot write in {}: {error}", data.display()),
+            }
+        } else if data.join(QUESTION).exists() && is_locked(&data)? {
+            objection = Some(
+                "its key may have run on this network, since its data has no record of it. Put back its \
+                 disk. Only if this genesis has never had a chain, add --first-time"
+                    .into(),
+            );
+            break;
         }
         sleep(limits::BEGIN_POLL);
     }
     // Put the question back, so that a command which failed has no effect later.
     if has_answered {
         drop(fs::rename(data.join(ANSWER), data.join(QUESTION)));
+    }
+    if let Some(reason) = objection {
+        bail!("the validator in {} will not begin a chain: {reason}", dir.display());
     }
     ensure!(is_locked(&data)?, "no node is running in {}", dir.display());
     bail!("the node in {} is still starting, or is paused: try again", dir.display())
@@ -114,8 +199,9 @@ fn ensure_real_validator(dir: &Path) -> Result<()> {
 }
 
 /// The notice holds until the file is dropped or the process ends.
-fn post(path: &Path) -> Result<File> {
-    let notice = File::create(path).and_then(|file| file.lock().map(|()| file));
+fn post(path: &Path, text: &str) -> Result<File> {
+    let notice = fs::write(path, text).and_then(|()| File::open(path));
+    let notice = notice.and_then(|file| file.lock().map(|()| file));
     notice.with_context(|| format!("cannot write {}", path.display()))
 }
 

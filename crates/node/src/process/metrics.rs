@@ -14,6 +14,7 @@ use prometheus_client::{
 use rustix::time::{ClockId, clock_gettime};
 
 use super::os;
+use super::refusals::Refusals;
 use crate::{Node, limits};
 
 /// What the process uses, under the names that Prometheus tools expect.
@@ -48,11 +49,11 @@ impl Collector for ProcessMetrics {
 }
 
 /// What alert rules need to know of the network, so that they hold for any network.
-pub struct NetworkMetrics(pub Node);
+pub struct NetworkMetrics(pub Node, pub Refusals);
 
 impl Collector for NetworkMetrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let Self(node) = self;
+        let Self(node, refusals) = self;
         let silences = node.status().peers.into_iter().filter_map(|peer| peer.silent_ms);
         let silence_max = limits::PEER_SILENCE + 2 * node.epoch().rules().block_interval();
         let heard = silences.filter(|&ms| Duration::from_millis(ms) < silence_max).count();
@@ -66,6 +67,7 @@ impl Collector for NetworkMetrics {
             ("tollway_validators_voting", "Validators that say that their votes count", voting),
             ("tollway_quorum", "Validators that it takes to commit", node.epoch().quorum()),
             ("tollway_k", "How far execution may trail ordering", spec.k() as usize),
+            ("tollway_peers_refusing", "Listed peers that refuse the handshake", refusals.count()),
             ("tollway_history_missing_blocks", "Blocks that the node must keep and lacks", missing),
         ];
         let gauges = gauges.map(|(name, help, value)| (name, help, Some(value as u64)));

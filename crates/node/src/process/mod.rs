@@ -16,6 +16,7 @@ mod logs;
 mod metrics;
 mod os;
 pub mod progress;
+mod refusals;
 mod reloads;
 mod retention;
 pub mod secret_file;
@@ -37,7 +38,7 @@ use tokio::task::JoinSet;
 use tollway_protocol::{Height, ValidatorSecret};
 
 pub use address::{Address, listen_address};
-pub use begin::{BeginOutcome, consent_to_begin};
+pub use begin::{BeginOutcome, KeyHistory, consent_to_begin};
 pub use config::{Api, Config, Follower, History, Peer, TlsFiles};
 pub use folder::{Cluster, ClusterNode, Folder, read_json};
 pub use logs::exit_with_failure;
@@ -107,7 +108,8 @@ fn run_until_stopped(
     let _lock = os::lock_folder(&data)?;
     let identity = setup.secret.identity.public();
     data_folder::ensure_not_anothers(&data, identity)?;
-    begin::forget(&data)?;
+    let beginning = begin::Beginning::prepare(&data, &config)?;
+    setup.may_begin = beginning.needs_nothing();
     // Read under the lock, since a process that is still stopping may write it.
     let (progress, last_vote) = (Progress::of(dir, &setup.spec, identity), setup.last_vote.clone());
     last_vote.set(progress.last_vote());
@@ -136,7 +138,8 @@ fn run_until_stopped(
         host.collect(metrics::ProcessMetrics { data: data.clone(), started: start });
         let serve = async {
             let transport = context.child("transport").with_sockets(sockets::Sockets::new(peers)?);
-            let link = transport::connect(transport, &config, &setup)?;
+            let refusals = refusals::Refusals::default();
+            let link = transport::connect(transport, &config, &setup, refusals.clone())?;
             let link = wrap_link(link, &host, &mut setup);
             Retention::log(setup.retention);
             let network = setup.spec.id();
@@ -146,11 +149,9 @@ fn run_until_stopped(
             if node.validator.is_some() {
                 host.spawn("progress", progress.keep(host.clone(), last_vote));
                 host.spawn("lost_votes", progress::report_loss(node.clone()));
+                host.spawn("begin", beginning.run(node.clone(), refusals.clone()));
             }
-            if node.validator.is_some() && !config.test_network {
-                host.spawn("begin", begin::ask(node.clone(), data.clone()));
-            }
-            host.collect(metrics::NetworkMetrics(node.clone()));
+            host.collect(metrics::NetworkMetrics(node.clone(), refusals));
             let statements = config.history.statements.then(|| data.join("statements"));
             let gateway = Gateway::start(node.clone());
             let server = http::Server::new(gateway.clone(), resources);
@@ -239,7 +240,7 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
         room_wanted_bytes: Box::new(move || os::room_wanted_bytes(&data)),
         snapshot_interval: (snapshot_interval.as_millis() as u64)
             .div_ceil(spec.epoch_at(Height::GENESIS).rules().block_interval_ms),
-        may_begin: config.test_network,
+        may_begin: false,
         last_vote: Watch::default(),
         choice: config.choice,
         spec,

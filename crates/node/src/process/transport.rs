@@ -20,7 +20,11 @@ use commonware_stream::{
 use commonware_utils::{NZUsize, ordered::Map};
 use tollway_protocol::{ChainSpec, Height, PublicKey, SecretKey};
 
-use super::{Config, sockets::Sockets};
+use super::{
+    Config,
+    refusals::{Refusals, Watched},
+    sockets::Sockets,
+};
 use crate::{
     Setup, limits,
     p2p::{Channel, Directory, Link, bridge},
@@ -38,6 +42,7 @@ pub fn connect(
     context: Reclocked<commonware_runtime::tokio::Context, Sockets>,
     config: &Config,
     setup: &Setup,
+    refusals: Refusals,
 ) -> Result<Link> {
     let (spec, identity) = (&setup.spec, &setup.secret.identity);
     let me = identity.public();
@@ -53,7 +58,7 @@ pub fn connect(
     let directory = Directory::new(spec, &followers).context("a follower's key is invalid")?;
 
     let peer_count = NonZeroUsize::new(directory.keys().len()).expect("genesis has a validator");
-    let settings = settings(config, spec, identity, peer_count);
+    let settings = settings(config, spec, identity, peer_count, refusals);
     let (mut transport, mut oracle) = lookup::Network::new(context, settings);
     let to_dial = peers_to_dial(config, me, is_validator);
     let (mut dialed, mut awaited) = (Vec::new(), Vec::new());
@@ -100,7 +105,8 @@ fn settings(
     spec: &ChainSpec,
     identity: &SecretKey,
     peer_count: NonZeroUsize,
-) -> lookup::Config<commonware_stream::SakeCups<ed25519::PrivateKey, ChaCha20Poly1305>> {
+    refusals: Refusals,
+) -> lookup::Config<Cups<Watched, ChaCha20Poly1305>> {
     let signer = ed25519::PrivateKey::decode(Copying(&identity.seed()[..]));
     let handshake = Sake {
         signer: signer.expect("any 32 bytes are a seed"),
@@ -111,7 +117,7 @@ fn settings(
     // Every peer may be behind one address, and all of them call when a node comes back.
     let handshake_rate = Quota::per_second(limits::HANDSHAKES_PER_SECOND);
     lookup::Config {
-        handshake: Cups::new(handshake, cups::Version::V1),
+        handshake: Cups::new(Watched { handshake, refusals }, cups::Version::V1),
         // A node of another network, or with other rules for leaders, is turned away.
         namespace: spec.namespace(&format!("transport/{}", limits::PEER_PROTOCOL_VERSION)),
         listen: config.listen,

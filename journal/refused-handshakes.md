@@ -1,0 +1,23 @@
+# A peer that refuses the handshake, and a key that has run
+
+**Problem.** The handshake covers the peer protocol's version and the network's id, and the transport treats a failed one as a peer that is down. So validators that were wiped and given a new program saw no node
+that remembered the chain, though a listed one of the old version was running. They began it again under the same id, and nothing was logged.
+
+**Choice.** Three guards, since each misses a case that the next covers.
+
+1. [The note of the last vote](restored-backups.md) keeps a wiped validator from beginning, whatever its operator says. A folder of the first release has no note.
+2. `begin` needs proof that the key is unused: the mark from `join`, or a journal. Without either, the operator has to add `--first-time`. A test network has no `begin`.
+3. A validator without that proof listens for 3 s, and does not begin once a listed peer has failed four handshakes in a row.
+
+A wrapper around the library's handshake sees both directions. That matters, because only one of two validators dials, and none dials a follower.
+
+| Option | Why not |
+|---|---|
+| Say the version before the handshake, to name the cause | The first release would not send it, and that is the peer to be found. So the message lists the possible causes |
+| Let any refusal hold back any validator | One liar, or one wrong genesis among a hundred, could keep a new network from beginning |
+| Forget a refusal once the peer falls silent | Stopping the old node in order to upgrade it would begin the second chain |
+
+**Limits.** A caller's key is only claimed, so a stranger who reaches the peer port can cause a false report, and hold back a validator that has no journal. A wiped test network with no notes
+still begins again if the old node is down throughout.
+
+**Tests.** `no_restart_begins_a_real_network_again`, `wiped_validators_are_not_begun_until_a_peer_that_refused_their_handshake_has_connected` and `a_wiped_test_network_does_not_begin_again_while_a_follower_refuses_its_handshake`.
