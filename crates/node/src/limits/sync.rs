@@ -110,3 +110,6 @@ pub const CATCH_UP_TARGET_AGE: Duration = Duration::from_secs(1);
 /// the top takes four, however little is missing, and only a current node gets blocks without asking.
 pub const CATCH_UP_TARGET_ROUND_TRIPS: u32 = 8;
 pub const CATCH_UP_TARGET_AGE_MAX: Duration = Duration::from_secs(6);
+
+/// How often a vote journal that could not be read is tried again.
+pub const JOURNAL_REREAD_PAUSE: Duration = Duration::from_secs(1);

@@ -81,7 +81,8 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         stop_if_abandoned(choice, &host, &spec, &store, &snapshots, folder).await;
     }
     let mut journal = Journal::inspect(context.child("inspect"), &host, &spec, me).await;
-    let lost_vote = journal.compare_with(setup.last_vote.get());
+    let lost_vote =
+        journal.compare_with(setup.last_vote.get()).filter(|_| !journal.is_unreadable());
     let folder = disk::partition(context.child("debuts"), Debut::PARTITION);
     let debuts = Debuts::open(&host, &spec, &peers, folder).await;
     if journal.is_marked_unused() {

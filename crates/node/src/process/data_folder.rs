@@ -16,6 +16,9 @@ use crate::UnusedKey;
 /// not taken for another node.
 const OWNER: &str = "owner";
 
+/// A folder with an empty file that is named after the owner. It speaks for a label that cannot be read.
+const OWNER_COPY: &str = "owner-copy";
+
 /// Notes in the folder of the validator in `dir` that it has never voted on its network.
 pub fn mark_key_as_unused(dir: &Path, mark: UnusedKey) -> Result<()> {
     let data = dir.join("data");
@@ -30,10 +33,22 @@ pub fn mark_key_as_unused(dir: &Path, mark: UnusedKey) -> Result<()> {
 
 /// Makes a folder that names no owner this node's.
 pub(super) fn claim(data: &Path, identity: PublicKey) -> Result<()> {
-    if is_labelled(data, identity)? {
+    let is_labelled = is_labelled(data, identity)?;
+    let (path, copies) = (data.join(OWNER), data.join(OWNER_COPY));
+    // The copy goes first, so that a label never has another node's beside it.
+    if copied_owner(data) != Some(identity) {
+        let copy = || {
+            if copies.exists() {
+                fs::remove_dir_all(&copies)?;
+            }
+            durable::create_folder(&copies)?;
+            replace(&copies.join(identity.to_string()), "")
+        };
+        copy().with_context(|| format!("cannot write in {}", copies.display()))?;
+    }
+    if is_labelled {
         return Ok(());
     }
-    let path = data.join(OWNER);
     replace(&path, &label(identity)).with_context(|| format!("cannot write {}", path.display()))
 }
 
@@ -45,12 +60,23 @@ pub(super) fn ensure_not_anothers(data: &Path, identity: PublicKey) -> Result<()
 /// Fails if the label is another node's.
 fn is_labelled(data: &Path, identity: PublicKey) -> Result<bool> {
     let path = data.join(OWNER);
-    let found = match fs::read(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-        read => read.with_context(|| format!("cannot read {}", path.display()))?,
+    let (owner, is_sound) = match fs::read(&path) {
+        // That is how an operator hands the folder to another node, so the copy does not count.
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+        Ok(found) => match owner_in(&String::from_utf8_lossy(&found)) {
+            Some(owner) => (Some(owner), true),
+            None => (copied_owner(data), false),
+        },
+        Err(error) => match copied_owner(data) {
+            Some(owner) => (Some(owner), false),
+            None => bail!(
+                "cannot read {}: {error}. If the folder is this node's, remove that file",
+                path.display()
+            ),
+        },
     };
-    match owner_in(&String::from_utf8_lossy(&found)) {
-        Some(owner) if owner == identity => Ok(true),
+    match owner {
+        Some(owner) if owner == identity => Ok(is_sound),
         Some(owner) => bail!(
             "{} belongs to node {owner}, and this is node {identity}: give each its own folder. If \
              it is a copy of a follower's that this node is meant to take over, remove {}",
@@ -59,6 +85,11 @@ fn is_labelled(data: &Path, identity: PublicKey) -> Result<bool> {
         ),
         None => Ok(false),
     }
+}
+
+fn copied_owner(data: &Path) -> Option<PublicKey> {
+    let mut names = fs::read_dir(data.join(OWNER_COPY)).ok()?.flatten().map(|it| it.file_name());
+    names.find_map(|name| hex::FromHex::from_hex(name.as_encoded_bytes()).ok().map(PublicKey))
 }
 
 fn label(owner: PublicKey) -> String {
@@ -82,13 +113,35 @@ mod tests {
 
     #[cfg(target_os = "linux")]
     #[test]
-    #[should_panic(expected = "an unreadable label stops the node")]
-    fn known_bug_a_label_that_cannot_be_read_is_written_again() {
-        let data = tempfile::tempdir().unwrap();
+    fn a_label_that_cannot_be_read_is_written_again() {
+        let (data, [me, other]) =
+            (tempfile::tempdir().unwrap(), [7, 8].map(|n| PublicKey([n; 32])));
+        let (data, path) = (data.path(), data.path().join(OWNER));
         // Every read fails as one of a bad sector does, since nothing is mapped at address 0.
-        std::os::unix::fs::symlink("/proc/self/mem", data.path().join(OWNER)).unwrap();
-        let claimed = claim(data.path(), PublicKey([7; 32]));
-        assert!(claimed.is_ok(), "an unreadable label stops the node");
+        let spoil = || std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+        spoil();
+        assert!(claim(data, me).is_err(), "nothing says whose folder it is");
+
+        fs::remove_file(&path).unwrap();
+        claim(data, me).unwrap();
+        fs::remove_file(&path).unwrap();
+        spoil();
+        assert!(claim(data, other).unwrap_err().to_string().contains("belongs to node"));
+        claim(data, me).unwrap();
+        assert_eq!(fs::read_to_string(&path).unwrap(), label(me));
+    }
+
+    #[test]
+    fn a_damaged_label_hands_the_folder_to_no_other_node_and_a_removed_one_does() {
+        let (data, [me, other]) =
+            (tempfile::tempdir().unwrap(), [7, 8].map(|n| PublicKey([n; 32])));
+        let (data, path) = (data.path(), data.path().join(OWNER));
+        claim(data, me).unwrap();
+        fs::write(&path, "damaged").unwrap();
+        assert!(claim(data, other).is_err());
+        fs::remove_file(&path).unwrap();
+        claim(data, other).unwrap();
+        assert_eq!(copied_owner(data), Some(other));
     }
 
     #[test]

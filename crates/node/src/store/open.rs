@@ -97,16 +97,19 @@ fn copy_name(network: Hash) -> Vec<u8> {
     Label { version: FORMAT_VERSION, network }.checksum().0.into()
 }
 
-/// Writes a lost label again, if its copy shows that the log was of this version and network.
+/// Writes a lost or unreadable label again, if its copy shows that the log was of this version and network.
 pub async fn restore_label(
     disk: &dyn Disk,
     copies: &dyn Disk,
     network: Hash,
 ) -> Result<(), OpenError> {
-    if !check_label(disk, network).await? && copies.names().await?.contains(&copy_name(network)) {
-        write_label(disk, network).await?;
+    let has_copy = copies.names().await?.contains(&copy_name(network));
+    match check_label(disk, network).await {
+        Ok(false) | Err(OpenError::UnreadableLabel(_)) if has_copy => {
+            Ok(write_label(disk, network).await?)
+        }
+        checked => checked.map(drop),
     }
-    Ok(())
 }
 
 pub async fn copy_label(copies: &dyn Disk, network: Hash) -> Result<(), DiskError> {

@@ -51,6 +51,9 @@ impl Joiner {
         }
         let mut certificates = peers.take_inbox(Channel::Certificates);
         let ready = async {
+            if journal.is_unreadable() && start_engine.is_some() {
+                journal = self.read_or_give_up(&context, journal).await;
+            }
             if journal.is_marked_unused() && self.debuts.has_run_elsewhere().await {
                 tracing::warn!("this key has run from another folder: its votes count as lost");
                 journal.drop_mark(&context, host).await;

@@ -16,6 +16,7 @@ mod serve;
 mod snapshots;
 mod source;
 mod surveys;
+mod unreadable_journal;
 mod upkeep;
 
 pub use catch_up::Syncer;

@@ -290,8 +290,7 @@ fn a_file_counts_as_unreadable_while_it_is_tried_again() {
 }
 
 #[test]
-#[should_panic(expected = "its copy says whose log it is")]
-fn known_bug_a_logs_label_that_cannot_be_read_is_written_again_from_its_copy() {
+fn a_logs_label_that_cannot_be_read_is_written_again_from_its_copy() {
     Machine::new().boot(async |context| {
         restore(&context, &image(&chain(1, 1, 1), 0)).await;
         let copies = disk::partition(context.child("copies"), COPY_PARTITION);
@@ -300,8 +299,7 @@ fn known_bug_a_logs_label_that_cannot_be_read_is_written_again_from_its_copy() {
         let (name, fails) = (LABEL_NAME.into(), crate::Watch::new(true));
         let disk = Failing { disk, name, error: DiskError::ReadFailed, fails };
         let restored = restore_label(&disk, &*copies, spec().id()).await;
-        let is_refused = matches!(restored, Err(OpenError::UnreadableLabel(_)));
-        assert!(!is_refused, "its copy says whose log it is");
+        assert!(restored.is_ok(), "its copy says whose log it is");
     });
 }
 

@@ -59,6 +59,8 @@ pub struct Journal {
     mark: Option<UnusedKey>,
     /// A vote that this validator is known to have sent, and that the journal lacks.
     pub(super) lost_vote: Option<Signed>,
+    /// A file could not be read. The journal counts as lost for now, and stays in place.
+    is_unreadable: bool,
 }
 
 impl Journal {
@@ -76,8 +78,8 @@ impl Journal {
         CacheRef::new(PAGE_BYTES, CACHED_PAGES)
     }
 
-    /// A damaged journal is set aside, and is then empty. Another validator's stops the node, and so
-    /// does a failing disk.
+    /// A damaged journal is set aside, and is then empty. One that cannot be read is empty too, but is left
+    /// alone. Another validator's stops the node, and so does a failed write.
     pub async fn inspect(
         mut context: impl Runtime,
         host: &Host,
@@ -100,6 +102,9 @@ impl Journal {
                 Some(flaw) => flaw.to_owned(),
                 None => return journal,
             },
+            Err(journal::Error::Runtime(DiskError::ReadFailed | DiskError::Io(_))) => {
+                return Self { is_unreadable: true, ..Self::default() };
+            }
             Err(journal::Error::Runtime(error)) if !is_damage(&error) => {
                 return stop(host, "read the vote journal", error).await;
             }
@@ -130,6 +135,14 @@ impl Journal {
         let mut hashes: Vec<Hash> = open.map(|proposal| proposal.payload.into()).collect();
         hashes.dedup();
         hashes
+    }
+
+    pub fn lost_vote(&self) -> Option<Signed> {
+        self.lost_vote
+    }
+
+    pub fn is_unreadable(&self) -> bool {
+        self.is_unreadable
     }
 
     /// Compares the journal with a vote that was noted outside `data`, and returns the vote if it is
@@ -210,7 +223,7 @@ impl Journal {
     }
 
     /// Leaves an empty journal, with `mark` or with none.
-    pub(super) async fn set_aside(context: &impl Runtime, host: &Host, mark: Option<UnusedKey>) {
+    pub async fn set_aside(context: &impl Runtime, host: &Host, mark: Option<UnusedKey>) {
         let moved = async {
             match mark {
                 Some(mark) => mark.write(context).await?,
@@ -231,12 +244,16 @@ impl Journal {
             number += 1;
         }
         for name in names(context, Self::PARTITION).await? {
-            let (file, length) = match context.open(Self::PARTITION, &name).await {
-                // No engine could ever read it again.
-                Err(error) if is_damage(&error) => continue,
-                opened => opened?,
+            let read = async {
+                let (file, length) = context.open(Self::PARTITION, &name).await?;
+                file.read(0, length as usize, Cache::Keep).await
             };
-            let bytes = file.read(0, length as usize, Cache::Keep).await?;
+            let bytes = match read.await {
+                // No engine could ever read it again, or none will need to.
+                Err(DiskError::ReadFailed | DiskError::Io(_)) => continue,
+                Err(error) if is_damage(&error) => continue,
+                read => read?,
+            };
             let (copy, _) = context.open(&set_aside_partition(number), &name).await?;
             copy.write_durably(0, bytes).await?;
         }
@@ -307,7 +324,15 @@ impl Journal {
         let disk = partition(context.child("last_vote"), LAST_VOTE_PARTITION);
         let last_vote = read_small(&*disk, LAST_VOTE_NAME, LAST_VOTE_BYTES_MAX).await?;
         let last_vote = Evidence::leading_vote(last_vote);
-        Ok(Self { artifacts, evidence, votes, last_vote, mark, lost_vote: None })
+        Ok(Self {
+            artifacts,
+            evidence,
+            votes,
+            last_vote,
+            mark,
+            lost_vote: None,
+            is_unreadable: false,
+        })
     }
 
     fn has_votes_of_another(&self, me: Option<Participant>) -> bool {

@@ -415,14 +415,15 @@ fn a_journal_that_lost_its_last_file_is_noticed_though_no_peer_heard_that_vote()
 }
 
 #[test]
-#[should_panic(expected = "an unreadable journal stops the node")]
-fn known_bug_a_journal_that_cannot_be_read_counts_as_empty() {
+fn a_journal_that_cannot_be_read_counts_as_empty() {
     Testbed::run(4, 3, async |bed| {
         bed.write_journal(&bed.history()).await;
         let faults = bed.context().storage_fault_config();
         faults.write().read_rate = commonware_utils::Probability::new(1, 1);
         let journal = bed.host.timeout(Duration::from_secs(60), bed.journal()).await;
         assert!(journal.expect("an unreadable journal stops the node").evidence.is_empty());
+        faults.write().read_rate = None;
+        assert_eq!(bed.journal().await.open_votes(), [block_in(5011)], "it was not left alone");
     });
 }
 

@@ -30,8 +30,12 @@ impl Witness {
             seen: Watch::new(SeenVotes::new(spec.epoch_at(ENGINE_START).validators().len(), floor)),
             spec,
         };
-        journal.evidence.iter().for_each(|evidence| witness.record(evidence.clone()));
+        witness.recall(journal);
         witness
+    }
+
+    pub fn recall(&self, journal: &Journal) {
+        journal.evidence.iter().for_each(|evidence| self.record(evidence.clone()));
     }
 
     /// Call it in the engine's reporter itself, not behind a queue: a certificate must be here
