@@ -44,7 +44,7 @@ impl Outbox for TwoFaced {
     }
 }
 
-fn two_faced(link: Link, host: &Host, Setup { spec, secret, .. }: &Setup) -> Link {
+fn two_faced(link: Link, host: &Host, Setup { spec, secret, .. }: &mut Setup) -> Link {
     let (gateway, previous, birth) = (secret.identity.public(), LaneTip::default(), host.now());
     let sign = |length| {
         BatchHeader { gateway, previous, birth, length, root: Hash::ZERO }

@@ -151,11 +151,6 @@ impl Peers {
         self.0.inboxes.lock()[channel as usize].take().expect("a channel has one reader")
     }
 
-    /// For a channel's first reader to hand it to the next.
-    pub fn return_inbox(&self, channel: Channel, inbox: Inbox) {
-        self.0.inboxes.lock()[channel as usize] = Some(inbox);
-    }
-
     pub fn send(&self, to: To, channel: Channel, bytes: impl Into<Bytes>) {
         let bytes = bytes.into();
         if bytes.len() > channel.message_bytes_max() {

@@ -110,7 +110,8 @@ impl Handshake for Watched {
         F: Future<Output = bool> + Send,
     {
         let claimed = OnceLock::new();
-        let bouncer = |peer| bouncer(claimed.get_or_init(|| peer).clone());
+        let claim = &claimed;
+        let bouncer = move |peer: Self::PublicKey| bouncer(claim.get_or_init(|| peer).clone());
         let outcome = self.handshake.listen(context, namespace, bouncer, stream, sink).await;
         match (&outcome, claimed.get()) {
             (Ok((peer, _)), _) => self.refusals.note_success(peer),

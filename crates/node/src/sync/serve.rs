@@ -160,12 +160,12 @@ impl Server {
 }
 
 /// The asker moves `from` up as it fills its gaps, and so learns of the runs left out here.
-pub(super) fn kept(store: &Store, from: Height) -> Response {
+fn kept(store: &Store, from: Height) -> Response {
     let runs = store.runs(from).into_iter().take(limits::KEPT_RUNS_MAX);
     Response::Kept(runs.map(RangeInclusive::into_inner).collect())
 }
 
-pub(super) async fn headers(store: &Store, top: Height, count: u16) -> Response {
+async fn headers(store: &Store, top: Height, count: u16) -> Response {
     let mut headers = Vec::new();
     for height in (1..=top.0).rev().take(count.min(limits::FETCH_HEADERS_MAX).into()) {
         let Some(header) = store.header(Height(height)).await else { break };

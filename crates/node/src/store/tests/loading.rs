@@ -19,7 +19,7 @@ use crate::{
     disk::{self, Cache, Disk, DiskError, File, Io},
     store::{
         PARTITION, Sizes, Store, Unstarted, damage,
-        open::{COPY_PARTITION, LABEL_NAME, OpenError, check_label, copy_label, restore_label},
+        open::{COPY_PARTITION, LABEL_NAME, check_label, copy_label, restore_label},
     },
 };
 
