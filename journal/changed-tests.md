@@ -334,5 +334,6 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `validators_with_full_disks_hand_their_blocks_to_the_follower_and_then_go_on`, `validators_with_full_disks_hand_their_blocks_to_a_follower_from_an_old_backup`, `validators_with_full_disks_hand_their_blocks_to_a_new_follower` and `a_validator_that_waits_on_a_full_disk_goes_on_once_the_disk_is_grown` | A full validator serves its follower until it can prune | Deleted. `a_follower_that_starts_on_a_full_disk_waits_for_no_peer` covers what is left | The same | Pending |
 | Every test that gives `init` a `--retention`, and `gaps` in `blackbox/` | Validators run as `tollway node` | They run as `tollway-rig node`, which still prunes, and waits for no follower. The assertions are the same | They need peers that lack old blocks | Pending |
 | `no_restart_begins_a_real_network_again` | After each of two losses, the validators wait for `begin` | Both losses with the notes kept, where they wait for their operators and `begin` is refused, and both again without the notes, as before | [A key that has run is refused](refused-handshakes.md) | Pending |
-| `known_bug_a_journal_that_cannot_be_read_counts_as_empty` and `known_bug_a_logs_label_that_cannot_be_read_is_written_again_from_its_copy` | Expected to fail | Must pass, without the prefix. The journal must also be there afterwards | [Fixed](bug-unreadable-journal-stops-every-start.md) | Pending |
+| `known_bug_a_journal_that_cannot_be_read_counts_as_empty` and `known_bug_a_logs_label_that_cannot_be_read_is_written_again_from_its_copy` | Expected to fail | Must pass, without the prefix. The journal must also be there afterwards, and the label sound. The stand-in disk stops failing a file once it is removed | [Fixed](bug-unreadable-journal-stops-every-start.md) | Pending |
 | `known_bug_a_label_that_cannot_be_read_is_written_again` | Expected to fail. The folder had only the unreadable label | Must pass, without the prefix, in a folder that has the label's copy. With no copy the node must still refuse | Without a copy, nothing says that the folder is not another node's | Pending |
+| `a_seed_and_the_burn_rounds_decide_every_byte` | Four files for each node | Five | `data/owner-copy` is new | Pending |

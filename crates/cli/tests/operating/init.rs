@@ -37,7 +37,7 @@ fn a_seed_and_the_burn_rounds_decide_every_byte() {
         );
     }
     let [a, b, c] = ["a", "deeper/b", "c"].map(|dir| contents(&root.path().join(dir)));
-    assert_eq!(a.len(), 5 + 4 * 4);
+    assert_eq!(a.len(), 5 + 4 * 5);
     assert!(a == b && a != c);
 }
 

@@ -59,6 +59,8 @@ impl Disk for Failing {
     }
 
     fn remove<'a>(&'a self, name: &'a [u8]) -> Io<'a, ()> {
+        // A new file of the same name is on other sectors.
+        self.fails.update(|fails| *fails &= name != self.name);
         self.disk.remove(name)
     }
 
@@ -300,6 +302,7 @@ fn a_logs_label_that_cannot_be_read_is_written_again_from_its_copy() {
         let disk = Failing { disk, name, error: DiskError::ReadFailed, fails };
         let restored = restore_label(&disk, &*copies, spec().id()).await;
         assert!(restored.is_ok(), "its copy says whose log it is");
+        assert!(check_label(&disk, spec().id()).await.unwrap());
     });
 }
 
