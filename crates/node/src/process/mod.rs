@@ -223,8 +223,7 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
     config.check(&spec, secret.identity.public()).with_context(mistake)?;
     let data = dir.join("data");
     let History { retention, first_height, snapshot_interval, .. } = config.history;
-    let is_validator =
-        spec.epoch_at(Height::GENESIS).validator_number(&secret.identity.public()).is_some();
+    let is_validator = spec.epoch_at(Height::GENESIS).index_of(&secret.identity.public()).is_some();
     let retention = if is_validator { retention.for_validator() } else { retention };
     // Only a node without a snapshot needs them, and that one can do with a peer's.
     let genesis_balances = folder.account_balances(spec.genesis()).unwrap_or_else(|error| {

@@ -31,7 +31,7 @@ impl Retention {
         let is_validator = setup
             .spec
             .epoch_at(Height::GENESIS)
-            .validator_number(&setup.secret.identity.public())
+            .index_of(&setup.secret.identity.public())
             .is_some();
         Self {
             store,
