@@ -1,6 +1,6 @@
 //! The admission rule. Gateways, proposers and voters all decide by this one function.
 
-use tollway_protocol::{Amount, Code, Payee, Rules, Timestamp, Transfer, limits::ACCOUNTS_MAX};
+use tollway_protocol::{Amount, Code, Effect, Rules, Timestamp, Transfer, limits::ACCOUNTS_MAX};
 
 /// What the chain before a transfer in block n says about it. "Before" takes in the block's own
 /// ancestors, committed or not, and the transfers admitted earlier in the block.
@@ -21,6 +21,7 @@ pub(crate) struct Facts {
 
 /// The transfer's worst-case debit if a block of this `time` may hold it, or else the first reason
 /// why not. Only the signature is checked elsewhere.
+#[inline]
 pub(crate) fn decide(
     rules: &Rules,
     time: Timestamp,
@@ -34,13 +35,19 @@ pub(crate) fn decide(
     if transfer.expires_at.0 - time.0 > rules.lifetime_max_ms {
         return Err(Code::ExpiryTooFar);
     }
-    if transfer.from.0 >= facts.accounts {
+    if transfer.signer().0 >= facts.accounts {
         return Err(Code::UnknownAccount);
     }
-    match transfer.to {
-        Payee::Account(to) if to.0 >= facts.accounts => return Err(Code::UnknownAccount),
-        Payee::New(_) if facts.accounts >= ACCOUNTS_MAX => return Err(Code::AccountsFull),
-        _ => {}
+    for effect in transfer.effects() {
+        match effect {
+            Effect::Credit { account, .. } if account.0 >= facts.accounts => {
+                return Err(Code::UnknownAccount);
+            }
+            Effect::Open { .. } if facts.accounts >= ACCOUNTS_MAX => {
+                return Err(Code::AccountsFull);
+            }
+            Effect::Debit { .. } | Effect::Credit { .. } | Effect::Open { .. } => {}
+        }
     }
     if facts.id_taken_until.is_some_and(|expiry| expiry >= time) {
         return Err(Code::Duplicate);

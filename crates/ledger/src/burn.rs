@@ -1,4 +1,4 @@
-//! The burn: a fixed computation for each transfer, which stands in for the work of a real contract.
+//! The burn: a fixed computation for each unit of weight, which stands in for the work of a real contract.
 //!
 //! Each round needs the one before, and is a shift, an exclusive or, a multiplication and an
 //! addition. The chain's latency sets its speed, and that is six cycles on x86 processors of the
@@ -27,7 +27,9 @@ pub(crate) fn chain(earlier: Hash, rounds: u64, transfers: &[&Transfer]) -> Hash
     // Short tasks, or one thread that is preempted for a vote would hold up the whole block.
     let burns = transfers.par_iter().enumerate().with_min_len(task).with_max_len(4 * task);
     let sum = burns
-        .map(|(index, transfer)| run(seed(mix(start, index as u64), transfer), rounds))
+        .map(|(index, transfer)| {
+            run(seed(mix(start, index as u64), transfer), rounds * u64::from(transfer.weight()))
+        })
         .reduce(|| 0, u64::wrapping_add);
     Hash::tagged("tollway/burn", &(earlier, sum))
 }

@@ -126,7 +126,7 @@ impl LiveIds {
         height: Height,
     ) -> Vec<Option<Ordered>> {
         let locate = |(index, transfer): (usize, &&Transfer)| {
-            let (shard, tag) = self.locate(transfer.from, transfer.id);
+            let (shard, tag) = self.locate(transfer.signer(), transfer.id);
             (shard, tag, index)
         };
         let mut sought: Vec<_> = transfers.iter().enumerate().map(locate).collect();

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, fmt, sync::Arc};
 
 use rayon::prelude::*;
-use tollway_protocol::{AccountId, Amount, Code, Height, Payee, Rules, Timestamp, Transfer};
+use tollway_protocol::{AccountId, Amount, Code, Effect, Height, Rules, Timestamp, Transfer};
 
 use crate::{
     LiveIds, Ordered, State, Summary,
@@ -169,11 +169,16 @@ impl Reserve {
     /// What the chain up to the parent says about `transfer`, if a new account's key is sound.
     fn facts(&self, transfer: &Transfer) -> Facts {
         let debit = transfer.debit_if_key_is_sound(&self.rules);
-        let balance = self.base.balance(transfer.from).unwrap_or_default();
-        let committed = self.live.find_below(transfer.from, transfer.id, self.lowest_ancestor());
+        let balance = self.base.balance(transfer.signer()).unwrap_or_default();
+        let committed =
+            self.live.find_below(transfer.signer(), transfer.id, self.lowest_ancestor());
         let mut facts = self.at_base(debit, balance, committed);
         for ancestor in self.ancestors.iter() {
-            facts.include(ancestor.shard(transfer.from), transfer, self.is_above_base(ancestor));
+            facts.include(
+                ancestor.shard(transfer.signer()),
+                transfer,
+                self.is_above_base(ancestor),
+            );
         }
         facts
     }
@@ -183,7 +188,7 @@ impl Reserve {
     /// Checking a new account's key takes as long as a signature, so it is skipped for a transfer that
     /// is refused anyway. Otherwise junk, which is free to send, would be slow to judge.
     fn all_facts(&self, time: Timestamp, transfers: &[&Transfer]) -> Vec<Facts> {
-        let senders: Vec<AccountId> = transfers.iter().map(|transfer| transfer.from).collect();
+        let senders: Vec<AccountId> = transfers.iter().map(|transfer| transfer.signer()).collect();
         let balances = self.base.each_balance(&senders).into_iter();
         let found = balances.zip(self.live.find_each(transfers, self.lowest_ancestor()));
         let at_base = |((balance, committed), transfer): (_, &&Transfer)| {
@@ -193,11 +198,11 @@ impl Reserve {
         for ancestor in self.ancestors.iter() {
             let is_above_base = self.is_above_base(ancestor);
             for (facts, transfer) in all_facts.iter_mut().zip(transfers) {
-                facts.include(ancestor.shard(transfer.from), transfer, is_above_base);
+                facts.include(ancestor.shard(transfer.signer()), transfer, is_above_base);
             }
         }
         for (facts, transfer) in all_facts.iter_mut().zip(transfers) {
-            if matches!(transfer.to, Payee::New(_)) && self.decide(time, transfer, facts).is_ok() {
+            if opens_account(transfer) && self.decide(time, transfer, facts).is_ok() {
                 facts.debit = transfer.worst_case_debit(&self.rules);
             }
         }
@@ -238,14 +243,18 @@ impl Reserve {
     }
 }
 
+fn opens_account(transfer: &Transfer) -> bool {
+    transfer.effects().iter().any(|effect| matches!(effect, Effect::Open { .. }))
+}
+
 impl Facts {
     /// Takes in what one more block says about `transfer`.
     fn include(&mut self, block: &Shard, transfer: &Transfer, is_above_base: bool) {
-        let Some(debits) = block.debits(transfer.from) else { return };
+        let Some(debits) = block.debits(transfer.signer()) else { return };
         if is_above_base {
             self.reserved = self.reserved.saturating_add(debits);
         }
-        self.id_taken_until = self.id_taken_until.max(block.expiry(transfer.from, transfer.id));
+        self.id_taken_until = self.id_taken_until.max(block.expiry(transfer.signer(), transfer.id));
     }
 }
 

@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc};
 
 use foldhash::{HashMap, HashMapExt};
 use rayon::prelude::*;
-use tollway_protocol::{AccountId, Amount, Height, Timestamp, Transfer, TransferId};
+use tollway_protocol::{AccountId, Amount, Effect, Height, Timestamp, Transfer, TransferId};
 
 use crate::limits::{SENDER_SHARDS_MAX, TASK_ITEMS_MIN};
 
@@ -41,7 +41,11 @@ impl Summary {
     }
 
     pub(crate) fn new(height: Height, shards: Vec<Shard>, transfers: &[&Transfer]) -> Self {
-        let live_id = |&&Transfer { from, id, expires_at, .. }| LiveId { from, id, expires_at };
+        let live_id = |transfer: &&Transfer| LiveId {
+            from: transfer.signer(),
+            id: transfer.id,
+            expires_at: transfer.expires_at,
+        };
         let ids = transfers.par_iter().with_min_len(4 * TASK_ITEMS_MIN).map(live_id).collect();
         Self { height, shards, ids: Arc::new(ids) }
     }
@@ -79,9 +83,16 @@ impl Shard {
     }
 
     pub fn add(&mut self, transfer: &Transfer) {
-        let total = self.debits.entry(transfer.from).or_default();
-        *total = total.saturating_add(transfer.amount).saturating_add(transfer.fee_limit);
-        self.expiries.insert((transfer.from, transfer.id), transfer.expires_at);
+        let total = self.debits.entry(transfer.signer()).or_default();
+        for effect in transfer.effects() {
+            match effect {
+                Effect::Debit { amount, fee_limit } => {
+                    *total = total.saturating_add(amount).saturating_add(fee_limit)
+                }
+                Effect::Credit { .. } | Effect::Open { .. } => {}
+            }
+        }
+        self.expiries.insert((transfer.signer(), transfer.id), transfer.expires_at);
     }
 
     /// `None` if the account sends nothing in this block.
@@ -102,7 +113,7 @@ pub(crate) fn by_sender<T: Send>(
     let count = (transfers.len() / TASK_ITEMS_MIN).clamp(1, SENDER_SHARDS_MAX);
     let mut indexes = vec![Vec::new(); count];
     for (index, transfer) in (0..).zip(transfers) {
-        indexes[shard_of(transfer.from, count)].push(index);
+        indexes[shard_of(transfer.signer(), count)].push(index);
     }
     let make = |indexes: Vec<u32>| {
         let mut shard = Shard::with_capacity(indexes.len());

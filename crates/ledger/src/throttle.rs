@@ -3,6 +3,8 @@
 //! The carried root is the hard bound on lag, and a chain that runs into it loses its cadence. So
 //! each node works out a budget from its own speed and backlog, and a proposer keeps to the largest
 //! that a quorum can meet. No block's validity depends on any of this.
+//!
+//! Sizes and speeds count weight, whose unit is one plain transfer.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -66,15 +68,15 @@ impl Pace {
         Self { threads: threads.max(1), speeds, check_speeds, is_tried: false }
     }
 
-    /// Notes that executing a block of this many transfers took this long by the wall clock.
-    pub fn record(&mut self, rules: &Rules, transfers: u32, took: Duration) {
-        let is_large = transfers >= self.least_budget(rules).div_ceil(2);
+    /// Notes that executing a block of this weight took this long by the wall clock.
+    pub fn record(&mut self, rules: &Rules, weight: u32, took: Duration) {
+        let is_large = weight >= self.least_budget(rules).div_ceil(2);
         self.is_tried |= is_large;
         // A clock that stood still or was set back has measured nothing.
         if took.is_zero() {
             return;
         }
-        let speed = f64::from(transfers) / took.as_secs_f64();
+        let speed = f64::from(weight) / took.as_secs_f64();
         // Fixed costs make a small block look slow, but never fast: it can raise the estimate.
         let is_faster = median(&self.speeds).is_some_and(|known| speed > known);
         if (is_large && took >= PACE_DURATION_MIN) || is_faster {

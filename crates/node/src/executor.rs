@@ -29,7 +29,7 @@ impl Executor {
     /// How many transfers this node could execute in the next block without falling behind.
     pub fn budget(&self) -> u32 {
         let chain = self.chain.snapshot();
-        let backlog = chain.unexecuted().map(|entry| u64::from(entry.header().transfers)).sum();
+        let backlog = chain.unexecuted().map(|entry| entry.valid.block.weight()).sum();
         self.pace.lock().budget(chain.epoch().rules(), backlog)
     }
 
@@ -54,11 +54,12 @@ impl Executor {
         let started = self.host.clock();
         let work = move || -> Result<_, Breach> {
             let transfers = transfers(&source);
-            Ok((before.execute(&rules, &transfers)?, transfers.len() as u32))
+            let weight = transfers.iter().map(|transfer| transfer.weight()).sum();
+            Ok((before.execute(&rules, &transfers)?, transfers.len() as u32, weight))
         };
-        let (after, count) = self.host.compute(Priority::Background, work).await?;
+        let (after, count, weight) = self.host.compute(Priority::Background, work).await?;
         let took = self.host.since(started);
-        self.pace.lock().record(&rules, count, took);
+        self.pace.lock().record(&rules, weight, took);
         self.metrics.stages.observe("execute", took);
         self.metrics.executed_transfers.inc_by(count.into());
         self.metrics.budget.set(self.budget().into());

@@ -68,6 +68,10 @@ impl Batch {
         &self.transfers
     }
 
+    pub fn weight(&self) -> u64 {
+        self.transfers.iter().map(|signed| u64::from(signed.transfer.weight())).sum()
+    }
+
     pub fn tree(&self) -> &Tree {
         &self.tree
     }

@@ -100,6 +100,7 @@ pub struct Block {
     hash: Hash,
     compact: CompactBlock,
     batches: Vec<Arc<Batch>>,
+    weight: u64,
     tree: Tree,
 }
 
@@ -116,7 +117,8 @@ impl Block {
         if !is_whole {
             return Err(Malformed("block"));
         }
-        Ok(Self { hash: compact.header.hash(), compact, batches, tree })
+        let weight = batches.iter().map(|batch| batch.weight()).sum();
+        Ok(Self { hash: compact.header.hash(), compact, batches, weight, tree })
     }
 
     /// The child of `parent` that holds `batches`, each with its lane, and leaves the lanes at `lanes`.
@@ -142,11 +144,13 @@ impl Block {
             lanes_root: LaneTip::root(&lanes),
             carried,
         };
+        let weight = batches.iter().map(|(_, batch)| batch.weight()).sum();
         let batches = batches.into_iter().map(|(_, batch)| batch).collect();
         Self {
             hash: header.hash(),
             compact: CompactBlock { header, entries, lanes },
             batches,
+            weight,
             tree,
         }
     }
@@ -169,6 +173,10 @@ impl Block {
 
     pub fn batches(&self) -> &[Arc<Batch>] {
         &self.batches
+    }
+
+    pub fn weight(&self) -> u64 {
+        self.weight
     }
 
     /// Each entry with its batch.

@@ -38,7 +38,8 @@ pub struct BatchHeader {
     /// The time of the last block that the gateway had committed. The batch expires a
     /// [`Rules::batch_lifetime`](crate::Rules::batch_lifetime) later.
     pub birth: Timestamp,
-    /// How many transfers it has, and their Merkle root.
+    /// The [weight](crate::Batch::weight) of its transfers, and their Merkle root. A lane is charged
+    /// for a batch before that is decoded.
     pub length: u16,
     pub root: Hash,
 }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountId, Amount, ChainSpec, Code, PublicKey, Rules, SecretKey, Signature, Timestamp,
+    AccountId, Amount, ChainSpec, Code, Effect, PublicKey, Rules, SecretKey, Signature, Timestamp,
     Verifier, encode, hash::hex_bytes, keys::system_random,
 };
 
@@ -47,6 +47,31 @@ impl Transfer {
     /// An earlier use of the id has nothing to do with this transfer.
     pub fn overlaps(&self, expiry: Timestamp, spec: &ChainSpec) -> bool {
         expiry >= self.expires_at.minus(spec.longest_lifetime())
+    }
+
+    /// The account whose key signs it, and in whose name its id is taken.
+    #[inline]
+    pub fn signer(&self) -> AccountId {
+        self.from
+    }
+
+    #[inline]
+    pub fn effects(&self) -> [Effect<'_>; 2] {
+        let Self { amount, fee_limit, .. } = *self;
+        let credit = match &self.to {
+            Payee::Account(account) => Effect::Credit { account: *account, amount },
+            Payee::New(key) => Effect::Open { key, amount },
+        };
+        [Effect::Debit { amount, fee_limit }, credit]
+    }
+
+    /// What it counts for in a lane, a budget and the burn. A plain transfer is the unit.
+    ///
+    /// Lanes bound a batch's bytes by its weight, so no transaction may be longer than
+    /// [`TRANSFER_BYTES_MAX`](crate::limits::TRANSFER_BYTES_MAX) for each unit.
+    #[inline]
+    pub fn weight(&self) -> u32 {
+        1
     }
 
     /// The fee that execution charges.

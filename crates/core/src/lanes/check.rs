@@ -39,7 +39,7 @@ impl Check {
         let open = |job: Job| {
             let is_signed = all_signed || SignedBatchHeader::are_signed(spec, [job.signed()]);
             let stage = job.decode().filter(|_| is_signed).map(|batch| {
-                let senders = batch.transfers().iter().map(|signed| signed.transfer.from);
+                let senders = batch.transfers().iter().map(|signed| signed.transfer.signer());
                 match senders.max() {
                     Some(sender) if sender.0 >= keys.accounts() => Stage::UnknownSender(sender),
                     _ => Stage::Checked(Arc::new(batch)),
@@ -76,7 +76,7 @@ impl Job {
             (self.signed().header, Batch::decode(self.batch.transfers.clone()).ok()?);
         let is_named = header.gateway == self.gateway
             && header.root == batch.digest()
-            && usize::from(header.length) == batch.transfers().len();
+            && self.batch.weight() == batch.weight();
         is_named.then_some(batch)
     }
 }

@@ -131,7 +131,7 @@ impl Claims {
         }
         let target = self.reached_by(others, |holding| holding.held).min(log.held().number);
         let waiting = log.between(self.ready, target);
-        self.ready += waiting.take_while(|slot| self.pace.take(slot.batch.length())).count() as u64;
+        self.ready += waiting.take_while(|slot| self.pace.take(slot.batch.weight())).count() as u64;
     }
 
     /// Starts the clock of the batches that this node and so many `others` have newly called ready.

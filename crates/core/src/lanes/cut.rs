@@ -49,8 +49,8 @@ impl Lanes {
         let first_lane = parent.header.height.next().0 as usize % count;
         let equal_part = Load { budget, ..self.load(now) }.equal_part();
         let turn = |rank: usize, taken: u64, next: Option<&&Slot>| {
-            let too_long = next.map(|slot| slot.batch.length()).filter(|&it| it > equal_part);
-            let counted = too_long.map_or(0, |length| (length * rank as u64 / count as u64).max(1));
+            let too_long = next.map(|slot| slot.batch.weight()).filter(|&it| it > equal_part);
+            let counted = too_long.map_or(0, |weight| (weight * rank as u64 / count as u64).max(1));
             Reverse((taken + counted, rank, taken))
         };
         let first_turn = |rank| turn(rank, 0, waiting[(first_lane + rank) % count].peek());
@@ -60,12 +60,12 @@ impl Lanes {
         while let Some(Reverse((_, rank, taken))) = turns.pop() {
             let lane = (first_lane + rank) % count;
             let Some(slot) = waiting[lane].next() else { continue };
-            let length = slot.batch.length();
-            if total == 0 || (total + length <= budget && taken + length <= lane_max) {
+            let weight = slot.batch.weight();
+            if total == 0 || (total + weight <= budget && taken + weight <= lane_max) {
                 let batches = reaches[lane].batches + 1;
                 reaches[lane] = Reach { batches, tag: salt.tag(slot.tip.hash) };
-                total += length;
-                turns.push(turn(rank, taken + length, waiting[lane].peek()));
+                total += weight;
+                turns.push(turn(rank, taken + weight, waiting[lane].peek()));
             } else {
                 // Voters take it for censorship if another lane gets more than a batch beyond this one.
                 lane_max = lane_max.min(taken + self.limits.batch_length);

@@ -152,8 +152,8 @@ impl Log {
     /// Keeps a batch that may be the next one soon. The later of two with one number stays, since a
     /// gateway writes a number again only once the first has expired.
     pub fn keep_early(&mut self, slot: Slot) {
-        let transfers: u64 = self.early.values().map(|early| early.batch.length()).sum();
-        let has_room = transfers + slot.batch.length() <= self.limits.window
+        let transfers: u64 = self.early.values().map(|early| early.batch.weight()).sum();
+        let has_room = transfers + slot.batch.weight() <= self.limits.window
             && (self.early.len() as u64) < self.limits.batches_kept;
         if has_room && self.is_well_formed(&slot) {
             self.early.insert(slot.tip.number, slot);
@@ -227,13 +227,13 @@ impl Log {
             && self.rules.is_batch_live(slot.birth(), self.time)
             && self.is_well_formed(slot)
             && self.is_wanted(slot.tip)
-            && self.has_room_for(slot.batch.length())
+            && self.has_room_for(slot.batch.weight())
     }
 
     /// Memory is counted by the length in the header, so the bytes must fit that before it is checked.
     fn is_well_formed(&self, Slot { batch, .. }: &Slot) -> bool {
-        (1..=self.limits.batch_length).contains(&batch.length())
-            && batch.transfers.len() <= batch.length() as usize * TRANSFER_BYTES_MAX
+        (1..=self.limits.batch_length).contains(&batch.weight())
+            && batch.transfers.len() <= batch.weight() as usize * TRANSFER_BYTES_MAX
     }
 
     fn is_wanted(&self, tip: LaneTip) -> bool {
@@ -246,7 +246,7 @@ impl Log {
     }
 
     fn push(&mut self, slot: Slot) {
-        self.transfers += slot.batch.length();
+        self.transfers += slot.batch.weight();
         self.slots.push_back(slot);
         self.extend_checked();
     }
@@ -261,7 +261,7 @@ impl Log {
     }
 
     fn recount(&mut self) {
-        self.transfers = self.slots.iter().map(|slot| slot.batch.length()).sum();
+        self.transfers = self.slots.iter().map(|slot| slot.batch.weight()).sum();
         self.checked = 0;
         self.extend_checked();
     }

@@ -24,7 +24,7 @@ impl LaneBatch {
         Self { signed, transfers: batch.bytes().clone() }
     }
 
-    pub fn length(&self) -> u64 {
+    pub fn weight(&self) -> u64 {
         self.signed.header.length.into()
     }
 }

@@ -14,6 +14,8 @@
 //! | Close | Ignore a lane that is proved to have forked | `repair` |
 //! | Owe | Time how long a leader leaves a batch that a quorum calls ready | `owed` |
 //!
+//! Windows and budgets count weight, whose unit is one plain transfer.
+//!
 //! Every bound is for one lane or one peer, so none can use up another's. Whether a block is valid
 //! depends on none of these rules but expiry. Every `now` is read from a clock that never jumps.
 
@@ -318,7 +320,7 @@ impl Lanes {
         (self.is_current, self.executed, self.accounts) = (true, executed, accounts);
         if std::mem::replace(&mut self.time, time) != time {
             self.began_at = now.checked_sub(age).unwrap_or(now);
-            self.settle(block.compact(), now);
+            self.settle(&block, now);
             for (number, lane) in self.lanes.iter_mut().enumerate() {
                 let tip = block.compact().lane(number);
                 if lane.log.commit(tip, time) {
@@ -375,11 +377,11 @@ impl Lanes {
         let delay = (self.frame_pause(now) / CHECK_DELAY_DIVISOR).as_millis() as u64;
         let lane = &mut self.lanes[id.index()];
         let is_sought = lane.sought.is_some_and(|sought| slot.tip.number <= sought.number);
-        let length = slot.batch.length();
+        let weight = slot.batch.weight();
         if let Some(slot) = lane.log.append(slot) {
             return Some(slot);
         }
-        self.unchecked += length;
+        self.unchecked += weight;
         let is_urgent = is_sought || self.unchecked >= CHECK_TOGETHER_TRANSFERS;
         let latest = if is_urgent { now } else { now + Duration::from_millis(delay) };
         self.check_at = Some(self.check_at.map_or(latest, |at| at.min(latest)));
@@ -416,7 +418,7 @@ impl Lanes {
                 let is_relayed = |slot: &Slot| slot.from != gateway;
                 let is_near = |number| {
                     let ahead = log.between(claims.ready(), number - 1);
-                    ahead.map(|slot| slot.batch.length()).sum::<u64>() < checked_ahead
+                    ahead.map(|slot| slot.batch.weight()).sum::<u64>() < checked_ahead
                         || log.slot(log.end().number).is_some_and(is_relayed)
                 };
                 let is_due = |slot: &&Slot| {
@@ -428,7 +430,7 @@ impl Lanes {
                     idle_lanes += 1;
                     continue;
                 };
-                (idle_lanes, transfers) = (0, transfers + batch.length());
+                (idle_lanes, transfers) = (0, transfers + batch.weight());
                 jobs.push(Job {
                     lane: id,
                     gateway: self.epoch.validators()[self.check_turn].identity,
@@ -591,7 +593,7 @@ impl Lanes {
         let (part, mut ahead) = (self.load(now).equal_part(), 0);
         let fits = |slot: &&Slot| {
             let begins_within = ahead < part;
-            ahead += slot.batch.length();
+            ahead += slot.batch.weight();
             begins_within
         };
         let slots = log.between(0, claims.ready()).take_while(fits);

@@ -6,7 +6,7 @@
 
 use std::time::SystemTime;
 
-use tollway_protocol::{CompactBlock, ValidatorIndex};
+use tollway_protocol::{Block, ValidatorIndex};
 
 use super::{
     Lanes,
@@ -91,12 +91,12 @@ impl Lanes {
     ///
     /// A leader cannot do better than a full block that is fair to every lane. So a full block restarts
     /// the clock of each lane that got no less than any other, give or take a batch.
-    pub(super) fn settle(&mut self, block: &CompactBlock, now: SystemTime) {
+    pub(super) fn settle(&mut self, block: &Block, now: SystemTime) {
         let taken = Vec::from_iter(self.lanes.iter().enumerate().map(|(number, lane)| {
-            let slots = lane.log.between(0, block.lane(number).number);
-            slots.map(|slot| slot.batch.length()).sum::<u64>()
+            let slots = lane.log.between(0, block.compact().lane(number).number);
+            slots.map(|slot| slot.batch.weight()).sum::<u64>()
         }));
-        let term = Term::of(block.header.view);
+        let term = Term::of(block.header().view);
         for (lane, &taken) in self.lanes.iter_mut().zip(&taken) {
             if taken > 0 || term != self.expectation.term {
                 lane.claims.lapses = 0;
@@ -116,8 +116,8 @@ impl Lanes {
 
         let budget = self.budget(now);
         let most = OVERFULL_BUDGETS * budget.max(self.expectation.budget) as f64;
-        let transfers = u64::from(block.header.transfers);
-        let overfilled_in = if transfers > self.never_overfull() && transfers as f64 > most {
+        let weight = block.weight();
+        let overfilled_in = if weight > self.never_overfull() && weight as f64 > most {
             term
         } else {
             self.expectation.overfilled_in

@@ -210,9 +210,9 @@ impl Lanes {
         let answer = if log.passes_through(after) {
             let mut room = self.limits.answer_length();
             let fits = |slot: &&Slot| {
-                let length = slot.batch.length();
-                let fits = length <= room && share.take(length + HEADER_TRANSFERS);
-                room = room.saturating_sub(length + HEADER_TRANSFERS);
+                let weight = slot.batch.weight();
+                let fits = weight <= room && share.take(weight + HEADER_TRANSFERS);
+                room = room.saturating_sub(weight + HEADER_TRANSFERS);
                 fits
             };
             let slots = log.between(after.number, log.held().number).take_while(fits);
@@ -238,7 +238,7 @@ impl Lanes {
         let mut given = 0;
         for batch in batches {
             let slot = Slot::new(batch, from, now, Stage::Unchecked);
-            let (tip, length) = (slot.tip, slot.batch.length());
+            let (tip, weight) = (slot.tip, slot.batch.weight());
             let log = &self.lanes[lane.index()].log;
             if log.passes_through(tip) {
                 continue;
@@ -246,7 +246,7 @@ impl Lanes {
             if self.append(lane, slot, now).is_some() {
                 return false;
             }
-            given += length + HEADER_TRANSFERS;
+            given += weight + HEADER_TRANSFERS;
         }
         let is_full = given + self.limits.batch_length > self.limits.answer_length();
         given > 0 && (is_full || self.lanes[lane.index()].log.end().number >= claimed)

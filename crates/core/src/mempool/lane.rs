@@ -66,7 +66,8 @@ impl Batching {
         let sign = |outgoing: Vec<Outgoing>| {
             let (transfers, callers): (Vec<_>, _) =
                 outgoing.into_iter().map(|Outgoing { signed, caller }| (signed, caller)).unzip();
-            let (batch, length) = (Batch::new(&transfers), transfers.len() as u16);
+            let batch = Batch::new(&transfers);
+            let length = batch.weight() as u16;
             let header = BatchHeader { gateway, previous, birth, length, root: batch.digest() };
             previous = header.tip();
             OwnBatch {

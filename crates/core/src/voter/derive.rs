@@ -55,7 +55,8 @@ pub fn derive(
     for (_, batch) in &named {
         starts.push(starts[starts.len() - 1] + batch.transfers().len());
     }
-    if starts[named.len()] > rules.block_transfers_max as usize {
+    let weight: u64 = named.iter().map(|(_, batch)| batch.weight()).sum();
+    if weight > u64::from(rules.block_transfers_max) {
         return Err(Fault::Field("size").into());
     }
     let mut transfers: Vec<&Transfer> = Vec::with_capacity(starts[named.len()]);
@@ -72,7 +73,7 @@ pub fn derive(
     // One is proved for each block, since proving all would make junk dear.
     if let Some(&(index, _)) = refused.iter().find(|&&(_, code)| code == Code::InsufficientReserve)
     {
-        reserve.base().prove(transfers[index].from).map_err(Doubt::from)?;
+        reserve.base().prove(transfers[index].signer()).map_err(Doubt::from)?;
     }
 
     let admitted = |(number, &(lane, batch)): (usize, &(u16, &Arc<Batch>))| {

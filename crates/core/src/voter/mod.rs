@@ -182,7 +182,7 @@ impl Ballot {
         };
         let is_overfull = |block| {
             let sizes = chain.get(block).zip(self.transfers_max);
-            sizes.is_some_and(|(entry, most)| u64::from(entry.header().transfers) > most)
+            sizes.is_some_and(|(entry, most)| entry.valid.block.weight() > most)
         };
         match self.verdict(spec, chain) {
             Valid(derived) if derived != proposal.block => Abstain(Doubt::Digest),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tollway_protocol::{
-    AccountId, Amount, Payee, PublicKey, Rules, StateSummary, Transfer, limits::LEAF_BALANCES,
+    AccountId, Amount, Effect, PublicKey, Rules, StateSummary, Transfer, limits::LEAF_BALANCES,
 };
 
 use super::{Damaged, KEY_BYTES, LEAF_KEYS, Parts, State, balance_in};
@@ -40,7 +40,7 @@ struct Change {
 
 /// What a block does, before any balance is read.
 #[derive(Default)]
-struct Effects {
+struct BlockEffects {
     changes: Vec<Change>,
     /// The index of each transfer that opens an account.
     openings: Vec<u32>,
@@ -61,7 +61,7 @@ impl State {
 
     /// All of the next state but its burn.
     fn pay(&self, rules: &Rules, transfers: &[&Transfer]) -> Result<Parts, Breach> {
-        let Effects { mut changes, openings, keys } = self.effects(rules, transfers)?;
+        let BlockEffects { mut changes, openings, keys } = self.effects(rules, transfers)?;
         // An account's debits go first, so that no credit can cover for a breach of the reserve.
         let order = |change: &Change| u64::from(change.account.0) << 1 | change.is_credit as u64;
         if changes.len() < 8 * TASK_ITEMS_MIN {
@@ -84,29 +84,36 @@ impl State {
         Ok(Parts { summary, balances, genesis_keys, opened_keys })
     }
 
-    fn effects(&self, rules: &Rules, transfers: &[&Transfer]) -> Result<Effects, Breach> {
+    fn effects(&self, rules: &Rules, transfers: &[&Transfer]) -> Result<BlockEffects, Breach> {
         let existing =
             |account| self.has(account).then_some(account).ok_or(Breach::UnknownAccount(account));
-        let mut effects = Effects::default();
+        let mut effects = BlockEffects::default();
         effects.changes.reserve(2 * transfers.len() + 1);
         let (mut accounts, mut fees) = (self.accounts(), Amount::ZERO);
         for (index, transfer) in (0..).zip(transfers) {
-            let from = existing(transfer.from)?;
-            let to = match transfer.to {
-                Payee::Account(to) => existing(to)?,
-                Payee::New(key) => {
-                    let opened = AccountId(accounts);
-                    accounts = accounts.checked_add(1).ok_or(Breach::AccountsFull)?;
-                    effects.openings.push(index);
-                    effects.keys.push((opened, key));
-                    opened
-                }
-            };
-            let (amount, fee) = (transfer.amount, transfer.fee(rules));
-            let debit = amount.checked_add(fee).ok_or(Breach::Overdrawn(from))?;
-            fees = fees.checked_add(fee).ok_or(Breach::Overflow(AccountId::FEE_COLLECTOR))?;
-            effects.changes.push(Change { account: from, is_credit: false, amount: debit });
-            effects.changes.push(Change { account: to, is_credit: true, amount });
+            for effect in transfer.effects() {
+                let change = match effect {
+                    Effect::Debit { amount, .. } => {
+                        let (account, fee) = (existing(transfer.signer())?, transfer.fee(rules));
+                        let amount = amount.checked_add(fee).ok_or(Breach::Overdrawn(account))?;
+                        fees = fees
+                            .checked_add(fee)
+                            .ok_or(Breach::Overflow(AccountId::FEE_COLLECTOR))?;
+                        Change { account, is_credit: false, amount }
+                    }
+                    Effect::Credit { account, amount } => {
+                        Change { account: existing(account)?, is_credit: true, amount }
+                    }
+                    Effect::Open { key, amount } => {
+                        let account = AccountId(accounts);
+                        accounts = accounts.checked_add(1).ok_or(Breach::AccountsFull)?;
+                        effects.openings.push(index);
+                        effects.keys.push((account, *key));
+                        Change { account, is_credit: true, amount }
+                    }
+                };
+                effects.changes.push(change);
+            }
         }
         if fees > Amount::ZERO {
             let account = AccountId::FEE_COLLECTOR;

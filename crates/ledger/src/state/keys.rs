@@ -96,7 +96,7 @@ impl State {
     ) -> Result<bool, DamagedKey> {
         let mut keyed = Vec::new();
         for signed in transfers {
-            keyed.extend(self.key(signed.transfer.from)?.map(|key| (signed, key)));
+            keyed.extend(self.key(signed.transfer.signer())?.map(|key| (signed, key)));
         }
         Ok(SignedTransfer::are_signed_by(spec, keyed))
     }

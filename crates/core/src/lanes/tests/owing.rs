@@ -141,8 +141,8 @@ fn a_block_is_overfull_if_it_is_over_the_floor_and_a_quarter_over_the_budget() {
         let (block, now) = (network.top(), network.now());
         let machine = &mut network.peers[0].machine;
         machine.apply(Event::Budget(budget), now);
-        machine.settle(network.blocks[0].compact(), now);
-        machine.settle(block.compact(), now);
+        machine.settle(&network.blocks[0], now);
+        machine.settle(&block, now);
         let term = Term::of(block.header().view);
         assert_eq!(machine.owed().overfilled_in == term, is_overfull, "{transfers} of {budget}");
     }
@@ -209,6 +209,6 @@ fn a_block_of_one_longest_batch_is_not_overfull_however_low_the_floor_and_the_bu
 
     let (block, now) = (network.top(), network.now());
     let machine = &mut network.peers[0].machine;
-    machine.settle(block.compact(), now);
+    machine.settle(&block, now);
     assert_ne!(machine.owed().overfilled_in, Term::of(block.header().view));
 }

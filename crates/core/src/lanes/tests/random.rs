@@ -143,7 +143,7 @@ impl Trial {
         let network = &self.network;
         for (node, lane) in (0..HONEST).flat_map(|node| (0..=LIAR).map(move |lane| (node, lane))) {
             let log = network.log(node, lane);
-            let lengths = Vec::from_iter(log.between(0, u64::MAX).map(|slot| slot.batch.length()));
+            let lengths = Vec::from_iter(log.between(0, u64::MAX).map(|slot| slot.batch.weight()));
             assert_eq!(log.transfers(), lengths.iter().sum::<u64>());
             assert!(log.transfers() <= 2 * WINDOW && lengths.len() as u64 <= BATCHES_KEPT);
             assert!(network.ready(node, lane) <= network.held(node, lane));

@@ -214,7 +214,7 @@ fn a_greedy_peer_is_served_its_own_share_and_no_more_and_takes_none_of_anothers(
         let request = Repair::Request { lane: 1, after: LaneTip::default() };
         network.apply(0, Event::Repair(peer(asker), request));
         let Some((_, _, Repair::Batches { batches, .. })) = network.repairs.pop() else { panic!() };
-        batches.iter().map(LaneBatch::length).sum::<u64>()
+        batches.iter().map(LaneBatch::weight).sum::<u64>()
     };
     let full = served(&mut network, 3);
     assert!((1..=network.limits.answer_length()).contains(&full));

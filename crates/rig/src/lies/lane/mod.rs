@@ -47,7 +47,7 @@ impl OwnLane {
     }
 
     pub fn transfers(&self) -> u64 {
-        self.batches.iter().map(|(sent, _)| sent.length()).sum()
+        self.batches.iter().map(|(sent, _)| sent.weight()).sum()
     }
 
     /// The time of the last committed block.
