@@ -207,7 +207,7 @@ Almost no test was run for this. "Which is new" marks a test that was written wi
 | `a_block_is_an_interval_after_its_parent_unless_its_leader_is_new` | A term's first block may be 1 ms after its parent | `a_terms_first_block_is_an_interval_after_its_parent_like_any_other` | It pinned the bug | **Accepted.** It is stricter: it tries a ballot on both sides of the limit, and every simulated block is now held to the interval too |
 | `expire_in_an_outage`, for two tests in `load/expiry.rs` | Paused three validators, and then had the fourth accept 500 transfers | Has them accepted just after a block, and pauses the three before the next is due. If it was too late for that, it sets the scene again | It relied on a node admitting transfers with no quorum, which was a bug. The outage and every check are the same | **Accepted.** Only the scene is tried again, by the clock and before any check, and ten misses fail. All 500 must still be accepted, no block is due before the pause, and the outage is as long. As before, only the first of the two tests shows that they expired |
 | `a_validator_that_finds_another_chains_snapshot_in_its_folder_halts` | Had to be halted by its second answer. It took the snapshots after 50 blocks | Waits for the halt, with every other node down. It takes them once one is whole | Nothing orders that check before the API's start, so it could fail by chance | **Accepted.** It is alone, so only its own files can halt it, and it must still keep its blocks |
-| `blackbox/run.py`, the `proxy` run | The nodes knew nothing of the proxy | It is listed in `api.proxies` | That setting is the fix. The load and the verdicts are the same | **Accepted.** Only the setting is added. Behind a proxy that is not listed, clients still share one share, and no run has that |
+| `blackbox/run.py`, the `proxy` run | The nodes knew nothing of the proxy | It is listed in `api.proxies` | That setting is the fix. The load and the verdicts are the same | **Accepted.** Only the setting is added. Behind a proxy that is not listed, clients still share one share. That run is **back,** as `unlisted-proxy` |
 | The lies `bury` and `scatter`, and their tests in `lies/joint.rs` | A batch that replaced an expired one had any date | It is dated as an honest one is. The lanes must stay open, and in joint attacks no payment may expire | Two dates in one place got the lane closed, which ended the lie | **Accepted.** The lies last longer, and the limits are the same |
 | The leaders' lies that are timed against the deadline | A new leader's bound ran from its term's start | From when its first cut is due | The nodes' rule changed | **Accepted.** The liars use the time that the rule now gives them |
 | The simulation's bulk clients | Their fares were never owed a place | They are, where the network carries their rate | Expired fares hid starvation | **Accepted.** Stricter |
@@ -317,23 +317,27 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 
 | Test | Old | New | Reason | Verdict |
 |---|---|---|---|---|
-| `scripts/test-api` | A random seed. A request that breaks the schema must get one of schemathesis's usual refusals | The seed that failed, fixed. A POST may also get 413 | The node rightly refuses a body over 4 MB as `oversized` before it counts the transfers. With seed 134585301150383973669353471460958739958 the old check failed on 0.1.0 | Pending |
-| `light_clients_are_served_promptly_under_overload_with_k_0` | 24 seeds, every verdict | The same plan, seeds and bounds, but a light fare offered in the flood's first two blocks is not timed | That wait is an open bug, which shows in one seed of 200, so one harmless change of schedule in nine failed this test. The fixed bug has two forced scenes | Pending |
-| `known_bug_no_light_client_loses_a_block_as_a_flood_begins_with_k_0` | Seed 124 must fail | With 150 riders a block in place of 6, one of up to 144 seeds must fail, and only at the flood's beginning | Any change of schedule hid the bug from that seed | Pending |
-| `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | One of seeds 1, 5 and 7 must fail | One of up to 240 must | The same | Pending || Every test in `recovery/second_chain.rs` that wipes or restores, two in `operating/last_resort.rs`, and `no_restart_begins_a_real_network_again` | Removed `data` | Also remove `progress` | [With their notes](restored-backups.md), validators make no second chain, which these tests need. Their assertions are the same | Pending |
-| `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | One of seeds 1, 5 and 7 must fail | One of up to 240 must | The same | Pending |
-| The test of saved proofs in `crates/cli/tests/operating/misbehaviour.rs`, and `halts` and the test of the abandoned chain in `crates/rig/tests/recovery/second_chain.rs` | A line is in the log once its metric shows | They wait for the line | [Lines are written by a thread of their own](log-and-signals.md) | Pending |
-| That test of saved proofs, `an_accusation_that_does_not_hold_is_neither_saved_nor_counted`, and the simulation's tally of events | An event's series is there, or is not | Its count is above zero, or is zero | [Three counters start at zero](assumptions.md#the-rest) | Pending |
-| `Diverged` and `ForgedBatch` in `alerts.test.yml` | A series that first appears at 1 fires | The node also has the uptime of one that has just started. Failed scrapes and restarts are added | The same | Pending |
-| `nodes_are_dealt_over_the_hosts_with_ports_that_count_up` | A node at a name listens on `0.0.0.0` | On `[::]` | [A name may have only an IPv6 address](names.md) | Pending |
-| The mock transports of `test_liars.py` and `test_links.py` | Replace `httpx.AsyncHTTPTransport` | Replace `connections.transport` | The client makes its transport there | Pending |
-| `only_a_transfer_that_expired_unordered_is_declared_absent` | An expired transfer with the id of a paid one got an absence | It gets the paid one's certificate, and its forgery gets neither. The other row's assertions are the same | [That absence invited a second payment](paying-twice.md) | Pending |
-| `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | One of seeds 1, 5 and 7 must fail | One of up to 240 must | The same | Pending || Every test in `recovery/second_chain.rs` that wipes or restores, and two in `operating/last_resort.rs` | Removed `data` | Also remove `progress` | [With their notes](restored-backups.md), validators make no second chain, which these tests need. Their assertions are the same | Pending |
-| `known_bug_a_wiped_validator_wants_unarchived_blocks_from_those_that_keep_all`, `known_bug_a_validator_does_not_fetch_again_what_a_longer_retention_keeps` and `validators_keep_what_their_only_follower_misses_even_if_one_is_wiped` | What pruning validators keep and fetch for a follower | `no_setting_and_no_series_of_wipes_loses_a_block`, on real processes | [No validator prunes](validators-keep-history.md) | Pending |
-| `a_validator_holds_nothing_for_a_follower_on_account_of_blocks_that_it_lacks_itself`, `a_wiped_validator_wants_the_unarchived_blocks_that_others_have_not_yet_expired`, `a_follower_that_falls_silent_has_no_validator_fetch_what_it_held`, `a_follower_of_another_chain_releases_no_block`, `a_follower_that_has_pruned_its_way_past_this_chain_releases_no_block`, `a_block_is_kept_until_a_follower_holds_it_or_all_do_without_it` and `liars_alone_make_no_validator_fetch_old_blocks` | When a follower lets a validator prune | Deleted | The same. Their code is gone | Pending |
-| `validators_with_full_disks_hand_their_blocks_to_the_follower_and_then_go_on`, `validators_with_full_disks_hand_their_blocks_to_a_follower_from_an_old_backup`, `validators_with_full_disks_hand_their_blocks_to_a_new_follower` and `a_validator_that_waits_on_a_full_disk_goes_on_once_the_disk_is_grown` | A full validator serves its follower until it can prune | Deleted. `a_follower_that_starts_on_a_full_disk_waits_for_no_peer` covers what is left | The same | Pending |
-| Every test that gives `init` a `--retention`, and `gaps` in `blackbox/` | Validators run as `tollway node` | They run as `tollway-rig node`, which still prunes, and waits for no follower. The assertions are the same | They need peers that lack old blocks | Pending |
-| `no_restart_begins_a_real_network_again` | After each of two losses, the validators wait for `begin` | Both losses with the notes kept, where they wait for their operators and `begin` is refused, and both again without the notes, as before | [A key that has run is refused](refused-handshakes.md) | Pending |
-| `known_bug_a_journal_that_cannot_be_read_counts_as_empty` and `known_bug_a_logs_label_that_cannot_be_read_is_written_again_from_its_copy` | Expected to fail | Must pass, without the prefix. The journal must also be there afterwards, and the label sound. The stand-in disk stops failing a file once it is removed | [Fixed](bug-unreadable-journal-stops-every-start.md) | Pending |
-| `known_bug_a_label_that_cannot_be_read_is_written_again` | Expected to fail. The folder had only the unreadable label | Must pass, without the prefix, in a folder that has the label's copy. With no copy the node must still refuse | Without a copy, nothing says that the folder is not another node's | Pending |
-| `a_seed_and_the_burn_rounds_decide_every_byte` | Four files for each node | Five | `data/owner-copy` is new | Pending |
+| `scripts/test-api` | A random seed. A request that breaks the schema must get one of schemathesis's usual refusals | The seed that failed, fixed. A POST may also get 413 | The node rightly refuses a body over 4 MB as `oversized` before it counts the transfers. With seed 134585301150383973669353471460958739958 the old check failed on 0.1.0 | Accepted. 413 is the documented answer, and is still a refusal. The seed is the one that failed. Other seeds are now tried only by hand |
+| `light_clients_are_served_promptly_under_overload_with_k_0` | 24 seeds, every verdict | The same plan, seeds and bounds, but a light fare offered in the flood's first two blocks is not timed | That wait is an open bug, which shows in one seed of 200, so one harmless change of schedule in nine failed this test. The fixed bug has two forced scenes | **Rejected.** No test bounds a wait in those two blocks any more: ten blocks in every seed would pass. The old form passed on all 24 seeds at 9c8bf32 |
+| `known_bug_no_light_client_loses_a_block_as_a_flood_begins_with_k_0` | Seed 124 must fail | With 150 riders a block in place of 6, one of up to 144 seeds must fail, and only at the flood's beginning | Any change of schedule hid the bug from that seed | Accepted. It must still fail, and for that verdict alone |
+| `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | One of seeds 1, 5 and 7 must fail | One of up to 240 must | The same | Accepted. The plan and the failure are the same, and a fix must now pass 240 seeds |
+| Every test in `recovery/second_chain.rs` that wipes or restores, two in `operating/last_resort.rs`, and `no_restart_begins_a_real_network_again` | Removed `data` | Also remove `progress` | [With their notes](restored-backups.md), validators make no second chain, which these tests need. Their assertions are the same | Accepted. They test the loss that they tested before, and new tests keep the notes |
+| The test of saved proofs in `crates/cli/tests/operating/misbehaviour.rs`, and `halts` and the test of the abandoned chain in `crates/rig/tests/recovery/second_chain.rs` | A line is in the log once its metric shows | They wait for the line | [Lines are written by a thread of their own](log-and-signals.md) | Accepted. Each still fails without its line |
+| That test of saved proofs, `an_accusation_that_does_not_hold_is_neither_saved_nor_counted`, and the simulation's tally of events | An event's series is there, or is not | Its count is above zero, or is zero | [Three counters start at zero](assumptions.md#the-rest) | Accepted. A count of zero means what an absent series meant |
+| `Diverged` and `ForgedBatch` in `alerts.test.yml` | A series that first appears at 1 fires | The node also has the uptime of one that has just started. Failed scrapes and restarts are added | The same | Accepted. A first value of 1 can now only follow a start, since another test demands that these counters begin at zero |
+| `nodes_are_dealt_over_the_hosts_with_ports_that_count_up` | A node at a name listens on `0.0.0.0` | On `[::]` | [A name may have only an IPv6 address](names.md) | Accepted. It is as exact |
+| The mock transports of `test_liars.py` and `test_links.py` | Replace `httpx.AsyncHTTPTransport` | Replace `connections.transport` | The client makes its transport there | Accepted. No assertion changed |
+| `only_a_transfer_that_expired_unordered_is_declared_absent` | An expired transfer with the id of a paid one got an absence | It gets the paid one's certificate, and its forgery gets neither. The other row's assertions are the same | [That absence invited a second payment](paying-twice.md) | Accepted as stricter. It verifies the certificate. No row of it now has two transfers under one absence, which the black-box check has |
+| `known_bug_a_wiped_validator_wants_unarchived_blocks_from_those_that_keep_all`, `known_bug_a_validator_does_not_fetch_again_what_a_longer_retention_keeps` and `validators_keep_what_their_only_follower_misses_even_if_one_is_wiped` | What pruning validators keep and fetch for a follower | `no_setting_and_no_series_of_wipes_loses_a_block`, on real processes | [No validator prunes](validators-keep-history.md) | Accepted. The new test loses the follower's disk and every validator's, and demands block 1 of each |
+| `a_validator_holds_nothing_for_a_follower_on_account_of_blocks_that_it_lacks_itself`, `a_wiped_validator_wants_the_unarchived_blocks_that_others_have_not_yet_expired`, `a_follower_that_falls_silent_has_no_validator_fetch_what_it_held`, `a_follower_of_another_chain_releases_no_block`, `a_follower_that_has_pruned_its_way_past_this_chain_releases_no_block`, `a_block_is_kept_until_a_follower_holds_it_or_all_do_without_it` and `liars_alone_make_no_validator_fetch_old_blocks` | When a follower lets a validator prune | Deleted | The same. Their code is gone | Accepted as obsolete. So is the case of `PruningHeldBack` in `alerts.test.yml` |
+| `validators_with_full_disks_hand_their_blocks_to_the_follower_and_then_go_on`, `validators_with_full_disks_hand_their_blocks_to_a_follower_from_an_old_backup`, `validators_with_full_disks_hand_their_blocks_to_a_new_follower` and `a_validator_that_waits_on_a_full_disk_goes_on_once_the_disk_is_grown` | A full validator serves its follower until it can prune | Deleted. `a_follower_that_starts_on_a_full_disk_waits_for_no_peer` covers what is left | The same | Accepted as obsolete. No test now has a validator wait on a full disk and then go on |
+| Every test that gives `init` a `--retention`, and `gaps` in `blackbox/` | Validators run as `tollway node` | They run as `tollway-rig node`, which still prunes, and waits for no follower. The assertions are the same | They need peers that lack old blocks | Accepted. Only nodes with a `retention` change program. `lone-follower` in `blackbox/` gives one to `tollway node` |
+| `no_restart_begins_a_real_network_again` | After each of two losses, the validators wait for `begin` | Both losses with the notes kept, where they wait for their operators and `begin` is refused, and both again without the notes, as before | [A key that has run is refused](refused-handshakes.md) | Accepted as stricter |
+| `known_bug_a_journal_that_cannot_be_read_counts_as_empty` and `known_bug_a_logs_label_that_cannot_be_read_is_written_again_from_its_copy` | Expected to fail | Must pass, without the prefix. The journal must also be there afterwards, and the label sound. The stand-in disk stops failing a file once it is removed | [Fixed](bug-unreadable-journal-stops-every-start.md) | Accepted as stricter. `bad_sectors.rs` fails the reads under a real process too |
+| `known_bug_a_label_that_cannot_be_read_is_written_again` | Expected to fail. The folder had only the unreadable label | Must pass, without the prefix, in a folder that has the label's copy. With no copy the node must still refuse | Without a copy, nothing says that the folder is not another node's | Accepted. The old case would have let a node take another's folder. Every start writes the copy |
+| `a_seed_and_the_burn_rounds_decide_every_byte` | Four files for each node | Five | `data/owner-copy` is new | Accepted. It is as exact |
+| `mistakes_are_named`, for the funding file | A negative balance is reported with `line: 2` | With ``line 2: `balance` ``, in the message with its causes | The reader of CSV files is new | Accepted as stricter. The program prints those causes |
+| `blackbox/`: a transfer whose id is taken | Was sent until f + 1 validators called it expired | Ends once its holder is proved, and may never be called expired. Twins are still sent until they expire | [The nodes now prove the holder](paying-twice.md) | Pending |
+| `blackbox/`: a wiped or old disk | Only `data` went | `progress` goes with it, two times in three. The cases that need an unnoticed loss always take it | [The note is new](restored-backups.md) | Pending |
+| `rot` in `blackbox/` | Read every block and transfer after each fault, one request at a time | Does so after each fault in `blocks`, four at a time. After another fault it reads what is new. Every node is still read in full at the end | Each sweep made the next longer, until the run timed out | Pending |
+| `--spoil` in `blackbox/check.py` | Halved the shares of callers 0 and 3 | Halves that of the judged caller whose share was least | `proxy` has callers 5 and 6, so nothing was doctored | Pending |
