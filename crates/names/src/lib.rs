@@ -1,6 +1,6 @@
 //! Looks up host names, so that a slow or failing resolver holds up nothing else.
 //!
-//! The system's look-up blocks a thread and cannot be cancelled. So each name has at most one under way,
+//! The system's look-up blocks a thread and cannot be cancelled. So a name's callers share one,
 //! on a thread that is in no pool and that no exit waits for. Its answer is kept even if every caller has
 //! given up, and a name's last addresses are used while its look-ups are slow or fail. An outdated
 //! address is harmless, since nodes and clients check who answers there.
@@ -22,6 +22,11 @@ use tokio::{
 
 /// The least time from the end of one look-up of a name to the start of the next.
 const LOOKUP_PAUSE: Duration = Duration::from_secs(1);
+
+/// A look-up can hang for good, as on a name server's dead TCP connection. So after this long another
+/// starts beside it, up to so many at once.
+const LOOKUP_HUNG_AFTER: Duration = Duration::from_secs(15);
+const LOOKUPS_A_NAME_MAX: usize = 4;
 
 /// How long a look-up may take before the name's last addresses are used instead.
 pub const FRESH_ANSWER_WAIT: Duration = Duration::from_millis(250);
@@ -49,7 +54,9 @@ struct Entry {
     addresses: Vec<IpAddr>,
     /// Why the last look-up failed, if it did.
     failure: Option<String>,
+    /// The last to start or end.
     lookup: Lookup,
+    under_way: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -98,21 +105,10 @@ impl Names {
         }
     }
 
-    /// Starts a look-up, unless one is under way or has just ended.
+    /// Starts a look-up, if one is due.
     fn refresh(&self, name: &str) -> watch::Receiver<Entry> {
         let entry = self.entries.lock().entry(name.to_owned()).or_default().clone();
-        let is_due = entry.send_if_modified(|entry| {
-            let is_due = match entry.lookup {
-                Lookup::Never => true,
-                Lookup::Started(_) => false,
-                Lookup::Ended(at) => at.elapsed() >= LOOKUP_PAUSE,
-            };
-            if is_due {
-                entry.lookup = Lookup::Started(Instant::now());
-            }
-            is_due
-        });
-        if is_due {
+        if entry.send_if_modified(|entry| entry.start_if_due(Instant::now())) {
             let look_up = {
                 let (resolver, entry, name) =
                     (self.resolver.clone(), entry.clone(), name.to_owned());
@@ -130,9 +126,24 @@ impl Names {
 }
 
 impl Entry {
+    fn start_if_due(&mut self, now: Instant) -> bool {
+        let is_due = match self.lookup {
+            Lookup::Never => true,
+            Lookup::Started(at) => now >= at + LOOKUP_HUNG_AFTER,
+            Lookup::Ended(at) => now >= at + LOOKUP_PAUSE,
+        };
+        if !is_due || self.under_way == LOOKUPS_A_NAME_MAX {
+            return false;
+        }
+        self.lookup = Lookup::Started(now);
+        self.under_way += 1;
+        true
+    }
+
     /// Only a change between failing and working is logged, since callers ask again without end.
     fn record(&mut self, name: &str, answer: io::Result<Vec<IpAddr>>) {
         self.lookup = Lookup::Ended(Instant::now());
+        self.under_way -= 1;
         let reason = match answer {
             Ok(addresses) if addresses.is_empty() => "it has no address".to_owned(),
             Ok(addresses) => {
@@ -225,6 +236,16 @@ mod tests {
         while names.resolve("a", LONG).await != Ok(vec![ip(2)]) {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
+    }
+
+    #[test]
+    fn a_look_up_that_never_ends_is_tried_again_but_takes_only_so_many_threads() {
+        let (mut entry, now) = (Entry::default(), Instant::now());
+        let halves = 0..100;
+        let started = halves.filter(|&half| entry.start_if_due(now + LOOKUP_HUNG_AFTER * half / 2));
+        assert_eq!(Vec::from_iter(started), [0, 2, 4, 6]);
+        entry.record("a", Ok(vec![ip(1)]));
+        assert!(entry.start_if_due(Instant::now() + LOOKUP_PAUSE));
     }
 
     #[tokio::test]

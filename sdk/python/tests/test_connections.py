@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import httpcore
 import httpx
 import pytest
 from conftest import BALANCE
@@ -82,10 +83,24 @@ async def test_the_last_addresses_serve_until_a_look_up_finds_others(
     assert await name.resolve() == second
 
 
-async def test_a_read_that_fails_for_a_name_says_so(folder: Folder, resolver: Resolver) -> None:
+async def test_a_look_up_that_never_ends_is_tried_again(
+    resolver: Resolver, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(limits, "LOOKUP_HUNG_AFTER", 1)
+    name, resolver.answers["a.test"] = connections.Name("a.test"), (HUNG, [])
+    with pytest.raises(httpcore.ConnectError):
+        await name.resolve()
+    resolver.answers["a.test"] = 0, ["127.0.0.1"]
+    assert await name.resolve() == ["127.0.0.1"]
+
+
+async def test_a_name_that_fails_is_in_a_reads_error_and_once_in_the_log(
+    folder: Folder, resolver: Resolver, caplog: pytest.LogCaptureFixture
+) -> None:
     async with client_of(folder, "unknown.test") as client:
         with pytest.raises(TimeoutError, match="cannot look up the name unknown.test"):
-            await client.balance(ACCOUNT, timeout=2)
+            await client.balance(ACCOUNT, timeout=3)
+    assert caplog.text.count("the name unknown.test") == 1
 
 
 def test_the_systems_authorities_are_trusted_unless_the_environment_names_others(

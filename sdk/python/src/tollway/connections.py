@@ -2,6 +2,7 @@
 
 import asyncio
 import ipaddress
+import logging
 import math
 import os
 import socket
@@ -16,6 +17,8 @@ import httpcore
 import httpx
 
 from . import limits
+
+_log = logging.getLogger("tollway")
 
 
 def transport(pool_limits: httpx.Limits) -> httpx.AsyncBaseTransport:
@@ -35,7 +38,7 @@ def trusted_roots() -> ssl.SSLContext:
 
 
 class Name:
-    """A host name, with at most one look-up under way.
+    """A host name, whose callers share one look-up.
 
     asyncio's own look-up is given up with its connection, so a slow one would never be of use. It
     also takes a thread of the loop's pool, for which the program waits when it ends.
@@ -46,22 +49,28 @@ class Name:
         #: From the last look-up that found any. They are used while later ones are slow or fail.
         self._addresses: list[str] = []
         self._failure = f"looking up the name {host} has had no answer yet"
-        self._started_at = self._ended_at = -math.inf
+        self._is_failure_logged = False
+        self._started_at = self._due_at = -math.inf
+        self._under_way = 0
         self._is_idle = asyncio.Event()
-        self._is_idle.set()
 
     async def resolve(self) -> list[str]:
         now = time.monotonic()
-        if self._is_idle.is_set() and now >= self._ended_at + limits.LOOKUP_PAUSE:
+        if now >= self._due_at and self._under_way < limits.LOOKUPS_A_NAME_MAX:
             loop = asyncio.get_running_loop()
             threading.Thread(target=self._look_up, args=[loop], daemon=True).start()
-            self._started_at = now
+            self._started_at, self._due_at = now, now + limits.LOOKUP_HUNG_AFTER
+            self._under_way += 1
             self._is_idle.clear()
         if not self._is_idle.is_set():
             fresh_wait = self._started_at + limits.FRESH_ANSWER_WAIT - now
             with anyio.move_on_after(fresh_wait if self._addresses else limits.LOOKUP_WAIT):
                 await self._is_idle.wait()
         if not self._addresses:
+            # A transfer's outcome has no place for the reason.
+            if not self._is_failure_logged:
+                self._is_failure_logged = True
+                _log.warning(self._failure)
             raise httpcore.ConnectError(self._failure)
         return self._addresses
 
@@ -79,7 +88,8 @@ class Name:
     def _record(self, addresses: list[str], reason: str) -> None:
         self._addresses = addresses or self._addresses
         self._failure = f"cannot look up the name {self._host}: {reason}"
-        self._ended_at = time.monotonic()
+        self._due_at = time.monotonic() + limits.LOOKUP_PAUSE
+        self._under_way -= 1
         self._is_idle.set()
 
 

@@ -64,6 +64,10 @@ FRESH_ANSWER_WAIT = 0.25
 #: The least time from the end of one look-up of a name to the start of the next.
 LOOKUP_PAUSE = 1.0
 
+#: A look-up can hang for good. After this long another starts beside it, up to so many at once.
+LOOKUP_HUNG_AFTER = 15.0
+LOOKUPS_A_NAME_MAX = 4
+
 #: How long one of a name's addresses has to answer before the next is tried too.
 NEXT_ADDRESS_DELAY = 0.25
 
