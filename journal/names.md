@@ -18,6 +18,7 @@ Both clients had the same two faults within their 3 s to connect, and a program 
 - Old addresses never expire. Peers are known by their keys and answers by their proofs, so a wrong address costs only a dial.
 - Of several addresses, a node dials one at random each time. The clients try them in turn within one connection.
 - `join` and `init` made a node with a name listen on IPv4 only, so a name with only an IPv6 address could not be reached. They now write `[::]`, which is bound for both kinds, or for IPv4 where there is no IPv6.
+- `pay` gave its search for a reason 2 s, which is just how long the client waits for a look-up. So it named a hung one only some of the time, as its new test showed. It now gives 4 s.
 
 **Result,** under a stand-in for `getaddrinfo`. With 24 names that each took 20 s to fail, a follower was never a block behind. A validator whose look-ups took 5 s voted again after a restart, and `pay`, `balance` and `export` worked.
 

@@ -49,7 +49,8 @@ const CLOCK_SLOW_MIN: Duration = Duration::from_secs(2);
 const QUIET_TIME: Duration = Duration::from_secs(3);
 
 /// How long to spend finding out why no outcome came.
-const DIAGNOSIS_TIME: Duration = Duration::from_secs(2);
+/// It outlasts the client's time to look up a name and connect, so that a hang in either is named.
+const DIAGNOSIS_TIME: Duration = Duration::from_secs(4);
 
 /// How long to spend on the proof that a sender does not exist.
 const PROOF_TIME: Duration = Duration::from_secs(10);
