@@ -23,4 +23,4 @@ up to f such validators wait out three blocks, more than f wait for good, and a 
 
 **Not covered.** A restore of both folders, as from a snapshot of one volume. Only something outside the machine could notice that.
 
-**Tests.** `crates/rig/tests/recovery/backups.rs`, and `validators_that_know_their_data_is_old_go_on_only_after_a_choice`.
+**Tests.** `crates/rig/tests/recovery/backups.rs`, `a_power_cut_of_every_validator_as_it_votes_is_not_taken_for_a_restore` and `validators_that_know_their_data_is_old_go_on_only_after_a_choice`.

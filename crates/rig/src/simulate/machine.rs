@@ -9,8 +9,9 @@ use bytes::Bytes;
 use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tollway_core::sync::Signed;
 use tollway_node::{
-    Debut, Host, Setup, UnusedKey, Workers,
+    Debut, Host, Setup, UnusedKey, Watch, Workers,
     p2p::{Channel, Link, Outbox, PeerId, To},
     rpc::Gateway,
 };
@@ -41,6 +42,8 @@ pub struct Machine {
     pub room_wanted_bytes: Arc<Mutex<u64>>,
     /// Whether it next starts without the plan's retention.
     pub keeps_all: Mutex<bool>,
+    /// A note of its last vote that outlasts restarts and other disks. Without one, each start has none.
+    pub last_vote: Mutex<Option<Watch<Option<Signed>>>>,
     /// Of the process that runs, or that starts next.
     pub blind_spot: Mutex<Option<BlindSpot>>,
     running: Mutex<Option<Running>>,
@@ -72,6 +75,7 @@ impl Machine {
             liar: Mutex::default(),
             room_wanted_bytes: Arc::default(),
             keeps_all: Mutex::default(),
+            last_vote: Mutex::default(),
             blind_spot: Mutex::default(),
             running: Mutex::default(),
         }
@@ -183,7 +187,7 @@ async fn run_node(
         first_height: tollway_protocol::Height(1),
         snapshot_interval: world.plan.snapshot_interval,
         may_begin: true,
-        last_vote: Default::default(),
+        last_vote: machine.last_vote.lock().clone().unwrap_or_default(),
         choice: None,
     };
     let mut liar = None;

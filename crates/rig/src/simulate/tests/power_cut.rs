@@ -1,4 +1,4 @@
-//! What a node's blocks and headers say after a power cut, which is what `export-state` goes by.
+//! What a node's disk says after a power cut: its blocks and headers, which `export-state` goes by, and its votes.
 
 use std::{sync::Arc, time::Duration};
 
@@ -8,7 +8,12 @@ use tollway_node::Tip;
 use tollway_protocol::{Height, Rules, encode};
 
 use super::{calm_network, scene::Scene};
-use crate::simulate::{Plan, start_time, world::World};
+use crate::simulate::{
+    Plan,
+    process::{Fuse, Step},
+    start_time,
+    world::World,
+};
 
 const FOLLOWER: usize = 4;
 
@@ -109,4 +114,43 @@ fn a_commit_whose_sync_a_power_cut_interrupts_is_made_again() {
             world.machines.iter().for_each(|machine| drop(machine.stop(&world, false)));
         });
     }
+}
+
+/// Here the note of a vote is durable the moment that the vote is sent, which is the worst case.
+#[test]
+fn a_power_cut_of_every_validator_as_it_votes_is_not_taken_for_a_restore() {
+    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+        let (machines, patience) = (&world.machines, Duration::from_secs(60));
+        let cut_power = || Vec::from_iter(machines.iter().map(|machine| machine.stop(world, true)));
+        let start = |disks: Vec<_>| {
+            machines.iter().zip(disks).for_each(|(machine, disk)| machine.start(world, disk));
+        };
+        let suspicious = || {
+            let gateways = machines.iter().filter_map(|machine| machine.gateway());
+            gateways.filter(|gateway| gateway.node.lost_view().is_some()).count()
+        };
+        machines.iter().for_each(|machine| *machine.last_vote.lock() = Some(Default::default()));
+        let backups = cut_power();
+        start(backups.clone());
+        for spared in 0..6 {
+            let goes_on = || {
+                assert_eq!(suspicious(), 0, "after {spared} power cuts");
+                (0..4).all(|node| scene.height(node) > 10 * (u64::from(spared) + 1))
+            };
+            assert!(scene.within(patience, goes_on).await);
+            for process in machines.iter().filter_map(|machine| machine.process()) {
+                process.light(Fuse { step: Step::SentVote, spared });
+            }
+            let is_dark = || machines.iter().filter(|it| it.process().is_none()).count() > 1;
+            assert!(scene.within(patience, is_dark).await);
+            start(cut_power());
+        }
+        world.sleep(Duration::from_secs(5)).await;
+        assert_eq!(suspicious(), 0);
+
+        cut_power();
+        start(backups);
+        world.sleep(patience).await;
+        assert_eq!(suspicious(), 4, "a real restore is not noticed");
+    });
 }
