@@ -83,20 +83,23 @@ fn light_clients_at_k_0() -> Plan {
     Plan::read(Path::new(path)).unwrap()
 }
 
-/// Every verdict must hold, but for the wait of a light client that came as the flood began.
+/// Every verdict must hold, except that a light client which came as the flood began may lose one block.
 fn run_past_onset(plan: &Plan, seeds: Range<u64>) -> Tally {
     simulate(seeds.map(|seed| Plan { seed, ..plan.clone() }), None, |outcome| {
         let Outcome { seed, service, failures, .. } = outcome;
         let service = service.as_ref().expect("the run ended");
         assert!(*failures == service.failures(), "seed {seed} broke another verdict");
         assert!(service.after_onset().failures().is_empty(), "seed {seed} failed after the onset");
+        assert!(service.light_wait <= Some(4.0), "seed {seed}: {service}");
     })
 }
 
 /// About a third of the seeds once failed: `journal/bug-light-clients-wait-with-k-0.md`.
 #[test]
 fn light_clients_are_served_promptly_under_overload_with_k_0() {
-    run_past_onset(&light_clients_at_k_0(), 0..24);
+    let tally = run_past_onset(&light_clients_at_k_0(), 0..24);
+    // The next test's bug shows in one seed of 200.
+    assert!(tally.failures.len() <= 1, "{:#?}", tally.failures);
 }
 
 /// So many riders pay at each moment of the flood's beginning that the bug shows in about one seed

@@ -56,7 +56,7 @@ pub struct Bulk {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Service {
     /// The worst of the light clients, from when the network was whole until the backlog was gone.
-    light_wait: Option<Wait>,
+    pub light_wait: Option<Wait>,
     /// The same, leaving out what was offered as the overload began.
     later_light_wait: Option<Wait>,
     /// The part of the blocks' room that was used while every bulk client had a backlog.
