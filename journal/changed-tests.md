@@ -319,6 +319,7 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 |---|---|---|---|---|
 | `scripts/test-api` | A random seed. A request that breaks the schema must get one of schemathesis's usual refusals | The seed that failed, fixed. A POST may also get 413 | The node rightly refuses a body over 4 MB as `oversized` before it counts the transfers. With seed 134585301150383973669353471460958739958 the old check failed on 0.1.0 | Accepted. 413 is the documented answer, and is still a refusal. The seed is the one that failed. Other seeds are now tried only by hand |
 | `light_clients_are_served_promptly_under_overload_with_k_0` | 24 seeds, every verdict | The same plan, seeds and bounds, but a light fare offered in the flood's first two blocks is not timed | That wait is an open bug, which shows in one seed of 200, so one harmless change of schedule in nine failed this test. The fixed bug has two forced scenes | **Rejected.** No test bounds a wait in those two blocks any more: ten blocks in every seed would pass. The old form passed on all 24 seeds at 9c8bf32 |
+| `light_clients_are_served_promptly_under_overload_with_k_0`, second form | 24 seeds, every verdict | The same, but in one seed at most, a light fare offered in the flood's first two blocks may wait up to four blocks | The same. These are the bounds that the rejection asked for | Pending |
 | `known_bug_no_light_client_loses_a_block_as_a_flood_begins_with_k_0` | Seed 124 must fail | With 150 riders a block in place of 6, one of up to 144 seeds must fail, and only at the flood's beginning | Any change of schedule hid the bug from that seed | Accepted. It must still fail, and for that verdict alone |
 | `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | One of seeds 1, 5 and 7 must fail | One of up to 240 must | The same | Accepted. The plan and the failure are the same, and a fix must now pass 240 seeds |
 | Every test in `recovery/second_chain.rs` that wipes or restores, two in `operating/last_resort.rs`, and `no_restart_begins_a_real_network_again` | Removed `data` | Also remove `progress` | [With their notes](restored-backups.md), validators make no second chain, which these tests need. Their assertions are the same | Accepted. They test the loss that they tested before, and new tests keep the notes |
