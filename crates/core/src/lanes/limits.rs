@@ -57,6 +57,11 @@ pub const BATCHES_A_BUDGET_MIN: u64 = 16;
 /// all see the same room, and so take only a little too much before they see one another's batches.
 pub const WINDOWS_BLOCKS_MAX: u64 = 5;
 
+/// A node that is catching up keeps this many windows of what each gateway sends, in so many times as many
+/// batches as usual. With the default rules that is 20 s at 90,000 transfers a second, and at most 270 MB.
+pub const RECOVERING_WINDOWS: u64 = 4;
+pub const RECOVERING_BATCHES_FACTOR: u64 = 16;
+
 /// A block of more than so many budgets is overfull. Validators see the budget a little differently.
 pub const OVERFULL_BUDGETS: f64 = 1.25;
 

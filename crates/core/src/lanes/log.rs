@@ -11,7 +11,10 @@ use tollway_protocol::{
     limits::TRANSFER_BYTES_MAX,
 };
 
-use super::{LaneBatch, LaneLimits};
+use super::{
+    LaneBatch, LaneLimits,
+    limits::{RECOVERING_BATCHES_FACTOR, RECOVERING_WINDOWS},
+};
 use crate::PeerId;
 
 pub struct Log {
@@ -28,6 +31,7 @@ pub struct Log {
     /// By number: batches from the gateway that did not follow the last slot when they came. They
     /// only save asking again, so nothing counts them as received.
     early: BTreeMap<u64, Slot>,
+    early_transfers: u64,
     /// By number: the version that a cut names, where this node has met another.
     pinned: BTreeMap<u64, Hash>,
 }
@@ -78,6 +82,7 @@ impl Log {
             transfers: 0,
             checked: 0,
             early: BTreeMap::new(),
+            early_transfers: 0,
             pinned: BTreeMap::new(),
         }
     }
@@ -152,12 +157,29 @@ impl Log {
     /// Keeps a batch that may be the next one soon. The later of two with one number stays, since a
     /// gateway writes a number again only once the first has expired.
     pub fn keep_early(&mut self, slot: Slot) {
-        let transfers: u64 = self.early.values().map(|early| early.batch.weight()).sum();
-        let has_room = transfers + slot.batch.weight() <= self.limits.window
+        let has_room = self.early_transfers + slot.batch.weight() <= self.limits.window
             && (self.early.len() as u64) < self.limits.batches_kept;
-        if has_room && self.is_well_formed(&slot) {
-            self.early.insert(slot.tip.number, slot);
+        if has_room {
+            self.insert_early(slot);
         }
+    }
+
+    /// The same for a node that is catching up, and so cannot tell which batch is next. It keeps more,
+    /// and the lowest make room, since it needs the newest to go on with the others.
+    pub fn keep_while_recovering(&mut self, slot: Slot) {
+        self.insert_early(slot);
+        while (self.early_transfers > RECOVERING_WINDOWS * self.limits.window
+            || self.early.len() as u64 > RECOVERING_BATCHES_FACTOR * self.limits.batches_kept)
+            && let Some((_, lowest)) = self.early.pop_first()
+        {
+            self.early_transfers -= lowest.batch.weight();
+        }
+    }
+
+    /// Whatever is here of the batches that a block could have taken, if it left the lane at `last`.
+    pub fn ending_at(&self, last: u64) -> impl Iterator<Item = &Slot> {
+        let after = last.saturating_sub(self.limits.batches_kept);
+        self.early.range(after..=last).map(|(_, slot)| slot).chain(self.between(after, last))
     }
 
     /// Follows the chain to a block of this `time` that leaves the lane at `tip`. Returns whether the
@@ -170,6 +192,7 @@ impl Log {
         let expired = self.slots.iter().position(is_expired);
         self.slots.truncate(expired.unwrap_or(usize::MAX));
         self.early.retain(|&number, slot| number > tip.number && !is_expired(slot));
+        self.early_transfers = self.early.values().map(|slot| slot.batch.weight()).sum();
         (self.committed, self.time) = (tip, time);
         self.recount();
         self.take_early();
@@ -251,11 +274,20 @@ impl Log {
         self.extend_checked();
     }
 
+    fn insert_early(&mut self, slot: Slot) {
+        if self.is_well_formed(&slot) {
+            self.early_transfers += slot.batch.weight();
+            let replaced = self.early.insert(slot.tip.number, slot);
+            self.early_transfers -= replaced.map_or(0, |slot| slot.batch.weight());
+        }
+    }
+
     fn take_early(&mut self) {
         while let next = self.end().number + 1
             && self.early.get(&next).is_some_and(|slot| self.is_next(slot))
         {
             let slot = self.early.remove(&next).expect("it was just seen");
+            self.early_transfers -= slot.batch.weight();
             self.push(slot);
         }
     }

@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | Send | Fill the lanes evenly, to little more than one block | `pace`, `writer` |
 //! | Keep | Hold up to two windows of each lane, and check them in order, lanes taking turns | `log`, `check` |
+//! | Return | While catching up, keep what gateways send, and fetch only the rest of each block | `log`, `copies` |
 //! | Repair | Ask for what f + 1 hold, its gateway holds, or a cut names | `repair` |
 //! | Ready | A batch is ready once a quorum holds it, at no more than an honest lane's pace | `claims` |
 //! | Cut | Take ready batches up to the budget, always from the lane that has had least | `cut` |
@@ -21,6 +22,7 @@
 
 mod check;
 mod claims;
+mod copies;
 mod cut;
 pub mod limits;
 mod log;
@@ -54,6 +56,7 @@ use self::{
 };
 pub use self::{
     check::{Check, Checked},
+    copies::BatchCopy,
     cut::{Forgery, Named},
     limits::LaneLimits,
     message::{
@@ -294,6 +297,11 @@ impl Lanes {
                 self.send_frame(Some(batch), now);
             }
             Event::Frame(from, frame) if self.is_current => self.on_frame(from, frame, now),
+            Event::Frame(from, Frame { batch: Some(batch), .. }) => {
+                if let Some(lane) = self.lanes.get_mut(from.index()) {
+                    lane.log.keep_while_recovering(Slot::new(batch, from, now, Stage::Unchecked));
+                }
+            }
             Event::Repair(from, message) => self.on_repair(from, message, now),
             Event::Checked(checked) => self.on_checked(checked, now),
             Event::Seek { leader, cut, parent } => self.seek(leader, &cut, &parent, now),

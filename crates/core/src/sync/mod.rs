@@ -8,6 +8,7 @@ mod choice;
 mod condition;
 mod conflict;
 mod fence;
+pub mod fetch;
 mod floor;
 mod freshness;
 mod history;

@@ -97,7 +97,7 @@ impl Consensus {
             timeout_retry: limits::NULLIFY_RETRY,
             view_retention: ViewDelta::new(limits::VIEWS_RETAINED),
             skip: SkipPolicy::Enabled { timeout: view_timeout, budget: SkipBudget::Participants },
-            fetch_timeout: NonZeroDuration::new_panic(limits::HISTORY_HEDGE_DELAY),
+            fetch_timeout: NonZeroDuration::new_panic(limits::CERTIFICATE_FETCH_TIMEOUT),
             fetch_retry_delay: limits::FETCH_RETRY,
             forward: ForwardPolicy::Disabled,
         };

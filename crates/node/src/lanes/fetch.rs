@@ -1,55 +1,128 @@
 //! Puts a notarized block together from whatever has it: the lanes, the store, or peers.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, iter::Peekable, sync::Arc, time::Duration};
 
 use commonware_macros::select;
-use foldhash::HashMap;
-use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
-use tollway_protocol::{Batch, Block, CompactBlock, Hash, Height, limits::TRANSFER_BYTES_MAX};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tollway_core::{lanes::BatchCopy, sync::fetch::limits::PIECES_A_WINDOW};
+use tollway_protocol::{
+    Batch, Block, CompactBlock, Entry, Finalization, Hash, Header, Height, LaneTip,
+    limits::TRANSFER_BYTES_MAX,
+};
 
 use super::{Lanes, Shared};
 use crate::{
-    Priority, limits,
+    Priority, Watch, limits,
     p2p::{Request, Response, Urgency},
 };
 
 #[derive(Clone)]
-pub struct Fetcher(Lanes);
+pub struct Fetcher {
+    lanes: Lanes,
+    /// The oldest first.
+    prefetched: Watch<VecDeque<Prefetched>>,
+}
+
+/// A finalized block that the node has yet to get to.
+struct Prefetched {
+    hash: Hash,
+    finalization: Finalization,
+    /// `None` while it is on its way.
+    compact: Option<CompactBlock>,
+}
 
 impl Urgency {
     fn grace(self) -> Duration {
         match self {
             Self::Recent => limits::PROPOSAL_GRACE,
-            Self::History => Duration::ZERO,
+            Self::CatchUp | Self::History => Duration::ZERO,
         }
     }
 
     fn requests_at_once(self) -> usize {
         match self {
             Self::Recent => usize::MAX,
-            Self::History => limits::FETCHES_A_BLOCK,
+            Self::CatchUp | Self::History => PIECES_A_WINDOW,
         }
     }
 }
 
 impl Fetcher {
     pub fn new(lanes: &Lanes) -> Self {
-        Self(lanes.clone())
+        Self { lanes: lanes.clone(), prefetched: Watch::default() }
+    }
+
+    /// Starts on a block that has just been finalized, while the node is busy with earlier ones. So the
+    /// round trips for new blocks overlap, and a node gains on the chain however long each takes.
+    pub fn prefetch(&self, hash: Hash, finalization: Finalization) {
+        self.prefetched.update(|all| {
+            all.push_back(Prefetched { hash, finalization, compact: None });
+            all.drain(..all.len().saturating_sub(limits::PREFETCHED_MAX));
+        });
+        let this = self.clone();
+        self.lanes.0.host.spawn("prefetch", async move {
+            let compact = this.fetch_compact(hash, None, Urgency::CatchUp).await;
+            this.prefetched.update(|all| match compact {
+                None => all.retain(|it| it.hash != hash),
+                Some(compact) => {
+                    let awaited = all.iter_mut().filter(|it| it.hash == hash);
+                    awaited.for_each(|it| it.compact = Some(compact.clone()));
+                }
+            });
+        });
+    }
+
+    /// The header of a block that was prefetched, and its finalization.
+    pub async fn prefetched_header(&self, hash: Hash) -> Option<(Header, Option<Finalization>)> {
+        let (compact, finalization) = self.until_prefetched(hash).await?;
+        Some((compact.header, Some(finalization)))
+    }
+
+    /// Frees what was prefetched of the blocks up to this height.
+    pub fn release(&self, height: Height) {
+        let is_passed =
+            |it: &Prefetched| it.compact.as_ref().is_some_and(|it| it.header.height <= height);
+        self.prefetched.update(|all| all.retain(|it| !is_passed(it)));
+    }
+
+    /// `None` at once if it is not being prefetched.
+    async fn until_prefetched(&self, hash: Hash) -> Option<(CompactBlock, Finalization)> {
+        let outcome = |all: &VecDeque<Prefetched>| match all.iter().find(|it| it.hash == hash) {
+            None => Some(None),
+            Some(it) => Some(Some((it.compact.clone()?, it.finalization.clone()))),
+        };
+        self.prefetched.find(outcome).await
     }
 
     /// `None` if no peer has it just now.
     pub async fn compact(&self, hash: Hash, urgency: Urgency) -> Option<CompactBlock> {
-        self.compact_at(hash, None, urgency).await
+        self.compact_of(hash, None, urgency).await
     }
 
-    async fn compact_at(
+    async fn compact_of(
         &self,
         hash: Hash,
-        height: Option<Height>,
+        header: Option<&Header>,
         urgency: Urgency,
     ) -> Option<CompactBlock> {
-        let Shared { host, peers, executor, .. } = &*self.0.0;
+        let prefetched = self.until_prefetched(hash);
+        let prefetched = match urgency {
+            Urgency::Recent => prefetched.now_or_never().flatten(),
+            Urgency::CatchUp | Urgency::History => prefetched.await,
+        };
+        match prefetched {
+            Some((compact, _)) => Some(compact),
+            None => self.fetch_compact(hash, header, urgency).await,
+        }
+    }
+
+    async fn fetch_compact(
+        &self,
+        hash: Hash,
+        header: Option<&Header>,
+        urgency: Urgency,
+    ) -> Option<CompactBlock> {
+        let Shared { host, peers, executor, .. } = &*self.lanes.0;
         if let Some(compact) = self.own_compact(hash).await {
             return Some(compact);
         }
@@ -65,8 +138,9 @@ impl Fetcher {
             if executor.chain.snapshot().is_current() {
                 host.sleep(urgency.grace()).await;
             }
-            let request = || Request::CompactBlock(hash, height);
-            peers.fetch(urgency, request, accept).await
+            let request = Request::CompactBlock(hash, header.map(|header| header.height));
+            let bytes = header.map_or(limits::SHORT_ANSWER_BYTES, compact_bytes);
+            peers.fetch_sized(urgency, bytes, request, accept).await
         };
         select! {
             block = self.derived(hash) => Some(block.compact().clone()),
@@ -76,7 +150,7 @@ impl Fetcher {
 
     /// The compact block, if this node has it anywhere.
     pub async fn own_compact(&self, hash: Hash) -> Option<CompactBlock> {
-        let Shared { executor, store, .. } = &*self.0.0;
+        let Shared { executor, store, .. } = &*self.lanes.0;
         let held = executor.chain.snapshot().get(hash).map(|it| it.valid.block.compact().clone());
         match held {
             Some(compact) => Some(compact),
@@ -86,22 +160,24 @@ impl Fetcher {
 
     /// `None` if some batch cannot be had just now, or is not what the compact block says.
     pub async fn assemble(&self, compact: CompactBlock, urgency: Urgency) -> Option<Arc<Block>> {
-        let (hash, height) = (compact.header.hash(), compact.header.height);
+        let (Shared { peers, store, .. }, hash) = (&*self.lanes.0, compact.header.hash());
         let fetch = async {
-            if let Some(block) = self.0.0.store.block(hash).await {
+            if let Some(block) = store.block(hash).await {
                 return Some(block);
             }
-            // A batch of which nothing was refused is the same in the block as in its lane.
-            let in_lanes: HashMap<Hash, Arc<Batch>> = self.0.read(|machine, _| {
-                machine.batches().map(|batch| (batch.digest(), batch.clone())).collect()
+            let mut batches = self.in_lanes(&compact, urgency).await;
+            let missing = (0..batches.len() as u32).filter(|&it| batches[it as usize].is_none());
+            let mut missing = Vec::from_iter(missing).into_iter().peekable();
+            // Each request is sized as it is made, so they grow with the window.
+            let requests = std::iter::from_fn(|| {
+                let bytes_max = match urgency {
+                    Urgency::Recent => limits::FETCH_BYTES,
+                    Urgency::CatchUp | Urgency::History => peers.piece_bytes(),
+                };
+                next_request(&compact, &mut missing, bytes_max)
             });
-            let held = compact.entries.iter().map(|entry| in_lanes.get(&entry.batch).cloned());
-            let mut batches: Vec<_> = held.collect();
-            let missing = (0..batches.len()).filter(|&number| batches[number].is_none());
-            let fetches = stream::iter(requests(&compact, missing))
-                .map(async |wanted| {
-                    self.fetch_batches(hash, height, wanted, urgency).await.ok_or(())
-                })
+            let fetches = stream::iter(requests)
+                .map(|wanted| self.fetch_batches(&compact, wanted, urgency).map(|it| it.ok_or(())))
                 .buffer_unordered(urgency.requests_at_once());
             for (number, batch) in fetches.try_concat().await.ok()? {
                 batches[number as usize] = Some(batch);
@@ -111,67 +187,87 @@ impl Fetcher {
         select! { block = self.derived(hash) => Some(block), block = fetch => block }
     }
 
-    pub async fn block(&self, hash: Hash, height: Height, urgency: Urgency) -> Option<Arc<Block>> {
-        let _hold = self.0.0.store.hold(height).await;
-        self.assemble(self.compact_at(hash, Some(height), urgency).await?, urgency).await
+    pub async fn block(&self, header: &Header, urgency: Urgency) -> Option<Arc<Block>> {
+        let _hold = self.lanes.0.store.hold(header.height).await;
+        self.assemble(self.compact_of(header.hash(), Some(header), urgency).await?, urgency).await
     }
 
     /// The block, once it is in the tree.
     async fn derived(&self, hash: Hash) -> Arc<Block> {
-        self.0.0.executor.chain.find(|chain| Some(chain.get(hash)?.valid.block.clone())).await
+        self.lanes.0.executor.chain.find(|chain| Some(chain.get(hash)?.valid.block.clone())).await
     }
 
-    /// Each peer gives what it has, and the next is asked for the rest.
+    /// By entry: the batches that came unasked. Their signatures need no check, since a quorum has voted
+    /// for their digests.
+    async fn in_lanes(&self, compact: &CompactBlock, urgency: Urgency) -> Vec<Option<Arc<Batch>>> {
+        let copies = self.lanes.read(|machine, _| machine.copies(compact));
+        let is_undecoded = copies.iter().any(|copy| matches!(copy, Some(BatchCopy::Unchecked(_))));
+        let digests = Vec::from_iter(compact.entries.iter().map(|entry| entry.batch));
+        let decode = move || {
+            let open = |(copy, digest): (Option<BatchCopy>, Hash)| copy?.open(digest);
+            copies.into_iter().zip(digests).map(open).collect()
+        };
+        match urgency {
+            _ if !is_undecoded => decode(),
+            Urgency::Recent => self.lanes.0.host.compute(Priority::Vote, decode).await,
+            _ => self.lanes.0.host.compute(Priority::Intake, decode).await,
+        }
+    }
+
+    /// The batches of the entries with these numbers. An honest peer gives all or none.
     async fn fetch_batches(
         &self,
-        block: Hash,
-        height: Height,
-        wanted: Vec<(u32, Hash)>,
+        compact: &CompactBlock,
+        wanted: Vec<u32>,
         urgency: Urgency,
     ) -> Option<Vec<(u32, Arc<Batch>)>> {
-        let Shared { host, peers, metrics, .. } = &*self.0.0;
+        let Shared { host, peers, metrics, .. } = &*self.lanes.0;
         if let Urgency::Recent = urgency {
             metrics.event("batches_fetched");
         }
-        let got: HashMap<Hash, Option<Arc<Batch>>> = wanted.iter().map(|it| (it.1, None)).collect();
-        let got = Mutex::new(got);
-        let request = || {
-            let got = got.lock();
-            let missing = wanted.iter().filter(|(_, digest)| got[digest].is_none());
-            Request::Batches { block, height, wanted: missing.map(|&(number, _)| number).collect() }
-        };
+        let entries = Vec::from_iter(wanted.iter().map(|&it| &compact.entries[it as usize]));
         let accept = async |response| {
             let Response::Batches(offered) = response else { return None };
-            let decoded = offered.into_iter().take(wanted.len()).flat_map(Batch::decode);
-            let mut sound: Vec<_> =
-                host.compute(Priority::Intake, || decoded.map(Arc::new).collect()).await;
-            let mut got = got.lock();
-            sound.retain(|batch| got.contains_key(&batch.digest()));
-            got.extend(sound.into_iter().map(|batch| (batch.digest(), Some(batch))));
-            wanted.iter().map(|(number, digest)| Some((*number, got[digest].clone()?))).collect()
+            if offered.len() != entries.len() {
+                return None;
+            }
+            let decoded = offered.into_iter().map(|bytes| Batch::decode(bytes).ok().map(Arc::new));
+            let batches: Option<Vec<_>> =
+                host.compute(Priority::Intake, || decoded.collect()).await;
+            let digests = entries.iter().map(|entry| entry.batch);
+            batches.filter(|batches| batches.iter().map(|batch| batch.digest()).eq(digests))
         };
-        peers.fetch(urgency, request, accept).await
+        let bytes = entries.iter().copied().map(batch_bytes_max).sum();
+        let (block, height) = (compact.header.hash(), compact.header.height);
+        let request = Request::Batches { block, height, wanted: wanted.clone() };
+        let batches = peers.fetch_sized(urgency, bytes, request, accept).await?;
+        Some(wanted.into_iter().zip(batches).collect())
     }
 }
 
-/// Groups the entries with these numbers so that each group's batches fit one response.
-fn requests(compact: &CompactBlock, numbers: impl Iterator<Item = usize>) -> Vec<Vec<(u32, Hash)>> {
-    let mut groups: Vec<Vec<(u32, Hash)>> = Vec::new();
-    let mut room = 0;
-    for number in numbers {
-        let entry = &compact.entries[number];
-        let bytes = usize::from(entry.length) * TRANSFER_BYTES_MAX;
-        let wanted = (number as u32, entry.batch);
-        match groups.last_mut() {
-            Some(group) if bytes <= room && group.len() < limits::FETCH_BATCHES_MAX => {
-                group.push(wanted);
-                room -= bytes;
-            }
-            _ => {
-                groups.push(vec![wanted]);
-                room = limits::FETCH_BYTES.saturating_sub(bytes);
-            }
-        }
+fn compact_bytes(header: &Header) -> usize {
+    let (entries, lanes) = (header.entries as usize, usize::from(header.lanes));
+    size_of::<Header>() + entries * size_of::<Entry>() + lanes * size_of::<LaneTip>()
+}
+
+fn batch_bytes_max(entry: &Entry) -> usize {
+    usize::from(entry.length) * TRANSFER_BYTES_MAX
+}
+
+/// Takes the numbers of as many entries as have their batches in `bytes_max`, and at least one.
+fn next_request(
+    compact: &CompactBlock,
+    numbers: &mut Peekable<impl Iterator<Item = u32>>,
+    bytes_max: usize,
+) -> Option<Vec<u32>> {
+    let bytes_of = |&number: &u32| batch_bytes_max(&compact.entries[number as usize]);
+    let mut wanted = vec![numbers.next()?];
+    let mut bytes = bytes_of(&wanted[0]);
+    while wanted.len() < limits::FETCH_BATCHES_MAX
+        && let Some(number) = numbers.next_if(|number| bytes + bytes_of(number) <= bytes_max)
+    {
+        bytes += bytes_of(&number);
+        wanted.push(number);
     }
-    groups
+    Some(wanted)
 }

@@ -21,6 +21,9 @@ pub const SURVEY_POLL: Duration = Duration::from_millis(5);
 pub const SYNC_RETIMED_FROM: Duration = Duration::from_millis(250);
 pub const SYNC_RETIMED_AFTER: Duration = Duration::from_secs(5);
 
+/// How long the engine gives one peer to supply a certificate that it missed.
+pub const CERTIFICATE_FETCH_TIMEOUT: Duration = Duration::from_millis(800);
+
 /// How often a validator repeats its vote to give up a view.
 pub const NULLIFY_RETRY: Duration = Duration::from_secs(1);
 

@@ -13,7 +13,6 @@ pub const PROPOSAL_WAIT: Duration = Duration::from_millis(500);
 
 /// How long one peer has to supply something before a second is asked too.
 pub const PROPOSAL_HEDGE_DELAY: Duration = Duration::from_millis(80);
-pub const HISTORY_HEDGE_DELAY: Duration = Duration::from_millis(800);
 
 /// The pause after every peer was asked in vain.
 pub const FETCH_RETRY: Duration = Duration::from_millis(50);
@@ -24,5 +23,5 @@ pub const FETCH_BATCHES_MAX: usize = 512;
 pub const FETCH_HEADERS_MAX: u16 = 128;
 pub const FETCH_ANCESTORS_MAX: u16 = 1024;
 
-/// Requests under way for one block of history. Those for a recent block are all made at once.
-pub const FETCHES_A_BLOCK: usize = 6;
+/// Compact blocks that are fetched as their finalizations come, and kept until the node gets to them.
+pub const PREFETCHED_MAX: usize = 128;

@@ -45,8 +45,8 @@ pub const URGENT_BYTES_MAX: usize = 48;
 /// A peer that has said nothing for this long is asked last. Validators vote on every block.
 pub const PEER_SILENCE: Duration = Duration::from_secs(3);
 
-/// How long one peer has to answer a request for data.
-pub const FETCH_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long one peer has to answer a request for data. A download allows for the link's speed too.
+pub const FETCH_TIMEOUT: Duration = tollway_core::sync::fetch::limits::ANSWER_TIMEOUT;
 
 /// A request is remembered for at least this long, so that a late answer is not charged. A peer
 /// starts on a request within [`FETCH_TIMEOUT`] or drops it, and the rest is for a full link.
@@ -62,8 +62,14 @@ pub const FETCH_PEERS_A_STEP: usize = 4;
 /// For how long a peer that kept a request waiting is asked after the others.
 pub const STALLER_MEMORY: Duration = Duration::from_secs(30);
 
-/// Peers that supply history within this time are asked equally often, which spreads the load.
-pub const QUICK_ANSWER: Duration = Duration::from_millis(20);
+/// How long a download waits for a peer that has said nothing since a request to it timed out.
+pub const DOWN_PEER_WAIT: Duration = Duration::from_millis(800);
+
+/// What an answer of unknown length counts as in the window, until it comes.
+pub const SHORT_ANSWER_BYTES: usize = 2 << 10;
+
+/// An answer up to this length crosses any link quickly, and so times the round trip.
+pub const ROUND_TRIP_BYTES_MAX: usize = 1 << 10;
 
 /// The pause after a peer says that it lacks the data, which may still be on its way there.
 pub const FETCH_PAUSE: Duration = Duration::from_millis(5);

@@ -12,8 +12,13 @@ pub const INFORMED_WAIT: Duration = Duration::from_secs(3);
 /// How long a validator that is about to join waits for newer blocks, if its last one is not recent.
 pub const UNREAD_WAIT: Duration = Duration::from_millis(500);
 
-/// Blocks being fetched at once, and committed beyond k ahead of execution.
+/// A node that lacks more blocks than this is behind. It commits as many beyond k ahead of execution.
 pub const CATCH_UP_BLOCKS_AHEAD: usize = 4;
+
+/// Blocks that are being fetched or wait to be committed, and the transfers in them if there are more
+/// than [`CATCH_UP_BLOCKS_AHEAD`]. These bound memory. The link has its own window.
+pub const READ_AHEAD_BLOCKS: usize = 64;
+pub const READ_AHEAD_TRANSFERS: usize = 1 << 19;
 
 /// Blocks that share their syncs when a current node has fallen behind. A group takes about two syncs,
 /// so this many keep up with blocks of 500 ms where a sync takes 5 s.
@@ -106,8 +111,8 @@ pub const REQUEST_COST_BYTES: usize = 16 << 10;
 /// to fetch every block, which can take longer than the next takes to commit.
 pub const CATCH_UP_TARGET_AGE: Duration = Duration::from_secs(1);
 
-/// On a slow link that block may be this many round trips old instead, up to the second bound. Each look at
-/// the top takes four, however little is missing, and only a current node gets blocks without asking.
+/// On a slow link that block may be this many round trips old instead, up to the second bound. Only a
+/// current node gets blocks without asking.
 pub const CATCH_UP_TARGET_ROUND_TRIPS: u32 = 8;
 pub const CATCH_UP_TARGET_AGE_MAX: Duration = Duration::from_secs(6);
 

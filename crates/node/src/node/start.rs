@@ -193,7 +193,6 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         genesis_keys: setup.genesis_keys,
         genesis_balances: setup.genesis_balances,
         is_behind: node.is_behind.clone(),
-        round_trip: Watch::default(),
         metrics: metrics.clone(),
         view: 0,
         fetch: None,

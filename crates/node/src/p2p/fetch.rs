@@ -1,144 +1,113 @@
-//! Getting something that any peer may have: whom to ask first, and how long to wait for each.
-
-use std::time::Duration;
+//! Getting something that any peer may have, at once if a vote or a client waits for it.
 
 use commonware_macros::select;
 use futures::{StreamExt, stream::FuturesUnordered};
+use tollway_core::sync::fetch::{Piece, Purpose};
 use tollway_protocol::Timestamp;
 
 use super::{PeerId, Peers, Request, Response};
 use crate::limits;
 
-/// Why something is wanted, which decides how long to wait for whom.
+/// Why something is wanted, which decides whether time or bytes are spared.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Urgency {
-    /// It has just been notarized, so this node is probably about to derive it.
+    /// A vote or a client waits for it. Second copies are worth the time that they save.
     Recent,
-    /// It was committed a while ago.
+    /// The node needs it to catch up.
+    CatchUp,
+    /// It fills a gap, or shows what is in one.
     History,
-}
-
-impl Urgency {
-    fn hedge_delay(self) -> Duration {
-        match self {
-            Self::Recent => limits::PROPOSAL_HEDGE_DELAY,
-            Self::History => limits::HISTORY_HEDGE_DELAY,
-        }
-    }
 }
 
 /// How a peer has lately treated this node's requests.
 #[derive(Clone, Copy, Default)]
 pub struct Conduct {
-    /// When it last kept a fetch waiting.
+    /// When it last kept an urgent fetch waiting.
     stalled_at: Option<Timestamp>,
     /// When the last request that timed out was sent.
-    pub missed_at: Timestamp,
-    /// How long it takes to supply history.
-    history_delay: Duration,
-}
-
-impl Conduct {
-    /// It rises at once and falls by halves, so that one quick answer does not buy a liar the next slow one.
-    fn note_history_delay(&mut self, took: Duration) {
-        self.history_delay = took.max(self.history_delay / 2).min(limits::HISTORY_HEDGE_DELAY);
-    }
+    missed_at: Timestamp,
 }
 
 impl Peers {
     /// Every other node, followers included: in random order, but the silent and the slow last.
     pub fn shuffled(&self) -> Vec<PeerId> {
-        self.order(Urgency::Recent)
-    }
-
-    /// For history, a peer that takes ten times as long comes first about a tenth as often. Otherwise a
-    /// liar that answered just before the next peer is asked would set the pace of a whole refill.
-    fn order(&self, urgency: Urgency) -> Vec<PeerId> {
         let mut others: Vec<_> = self.others().collect();
         let (host, conduct) = (&self.0.host, self.0.conduct.lock());
         let now = host.now();
         others.sort_by_cached_key(|&peer| {
-            let Conduct { stalled_at, history_delay, .. } = conduct[peer.index()];
+            let stalled_at = conduct[peer.index()].stalled_at;
             let stalls = stalled_at.is_some_and(|at| now.since(at) < limits::STALLER_MEMORY);
-            let handicap = match urgency {
-                Urgency::Recent => 1,
-                Urgency::History => history_delay.max(limits::QUICK_ANSWER).as_millis(),
-            };
-            (self.is_silent(peer), stalls, handicap * u128::from(host.random()))
+            (self.is_silent(peer), stalls, host.random())
         });
         others
     }
 
-    /// Asks node after node until `accept` takes an answer, or all have been asked. `request` is
-    /// made afresh for each, so it can leave out what earlier answers supplied.
-    ///
-    /// If a peer has not answered after the hedge delay, the next is asked as well. The delay grows
-    /// with the requests outstanding, in case all peers are merely busy. Their number has no cap,
-    /// since a few faulty peers could fill it.
+    /// Asks node after node for something short, until `accept` takes an answer or all have failed.
     pub async fn fetch<T, Accepted: Future<Output = Option<T>>>(
         &self,
         urgency: Urgency,
         request: impl Fn() -> Request,
         accept: impl Fn(Response) -> Accepted,
     ) -> Option<T> {
+        self.fetch_sized(urgency, limits::SHORT_ANSWER_BYTES, request(), accept).await
+    }
+
+    /// The same for an answer of about so many bytes.
+    pub async fn fetch_sized<T, Accepted: Future<Output = Option<T>>>(
+        &self,
+        urgency: Urgency,
+        bytes: usize,
+        request: Request,
+        accept: impl Fn(Response) -> Accepted,
+    ) -> Option<T> {
+        let purpose = match (urgency, &request) {
+            (Urgency::Recent, _) => return self.race(request, accept).await,
+            (_, Request::Headers { .. } | Request::Ancestors { .. }) => Purpose::Headers,
+            (Urgency::CatchUp, _) => Purpose::NewBlocks,
+            (Urgency::History, _) => Purpose::OldBlocks,
+        };
+        let (rank, holders) = (request.height().unwrap_or_default().0, self.others().collect());
+        self.download(Piece { purpose, rank, bytes, holders }, request, accept).await
+    }
+
+    /// If a peer has not answered after the hedge delay, the next is asked as well. The delay grows
+    /// with the requests outstanding, in case all peers are merely busy. Their number has no cap,
+    /// since a few faulty peers could fill it. Nor does it adapt to the link, or liars could lengthen it.
+    async fn race<T, Accepted: Future<Output = Option<T>>>(
+        &self,
+        request: Request,
+        accept: impl Fn(Response) -> Accepted,
+    ) -> Option<T> {
         let host = &self.0.host;
-        let note_delay = |peer: PeerId, took| {
-            if urgency == Urgency::History {
-                self.0.conduct.lock()[peer.index()].note_history_delay(took);
-            }
-        };
-        let ask = async |peer, request| {
-            let began = host.clock();
-            let response = self.ask_unless_down(peer, request, urgency).await;
-            (peer, host.since(began), response)
-        };
-        let mut unasked = self.order(urgency).into_iter();
+        let mut unasked = self.shuffled().into_iter();
         let mut waiting = FuturesUnordered::new();
         loop {
             let next = unasked.next();
-            waiting.extend(next.map(|peer| ask(peer, request())));
+            waiting.extend(next.map(|peer| self.ask(peer, request.clone(), limits::FETCH_TIMEOUT)));
             let steps = waiting.len().div_ceil(limits::FETCH_PEERS_A_STEP).max(1) as u32;
-            let (peer, took, response) = select! {
+            let response = select! {
                 answer = waiting.next() => answer?,
-                _ = host.sleep(urgency.hedge_delay() * steps) => {
+                _ = host.sleep(limits::PROPOSAL_HEDGE_DELAY * steps) => {
                     if let Some(peer) = next {
                         self.0.conduct.lock()[peer.index()].stalled_at = Some(host.now());
-                        note_delay(peer, limits::HISTORY_HEDGE_DELAY);
                     }
                     continue;
                 },
             };
             if let Some(accepted) = accept(response.unwrap_or(Response::Nothing)).await {
-                note_delay(peer, took);
                 return Some(accepted);
             }
-            // Or those who quickly say that they have nothing would always be asked before a holder.
-            note_delay(peer, limits::HISTORY_HEDGE_DELAY);
             host.sleep(limits::FETCH_PAUSE).await;
         }
     }
 
-    /// A peer that is down is asked all the same, and if it answers late, it is waited for next time.
-    async fn ask_unless_down(
-        &self,
-        peer: PeerId,
-        request: Request,
-        urgency: Urgency,
-    ) -> Option<Response> {
-        let ask = self.ask(peer, request, limits::FETCH_TIMEOUT);
-        if urgency == Urgency::Recent || !self.is_down(peer) {
-            return ask.await;
-        }
-        let mut ask = std::pin::pin!(ask);
-        match self.0.host.timeout(urgency.hedge_delay(), &mut ask).await {
-            Some(response) => response,
-            None if self.is_down(peer) => None,
-            None => ask.await,
-        }
+    pub(super) fn note_missed(&self, peer: PeerId, sent_at: Timestamp) {
+        let missed_at = &mut self.0.conduct.lock()[peer.index()].missed_at;
+        *missed_at = sent_at.max(*missed_at);
     }
 
     /// Silence is not enough, since a follower may have had nothing to say.
-    fn is_down(&self, peer: PeerId) -> bool {
+    pub(super) fn is_down(&self, peer: PeerId) -> bool {
         self.is_silent(peer)
             && self.last_heard(peer) < self.0.conduct.lock()[peer.index()].missed_at
     }
@@ -146,7 +115,7 @@ impl Peers {
 
 #[cfg(test)]
 mod tests {
-    use std::future::ready;
+    use std::{future::ready, time::Duration};
 
     use futures::{FutureExt, future::join_all, stream};
     use parking_lot::Mutex;
@@ -187,7 +156,7 @@ mod tests {
                 let peers = bed.peers(move |peer, request| {
                     let is_slow = peer.index() <= faults && host.random().is_multiple_of(one_in);
                     let delay = match request {
-                        Request::Progress if is_slow => limits::HISTORY_HEDGE_DELAY * 7 / 8,
+                        Request::Progress if is_slow => Duration::from_millis(700),
                         _ => HONEST_DELAY,
                     };
                     host.sleep(delay).map(|()| Some(Response::Kept(Vec::new())))
@@ -244,14 +213,12 @@ mod tests {
         Request::Batches { block: Hash::ZERO, height: Height(1), wanted: vec![0] }
     }
 
-    /// As many requests as catching up makes at once, each for half a megabyte, at 10 Mbit/s. A block is lost
-    /// with any one of its requests. See `journal/bug-large-blocks-never-cross-a-thin-link.md`.
+    /// Each answer is half a megabyte, at 10 Mbit/s. See `journal/bug-large-blocks-never-cross-a-thin-link.md`.
     #[test]
-    #[should_panic(expected = "answers that were on their way were given up")]
-    fn known_bug_large_blocks_are_fetched_over_a_thin_link() {
+    fn large_blocks_are_fetched_over_a_thin_link() {
         Testbed::run(4, 3, async |bed| {
             let peers = peers_behind_a_link(&bed, Duration::from_millis(400)).await;
-            let requests = limits::CATCH_UP_BLOCKS_AHEAD * limits::FETCHES_A_BLOCK;
+            let requests = 24;
             let fetches = (0..requests).map(|_| peers.fetch(Urgency::History, batches, is_kept));
             let failed = join_all(fetches).await.iter().filter(|it| it.is_none()).count();
             assert_eq!(failed, 0, "answers that were on their way were given up");

@@ -1,5 +1,6 @@
 //! Talking to other nodes: one-way messages, and requests that expect an answer.
 
+mod download;
 mod fetch;
 mod inbound;
 mod link;
@@ -20,11 +21,12 @@ use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tollway_core::{Roster, lanes::LaneLimits};
 use tollway_protocol::{ChainSpec, Epoch, Height, Timestamp, ValidatorIndex, decode, encode};
 
 use self::{
+    download::Downloads,
     fetch::Conduct,
     inbound::Inbound,
     unanswered::{Asked, Unanswered},
@@ -51,6 +53,8 @@ struct Shared {
     inboxes: Mutex<Vec<Option<Inbox>>>,
     last_heard_ms: Arc<[AtomicU64]>,
     conduct: Mutex<Vec<Conduct>>,
+    downloads: Mutex<Downloads>,
+    downloads_changed: Notify,
     unanswered: Mutex<Unanswered>,
     sent: Counter,
 }
@@ -88,11 +92,14 @@ impl Peers {
             inbound,
             inboxes,
             conduct: Mutex::new(vec![Conduct::default(); last_heard_ms.len()]),
+            downloads: Mutex::new(Downloads::new(&host, last_heard_ms.len())),
+            downloads_changed: Notify::new(),
             last_heard_ms,
             unanswered: Mutex::new(Unanswered::new(host.clock())),
             sent: host.metric("sent_bytes", "Bytes addressed to peers", Counter::default()),
         }));
         host.spawn("responses", peers.clone().take_responses());
+        host.spawn("downloads", peers.clone().run_downloads());
         peers
     }
 
@@ -178,6 +185,12 @@ impl Peers {
 
     /// Asks another node once. `None` if no answer comes in time.
     pub async fn ask(&self, peer: PeerId, request: Request, limit: Duration) -> Option<Response> {
+        let bytes = self.exchange(peer, request, limit).await?;
+        Some(decode(&bytes).unwrap_or(Response::Nothing))
+    }
+
+    /// The same, with the answer not yet decoded.
+    async fn exchange(&self, peer: PeerId, request: Request, limit: Duration) -> Option<Bytes> {
         // Random, so that an answer to a request sent before a restart is not taken for fresh.
         let number = self.0.host.random();
         let (asker, response) = oneshot::channel();
@@ -189,10 +202,14 @@ impl Peers {
         self.send(To::One(peer), Channel::Requests, encode(&Numbered { number, body: request }));
         let sent_at = self.0.host.now();
         let Some(bytes) = self.0.host.timeout(limit, response).await else {
-            self.0.conduct.lock()[peer.index()].missed_at = sent_at;
+            self.note_missed(peer, sent_at);
             return None;
         };
-        Some(decode(&bytes.ok()?).unwrap_or(Response::Nothing))
+        let bytes = bytes.ok()?;
+        if bytes.len() <= limits::ROUND_TRIP_BYTES_MAX {
+            self.note_round_trip(peer, self.0.host.since(at));
+        }
+        Some(bytes)
     }
 
     /// Answers a request. Returns the bytes sent.

@@ -3,29 +3,24 @@
 //! One loop serves a healthy node, a restarted one, an empty one and a diverged one. They differ
 //! only in the state that they start from, and in how many blocks lie between it and the top.
 
-use std::{ops::ControlFlow, sync::Arc};
+use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use commonware_consensus::Viewable;
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, stream};
-use tokio::sync::Semaphore;
 use tollway_core::{
     chain::{
         Event,
         ancestry::{Ancestry, finality},
     },
-    leaders::Delay,
     sync::{CatchUp, Join},
 };
 use tollway_ledger::{GenesisKeys, State};
 use tollway_protocol::{Amount, EngineFinalization, Finality, Header, Height};
 
 use super::{BlockSource, Committer, Finalizations, Snapshots, snapshots::Fetch, source::Missing};
-use crate::{
-    Host, Priority, Watch, chain::ChainHandle, limits, metrics::Metrics, p2p::Urgency,
-    watch::or_never,
-};
+use crate::{Priority, Watch, limits, metrics::Metrics, p2p::Urgency, watch::or_never};
 
 const NO_STATE: &str = "accounts.balances is not the file that genesis was made from: waiting for a \
     peer's snapshot. Copy the file from any operator, and restart";
@@ -40,8 +35,6 @@ pub struct Syncer {
     pub genesis_balances: Bytes,
     /// Whether the node knows of a committed block that is more than a few above its own.
     pub is_behind: Watch<bool>,
-    /// How long it has lately taken to get the latest header while recovering.
-    pub round_trip: Watch<Delay>,
     pub metrics: Metrics,
     /// The view of the last finalization that the chain has reached since it was cleared.
     pub view: u64,
@@ -53,14 +46,11 @@ impl Syncer {
     pub async fn run(mut self, join: Watch<Join>) {
         let (BlockSource { host, chain, .. }, finalized) =
             (self.source.clone(), self.finalized.clone());
+        host.spawn("follow", self.source.clone().follow(finalized.clone()));
         self.restart_locally().await;
         // Replaying to an old top is wasted if the real one turns out to be far beyond it.
         host.timeout(limits::INFORMED_WAIT, join.until(Join::is_informed)).await;
-        let round_trip = self.round_trip.clone();
-        host.spawn(
-            "become_current",
-            become_current(host.clone(), chain.clone(), finalized.clone(), join, round_trip),
-        );
+        host.spawn("become_current", become_current(self.source.clone(), finalized.clone(), join));
         loop {
             let target = select! {
                 evidence = chain.find(|chain| chain.divergence().cloned()) => {
@@ -78,11 +68,9 @@ impl Syncer {
     }
 
     async fn advance(&mut self, target: EngineFinalization) -> Result<(), Missing> {
-        let asked_at = self.source.host.clock();
-        let (view, mut ancestry) = (target.view().get(), self.source.top(&target).await?);
-        if !self.source.chain.snapshot().is_current() {
-            self.round_trip.update(|delay| delay.record(self.source.host.since(asked_at)));
-        }
+        let is_level = self.source.chain.snapshot().is_current() && !self.is_behind.get();
+        let urgency = if is_level { Urgency::Recent } else { Urgency::CatchUp };
+        let (view, mut ancestry) = (target.view().get(), self.source.top(&target, urgency).await?);
         let (from, top) = (self.committer.height(), ancestry[0].0.clone());
         self.is_behind.set(top.height.above(from) > limits::CATCH_UP_BLOCKS_AHEAD as u64);
         // A healthy node is one block behind, and skips nothing. One that is far behind tries a
@@ -144,18 +132,15 @@ impl Syncer {
         let source = self.source.clone();
         source.conflicts.tie(&ancestry).await.map_err(|_| Missing)?;
         let top = ancestry[0].0.height;
-        let below = source.urgency_below(top);
-        let fetches = Arc::new(Semaphore::new(limits::CATCH_UP_BLOCKS_AHEAD));
-        let save = |index: usize| {
-            let urgency = if index == 0 { Urgency::Recent } else { below };
-            let saved = source.save(&ancestry[index].0, urgency, fetches.clone());
-            saved.map(move |valid| (index, valid))
-        };
-        let group_max = self.group_max(&ancestry);
+        let urgency = source.urgency_below(top);
+        let save =
+            |index: usize| source.save(&ancestry[index].0, urgency).map(move |it| (index, it));
+        let read_ahead =
+            blocks_holding(&ancestry, limits::READ_AHEAD_TRANSFERS, limits::READ_AHEAD_BLOCKS);
         let mut groups = stream::iter((0..ancestry.len()).rev())
             .map(save)
-            .buffered(group_max.max(limits::CATCH_UP_BLOCKS_AHEAD))
-            .ready_chunks(group_max);
+            .buffered(read_ahead)
+            .ready_chunks(self.group_max(&ancestry));
         while let Some(group) = groups.next().await {
             let saved = group.iter().take_while(|(_, valid)| valid.is_some());
             let saved = Vec::from_iter(saved.map(|&(index, _)| &ancestry[index]));
@@ -189,9 +174,7 @@ impl Syncer {
         if !(self.is_behind.get() && self.source.chain.snapshot().is_current()) {
             return 1;
         }
-        let largest = ancestry.iter().fold(1, |most, (header, _)| most.max(header.transfers));
-        (limits::CATCH_UP_GROUP_TRANSFERS / largest as usize)
-            .clamp(limits::CATCH_UP_BLOCKS_AHEAD, limits::CATCH_UP_GROUP_BLOCKS)
+        blocks_holding(ancestry, limits::CATCH_UP_GROUP_TRANSFERS, limits::CATCH_UP_GROUP_BLOCKS)
     }
 
     async fn skip_ahead(&mut self, from: Height, top: &Header, transfers: u64) -> bool {
@@ -309,23 +292,24 @@ impl Syncer {
     }
 }
 
+/// How many of these blocks are sure to have no more than so many transfers: a few at least, and `most` at most.
+fn blocks_holding(ancestry: &Ancestry, transfers: usize, most: usize) -> usize {
+    let largest = ancestry.iter().fold(1, |largest, (header, _)| largest.max(header.transfers));
+    (transfers / largest as usize).clamp(limits::CATCH_UP_BLOCKS_AHEAD, most)
+}
+
 /// A recovering node is current once it knows where the chain is, has committed up to there, and
 /// has checked every root that those blocks carry.
 ///
 /// The target's age keeps a long replay from ending at a block that is no longer near the top. No vote or
 /// answer rests on it, since a current node can fall behind by any amount, and each has a check of its own.
-async fn become_current(
-    host: Host,
-    chain: ChainHandle,
-    finalized: Finalizations,
-    join: Watch<Join>,
-    round_trip: Watch<Delay>,
-) {
+async fn become_current(source: BlockSource, finalized: Finalizations, join: Watch<Join>) {
+    let BlockSource { host, peers, chain, .. } = source;
     chain.apply(Event::Progress("asking peers where the chain is".into())).await;
     join.until(Join::is_informed).await;
     loop {
         let view = finalized.view();
-        let age = (round_trip.read(Delay::median) * limits::CATCH_UP_TARGET_ROUND_TRIPS)
+        let age = (peers.round_trip() * limits::CATCH_UP_TARGET_ROUND_TRIPS)
             .clamp(limits::CATCH_UP_TARGET_AGE, limits::CATCH_UP_TARGET_AGE_MAX);
         select! {
             _ = host.sleep(age) => {},

@@ -2,15 +2,17 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use commonware_consensus::Viewable;
+use commonware_macros::select;
 use futures::future::Either;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 use tollway_core::chain::{
     ValidBlock,
     ancestry::{Ancestry, Anchor, proven},
 };
 use tollway_protocol::{ChainSpec, EngineFinalization, Header, Height};
 
-use super::Conflicts;
+use super::{Conflicts, Finalizations};
 use crate::{
     Host, Priority,
     chain::ChainHandle,
@@ -35,55 +37,71 @@ pub struct BlockSource {
 pub struct Missing;
 
 impl BlockSource {
+    /// Prefetches each block that is finalized while the node has yet to commit the one before.
+    pub async fn follow(self, finalized: Finalizations) {
+        let mut view = 0;
+        loop {
+            let (next, chain) = (finalized.after(view).await, self.chain.snapshot());
+            let hash = next.proposal.payload.into();
+            if chain.ordered_view() < Some(view) && chain.get(hash).is_none() {
+                self.fetcher.prefetch(hash, (&next).into());
+            }
+            self.fetcher.release(chain.ordered().map_or(Height::GENESIS, |header| header.height));
+            view = next.view().get();
+        }
+    }
+
     /// The header that `target` finalizes.
-    pub async fn top(&self, target: &EngineFinalization) -> Result<Ancestry, Missing> {
+    pub async fn top(
+        &self,
+        target: &EngineFinalization,
+        urgency: Urgency,
+    ) -> Result<Ancestry, Missing> {
         let hash = target.proposal.payload.into();
-        let compact = self.fetcher.compact(hash, Urgency::Recent);
+        let compact = self.fetcher.compact(hash, urgency);
         let ancestry = vec![(compact.await.ok_or(Missing)?.header, Some(target.into()))];
         self.conflicts.fits_own_chain(&ancestry).await.then_some(ancestry).ok_or(Missing)
     }
 
     /// Gets a committed block and saves it. It starts at once, so that several can be on their way.
-    /// It needs one of `fetches` until it has the block, but not while it waits for the disk.
+    /// Dropping the future ends the download.
     pub fn save(
         &self,
         header: &Header,
         urgency: Urgency,
-        fetches: Arc<Semaphore>,
     ) -> impl Future<Output = Option<ValidBlock>> + use<> {
-        let (store, hash, height) = (self.store.clone(), header.hash(), header.height);
+        let (store, header) = (self.store.clone(), header.clone());
         let save = async move |valid: ValidBlock| {
             store.put(valid.block.clone()).await;
             Some(valid)
         };
-        if let Some(entry) = self.chain.snapshot().get(hash) {
+        if let Some(entry) = self.chain.snapshot().get(header.hash()) {
             let valid = entry.valid.clone();
             return Either::Left(async move { save(valid).await });
         }
-        let (host, fetcher, (done, saved)) =
+        let (host, fetcher, (mut done, saved)) =
             (self.host.clone(), self.fetcher.clone(), oneshot::channel());
         self.host.spawn("save_block", async move {
-            let permit = fetches.acquire().await;
-            if done.is_closed() {
-                return;
-            }
-            let Some(block) = fetcher.block(hash, height, urgency).await else { return };
+            let block = select! {
+                () = done.closed() => None,
+                block = fetcher.block(&header, urgency) => block,
+            };
+            let Some(block) = block else { return };
             let valid = host.compute(Priority::Vote, || ValidBlock::notarized(block)).await;
-            drop(permit);
             let _ = done.send(save(valid).await);
         });
         Either::Right(async { saved.await.ok().flatten() })
     }
 
-    /// How urgently the ancestors of the committed block at `top` are needed. A node that lacks
-    /// only the last few is not catching up: its clients wait for them, and with the timeout for
-    /// history each liar that it asked could add most of a second to that wait.
+    /// How urgently the committed block at `top` and its ancestors are needed. A current node that
+    /// lacks only the last few is not catching up: its clients wait for them.
     pub fn urgency_below(&self, top: Height) -> Urgency {
-        let ordered = self.chain.snapshot().ordered().map(|header| header.height);
-        let lacking = ordered.map(|ordered| top.above(ordered) as usize);
+        let chain = self.chain.snapshot();
+        let lacking = chain.ordered().map(|ordered| top.above(ordered.height) as usize);
         match lacking {
-            Some(1..=limits::CATCH_UP_BLOCKS_AHEAD) => Urgency::Recent,
-            _ => Urgency::History,
+            Some(0) => Urgency::History,
+            Some(..=limits::CATCH_UP_BLOCKS_AHEAD) if chain.is_current() => Urgency::Recent,
+            _ => Urgency::CatchUp,
         }
     }
 
@@ -95,6 +113,11 @@ impl BlockSource {
         let height = child.height.minus(1);
         let stored = self.store.header(height).await;
         if let Some(parent) = stored.filter(|(header, _)| header.hash() == child.parent) {
+            return Ok(vec![parent]);
+        }
+        if self.urgency_below(child.height) == Urgency::CatchUp
+            && let Some(parent) = self.fetcher.prefetched_header(child.parent).await
+        {
             return Ok(vec![parent]);
         }
         if let Some(parent) = self.fetcher.own_compact(child.parent).await {

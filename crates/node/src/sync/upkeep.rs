@@ -237,7 +237,7 @@ impl Upkeep {
         let BlockSource { host, store, fetcher, .. } = &self.source;
         let fetch = async |height| {
             let (header, _) = store.header(height).await?;
-            let block = fetcher.block(header.hash(), height, Urgency::History).await?;
+            let block = fetcher.block(&header, Urgency::History).await?;
             store.put(block).await;
             Some(header.transfers)
         };

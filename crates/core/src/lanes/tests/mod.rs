@@ -108,6 +108,44 @@ fn a_batch_from_a_gateway_that_saw_a_commit_sooner_is_taken_once_this_node_has()
 }
 
 #[test]
+fn a_node_that_is_catching_up_keeps_what_gateways_send_and_asks_for_none_of_it_again() {
+    let mut network = Network::new(4, 2);
+    network.apply(1, Event::Tip(None));
+    let batches = network.batches(2, 2, 10);
+    (0..2).for_each(|node| network.send(2, node, &batches));
+    let cut = network.cut_to(&[(2, tip(&batches[0]))]);
+    network.seek(0, 0, &cut);
+    network.run(200);
+    network.commit(0, &cut);
+    assert_eq!(network.held(1, 2), 0, "an unchecked batch is not held");
+
+    let block = network.top();
+    let digest = block.batches()[0].digest();
+    let copy = |network: &Network| network.peers[1].machine.copies(block.compact()).remove(0);
+    assert!(copy(&network).unwrap().open(tollway_protocol::Hash::ZERO).is_none());
+    assert_eq!(copy(&network).unwrap().open(digest).unwrap().bytes(), block.batches()[0].bytes());
+    network.show(1, 1);
+    network.run(200);
+    assert!(copy(&network).is_none(), "what is committed is freed");
+    assert_eq!((network.held(1, 2), network.asked_by(1)), (2, Vec::new()));
+}
+
+#[test]
+fn a_node_that_is_catching_up_keeps_only_the_newest_of_a_lane() {
+    let by_length = (LONGEST, RECOVERING_WINDOWS * WINDOW / LONGEST as u64);
+    for (length, kept) in [by_length, (1, RECOVERING_BATCHES_FACTOR * BATCHES_KEPT)] {
+        let mut network = Network::new(4, 1);
+        network.apply(0, Event::Tip(None));
+        let batches = network.batches(1, kept as usize + 5, length);
+        network.send(1, 0, &batches);
+        let is_kept = |&number: &u64| {
+            network.log(0, 1).ending_at(number).any(|slot| slot.tip.number == number)
+        };
+        assert!((1..=kept + 5).filter(is_kept).eq(6..=kept + 5));
+    }
+}
+
+#[test]
 fn checks_go_in_order_with_lanes_taking_turns_and_what_a_cut_names_first() {
     let mut network = Network::new(4, 1);
     network.held_checks = Some(Vec::new());

@@ -179,7 +179,7 @@ fn a_liar_that_gives_one_header_at_a_time_delays_a_long_refill_only_a_few_times(
                         && (1..=liars).contains(&peer.index())
                     {
                         headers.truncate(1);
-                        host.sleep(limits::HISTORY_HEDGE_DELAY * 7 / 8).await;
+                        host.sleep(Duration::from_millis(700)).await;
                     }
                     answer.or(Some(Response::Nothing))
                 }
@@ -194,6 +194,6 @@ fn a_liar_that_gives_one_header_at_a_time_delays_a_long_refill_only_a_few_times(
         });
         took
     });
-    let allowed = honest + 4 * limits::HISTORY_HEDGE_DELAY;
+    let allowed = honest + Duration::from_millis(3200);
     assert!(with_liar <= allowed, "the liar made the refill take {with_liar:?}, not {honest:?}");
 }

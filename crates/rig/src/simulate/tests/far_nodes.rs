@@ -99,20 +99,17 @@ fn a_far_follower_returns_after_a_restart_while_payments_go_on() {
 
 /// See `journal/bug-very-far-or-thinly-linked-node-stays-behind.md`, for the next two tests too.
 #[test]
-#[should_panic(expected = "it never returns")]
-fn known_bug_a_validator_800_ms_away_returns_after_a_restart_while_payments_go_on() {
+fn a_validator_800_ms_away_returns_after_a_restart_while_payments_go_on() {
     restart_behind(Link::RoundTripMs(800), false, 2);
 }
 
 #[test]
-#[should_panic(expected = "it never returns")]
-fn known_bug_a_validator_on_a_thin_link_returns_after_a_restart_while_payments_go_on() {
+fn a_validator_on_a_thin_link_returns_after_a_restart_while_payments_go_on() {
     restart_behind(Link::Thin, false, 20);
 }
 
 #[test]
-#[should_panic(expected = "it never returns")]
-fn known_bug_with_short_blocks_a_validator_80_ms_away_returns_after_a_restart() {
+fn with_short_blocks_a_validator_80_ms_away_returns_after_a_restart() {
     let rules = Rules { block_interval_ms: 50, ..Rules::default() };
     restart_under(rules, Link::RoundTripMs(80), false, 2);
 }
