@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tollway_core::sync::fetch::limits::WINDOW_BYTES_MAX;
+
 use super::{FETCH_BATCHES_MAX, FETCH_TIMEOUT};
 
 // Catching up
@@ -57,9 +59,14 @@ pub const SNAPSHOT_WAIT: Duration = Duration::from_secs(2);
 /// How long one offer's holders are asked for chunks before all peers are asked for their offers again.
 pub const OFFER_TURN: Duration = FETCH_TIMEOUT.saturating_mul(2);
 
-/// Chunks of a snapshot being read or fetched at once, in all and from one peer.
+/// The length of a snapshot's chunk, without its proof.
+pub const CHUNK_BYTES: usize = 512 << 10;
+
+/// Chunks being read from the disk at once.
 pub const CHUNKS_IN_FLIGHT: usize = 16;
-pub const CHUNKS_A_PEER: usize = 3;
+
+/// Chunks that are wanted from peers or being checked at once. They fill the widest window.
+pub const CHUNKS_WANTED_MAX: usize = WINDOW_BYTES_MAX / CHUNK_BYTES;
 
 /// Blocks are kept this much longer than a transfer lives, for peers that are catching up.
 pub const RETENTION_SLACK: Duration = Duration::from_secs(20);

@@ -8,7 +8,7 @@ use futures::{
     future::{join, join_all},
     stream,
 };
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 use tollway_core::{
     chain::{Chain, ancestry::Ancestry},
     sync::{FillRound, Refill, is_snapshot_due},
@@ -235,15 +235,18 @@ impl Upkeep {
     /// `most`, and tells how many blocks it stored.
     async fn fetch_blocks(&self, run: &Run, most: usize) -> u64 {
         let BlockSource { host, store, fetcher, .. } = &self.source;
+        let memory = Semaphore::new(limits::READ_AHEAD_TRANSFERS);
         let fetch = async |height| {
             let (header, _) = store.header(height).await?;
+            let part_max = limits::READ_AHEAD_TRANSFERS / limits::CATCH_UP_BLOCKS_AHEAD;
+            let _room = memory.acquire_many(header.transfers.min(part_max as u32)).await;
             let block = fetcher.block(&header, Urgency::History).await?;
             store.put(block).await;
             Some(header.transfers)
         };
         let floor = self.retention.first_wanted().max(*run.start());
         let heights = store.awaiting_blocks(floor..=*run.end()).take(most);
-        let mut fetched = stream::iter(heights).map(fetch).buffered(limits::CATCH_UP_BLOCKS_AHEAD);
+        let mut fetched = stream::iter(heights).map(fetch).buffered(limits::READ_AHEAD_BLOCKS);
         let mut stored = 0;
         while let Some(Some(transfers)) = fetched.next().await {
             stored += 1;

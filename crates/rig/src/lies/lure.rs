@@ -1,5 +1,5 @@
 //! `lure`: denies every block, so that a node which can ask nobody else looks for a snapshot. It then
-//! serves true chunks one at a time, each as late as is still in time, and casts no more votes.
+//! serves true chunks, each as late as is still in time, and casts no more votes.
 
 use std::sync::{
     Arc,
@@ -8,7 +8,7 @@ use std::sync::{
 
 use bytes::Bytes;
 use tollway_node::{
-    limits::{CHUNKS_A_PEER, FETCH_TIMEOUT},
+    limits::FETCH_TIMEOUT,
     p2p::{Channel, Numbered, Response, To},
 };
 use tollway_protocol::{decode, encode};
@@ -37,11 +37,8 @@ impl Tactic for Lure {
         let nothing = encode(&Numbered { number, body: Response::Nothing }).into();
         match body {
             Response::CompactBlock(_) => outbox.send(to, channel, nothing),
-            // Each refusal leaves the asker one request fewer at a time.
-            Response::Chunk(_) if tactic.chunks_asked.fetch_add(1, Relaxed) + 1 < CHUNKS_A_PEER => {
-                outbox.send(to, channel, nothing);
-            }
             Response::Chunk(_) => {
+                tactic.chunks_asked.fetch_add(1, Relaxed);
                 liar.count(Lie::Lure);
                 let (pause, outbox) = (liar.host.sleep(FETCH_TIMEOUT * 7 / 8), outbox.clone());
                 liar.host.spawn("slow_chunk", async move {

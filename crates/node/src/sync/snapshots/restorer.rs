@@ -1,17 +1,15 @@
 //! Turns a snapshot back into a state, checking each chunk. It comes from the disk, or from peers,
 //! any of whom may lie, stall or drop it meanwhile.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
+use commonware_macros::select;
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, FuturesUnordered},
 };
+use tollway_core::sync::fetch::{Piece, Purpose};
 use tollway_ledger::{Chunk, GenesisKeys, Restore, State};
 use tollway_protocol::{ChainSpec, Finality, Hash, Height};
 
@@ -79,8 +77,10 @@ impl Restorer {
                 });
                 tracing::info!(%height, peers = holders.len(), "fetching a snapshot");
                 let had = download.chunks.len();
-                let turn = self.download(peers, &holders, &mut download, &report);
-                self.host.timeout(limits::OFFER_TURN, turn).await;
+                select! {
+                    () = self.download(peers, &holders, &mut download, &report) => {},
+                    () = self.until_turn_ends(peers, height, &holders) => {},
+                }
                 if download.chunks.len() == download.restore.chunks() as usize {
                     let chunks = download.chunks.into_values().collect();
                     let state = self.assemble(download.restore, chunks).await?;
@@ -101,13 +101,26 @@ impl Restorer {
         }
     }
 
+    /// A turn goes on for as long as one of the holders is sure to be honest, and to have the state still.
+    async fn until_turn_ends(&self, peers: &Peers, height: Height, holders: &[PeerId]) {
+        loop {
+            self.host.sleep(limits::OFFER_TURN).await;
+            let is_offered = |it: &Finality| it.header.carried.height == height;
+            let mut answers = self.survey(peers).await;
+            answers
+                .retain(|(peer, offers)| holders.contains(peer) && offers.iter().any(is_offered));
+            if !self.has_honest(peers, &Vec::from_iter(answers.into_iter().map(|(peer, _)| peer))) {
+                return;
+            }
+        }
+    }
+
     /// Best first. Anyone can prove any committed state without having it, so the newest is best
     /// only among those that an honest validator is sure to hold. One of those that is begun is better
     /// still, or a slow link would never finish any.
     async fn offers(&self, peers: &Peers, above: Height, begun: &[Download]) -> Vec<Offer> {
         let mut offers: BTreeMap<Hash, Offer> = BTreeMap::new();
-        for (peer, response) in self.survey(peers).await {
-            let Some(Response::Offers(finalities)) = response else { continue };
+        for (peer, finalities) in self.survey(peers).await {
             let newest = finalities.into_iter().rev().take(limits::SNAPSHOTS_KEPT);
             for finality in newest.filter(|finality| finality.header.carried.height > above) {
                 let hash = finality.header.hash();
@@ -133,10 +146,13 @@ impl Restorer {
 
     /// Peers drop their snapshots as they make new ones. So once all but f have said
     /// which they hold, the rest are not waited for long: those answers would go stale.
-    async fn survey(&self, peers: &Peers) -> Vec<(PeerId, Option<Response>)> {
+    async fn survey(&self, peers: &Peers) -> Vec<(PeerId, Vec<Finality>)> {
         let ask = |peer| async move {
             let request = Request::Snapshot(SnapshotRequest::Offers);
-            (peer, peers.ask(peer, request, limits::OFFERS_TIMEOUT).await)
+            match peers.ask(peer, request, limits::OFFERS_TIMEOUT).await {
+                Some(Response::Offers(offers)) => (peer, offers),
+                _ => (peer, Vec::new()),
+            }
         };
         let mut unheard: FuturesUnordered<_> = peers.shuffled().into_iter().map(ask).collect();
         let mut answers = Vec::new();
@@ -158,11 +174,7 @@ impl Restorer {
         self.host.compute(Priority::Background, check).await
     }
 
-    /// Returns once every chunk is in, or every holder has failed too often.
-    ///
-    /// Each holder starts with a few credits, each good for one request. A valid chunk returns its
-    /// credit to the front of the queue, so most requests go to honest and fast peers. Missing chunks
-    /// are asked for in rotation, even if already requested, so a stalling peer cannot delay the end.
+    /// Returns once every chunk is in, or there is one that no holder supplies.
     async fn download(
         &self,
         peers: &Peers,
@@ -172,53 +184,31 @@ impl Restorer {
     ) {
         let Download { height, restore, chunks } = download;
         let (height, restore, total) = (*height, &*restore, restore.chunks());
-        let mut missing: VecDeque<u32> = (0..total).filter(|n| !chunks.contains_key(n)).collect();
-        // In the order in which they made their offers, liars could be first and take every request.
-        let mut order = peers.shuffled();
-        order.retain(|peer| holders.contains(peer));
-        let mut credits = VecDeque::from(order.repeat(limits::CHUNKS_A_PEER));
-        let mut asked = FuturesUnordered::new();
+        let missing = Vec::from_iter((0..total).filter(|number| !chunks.contains_key(number)));
+        let fetch = |number| async move {
+            let (purpose, rank, bytes) =
+                (Purpose::Snapshot, u64::from(number), limits::CHUNK_BYTES);
+            let piece = Piece { purpose, rank, bytes, holders: holders.to_vec() };
+            let accept = async |response| {
+                let Response::Chunk(bytes) = response else { return None };
+                let chunk = self.check(restore, number, bytes).await;
+                if chunk.is_none() {
+                    tracing::warn!(%height, number, "a peer sent a false chunk of a snapshot");
+                }
+                chunk
+            };
+            let request = Request::Snapshot(SnapshotRequest::Chunk { height, number });
+            Some((number, peers.download(piece, request, accept).await?))
+        };
         let report =
             |done| report(format!("fetching the snapshot of block {height}: {done} of {total}"));
         report(chunks.len());
-        while !missing.is_empty() {
-            while asked.len() < limits::CHUNKS_IN_FLIGHT
-                && let Some(peer) = credits.pop_front()
-            {
-                let number = missing[0];
-                missing.rotate_left(1);
-                asked.push(async move {
-                    (peer, number, self.chunk_from(peers, peer, restore, height, number).await)
-                });
-            }
-            let Some((peer, number, chunk)) = asked.next().await else { return };
-            let Some(chunk) = chunk else { continue };
-            credits.push_front(peer);
-            if chunks.insert(number, chunk).is_none() {
-                missing.retain(|&other| other != number);
-                report(chunks.len());
-            }
+        let mut fetched =
+            stream::iter(missing).map(fetch).buffer_unordered(limits::CHUNKS_WANTED_MAX);
+        while let Some(Some((number, chunk))) = fetched.next().await {
+            chunks.insert(number, chunk);
+            report(chunks.len());
         }
-    }
-
-    async fn chunk_from(
-        &self,
-        peers: &Peers,
-        peer: PeerId,
-        restore: &Arc<Restore>,
-        height: Height,
-        number: u32,
-    ) -> Option<Chunk> {
-        let request = Request::Snapshot(SnapshotRequest::Chunk { height, number });
-        let Response::Chunk(bytes) = peers.ask(peer, request, limits::FETCH_TIMEOUT).await? else {
-            return None;
-        };
-        let chunk = self.check(restore, number, bytes).await;
-        if chunk.is_none() {
-            // Its disk may be damaged, so this is no proof of lying.
-            tracing::warn!(%peer, %height, number, "a peer sent a false chunk of a snapshot");
-        }
-        chunk
     }
 
     fn begin(&self, finality: &Finality) -> Arc<Restore> {
