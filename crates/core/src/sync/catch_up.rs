@@ -1,15 +1,24 @@
 //! How a node that is behind gets to the top: by replaying blocks, or from a peer's snapshot.
 
+use std::time::Duration;
+
 use tollway_protocol::{Header, Height, StateSummary};
 
 /// Further behind than this, a node looks for a snapshot however small the blocks are.
 const REPLAY_BLOCKS_MAX: u64 = 2048;
+
+/// What a snapshot is taken to cost: a time for finding one, and a speed for fetching and checking its accounts.
+/// Blocks are replayed meanwhile, so on a slower link a wrong guess costs only a share of the link.
+const SNAPSHOT_DELAY: Duration = Duration::from_secs(1);
+const SNAPSHOT_ACCOUNTS_A_SECOND: f64 = 6e6;
 
 /// An idle chain doubles the interval between snapshots this many times.
 const SNAPSHOT_DOUBLINGS_MAX: u32 = 5;
 
 pub struct CatchUp {
     snapshot_interval: u64,
+    /// How long this node takes to execute a transfer, on all its cores together.
+    transfer_time: Duration,
     /// From a fetched snapshot until the top is reached. What remains is replayed, since chasing
     /// newer snapshots might never end.
     pub has_just_fetched: bool,
@@ -18,15 +27,17 @@ pub struct CatchUp {
 }
 
 impl CatchUp {
-    pub fn new(snapshot_interval: u64) -> Self {
-        Self { snapshot_interval, has_just_fetched: false, diverged_at: None }
+    pub fn new(snapshot_interval: u64, transfer_time: Duration) -> Self {
+        Self { snapshot_interval, transfer_time, has_just_fetched: false, diverged_at: None }
     }
 
     /// The height that a peer's snapshot must be above, if one would be quicker than replaying from
     /// `from` to `top`. Those blocks are known to hold at least `transfers`.
     pub fn wants_snapshot(&self, from: Height, top: &Header, transfers: u64) -> Option<Height> {
         let blocks = top.height.above(from);
-        let is_far = blocks > REPLAY_BLOCKS_MAX || transfers > 2 * snapshot_cost(&top.carried);
+        let is_far = blocks > REPLAY_BLOCKS_MAX
+            || transfers > 2 * snapshot_cost(&top.carried)
+            || self.transfer_time.mul_f64(transfers as f64) > snapshot_time(&top.carried);
         let may_exist = blocks > self.snapshot_interval && !self.has_just_fetched;
         (is_far && may_exist).then(|| from.plus(self.snapshot_interval / 2))
     }
@@ -51,6 +62,10 @@ fn snapshot_cost(state: &StateSummary) -> u64 {
     u64::from(state.accounts) / 16
 }
 
+fn snapshot_time(state: &StateSummary) -> Duration {
+    SNAPSHOT_DELAY + Duration::from_secs_f64(f64::from(state.accounts) / SNAPSHOT_ACCOUNTS_A_SECOND)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -68,7 +83,7 @@ mod tests {
 
     #[test]
     fn a_snapshot_is_wanted_only_if_it_can_exist_and_saves_work_and_never_twice_in_a_row() {
-        let mut catch_up = CatchUp::new(100);
+        let mut catch_up = CatchUp::new(100, Duration::ZERO);
         let wanted =
             |it: &CatchUp, top, transfers| it.wants_snapshot(Height(10), &header(top), transfers);
         for (top, transfers, is_wanted) in [
@@ -89,11 +104,12 @@ mod tests {
     /// With a burn of 400 us these blocks take a core 72 s, while new ones leave it almost no time to gain:
     /// `journal/bug-slow-return-under-full-blocks.md`.
     #[test]
-    #[should_panic(expected = "minutes of replay are worth a snapshot")]
-    fn known_bug_a_node_that_is_200_full_blocks_of_a_heavy_burn_behind_looks_for_a_snapshot() {
+    fn a_node_that_is_200_full_blocks_of_a_heavy_burn_behind_looks_for_a_snapshot() {
         let mut top = header(210);
         top.carried.accounts = 1_500_000;
-        let wanted = CatchUp::new(100).wants_snapshot(Height(10), &top, 200 * 900);
+        let catch_up = CatchUp::new(100, Duration::from_micros(400));
+        assert_eq!(catch_up.wants_snapshot(Height(10), &top, 200 * 10), None);
+        let wanted = catch_up.wants_snapshot(Height(10), &top, 200 * 900);
         assert!(wanted.is_some(), "minutes of replay are worth a snapshot");
     }
 

@@ -40,6 +40,16 @@ pub const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 /// Snapshots on disk. The older one stays for peers that are fetching it, and in case of damage.
 pub const SNAPSHOTS_KEPT: usize = 2;
 
+/// States that are served from memory: the newest, and older ones that a peer has used within this time.
+pub const RECENT_STATES_MAX: usize = 3;
+pub const RECENT_STATE_HOLD: Duration = Duration::from_secs(10);
+
+/// A state is offered from memory this many times in each interval between snapshots.
+pub const RECENT_STATES_AN_INTERVAL: u64 = 4;
+
+/// The states in one peer's offer.
+pub const OFFERS_MAX: usize = SNAPSHOTS_KEPT + RECENT_STATES_MAX;
+
 /// The pause after each chunk of a snapshot is written, on top of as long again as the write took.
 pub const SNAPSHOT_REST: Duration = Duration::from_millis(15);
 

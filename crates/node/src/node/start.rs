@@ -184,12 +184,13 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     let source = BlockSource { host: host.clone(), spec, peers, store, fetcher, chain, conflicts };
 
     let interval = setup.snapshot_interval.max(1);
+    let burn = Duration::from_micros(node.epoch().rules().burn_us);
     let syncer = Syncer {
         source: source.clone(),
         snapshots: snapshots.clone(),
         finalized: finalized.clone(),
         committer: Committer::new(source.clone(), live_ids, node.standing.disk_waits.clone()),
-        catch_up: CatchUp::new(interval),
+        catch_up: CatchUp::new(interval, burn / host.parallelism().max(1) as u32),
         genesis_keys: setup.genesis_keys,
         genesis_balances: setup.genesis_balances,
         is_behind: node.is_behind.clone(),

@@ -87,7 +87,7 @@ impl Request {
             | Self::Ancestors { .. }
             | Self::Snapshot(SnapshotRequest::Chunk { .. }) => limits::MESSAGE_BYTES_MAX,
             // Any proof that a node gives fits in a client's frame.
-            Self::Snapshot(SnapshotRequest::Offers) => limits::SNAPSHOTS_KEPT * FRAME_BYTES_MAX,
+            Self::Snapshot(SnapshotRequest::Offers) => limits::OFFERS_MAX * FRAME_BYTES_MAX,
             Self::Compare(_) => FRAME_BYTES_MAX,
             Self::Debut(_) => (VALIDATORS_MAX + 1) * size_of::<Debut>(),
             Self::VoteReport
@@ -112,7 +112,7 @@ pub enum Response {
     Headers(Vec<(Header, Option<Finalization>)>),
     VoteReport(VoteReport),
     Progress(Progress),
-    /// For each snapshot that the peer has, oldest first, the block that carries its state.
+    /// For each state that the peer serves, the block that carries it: those on disk, and then those in memory.
     Offers(Vec<Finality>),
     Chunk(Bytes),
     /// The highest block that the peer can prove, at or below the height in question.

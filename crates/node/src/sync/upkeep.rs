@@ -40,6 +40,10 @@ impl Upkeep {
         while let Some(update) = updates.recv().await {
             let Some(settled) = update.settled else { continue };
             transfers += u64::from(settled.transfers);
+            if settled.state.height().0 % interval.div_ceil(limits::RECENT_STATES_AN_INTERVAL) == 0
+            {
+                self.snapshots.remember(settled.state.clone(), settled.carrier.clone());
+            }
             if settled.state.height().0 % interval != 0 {
                 continue;
             }

@@ -7,6 +7,7 @@ mod fetch;
 mod file;
 #[cfg(test)]
 mod fuzz;
+mod recent;
 mod restorer;
 #[cfg(test)]
 mod tests;
@@ -16,6 +17,7 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tollway_ledger::{Damaged, GenesisKeys, State};
 use tollway_protocol::{ChainSpec, Finality, Height};
@@ -23,6 +25,7 @@ use tollway_protocol::{ChainSpec, Finality, Height};
 pub use self::fetch::Fetch;
 use self::{
     file::{Snapshot, Writer},
+    recent::Recent,
     restorer::Restorer,
 };
 use crate::{
@@ -41,6 +44,7 @@ pub struct Snapshots {
     /// Those that could not be read or failed a check. One may be the only copy of the balances, and
     /// readable later, so its file stays until a later state is saved.
     passed_over: Arc<Mutex<BTreeSet<Height>>>,
+    recent: Arc<Mutex<Recent>>,
     /// Held while a snapshot is written, so that the disk sees one at a time.
     writing: Arc<tokio::sync::Mutex<()>>,
 }
@@ -73,8 +77,9 @@ impl Snapshots {
         genesis_keys: GenesisKeys,
     ) -> Self {
         let restorer = Restorer { host: host.clone(), spec: spec.clone(), genesis_keys };
-        let (kept, passed_over, writing) = Default::default();
-        let snapshots = Self { host, restorer, disk: disk.into(), kept, passed_over, writing };
+        let (kept, passed_over, recent, writing) = Default::default();
+        let snapshots =
+            Self { host, restorer, disk: disk.into(), kept, passed_over, recent, writing };
         let Self { disk, kept, .. } = &snapshots;
         for height in snapshots.or_stop("list the snapshots", file::heights(&**disk)).await {
             match Snapshot::open(&**disk, height).await {
@@ -83,7 +88,11 @@ impl Snapshots {
                 }
                 // It looks unfinished, and if it is damaged instead, an older one makes up for it.
                 Ok(None) if !snapshots.heights().is_empty() => snapshots.discard(height).await,
-                Ok(_) | Err(_) => snapshots.pass_over(height),
+                Ok(None) => {
+                    tracing::info!(%height, "a snapshot has no manifest, as after a stop while it was being saved: doing without it");
+                    snapshots.passed_over.lock().insert(height);
+                }
+                Ok(Some(_)) | Err(_) => snapshots.pass_over(height),
             }
         }
         snapshots
@@ -147,6 +156,14 @@ impl Snapshots {
         Ok(())
     }
 
+    /// Offers a settled state to peers from memory, for a while. `carrier` is of the block that carries it.
+    pub fn remember(&self, state: State, carrier: Finality) {
+        let (host, old) =
+            (self.host.clone(), self.recent.lock().insert(state, carrier, self.host.clock()));
+        let free = async move { host.compute(Priority::Background, || drop(old)).await };
+        self.host.spawn("free", free);
+    }
+
     /// The newest saved state that is sound. Newer ones are passed over.
     pub async fn load(&self) -> Option<(State, Finality)> {
         loop {
@@ -172,16 +189,24 @@ impl Snapshots {
     pub async fn serve(&self, request: SnapshotRequest) -> Response {
         match request {
             SnapshotRequest::Offers => {
-                let kept = self.kept.lock();
-                Response::Offers(kept.values().map(|kept| kept.finality().clone()).collect())
+                let saved = self.finalities();
+                let saved = saved[saved.len().saturating_sub(limits::SNAPSHOTS_KEPT)..].to_vec();
+                Response::Offers([saved, self.recent.lock().offer(self.host.clock())].concat())
             }
             SnapshotRequest::Chunk { height, number } => {
-                let Some(snapshot) = self.kept.lock().get(&height).cloned() else {
-                    return Response::Nothing;
-                };
-                snapshot.chunk(number).await.map_or(Response::Nothing, Response::Chunk)
+                self.chunk(height, number).await.map_or(Response::Nothing, Response::Chunk)
             }
         }
+    }
+
+    async fn chunk(&self, height: Height, number: u32) -> Option<Bytes> {
+        let saved = self.kept.lock().get(&height).cloned();
+        if let Some(saved) = saved {
+            return saved.chunk(number).await;
+        }
+        let state = self.recent.lock().get(height, self.host.clock());
+        let state = state.filter(|state| number < state.chunks())?;
+        self.host.compute(Priority::Intake, move || state.chunk(number).ok()).await
     }
 
     async fn discard(&self, height: Height) {

@@ -65,9 +65,12 @@ impl Restorer {
         let began = self.host.clock();
         // Those that have had a turn lately, the latest first.
         let mut unfinished: Vec<Download> = Vec::new();
+        let mut offers_a_peer = limits::OFFERS_MAX;
         loop {
             let mut has_gained = false;
-            for Offer { finality, holders } in self.offers(peers, above, &unfinished).await {
+            for Offer { finality, holders } in
+                self.offers(peers, above, offers_a_peer, &unfinished).await
+            {
                 let height = finality.header.carried.height;
                 let resumed = unfinished.extract_if(.., |it| it.height == height).next();
                 let mut download = resumed.unwrap_or_else(|| Download {
@@ -92,6 +95,8 @@ impl Restorer {
                 unfinished.truncate(limits::OFFERS_TRIED);
                 has_gained |= is_served;
                 if is_served && self.has_honest(peers, &holders) {
+                    // They dropped it too soon for this link. Those on disk, which are offered first, last longer.
+                    offers_a_peer = limits::SNAPSHOTS_KEPT;
                     break;
                 }
             }
@@ -118,11 +123,17 @@ impl Restorer {
     /// Best first. Anyone can prove any committed state without having it, so the newest is best
     /// only among those that an honest validator is sure to hold. One of those that is begun is better
     /// still, or a slow link would never finish any.
-    async fn offers(&self, peers: &Peers, above: Height, begun: &[Download]) -> Vec<Offer> {
+    async fn offers(
+        &self,
+        peers: &Peers,
+        above: Height,
+        offers_a_peer: usize,
+        begun: &[Download],
+    ) -> Vec<Offer> {
         let mut offers: BTreeMap<Hash, Offer> = BTreeMap::new();
         for (peer, finalities) in self.survey(peers).await {
-            let newest = finalities.into_iter().rev().take(limits::SNAPSHOTS_KEPT);
-            for finality in newest.filter(|finality| finality.header.carried.height > above) {
+            let first = finalities.into_iter().take(offers_a_peer);
+            for finality in first.filter(|finality| finality.header.carried.height > above) {
                 let hash = finality.header.hash();
                 if let Some(offer) = offers.get_mut(&hash) {
                     offer.holders.push(peer);

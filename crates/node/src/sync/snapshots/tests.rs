@@ -275,3 +275,62 @@ fn the_only_snapshot_is_not_removed_for_a_damaged_manifest() {
         assert_eq!(bed.context().scan("snapshots").await.unwrap().len(), 1);
     });
 }
+
+#[test]
+fn a_state_in_memory_is_preferred_to_an_older_one_on_disk_and_stays_only_while_it_is_used() {
+    Testbed::run(4, 3, async |bed| {
+        let snapshots = bed.save(&[10]).await;
+        let peers = bed.serving(&snapshots, |_, response| Some(response));
+        let remember = |height| {
+            let (state, carrier) = bed.settled(height);
+            snapshots.remember(state, carrier);
+        };
+        let serves = async |height, number| {
+            let request = SnapshotRequest::Chunk { height: Height(height), number };
+            matches!(snapshots.serve(request).await, Response::Chunk(_))
+        };
+        remember(12);
+        remember(14);
+        assert_eq!(bed.fetch(&peers, 0).await, Some(14));
+        remember(16);
+        assert_eq!(
+            [serves(12, 0).await, serves(14, 0).await, serves(14, 5).await],
+            [false, true, false]
+        );
+        bed.host.sleep(limits::RECENT_STATE_HOLD).await;
+        remember(18);
+        assert!(!serves(14, 0).await);
+        for height in 19..30 {
+            assert!(serves(height - 1, 0).await);
+            remember(height);
+        }
+        let Response::Offers(offers) = snapshots.serve(SnapshotRequest::Offers).await else {
+            panic!()
+        };
+        assert_eq!(offers.len(), 1 + limits::RECENT_STATES_MAX);
+    });
+}
+
+/// Each state in memory is gone after three chunks.
+#[test]
+fn a_link_that_is_too_slow_for_any_state_in_memory_gets_the_one_on_disk() {
+    Testbed::run(4, 3, async |bed| {
+        let (snapshots, served) = (bed.save(&[5, 10]).await, Arc::new(AtomicU32::new(0)));
+        let states = Vec::from_iter((11..20).map(|height| bed.settled(height)));
+        let peers = bed.peers(move |_, request| {
+            let (state, carrier) = states[served.load(Relaxed) as usize / 3].clone();
+            let (snapshots, served) = (snapshots.clone(), served.clone());
+            *snapshots.recent.lock() = Recent::default();
+            snapshots.remember(state, carrier);
+            async move {
+                let Request::Snapshot(request) = request else { return None };
+                let response = snapshots.serve(request).await;
+                if let Response::Chunk(_) = response {
+                    served.fetch_add(1, Relaxed);
+                }
+                Some(response)
+            }
+        });
+        assert_eq!(bed.fetch(&peers, 0).await, Some(10));
+    });
+}
