@@ -45,6 +45,8 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [fresh-reads.md](fresh-reads.md) | Refusing stale reads without trusting a clock |
 | [lease.md](lease.md) | Refusing submissions while behind or cut off, and not while leaders stall |
 | [snapshots.md](snapshots.md) | Which state to save, and whose to fetch |
+| [one-fetcher.md](one-fetcher.md) | One window for all downloads, telling a full link from a slow peer, and keeping live batches |
+| [fresh-states.md](fresh-states.md) | Serving settled states from memory, and choosing a snapshot by time |
 
 | Clients | |
 |---|---|

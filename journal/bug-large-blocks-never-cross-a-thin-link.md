@@ -2,7 +2,7 @@
 
 Found by an independent tester. It breaks D1, D2 and R2. No wrong answer was seen. The link was far below the 1 Gbit/s that the default rules assume for validators, but no document gives a least speed for a follower.
 
-**Open.**
+**Fixed** by [one fetcher](one-fetcher.md). The rest of this page is of the code before it.
 
 **How it shows.** A follower is down during one burst of 60,000 payments a second for 4 s, which is 27 MB. At 10 Mbit/s it then downloaded over 200 MB, skipped the burst by a snapshot, and after 200 s still had the gap
 and was not ready (2 runs of 2). At 20 Mbit/s it was back after 100 s. The same payments in small blocks took 65 s at 10 Mbit/s.
@@ -14,4 +14,4 @@ fails its block and drops the batches that did come, and the retry queues behind
 But f late liars and one honest validator that had been paused could then lengthen every fetch, a voter's too. A second tester found the worst wait 1.6 to 4.3 s longer, in three noisy pairs of three.
 Leaving out the voter's fetch, and counting only answers that carry batches, may cure that.
 
-**Test.** `known_bug_large_blocks_are_fetched_over_a_thin_link` shows the answers that are given up. It does not cover the dropped batches.
+**Test.** `large_blocks_are_fetched_over_a_thin_link` shows the answers that are given up. It does not cover the dropped batches.

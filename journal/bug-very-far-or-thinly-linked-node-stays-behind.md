@@ -2,7 +2,7 @@
 
 Found by an independent tester, with [the part that is fixed](bug-far-node-never-returns.md). It breaks R2 and O5. No wrong answer was seen, but the node counts among the f meanwhile.
 
-**Open.**
+**Fixed** by [one fetcher](one-fetcher.md). The rest of this page is of the code before it.
 
 **How it shows.** The node keeps level until it is restarted.
 
@@ -18,5 +18,5 @@ which keeps the queue long. Far away, a recovering node fetches four blocks in t
 **Tried.** Waiting 800 ms for recent blocks too brought a simulated node back on a link of 600 kbit/s, where it sometimes returns anyway, but not on one of 450 kbit/s. It was not kept: the short delays are what bounds the time that each
 stalling liar costs. A fix has to tell a full link from a slow peer, and [one that did](bug-large-blocks-never-cross-a-thin-link.md) helped liars too. Fetching more blocks at once for a far node was not tried, and would fill a thin link further.
 
-**Tests.** `known_bug_a_validator_on_a_thin_link_returns_after_a_restart_while_payments_go_on`, `known_bug_a_validator_800_ms_away_returns_after_a_restart_while_payments_go_on`
-and `known_bug_with_short_blocks_a_validator_80_ms_away_returns_after_a_restart`.
+**Tests.** `a_validator_on_a_thin_link_returns_after_a_restart_while_payments_go_on`, `a_validator_800_ms_away_returns_after_a_restart_while_payments_go_on`
+and `with_short_blocks_a_validator_80_ms_away_returns_after_a_restart`.

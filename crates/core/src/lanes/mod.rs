@@ -298,8 +298,9 @@ impl Lanes {
             }
             Event::Frame(from, frame) if self.is_current => self.on_frame(from, frame, now),
             Event::Frame(from, Frame { batch: Some(batch), .. }) => {
-                if let Some(lane) = self.lanes.get_mut(from.index()) {
-                    lane.log.keep_while_recovering(Slot::new(batch, from, now, Stage::Unchecked));
+                if let Some(lane) = self.roster.index_of(from) {
+                    let slot = Slot::new(batch, from, now, Stage::Unchecked);
+                    self.lanes[lane.index()].log.keep_while_recovering(slot);
                 }
             }
             Event::Repair(from, message) => self.on_repair(from, message, now),

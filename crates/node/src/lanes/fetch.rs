@@ -1,6 +1,6 @@
 //! Puts a notarized block together from whatever has it: the lanes, the store, or peers.
 
-use std::{collections::VecDeque, iter::Peekable, sync::Arc, time::Duration};
+use std::{collections::VecDeque, future::ready, iter::Peekable, sync::Arc, time::Duration};
 
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -14,6 +14,7 @@ use super::{Lanes, Shared};
 use crate::{
     Priority, Watch, limits,
     p2p::{Request, Response, Urgency},
+    watch::or_never,
 };
 
 #[derive(Clone)]
@@ -72,9 +73,16 @@ impl Fetcher {
         });
     }
 
-    /// The header of a block that was prefetched, and its finalization.
-    pub async fn prefetched_header(&self, hash: Hash) -> Option<(Header, Option<Finalization>)> {
-        let (compact, finalization) = self.until_prefetched(hash).await?;
+    /// The header of a block that was prefetched, and its finalization. Nothing urgent waits for one.
+    pub async fn prefetched_header(
+        &self,
+        hash: Hash,
+        urgency: Urgency,
+    ) -> Option<(Header, Option<Finalization>)> {
+        let (compact, finalization) = match urgency {
+            Urgency::Recent => self.until_prefetched(hash).now_or_never()??,
+            Urgency::CatchUp | Urgency::History => self.until_prefetched(hash).await?,
+        };
         Some((compact.header, Some(finalization)))
     }
 
@@ -105,15 +113,17 @@ impl Fetcher {
         header: Option<&Header>,
         urgency: Urgency,
     ) -> Option<CompactBlock> {
-        let prefetched = self.until_prefetched(hash);
-        let prefetched = match urgency {
-            Urgency::Recent => prefetched.now_or_never().flatten(),
-            Urgency::CatchUp | Urgency::History => prefetched.await,
-        };
-        match prefetched {
-            Some((compact, _)) => Some(compact),
-            None => self.fetch_compact(hash, header, urgency).await,
+        let fetch = self.fetch_compact(hash, header, urgency);
+        let prefetched = self.until_prefetched(hash).map(|it| it.map(|(compact, _)| compact));
+        if urgency != Urgency::Recent {
+            return match prefetched.await {
+                Some(compact) => Some(compact),
+                None => fetch.await,
+            };
         }
+        // A prefetch may be waiting for a liar, so it only joins the race.
+        let prefetched = async { or_never(prefetched.await.map(ready)).await };
+        select! { compact = prefetched => Some(compact), compact = fetch => compact }
     }
 
     async fn fetch_compact(

@@ -78,6 +78,9 @@ pub const CHUNKS_IN_FLIGHT: usize = 16;
 /// Chunks that are wanted from peers or being checked at once. They fill the widest window.
 pub const CHUNKS_WANTED_MAX: usize = WINDOW_BYTES_MAX / CHUNK_BYTES;
 
+/// An offer's turn ends once all its holders have failed to supply so many chunks.
+pub const CHUNK_FAILURES_MAX: usize = 3;
+
 /// Blocks are kept this much longer than a transfer lives, for peers that are catching up.
 pub const RETENTION_SLACK: Duration = Duration::from_secs(20);
 

@@ -115,9 +115,8 @@ impl BlockSource {
         if let Some(parent) = stored.filter(|(header, _)| header.hash() == child.parent) {
             return Ok(vec![parent]);
         }
-        if self.urgency_below(child.height) == Urgency::CatchUp
-            && let Some(parent) = self.fetcher.prefetched_header(child.parent).await
-        {
+        let urgency = self.urgency_below(child.height);
+        if let Some(parent) = self.fetcher.prefetched_header(child.parent, urgency).await {
             return Ok(vec![parent]);
         }
         if let Some(parent) = self.fetcher.own_compact(child.parent).await {
@@ -126,7 +125,7 @@ impl BlockSource {
         if let Some(committed) = self.fetch_headers(height, Anchor::Hash(child.parent)).await {
             return Ok(committed);
         }
-        let parent = self.fetcher.compact(child.parent, self.urgency_below(child.height)).await;
+        let parent = self.fetcher.compact(child.parent, urgency).await;
         Ok(vec![(parent.ok_or(Missing)?.header, None)])
     }
 

@@ -124,7 +124,7 @@ fn a_node_that_is_catching_up_keeps_what_gateways_send_and_asks_for_none_of_it_a
     let copy = |network: &Network| network.peers[1].machine.copies(block.compact()).remove(0);
     assert!(copy(&network).unwrap().open(tollway_protocol::Hash::ZERO).is_none());
     assert_eq!(copy(&network).unwrap().open(digest).unwrap().bytes(), block.batches()[0].bytes());
-    network.show(1, 1);
+    network.show_all();
     network.run(200);
     assert!(copy(&network).is_none(), "what is committed is freed");
     assert_eq!((network.held(1, 2), network.asked_by(1)), (2, Vec::new()));

@@ -185,7 +185,7 @@ impl Restorer {
         self.host.compute(Priority::Background, check).await
     }
 
-    /// Returns once every chunk is in, or there is one that no holder supplies.
+    /// Returns once every chunk is in, or no holder has supplied several.
     async fn download(
         &self,
         peers: &Peers,
@@ -216,8 +216,14 @@ impl Restorer {
         report(chunks.len());
         let mut fetched =
             stream::iter(missing).map(fetch).buffer_unordered(limits::CHUNKS_WANTED_MAX);
-        while let Some(Some((number, chunk))) = fetched.next().await {
-            chunks.insert(number, chunk);
+        let mut failures = 0;
+        while failures < limits::CHUNK_FAILURES_MAX
+            && let Some(outcome) = fetched.next().await
+        {
+            match outcome {
+                Some((number, chunk)) => drop(chunks.insert(number, chunk)),
+                None => failures += 1,
+            }
             report(chunks.len());
         }
     }

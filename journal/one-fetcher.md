@@ -1,0 +1,56 @@
+# One fetcher
+
+**Problem.** Blocks, gaps and snapshots each had their own scheduler, and each went by timers. A node [far away or on a thin link](bug-very-far-or-thinly-linked-node-stays-behind.md) never got level, and
+[large blocks never crossed 10 Mbit/s](bug-large-blocks-never-cross-a-thin-link.md). There were three causes.
+
+- A timer cannot tell a full link from a slow peer. On a full link every request was sent again, which filled it further.
+- Catching up stopped for each round trip: the top, then the headers, then two for every four blocks.
+- A node that was catching up dropped the batches that gateways sent it, and fetched them later.
+
+**Chosen.** `core/sync/fetch` schedules pieces whose contents it never sees, so a piece can as well be a row of a coded share. It borrows three ideas from TCP.
+
+| Idea | Here | What a liar can do with it |
+|---|---|---|
+| A window of speed times round trip | The speed is what all peers delivered during one request. The round trip is the median of those that lately answered | Nothing while others answer. Its bytes do cross the link, so it cannot raise the speed |
+| Loss is shown by later answers, not by a timer | A request is late once a later one was answered, and it has taken twice as long | Hold one request for twice the usual time, and then be chosen 32 times less often |
+| A probe when all is silent | One more request, for a new piece if there is one, at intervals that double | Cost a lone request twice the usual time and 60 ms |
+
+Each block that is finalized meanwhile has its compact form prefetched, and the lanes keep what gateways send. A vote's own fetch keeps its fixed 80 ms, because an earlier attempt to adapt that helped liars.
+
+## Measured
+
+**The model** in `core/sync/fetch/tests.rs` has links of 10, 100 and 1,000 Mbit/s, with round trips of 2, 100 and 1,000 ms. Each is shared in order and by peer, among 3 peers and among 99, or 12 with liars.
+It counts what reaches a reader that takes the pieces in order, from second 20 to 60.
+
+| Peers | Part of the link used: worst; median | Worst part wasted |
+|---|---|---|
+| Honest | 0.93; 1.00 | 0.01 |
+| Honest, pieces of 512 KiB | 0.84; 1.00 | 0.01 |
+| A third silent | 0.72; 1.00 | 0.01 |
+| A third refusing | 0.89; 1.00 | 0.01 |
+| A third false | 0.67; 0.96 | 0.33 |
+| A third five times slower | 0.76; 0.97 | 0.06 |
+| A third next door, stalling every other second | 0.91; 1.00 | 0.01 |
+
+Three peers cannot fill 1 Gbit/s over a second with pieces of 512 KiB, since each takes only 56 requests. The model leaves that case out. It has no loss, no TCP slow start and none of the peers' quotas.
+
+**Real processes.** A follower behind 10 Mbit/s missed 238,000 transfers, which are 27 MB and need 23 s of that link. It had them all after 24.4 s, and received 27.2 MB (one run).
+0.1.0 had received over 200 MB after 200 s, and still had the gap.
+
+## What failed, and wrong guesses
+
+- **No pacing.** With 99 peers sharing the link equally, the requests of one window were all answered at the same moment, and the link then idled for a round trip: 0.64 to 0.81 was used. Sending at twice the measured speed gave 0.84 and more.
+- **One fixed penalty for a failure.** With long queues at the honest peers, a silent liar with none still looked cheap, and 0.61 was used. The penalty now doubles with each failure.
+- **Prefetching only for nodes that are not current.** The test at 800 ms passed, and failed after an unrelated change of schedule. The node had become current, and then went round for good: two round trips for three blocks,
+  always just too late to derive the next. A prefetched block now also serves a current node, and 8 seeds of 8 return.
+- **Ending a snapshot's turn at the first chunk that nobody supplies** let one refusal by a lone holder end the whole fetch. It takes three.
+- The model's first bounds on the slowest single answer were guesses, and were missed by up to 60 ms. They are now a second more than five round trips, and 2 s after a change of speed.
+
+**Not tried.** A window for each peer, which needs no shared estimate. But one piece for each of 99 peers is 50 MB, or 40 s of a thin link.
+
+## Left
+
+- Headers come one request after another, 128 at a time, since each is proved by its child.
+- If no peer supplies one piece of a block, that block's other pieces are dropped. Whole blocks are kept.
+- `upkeep.rs` still has its own rounds of offers, and its pace of 40 MB a second.
+- A wiped validator still votes only once it has every old block. Its `voting` is what tells an operator that the next disk may go, so voting sooner needs another signal first.
