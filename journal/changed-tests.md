@@ -368,3 +368,4 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | The lie `lure`, in `a_validator_lured_into_a_slow_snapshot…` | Refuses two chunks, and then serves slowly | Serves slowly from the first | The refusals used up a peer's credits, which are gone. The victim now has two slow chunks on their way, not one | Pending |
 | `with_k_0_a_node_whose_disk_stalls_before_it_publishes_a_block_admits_nothing` | Slows the disk at once | First waits until no commit is unpublished | A new schedule began the scene during a quick sync. The block was then published in time, and the fare rightly admitted | Pending |
 | The planted bugs `stallers-asked-again`, `ancestors-by-height` and `live-ids-forgotten` | Patched the old fetch and commit | The same faults in the new code. The first also never asks a second peer before the timeout | The code moved. A random choice of peers is no longer the only defence | Pending |
+| `operators_who_share_no_secret_run_a_network_that_certifies_a_payment` and the others in `operating/ceremony.rs` that read a balance, and the new network's balance in `operating/last_resort.rs` | Read it with no token, and with a proof | Read it as the account's owner, on the word of f + 1 validators. A waiting node must still answer that owner 503 | A real network is now private. A new test reads a proved balance there with a credential | Pending |

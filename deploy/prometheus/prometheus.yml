@@ -1,4 +1,5 @@
-# Scrapes the four nodes of `tollway devnet`. List your own nodes' API addresses instead.
+# Scrapes the four nodes of `tollway devnet`, which is public. For a real network list each node's
+# `metrics` address instead, which is 127.0.0.1:9990 unless its node.toml says otherwise.
 global:
   scrape_interval: 10s
   evaluation_interval: 10s

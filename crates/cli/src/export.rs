@@ -19,7 +19,11 @@ use tollway_client::{Error, Node};
 use tollway_node::process::durable::{NewFile, Readers};
 use tollway_protocol::{Code, Height, Payee, SignedTransfer, api::Block};
 
-use crate::{output::progress, setup::create_folder};
+use crate::{
+    credentials::{self, CredentialOption},
+    output::progress,
+    setup::create_folder,
+};
 
 /// Blocks being fetched at once. Each may be tens of megabytes.
 const BLOCKS_IN_FLIGHT: usize = 4;
@@ -48,6 +52,8 @@ pub struct Options {
     /// [default: the last that the node has executed]
     #[arg(long, value_name = "HEIGHT")]
     through: Option<u64>,
+    #[command(flatten)]
+    credential: CredentialOption,
 }
 
 #[derive(Serialize)]
@@ -66,7 +72,8 @@ pub async fn run(options: Options) -> Result<Exported> {
         let path = options.out.join(name);
         ensure!(!path.try_exists()?, "{} exists: give another --out", path.display());
     }
-    let node = Node::trusted(&options.node).await?;
+    let signer = options.credential.signer(None, None)?;
+    let node = Node::trusted(&options.node).await?.with_signer(signer);
     ensure!(!node.status().await?.conflicting_chain, "the node has halted. {LAST_RESORT}");
     let result = export(&node, &options).await;
     let code = result.as_ref().err().and_then(|error| error.downcast_ref::<Error>()?.code());
@@ -85,7 +92,7 @@ pub async fn run(options: Options) -> Result<Exported> {
              below a gap that nobody can fill, set `history.first_height` first"
         );
     }
-    result
+    result.map_err(|error| credentials::advise(error, "--credential"))
 }
 
 async fn export(node: &Node, Options { out, from, through, .. }: &Options) -> Result<Exported> {
@@ -98,8 +105,14 @@ async fn export(node: &Node, Options { out, from, through, .. }: &Options) -> Re
         }
         None => {
             let latest = with_retries(|| node.balances()).await;
-            let latest =
-                latest.with_context(|| format!("the node gives no balances. {LAST_RESORT}"))?;
+            let latest = match latest {
+                Err(error) if error.code().is_some_and(Code::denies_access) => {
+                    return Err(error.into());
+                }
+                latest => {
+                    latest.with_context(|| format!("the node gives no balances. {LAST_RESORT}"))?
+                }
+            };
             let height = latest.0.height;
             ensure!(*from <= height.0 + 1, "the node has only executed up to block {height}");
             (height, Some(latest))

@@ -2,6 +2,7 @@
 
 mod burn;
 mod conviction;
+mod credentials;
 mod csv_file;
 mod demo;
 mod devnet;
@@ -65,6 +66,11 @@ enum Command {
     /// Let a running validator begin a real network's chain from genesis. Do this only once in the
     /// network's life, by hand.
     Begin(ceremony::BeginOptions),
+    /// Issue, show or revoke a credential, which lets its holder read a private network.
+    #[command(subcommand)]
+    Credential(credentials::Command),
+    /// Print a token for `Authorization: Bearer`, or for the dashboard of a private network.
+    Token(credentials::TokenOptions),
     /// Write a node's blocks, transfers and balances as CSV files.
     Export(export::Options),
     /// Write a stopped node's accounts, with their keys and proof, for a new genesis.
@@ -86,6 +92,8 @@ impl Command {
             Self::Join(options) => output.print(&ceremony::join(&options)?),
             Self::Node(options) => process::run(&options, |link, _, _| link, |router, _| router),
             Self::Begin(options) => output.print(&ceremony::begin(&options)?),
+            Self::Credential(command) => credentials::run(command, output),
+            Self::Token(options) => output.print(&credentials::token(options)?),
             Self::Export(options) => output.print(&export::run(options)?),
             Self::ExportState(options) => output.print(&export_state::run(options)?),
             Self::Burn(options) => output.print(&burn::run(&options)?),

@@ -13,7 +13,7 @@ use tollway_protocol::{
 };
 
 use crate::{
-    Error, Intake, Node, Outcome, Outcomes, Policy,
+    Error, Intake, Node, Outcome, Outcomes, Policy, Signer, attested,
     per_runtime::PerRuntime,
     pipeline::{Handle, Timeout},
     reader::Reader,
@@ -47,14 +47,29 @@ impl Client {
         spec: Arc<ChainSpec>,
         addresses: impl IntoIterator<Item = impl AsRef<str>>,
     ) -> Result<Self, Error> {
-        let nodes = Node::list(spec.clone(), addresses)?;
-        Ok(Self {
+        Ok(Self::of_nodes(spec.clone(), Node::list(spec, addresses)?))
+    }
+
+    /// A client that reads a private network as `signer`. It shares this one's connections.
+    pub fn with_signer(&self, signer: impl Into<Option<Signer>>) -> Self {
+        let signer = signer.into();
+        let nodes = self.nodes.iter().map(|node| node.with_signer(signer.clone()));
+        Self::of_nodes(self.spec.clone(), nodes.collect())
+    }
+
+    /// A client that asks only `node`, as that node's signer.
+    pub fn through(&self, node: &Node) -> Self {
+        Self::of_nodes(self.spec.clone(), vec![node.clone()])
+    }
+
+    fn of_nodes(spec: Arc<ChainSpec>, nodes: Vec<Node>) -> Self {
+        Self {
             reader: Reader::new(&spec, &nodes).into(),
             spec,
             nodes: nodes.into(),
             driver: PerRuntime::new().into(),
             latest: PerRuntime::new().into(),
-        })
+        }
     }
 
     pub fn spec(&self) -> &Arc<ChainSpec> {
@@ -104,6 +119,9 @@ impl Client {
     /// It is at most k blocks behind any certificate that was held when the call began. Give a
     /// certificate's height as `min_height` to wait for a balance that takes that transfer in.
     /// It fails with [`Code::UnknownAccount`] only if such a state is proved to lack the account.
+    ///
+    /// A proof holds other accounts' balances. So a [`Signer`] without the scope `ledger` gets none. Its
+    /// balance is one that f + 1 validators have signed, and the client must list at least so many.
     pub async fn balance(
         &self,
         account: AccountId,
@@ -124,6 +142,11 @@ impl Client {
             }
             tokio::time::sleep(self.spec.newest_epoch().rules().block_interval().min(left())).await;
             state = self.latest_block(left()).await.map_err(unproved)?.carried;
+        }
+        if self.nodes[0].signer().is_some_and(|signer| !signer.may_see_proofs()) {
+            let min_height = min_height.unwrap_or_default().max(state.height);
+            let attested = attested::balance(&self.spec, &self.nodes, account, min_height, left());
+            return attested.await.map_err(unproved);
         }
         let query =
             api::AccountQuery { min_height: min_height.max(Some(state.height)), proof: true };
@@ -148,16 +171,15 @@ impl Client {
         Ok(report)
     }
 
-    /// Waits until an ordered transfer is settled, and returns its verified receipt.
+    /// Waits until an ordered transfer is settled, and returns its verified receipt. It needs no signer.
     pub async fn receipt(
         &self,
         signed: &SignedTransfer,
         timeout: Duration,
     ) -> Result<Receipt, Error> {
         let signed = *signed;
-        let Transfer { from, id, expires_at, .. } = signed.transfer;
         let read = |node: Node| async move {
-            let report = node.transfer(from, id, Some(expires_at)).await?;
+            let report = node.shown_transfer(&signed).await?;
             let is_settled =
                 report.status == Stage::Settled && report.transfer == Some(signed.into());
             report.receipt.filter(|_| is_settled).ok_or(Error::TimedOut)

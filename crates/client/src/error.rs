@@ -8,6 +8,12 @@ pub enum Error {
     NoNodes,
     #[error("`{0}` is not an http or https address")]
     Address(String),
+    #[error("the key is not that of the credential's holder")]
+    NotHolder,
+    #[error(
+        "a private balance needs the word of {0} validators, and fewer agreed in time: list more"
+    )]
+    TooFewValidators(usize),
     /// Nothing was sent.
     #[error("the node cannot be reached")]
     Unreachable(#[source] reqwest::Error),

@@ -5,6 +5,7 @@
 //! - [`Node`] makes one attempt at one node, and shows each verified [`Answer`].
 //! - [`submitter`] and [`AnswerChecker`] are the retries and the checks with no I/O, for another
 //!   transport or a simulation.
+//! - On a private network, reads need [`Client::with_signer`]. Payments and their receipts do not.
 //!
 //! # Paying exactly once
 //!
@@ -30,7 +31,9 @@
 //! ```
 
 mod attempt;
+mod attested;
 mod client;
+mod connections;
 mod error;
 mod limits;
 mod node;
@@ -39,6 +42,7 @@ mod per_runtime;
 mod pipeline;
 mod reader;
 mod resolver;
+mod signer;
 pub mod submitter;
 mod timing;
 
@@ -49,3 +53,4 @@ pub use limits::SLACK_INTERVALS;
 pub use node::Node;
 pub use outcome::{Holder, Outcome};
 pub use pipeline::{Delivered, Intake, Outcomes, Policy, Tag};
+pub use signer::Signer;

@@ -116,3 +116,13 @@ pub const PENALTY_ROUNDS: u32 = 256;
 
 /// One stumble spoils every request that is under way. This long after the last, they count as one.
 pub const PENALTY_TIME_MAX: Duration = Duration::from_secs(25);
+
+/// The requests that a proxy is taken to allow on one connection of HTTP/2. It is HAProxy's default,
+/// and the least that RFC 9113 recommends.
+pub const PROXY_STREAMS_MIN: usize = 100;
+
+/// So many times that many requests may be open at one proxy. The rest wait.
+pub const PROXY_CONNECTIONS_MAX: usize = 16;
+
+/// For how long requests to one node carry the same token.
+pub const TOKEN_REUSE: Duration = Duration::from_secs(60);

@@ -8,12 +8,14 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use reqwest::{RequestBuilder, Response, Url, header};
-use serde::de::DeserializeOwned;
+use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tollway_protocol::{
     AccountId, Amount, ChainSpec, Header, Height, Malformed, Nonce, Position, SignedTransfer,
     StateSummary, Timestamp, TransferId,
+    access::SHOWN_TRANSFER_HEADER,
     api::{self, Hex},
     decode, encode,
     limits::TRANSFER_BYTES_MAX,
@@ -21,64 +23,59 @@ use tollway_protocol::{
 };
 
 use crate::{
-    Attempt, Error, attempt::Verifier, limits, per_runtime::PerRuntime, resolver::Resolver,
+    Attempt, Error, Signer,
+    attempt::Verifier,
+    connections::{Pools, Reuse, Route},
+    limits,
 };
 
 /// A connection to one node, with no retries and no failing over. Cheap to clone.
 #[derive(Clone)]
 pub struct Node {
     url: Arc<str>,
-    connections: Arc<Connections>,
+    origin: Arc<str>,
+    has_password: bool,
+    route: Arc<Route>,
+    signer: Option<Arc<Signer>>,
     verifier: Arc<Verifier>,
     /// Set when the node begins to answer a read.
     is_answering: Option<Arc<AtomicBool>>,
     single_use_permits: Arc<Semaphore>,
-    /// While it has one, it posts over a connection that ends with the request.
+    /// While it has one, it asks over a connection that ends with the request.
     single_use: Option<Arc<OwnedSemaphorePermit>>,
 }
 
-/// The pools of connections that a client's nodes share.
-struct Connections {
-    needs_tls: bool,
-    resolver: Resolver,
-    pools: PerRuntime<reqwest::Client>,
-    /// These keep no connection.
-    single_use: PerRuntime<reqwest::Client>,
+/// A `GET` under `/v1`.
+struct Read<'a, Q> {
+    path: &'a str,
+    query: Q,
+    /// For all of the answer.
+    timeout: Duration,
+    header: Option<(&'static str, String)>,
 }
 
-impl Connections {
-    fn new(needs_tls: bool) -> Result<Arc<Self>, Error> {
-        // Certificate roots that cannot be loaded are reported now, and not as a node's failure.
-        http_client(needs_tls).build()?;
-        Ok(Arc::new(Self {
-            needs_tls,
-            resolver: Resolver::default(),
-            pools: PerRuntime::new(),
-            single_use: PerRuntime::new(),
-        }))
+const NO_QUERY: [(); 0] = [];
+
+impl<'a, Q: Serialize> Read<'a, Q> {
+    fn short(path: &'a str, query: Q) -> Self {
+        Self { path, query, timeout: limits::READ_TIMEOUT, header: None }
     }
 
-    fn builder(&self) -> reqwest::ClientBuilder {
-        http_client(self.needs_tls).dns_resolver(self.resolver.clone())
-    }
-
-    fn pool(&self) -> Result<reqwest::Client, Error> {
-        Ok(self.pools.get_or_try(|| self.builder().build())?)
-    }
-
-    fn single_use(&self) -> Result<reqwest::Client, Error> {
-        // The pings end a connection whose peer holds up its closing by not reading.
-        let builder = || self.builder().http2_keep_alive_while_idle(true);
-        Ok(self.single_use.get_or_try(|| builder().pool_max_idle_per_host(0).build())?)
+    /// Its answer can be megabytes long.
+    fn long(path: &'a str, query: Q) -> Self {
+        Self { timeout: limits::DOWNLOAD_TIMEOUT, ..Self::short(path, query) }
     }
 }
 
 impl Node {
-    fn new(url: Arc<str>, connections: Arc<Connections>, verifier: Arc<Verifier>) -> Self {
+    fn new(url: &Url, route: Arc<Route>, verifier: Arc<Verifier>) -> Self {
         let single_use_permits = Arc::new(Semaphore::new(limits::SINGLE_USE_CONNECTIONS_MAX));
         Self {
-            url,
-            connections,
+            url: base(url).into(),
+            origin: url.origin().ascii_serialization().into(),
+            has_password: url.authority().contains('@'),
+            route,
+            signer: None,
             verifier,
             is_answering: None,
             single_use_permits,
@@ -91,31 +88,43 @@ impl Node {
         spec: Arc<ChainSpec>,
         addresses: impl IntoIterator<Item = impl AsRef<str>>,
     ) -> Result<Vec<Self>, Error> {
-        let mut urls: Vec<Arc<str>> = Vec::new();
+        let mut urls: Vec<Url> = Vec::new();
         for address in addresses {
-            let url = base_url(address.as_ref())?;
-            if !urls.contains(&url) {
+            let url = parse_url(address.as_ref())?;
+            if !urls.iter().any(|listed| base(listed) == base(&url)) {
                 urls.push(url);
             }
         }
         if urls.is_empty() {
             return Err(Error::NoNodes);
         }
-        let connections = Connections::new(urls.iter().any(|url| url.starts_with("https")))?;
+        let pools = Pools::new(urls.iter().any(|url| url.scheme() == "https"))?;
         let verifier = Verifier::new(spec);
-        let node = |url| Self::new(url, connections.clone(), verifier.clone());
-        Ok(urls.into_iter().map(node).collect())
+        let node = |url| Self::new(url, Route::new(pools.clone(), url), verifier.clone());
+        Ok(urls.iter().map(node).collect())
     }
 
     /// One node, with the genesis that it gives taken on trust. For an operator's own node.
     pub async fn trusted(address: &str) -> Result<Self, Error> {
-        let url = base_url(address)?;
-        let connections = Connections::new(url.starts_with("https"))?;
-        connections.resolver.prepare(&url).await;
-        let request = connections.pool()?.get(format!("{url}/v1/genesis"));
-        let genesis = parse(send(request.timeout(limits::READ_TIMEOUT)).await?).await?;
+        let url = parse_url(address)?;
+        let pools = Pools::new(url.scheme() == "https")?;
+        pools.resolver.prepare(base(&url)).await;
+        let route = Route::new(pools, &url);
+        let request = |http: &reqwest::Client| {
+            http.get(format!("{}/v1/genesis", base(&url))).timeout(limits::READ_TIMEOUT)
+        };
+        let genesis = parse(accepted(route.send(Reuse::Shared, request).await?).await?).await?;
         let spec = ChainSpec::new(genesis).map_err(|_| Malformed("genesis"))?;
-        Ok(Self::new(url, connections, Verifier::new(spec.into())))
+        Ok(Self::new(&url, route, Verifier::new(spec.into())))
+    }
+
+    /// The same node, to which every request carries a token of `signer`.
+    pub fn with_signer(&self, signer: impl Into<Option<Signer>>) -> Self {
+        Self { signer: signer.into().map(Arc::new), ..self.clone() }
+    }
+
+    pub fn signer(&self) -> Option<&Signer> {
+        self.signer.as_deref()
     }
 
     /// The same node, which sets the flag when it begins to answer a read.
@@ -123,7 +132,7 @@ impl Node {
         Self { is_answering: Some(is_answering), ..self.clone() }
     }
 
-    /// The same node for one look-up, over a new connection unless too many are open. Keep it
+    /// The same node for one request, over a new connection unless too many are open. Keep it
     /// until the answer has ended.
     pub(crate) fn over_new_connection(&self) -> Self {
         let permit = self.single_use_permits.clone().try_acquire_owned();
@@ -136,6 +145,16 @@ impl Node {
 
     pub fn url(&self) -> &str {
         &self.url
+    }
+
+    /// What a token for this node names.
+    pub fn origin(&self) -> &str {
+        &self.origin
+    }
+
+    /// What a request now carries after `Bearer`, if there is a signer. It lasts about five minutes.
+    pub fn token(&self) -> Option<String> {
+        Some(self.signer()?.current_token(self.spec(), &self.origin).to_text())
     }
 
     /// Submits `transfers` as they are, valid or not, and listens for at most about `wait`.
@@ -172,8 +191,8 @@ impl Node {
         number: AccountId,
         query: api::AccountQuery,
     ) -> Result<api::Account, Error> {
-        let request = self.get(&format!("accounts/{number}"))?.query(&query);
-        let mut account: api::Account = self.json(request).await?;
+        let mut account: api::Account =
+            self.json(Read::short(&format!("accounts/{number}"), query)).await?;
         require(account.account == number, "it is about another account")?;
         require(Some(account.height) >= query.min_height, "it is older than was asked for")?;
         require(account.proof.is_some() || !query.proof, "it has no proof")?;
@@ -186,11 +205,25 @@ impl Node {
         Ok(account)
     }
 
+    /// The signature is verified, but one validator may lie. A follower says `not_found`.
+    pub async fn attested_account(
+        &self,
+        number: AccountId,
+        min_height: Height,
+    ) -> Result<api::AttestedAccount, Error> {
+        let path = format!("accounts/{number}/attestation");
+        let query = api::AttestationQuery { min_height: Some(min_height) };
+        let answer: api::AttestedAccount = self.json(Read::short(&path, query)).await?;
+        require(answer.account.account == number, "it is about another account")?;
+        answer.attestation.0.verify(self.spec(), number)?;
+        Ok(answer)
+    }
+
     /// A committed block that is no lower than any certificate that existed when the call began.
     /// All of that is verified.
     pub async fn latest_block(&self) -> Result<Header, Error> {
         let nonce = Nonce::random();
-        let request = self.get("freshness")?.query(&api::FreshnessQuery { nonce });
+        let request = Read::short("freshness", api::FreshnessQuery { nonce });
         let api::Freshness { proof: Hex(mut proof), .. } = self.json(request).await?;
         self.verifier.prepare(&mut proof.finality).await?;
         Ok(proof.verify(self.spec(), nonce)?.clone())
@@ -204,9 +237,28 @@ impl Node {
         id: TransferId,
         expires_at: Option<Timestamp>,
     ) -> Result<api::TransferReport, Error> {
-        let request = self.get(&format!("transfers/{from}/{id}"))?;
-        let mut report: api::TransferReport =
-            self.json(request.query(&api::TransferQuery { expires_at })).await?;
+        self.report((from, id), expires_at, None).await
+    }
+
+    /// As [`Self::transfer`], but it shows the signed transfer, and so needs no signer.
+    pub async fn shown_transfer(
+        &self,
+        signed: &SignedTransfer,
+    ) -> Result<api::TransferReport, Error> {
+        let header = (SHOWN_TRANSFER_HEADER, hex::encode(encode(signed)));
+        let transfer = signed.transfer;
+        self.report((transfer.from, transfer.id), Some(transfer.expires_at), Some(header)).await
+    }
+
+    async fn report(
+        &self,
+        (from, id): (AccountId, TransferId),
+        expires_at: Option<Timestamp>,
+        header: Option<(&'static str, String)>,
+    ) -> Result<api::TransferReport, Error> {
+        let path = format!("transfers/{from}/{id}");
+        let request = Read { header, ..Read::short(&path, api::TransferQuery { expires_at }) };
+        let mut report: api::TransferReport = self.json(request).await?;
         let signed = report.transfer.map(SignedTransfer::from);
         let is_it = |SignedTransfer { transfer, .. }| {
             (transfer.from, transfer.id) == (from, id)
@@ -240,7 +292,8 @@ impl Node {
 
     /// All but `state_root` and `settled` is verified.
     pub async fn block(&self, height: Height) -> Result<api::Block, Error> {
-        let mut block: api::Block = self.json(self.get(&format!("blocks/{height}"))?).await?;
+        let mut block: api::Block =
+            self.json(Read::short(&format!("blocks/{height}"), NO_QUERY)).await?;
         self.verify_block(&mut block, height).await.map(|()| block)
     }
 
@@ -255,7 +308,7 @@ impl Node {
     /// to leave no position out. What is at each position is the node's word.
     pub async fn feed(&self, cursor: Position, limit: Option<u32>) -> Result<api::FeedPage, Error> {
         let query = api::FeedQuery { height: cursor.height, index: cursor.index, limit };
-        let mut page: api::FeedPage = self.page(self.get("feed")?.query(&query)).await?;
+        let mut page: api::FeedPage = self.json(Read::long("feed", query)).await?;
         self.verify_block(&mut page.block, cursor.height).await?;
         require(page.is_unbroken_from(cursor), "it skips or repeats").map(|()| page)
     }
@@ -266,8 +319,8 @@ impl Node {
         account: AccountId,
         query: api::StatementQuery,
     ) -> Result<api::Statement, Error> {
-        let request = self.get(&format!("accounts/{account}/statement"))?.query(&query);
-        let statement: api::Statement = self.page(request).await?;
+        let path = format!("accounts/{account}/statement");
+        let statement: api::Statement = self.json(Read::long(&path, query)).await?;
         require(statement.account == account, "it is about another account").map(|()| statement)
     }
 
@@ -308,31 +361,50 @@ impl Node {
         wait: Duration,
     ) -> Result<Attempt, Error> {
         let submission = Submission { network: self.spec().id(), transfers };
-        let http = match self.single_use {
-            Some(_) => self.connections.single_use()?,
-            None => self.connections.pool()?,
+        let body = Bytes::from(encode(&submission));
+        let request = |http: &reqwest::Client| {
+            http.post(format!("{}/v1/{path}?wait_ms={}", self.url, wait.as_millis()))
+                .header(header::CONTENT_TYPE, stream::CONTENT_TYPE)
+                .timeout(wait.saturating_add(limits::ANSWER_GRACE))
+                .body(body.clone())
         };
-        let request = http
-            .post(format!("{}/v1/{path}?wait_ms={}", self.url, wait.as_millis()))
-            .header(header::CONTENT_TYPE, stream::CONTENT_TYPE)
-            .timeout(wait.saturating_add(limits::ANSWER_GRACE))
-            .body(encode(&submission));
-        Ok(Attempt::new(self.verifier.clone(), submission.transfers, send(request).await?))
+        Ok(Attempt::new(self.verifier.clone(), submission.transfers, self.send(request).await?))
     }
 
     async fn status_at(&self, path: &str) -> Result<api::Status, Error> {
-        let status: api::Status = self.json(self.get(path)?).await?;
+        let status: api::Status = self.json(Read::short(path, NO_QUERY)).await?;
         let is_ours = status.network == self.spec().id();
         require(is_ours, "it is of another network").map(|()| status)
     }
 
-    fn get(&self, path: &str) -> Result<RequestBuilder, Error> {
-        let request = self.connections.pool()?.get(format!("{}/v1/{path}", self.url));
-        Ok(request.timeout(limits::READ_TIMEOUT))
+    async fn send(
+        &self,
+        request: impl Fn(&reqwest::Client) -> RequestBuilder,
+    ) -> Result<Response, Error> {
+        // A password in the address is for a proxy, and takes the same header.
+        let token = self.token().filter(|_| !self.has_password);
+        let request = |http: &reqwest::Client| match &token {
+            Some(token) => request(http).bearer_auth(token),
+            None => request(http),
+        };
+        let reuse = if self.single_use.is_some() { Reuse::SingleUse } else { Reuse::Shared };
+        accepted(self.route.send(reuse, request).await?).await
     }
 
-    async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
-        let response = tokio::time::timeout(limits::READ_TIMEOUT, send(request)).await;
+    async fn get(&self, read: Read<'_, impl Serialize>) -> Result<Response, Error> {
+        self.send(move |http| {
+            let request = http.get(format!("{}/v1/{}", self.url, read.path)).query(&read.query);
+            match &read.header {
+                Some((name, value)) => request.header(*name, value).timeout(read.timeout),
+                None => request.timeout(read.timeout),
+            }
+        })
+        .await
+    }
+
+    /// Even a long answer must begin as soon as any.
+    async fn json<T: DeserializeOwned>(&self, read: Read<'_, impl Serialize>) -> Result<T, Error> {
+        let response = tokio::time::timeout(limits::READ_TIMEOUT, self.get(read)).await;
         let response = response.map_err(|_| Error::TimedOut)??;
         if let Some(is_answering) = &self.is_answering {
             is_answering.store(true, Ordering::Relaxed);
@@ -340,14 +412,9 @@ impl Node {
         parse(response).await
     }
 
-    /// It must begin as soon as any answer, but can be megabytes long.
-    async fn page<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
-        self.json(request.timeout(limits::DOWNLOAD_TIMEOUT)).await
-    }
-
     async fn download(&self, path: &str, bytes_max: usize) -> Result<Vec<u8>, Error> {
-        let request = self.get(path)?.header(header::ACCEPT, stream::CONTENT_TYPE);
-        body(send(request.timeout(limits::DOWNLOAD_TIMEOUT)).await?, bytes_max).await
+        let header = Some(("accept", stream::CONTENT_TYPE.into()));
+        body(self.get(Read { header, ..Read::long(path, NO_QUERY) }).await?, bytes_max).await
     }
 }
 
@@ -355,29 +422,16 @@ fn require(holds: bool, otherwise: &'static str) -> Result<(), Error> {
     holds.then_some(()).ok_or(Error::Contradiction(otherwise))
 }
 
-fn base_url(address: &str) -> Result<Arc<str>, Error> {
+fn parse_url(address: &str) -> Result<Url, Error> {
     let url = Url::parse(address).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-    Ok(url.ok_or_else(|| Error::Address(address.into()))?.as_str().trim_end_matches('/').into())
+    url.ok_or_else(|| Error::Address(address.into()))
 }
 
-fn http_client(needs_tls: bool) -> reqwest::ClientBuilder {
-    let builder = reqwest::Client::builder()
-        .http2_prior_knowledge()
-        .http2_initial_stream_window_size(limits::STREAM_WINDOW_BYTES)
-        .http2_initial_connection_window_size(limits::CONNECTION_WINDOW_BYTES)
-        .http2_keep_alive_interval(limits::KEEP_ALIVE)
-        .http2_keep_alive_timeout(limits::KEEP_ALIVE)
-        .connect_timeout(limits::CONNECT_TIMEOUT)
-        .tcp_nodelay(true)
-        .no_proxy()
-        // A liar could otherwise have another node's word counted as its own.
-        .redirect(reqwest::redirect::Policy::none());
-    // The system's roots are slow to load, and a bare machine has none.
-    if needs_tls { builder } else { builder.tls_certs_only([]) }
+fn base(url: &Url) -> &str {
+    url.as_str().trim_end_matches('/')
 }
 
-async fn send(request: RequestBuilder) -> Result<Response, Error> {
-    let response = request.send().await?;
+async fn accepted(response: Response) -> Result<Response, Error> {
     let status = response.status();
     if status.is_success() {
         return Ok(response);

@@ -43,6 +43,7 @@ impl Reader {
     /// Asks one node, then the next whenever one fails or is slow, in rounds until time runs out.
     ///
     /// `denial` ends the read early once every node gives it. Any may be the only one to keep a block.
+    /// So does a denial of access, since each node chooses whom to trust.
     pub async fn any<T, Reading>(
         &self,
         timeout: Duration,
@@ -82,13 +83,14 @@ impl Reader {
                     Ok(answer) => return Some((number, answer)),
                     Err(error) => error,
                 };
-                deniers[number] = denial.is_some() && error.code() == denial;
+                let is_barred = |error: &Error| error.code().is_some_and(Code::denies_access);
+                deniers[number] = is_barred(&error) || (denial.is_some() && error.code() == denial);
                 if deniers.iter().all(|&denies| denies) {
                     failure = error;
                     break;
                 }
-                // One node's denial must not pass for the answer.
-                if !deniers[number] {
+                // One node's denial must not pass for the answer. A lack of access says most.
+                if is_barred(&error) || !(deniers[number] || is_barred(&failure)) {
                     failure = error;
                 }
                 // Once there have been more failures than liars, it is likely just too early.

@@ -4,6 +4,7 @@
 //! locks, waits, reads a clock or does I/O. `tollway-node` owns the machines and carries out their
 //! actions, so every rule can be tested as a table of inputs and outputs.
 
+pub mod access;
 mod caller;
 pub mod chain;
 pub mod clock;

@@ -7,11 +7,22 @@ export class Problem extends Error {
   constructor({ code, title, detail }) {
     super(detail ? `${title}: ${detail}` : title);
     this.code = code;
+    this.detail = detail;
   }
 }
 
+/** Only in memory, so that it goes when the page is closed. */
+let token = "";
+
+export const hasToken = () => token !== "";
+
+export function setToken(text) {
+  token = text;
+}
+
 async function get(path) {
-  const response = await fetch(path, { cache: "no-store", signal: AbortSignal.timeout(TIMEOUT_MS) });
+  const headers = hasToken() ? { authorization: `Bearer ${encodeURIComponent(token)}` } : {};
+  const response = await fetch(path, { headers, cache: "no-store", signal: AbortSignal.timeout(TIMEOUT_MS) });
   if (!response.ok) throw new Problem(await response.json());
   return response;
 }

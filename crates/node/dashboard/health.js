@@ -1,6 +1,6 @@
 // How this node is, in plain words, and how the validators look from it.
 
-import { byId, duration, element, grouped, keyed, write } from "./page.js";
+import { PEERS_ARE_PRIVATE, byId, duration, element, grouped, keyed, write } from "./page.js";
 
 /** How long past a block's time silence is still normal. */
 const SILENCE_MS = 3000;
@@ -83,7 +83,7 @@ function showValidators(status, rules) {
   });
   const all = status.peers.length;
   const quorum = all - Math.floor((all - 1) / 3);
-  write("validators-note", `This node hears ${heard} of ${all}. A block takes ${quorum}.`);
+  write("validators-note", all === 0 ? PEERS_ARE_PRIVATE : `This node hears ${heard} of ${all}. A block takes ${quorum}.`);
 }
 
 function judge({ validator, silent_ms, executed_height }, status, rules) {

@@ -1,6 +1,6 @@
 // Who leads, how late it may be, and whose terms ended early.
 
-import { byId, duration, element, grouped, keyed, write } from "./page.js";
+import { PEERS_ARE_PRIVATE, byId, duration, element, grouped, keyed, write } from "./page.js";
 
 const EVICTIONS_SHOWN = 4;
 
@@ -16,7 +16,7 @@ export function showLeaders(status) {
   showEvictions(status, isJudging);
 }
 
-function showEvictions({ evictions, time_ms: now }, isJudging) {
+function showEvictions({ evictions, peers, time_ms: now }, isJudging) {
   const latest = evictions.slice(-EVICTIONS_SHOWN).reverse();
   const make = () => element("li", "row", element("span", "light wary"), element("span", "note"));
   keyed(byId("evictions"), latest.map(({ term }) => term), make).forEach((item, index) => {
@@ -29,5 +29,6 @@ function showEvictions({ evictions, time_ms: now }, isJudging) {
   let note = "The latest terms that ended early, and why, as this node saw it.";
   if (latest.length === 0) note = "No term has ended early since this node began to vote.";
   if (!isJudging) note = "Only a validator that votes sees these.";
+  if (peers.length === 0) note = PEERS_ARE_PRIVATE;
   write("evictions-note", note);
 }

@@ -1,5 +1,6 @@
 // Looks up what the address names after its "#", so that every result can be linked to.
 
+import { isDenial } from "./access.js";
 import { Problem, read } from "./api.js";
 import { byId, element, grouped, link, write } from "./page.js";
 
@@ -68,13 +69,15 @@ async function account(number) {
 
 async function block(height) {
   const found = await read(`blocks/${height}`);
-  const { transfers } = await read(`blocks/${height}/transfers?limit=${TRANSFERS_LISTED}`);
+  // A block's header is public even where its transfers are not.
+  const unlessDenied = (error) => (isDenial(error) ? { transfers: [] } : Promise.reject(error));
+  const { transfers } = await read(`blocks/${height}/transfers?limit=${TRANSFERS_LISTED}`).catch(unlessDenied);
   const line = ({ from, to, amount, id, expires_at }) => {
     const words = `Account ${from} pays ${grouped(amount)} to ${to.new ? "a new account" : `account ${to}`}`;
     return element("li", "", link(`transfer/${from}/${id}/${expires_at}`, words));
   };
   const more = found.transfers - transfers.length;
-  const rest = more > 0 ? [element("li", "note", `and ${grouped(more)} more`)] : [];
+  const rest = more > 0 ? [element("li", "note", transfers.length > 0 ? `and ${grouped(more)} more` : `${grouped(more)}, which are private`)] : [];
   return {
     Status: stage(found.settled ? "settled" : found.state_root ? "executed" : "ordered"),
     Time: found.height > 0 && new Date(found.time_ms).toLocaleString(),

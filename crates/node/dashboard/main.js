@@ -1,5 +1,6 @@
 // Asks the node again and again, and hands each answer to the part of the page that shows it.
 
+import { isDenial, noteAccess, startAccess } from "./access.js";
 import { Problem, poll, read, readMetrics } from "./api.js";
 import { noteSizes, showBlocks } from "./blocks.js";
 import { showLag, showMetrics, showRate } from "./figures.js";
@@ -47,6 +48,7 @@ async function refreshActivity(height) {
 
 function showActivity(activity) {
   isFresh = true;
+  noteAccess("activity");
   noteSizes(activity.blocks);
   showRate(activity.blocks);
   showReserves(activity);
@@ -55,9 +57,16 @@ function showActivity(activity) {
 function loseActivity(error) {
   isFresh = !(error instanceof Problem && error.code === "not_ready");
   showRate([]);
-  withdrawReserves();
+  noteAccess("activity", error);
+  withdrawReserves(isDenial(error) ? "They are private, and need the scope “ledger”." : undefined);
 }
 
+async function followMetrics() {
+  showMetrics(await readMetrics());
+  noteAccess("metrics");
+}
+
+startAccess();
 startLookup();
 poll(STATUS_INTERVAL_MS, followStatus, showUnreachable);
-poll(METRICS_INTERVAL_MS, async () => showMetrics(await readMetrics()));
+poll(METRICS_INTERVAL_MS, followMetrics, (error) => noteAccess("metrics", error));

@@ -1,5 +1,8 @@
 // Making elements, and putting numbers into words. What the node says only ever becomes text.
 
+/** A status lists no peers only if they are withheld. */
+export const PEERS_ARE_PRIVATE = "They are private, and need the scope “metrics”.";
+
 export const byId = (id) => document.getElementById(id);
 
 export function element(tag, className, ...children) {

@@ -23,9 +23,9 @@ export function showReserves({ senders, reserve_height, base_height }) {
 }
 
 /** An old balance is worse than none. */
-export function withdrawReserves() {
+export function withdrawReserves(why = "The node gives no balances at the moment.") {
   byId("reserves").replaceChildren();
-  write("reserves-note", "The node gives no balances at the moment.");
+  write("reserves-note", why);
 }
 
 function makeReserve(account) {

@@ -47,6 +47,8 @@ codes! {
     ExpiryTooNear "expiry_too_near" "by this node's clock, the transfer may expire before a block"
     IdPending "id_pending" "another transfer with this sender and id is pending at this node"
     SenderThrottled "sender_throttled" "the sender may have no more transfers under way at this node"
+    Unauthorized "unauthorized" "the request has no token that this node accepts"
+    Forbidden "forbidden" "the token's signer may not read this"
 }
 
 impl utoipa::ToSchema for Code {}
@@ -79,6 +81,20 @@ impl Code {
     /// an acceptance, and may be about these very bytes in a block.
     pub fn rules_out_this_copy(self) -> bool {
         !matches!(self, Self::Duplicate | Self::Pruned)
+    }
+
+    /// Whether it tells of the sender's balance or other transfers, and so is for signed bytes only
+    /// on a private network.
+    pub fn is_about_sender(self) -> bool {
+        matches!(
+            self,
+            Self::Duplicate | Self::InsufficientReserve | Self::IdPending | Self::SenderThrottled
+        )
+    }
+
+    /// Whether a read was refused for who asked.
+    pub fn denies_access(self) -> bool {
+        matches!(self, Self::Unauthorized | Self::Forbidden)
     }
 
     /// Whether sending the same bytes again later may succeed.

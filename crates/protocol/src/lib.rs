@@ -4,7 +4,9 @@
 //! needs nothing else to check what a node tells it. `docs/wire.md` gives the same formats in prose.
 
 mod absence;
+pub mod access;
 pub mod api;
+mod attestation;
 mod batch;
 mod block;
 mod certificate;
@@ -29,6 +31,7 @@ mod validator;
 mod verifier;
 
 pub use absence::Absence;
+pub use attestation::{Attestation, Tally};
 pub use batch::Batch;
 pub use block::{Block, CompactBlock, Entry, Header};
 pub use certificate::{Certificate, Finality, Finalization, Inclusion, ProofError};

@@ -11,6 +11,10 @@ pub const CONTENT_TYPE: &str = "application/octet-stream";
 /// this connection's transfers to wait in its queue, beyond the usual wait for a block.
 pub const QUEUE_HEADER: &str = "tollway-queue-ms";
 
+/// A header of every answer: the port from which the node saw the request come. If that is not the
+/// client's own, a proxy is between them, and may take few requests on a connection.
+pub const CLIENT_PORT_HEADER: &str = "tollway-client-port";
+
 /// The longest frame that a client must accept.
 pub const FRAME_BYTES_MAX: usize = 1 << 20;
 

@@ -6,8 +6,11 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use tollway_client::Signer;
 use tollway_node::process::{self, ClusterNode};
 use tollway_protocol::{ChainSpec, test_seed::TestSeed};
+
+use crate::probe::Probe;
 
 #[derive(Clone, Debug)]
 pub struct Folder {
@@ -43,6 +46,21 @@ impl Folder {
 
     pub fn spec(&self) -> Result<ChainSpec> {
         self.files.spec()
+    }
+
+    /// Whoever may read everything, if the network is private.
+    pub fn signer(&self) -> Result<Option<Signer>> {
+        let Some(path) = self.files.test_credential() else { return Ok(None) };
+        let (credential, key) = process::credential_file::read(&path)?;
+        Ok(Some(Signer::holder(credential, key)?))
+    }
+
+    /// It carries the network's credential, if there is one.
+    pub fn probe(&self, api: &str) -> Result<Probe> {
+        match self.signer()? {
+            Some(signer) => Probe::new(api).with_signer(self.spec()?, signer),
+            None => Ok(Probe::new(api)),
+        }
     }
 
     pub fn opening_balances(&self) -> Result<Vec<u64>> {

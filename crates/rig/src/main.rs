@@ -234,7 +234,7 @@ impl Audit {
         let ledger = match &self.export {
             Some(export) => Ledger::read_export(export)?,
             None => {
-                let node = Probe::new(folder.apis().get(self.node).context("no such node")?);
+                let node = folder.probe(folder.apis().get(self.node).context("no such node")?)?;
                 audit::fetch(&node, &self.out, None).await?
             }
         };

@@ -4,15 +4,18 @@ use std::{fmt, time::Duration};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, de::DeserializeOwned};
-use tollway_protocol::{Hash, Height, api};
+use tollway_client::{Client, Node, Signer};
+use tollway_protocol::{ChainSpec, Hash, Height, api};
 
 /// A paused node accepts connections and then says nothing.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Probe {
     api: String,
     http: reqwest::Client,
+    /// The same node, if requests are to carry its signer's token.
+    signed: Option<Node>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -32,7 +35,12 @@ impl Probe {
     pub fn new(api: &str) -> Self {
         let http = reqwest::Client::builder().no_proxy().read_timeout(SILENCE_MAX);
         let http = http.connect_timeout(SILENCE_MAX).build().expect("the settings are valid");
-        Self { api: api.trim_end_matches('/').to_owned(), http }
+        Self { api: api.trim_end_matches('/').to_owned(), http, signed: None }
+    }
+
+    pub fn with_signer(self, spec: ChainSpec, signer: Signer) -> Result<Self> {
+        let node = Client::new(spec.into(), [&self.api])?.nodes()[0].with_signer(signer);
+        Ok(Self { signed: Some(node), ..self })
     }
 
     pub fn api(&self) -> &str {
@@ -40,7 +48,11 @@ impl Probe {
     }
 
     pub fn request(&self, path: &str) -> reqwest::RequestBuilder {
-        self.http.get(format!("{}{path}", self.api))
+        let request = self.http.get(format!("{}{path}", self.api));
+        match self.signed.as_ref().and_then(Node::token) {
+            Some(token) => request.bearer_auth(token),
+            None => request,
+        }
     }
 
     /// The answer at `path`, or an error unless it is a success.

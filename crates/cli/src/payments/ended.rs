@@ -80,7 +80,7 @@ async fn proved_transfers(
     let transfers = node.block_transfers(height).await;
     let transfers = transfers.with_context(|| format!("it does not give block {height}"))?;
     // Another of the listed nodes might answer for another chain.
-    let alone = Client::new(client.spec().clone(), [node.url()])?;
+    let alone = client.through(node);
     let outcomes = alone.resolve(&transfers, timeout).await;
     let expected = (0..block.transfers).map(|index| Some((block.hash, Position { height, index })));
     ensure!(outcomes.iter().map(place).eq(expected), "it does not prove all of block {height}");

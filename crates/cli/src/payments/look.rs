@@ -1,6 +1,6 @@
 //! Looking up a balance or a transfer.
 
-use std::fmt;
+use std::{fmt, path::PathBuf};
 
 use anyhow::Result;
 use clap::Args;
@@ -12,7 +12,7 @@ use tollway_protocol::{
 };
 
 use super::Connection;
-use crate::exit::Exit;
+use crate::{credentials, exit::Exit};
 
 #[derive(Args)]
 pub struct BalanceOptions {
@@ -21,6 +21,9 @@ pub struct BalanceOptions {
     /// Take in every block up to this one, waiting for it to settle [default: the latest]
     #[arg(long, value_name = "HEIGHT")]
     min_height: Option<Height>,
+    /// The account's secret key, for a private network. It takes the word of f + 1 validators.
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -34,6 +37,9 @@ pub struct TransferOptions {
     /// Its expiry in milliseconds since 1970, without which only a recent transfer is found.
     #[arg(long, value_name = "MS")]
     expires_at: Option<Timestamp>,
+    /// The sender's secret key, for a private network.
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -45,7 +51,8 @@ pub struct Balance(api::Account);
 pub struct Report(api::TransferReport);
 
 pub async fn balance(options: BalanceOptions) -> Result<Balance> {
-    let (client, timeout) = (options.connection.client()?, *options.connection.timeout);
+    let client = options.connection.client_as(options.key.as_deref())?;
+    let timeout = *options.connection.timeout;
     let min_height = match options.min_height {
         Some(height) => height,
         None => client.latest_block(timeout).await.map_err(explain)?.height,
@@ -61,13 +68,17 @@ pub async fn balance(options: BalanceOptions) -> Result<Balance> {
 }
 
 pub async fn transfer(options: TransferOptions) -> Result<Report> {
-    let TransferOptions { from, id, expires_at, connection } = options;
-    let report = connection.client()?.transfer(from, id, expires_at, *connection.timeout).await;
+    let TransferOptions { from, id, expires_at, key, connection } = options;
+    let client = connection.client_as(key.as_deref())?;
+    let report = client.transfer(from, id, expires_at, *connection.timeout).await;
     Ok(Report(report.map_err(explain)?))
 }
 
 fn explain(error: Error) -> anyhow::Error {
     match error.code() {
+        Some(code) if code.denies_access() => {
+            credentials::advise(error.into(), "--key and --credential")
+        }
         Some(_) => anyhow::Error::new(error).context("no node proved an answer, and the last said"),
         None if error.is_lie() => anyhow::Error::new(error).context(Exit::Unproven),
         None => error.into(),

@@ -6,7 +6,11 @@ mod pay;
 mod record;
 mod unfinished;
 
-use std::{collections::HashMap, env, fmt, fs, path::PathBuf};
+use std::{
+    collections::HashMap,
+    env, fmt, fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
@@ -18,7 +22,7 @@ use tollway_node::{
 };
 use tollway_protocol::{AccountId, Amount, ChainSpec, Payee, PublicKey, SecretKey};
 
-use crate::{conviction, output::Output, state_proof::Proof};
+use crate::{conviction, credentials::CredentialOption, output::Output, state_proof::Proof};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -147,6 +151,8 @@ struct Connection {
     /// Nodes to go through, in place of those in the folder. Give several, to outlast failures.
     #[arg(long = "node", env = "TOLLWAY_NODES", value_name = "URL", value_delimiter = ',')]
     nodes: Vec<String>,
+    #[command(flatten)]
+    credential: CredentialOption,
     /// How long to keep trying.
     #[arg(long, default_value = "1m")]
     timeout: humantime::Duration,
@@ -154,6 +160,12 @@ struct Connection {
 
 impl Connection {
     fn client(&self) -> Result<Client> {
+        self.client_as(None)
+    }
+
+    /// `key` is the file of an owner's key, which is used in place of any credential.
+    fn client_as(&self, key: Option<&Path>) -> Result<Client> {
+        let signer = self.credential.signer(key, self.trust.folder().as_ref())?;
         let spec = self.trust.spec()?.into();
         let nodes = match (self.nodes.is_empty(), self.trust.folder()) {
             (false, _) => self.nodes.clone(),
@@ -162,7 +174,7 @@ impl Connection {
             }
             (true, None) => bail!("give --node, or a --dir that lists the nodes"),
         };
-        Ok(Client::new(spec, nodes)?)
+        Ok(Client::new(spec, nodes)?.with_signer(signer))
     }
 }
 

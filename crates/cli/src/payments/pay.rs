@@ -393,8 +393,7 @@ async fn expired_in_no_block(client: &Client, signed: SignedTransfer, timeout: D
     // One node may use up all the time, so the others join in one by one.
     let search = async |(node, turn): (&Node, u32)| {
         tokio::time::sleep(SEARCH_HEAD_START * turn).await;
-        let alone = Client::new(client.spec().clone(), [node.url()])?;
-        ended::find(&alone, signed, &included, timeout).await
+        ended::find(&client.through(node), signed, &included, timeout).await
     };
     let searches = client.nodes().iter().zip(0..).map(|next| Box::pin(search(next)));
     let first = tokio::time::timeout(timeout, futures::future::select_ok(searches));

@@ -15,7 +15,7 @@ use tollway_node::{
     UnusedKey,
     limits::FOLLOWERS_MAX,
     process::{
-        Address, Cluster, ClusterNode, Config, Folder, Follower, History, Peer, Retention,
+        Access, Address, Cluster, ClusterNode, Config, Folder, Follower, History, Peer, Retention,
         data_folder,
     },
 };
@@ -26,7 +26,7 @@ use tollway_protocol::{
 };
 
 use super::{Accounts, found, funding, is_vacant, node_folder, rules::RuleOptions, supply};
-use crate::{csv_file, output::progress};
+use crate::{credentials::issue_for_test, csv_file, output::progress};
 
 /// Keys that a thread makes between two steps of the progress bar.
 const KEYS_PER_STEP: usize = 4096;
@@ -70,6 +70,12 @@ pub struct Options {
     /// Any text. With it and --burn-rounds, the same options give the same folder on any machine.
     #[arg(long)]
     seed: Option<String>,
+    /// Show accounts and transfers only to their owners and to credentials, as a real network does.
+    //
+    // It is off so that a test network can be read with curl and a browser. Give it to try credentials. There
+    // is no gain to measure. See `journal/privacy.md`.
+    #[arg(long)]
+    private: bool,
     #[command(flatten)]
     rules: RuleOptions,
 }
@@ -107,6 +113,7 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
         Accounts { keys: account_keys(&seed, balances.len()), balances, is_export: false };
     let spec = found(&folder, "test", rules, publics, accounts)?;
     folder.write_test_seed(&seed)?;
+    let access = if options.private { issue_for_test(&folder, &spec)? } else { Access::default() };
 
     let validators = spec.epoch_at(Height::GENESIS).validators().iter().zip(&addresses);
     let validators: Vec<_> = validators
@@ -127,6 +134,7 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
         let api = SocketAddr::new(listen.ip(), address.port() + 1);
         let config = Config {
             test_network: true,
+            access: access.clone(),
             history: options.history(node),
             followers: followers.clone(),
             ..node_folder::config("..".into(), listen, api, validators.clone())
@@ -156,6 +164,11 @@ impl Options {
                 && self.followers.is_none_or(|asked| usize::from(asked) == followers),
             "{} holds a network of {validators} validators and {followers} followers, which \
              cannot be changed: give another --dir",
+            folder.path().display()
+        );
+        ensure!(
+            !self.private || folder.test_credential().is_some(),
+            "{} holds a public network: give another --dir",
             folder.path().display()
         );
         Ok(())

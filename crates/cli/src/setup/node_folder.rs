@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tollway_node::process::{Address, Api, Config, History, Peer, durable, secret_file};
+use tollway_node::process::{Access, Address, Api, Config, History, Peer, durable, secret_file};
 use tollway_protocol::PublicKey;
 
 pub const KEY_FILE: &str = "node.key";
@@ -74,9 +74,11 @@ pub fn config(
         network,
         key: KEY_FILE.into(),
         listen,
+        metrics: None,
         threads: None,
         test_network: false,
         api: Api { listen: api, tls: None, proxies: None },
+        access: Access::default(),
         history: History::default(),
         choice: None,
         validators,

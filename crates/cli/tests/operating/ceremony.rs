@@ -2,7 +2,7 @@ use std::{fs, ops::Range, path::Path, process::Command, sync::Arc, time::Duratio
 
 use serde_json::Value;
 use tempfile::{TempDir, tempdir};
-use tollway_client::{Client, Outcome};
+use tollway_client::{Client, Outcome, Signer};
 use tollway_node::{
     UnusedKey,
     process::{Config, Folder},
@@ -93,6 +93,7 @@ impl Operators {
         let Outcome::Certified { position, .. } = outcome else {
             panic!("it ended as {outcome:?}")
         };
+        let client = client.with_signer(Signer::owner(self.holder.clone()));
         client.balance(AccountId(1), Some(position.height), TIMEOUT).await.unwrap().balance
     }
 
@@ -109,7 +110,11 @@ impl Operators {
 
     /// Watches for several times as long as a network takes to begin.
     async fn all_wait(&self, activity: &str) {
-        let probes: Vec<_> = self.apis.iter().map(|api| Probe::new(api)).collect();
+        let as_holder = |api: &String| {
+            let spec = Folder::new(self.root.path().join("public")).spec().unwrap();
+            Probe::new(api).with_signer(spec, Signer::owner(self.holder.clone())).unwrap()
+        };
+        let probes: Vec<_> = self.apis.iter().map(as_holder).collect();
         for _ in 0..30 {
             for probe in &probes {
                 let status = async || probe.json::<Value>("/v1/status").await.ok();
@@ -128,6 +133,30 @@ impl Operators {
             shell(&self.root.path().join(operator.to_string()), script);
         }
     }
+}
+
+#[tokio::test]
+async fn a_real_network_is_private_with_the_settings_of_0_1_0_and_a_nodes_key_issues_credentials() {
+    let mut operators = Operators::join();
+    let root = operators.root.path().to_owned();
+    shell(
+        &root,
+        r"sed -i '/^\[access\]/,/^browser_origins/d' 0/node.toml; ! grep origins 0/node.toml",
+    );
+    operators.start();
+    operators.begin(0..4);
+    operators.pay().await;
+    for api in &operators.apis {
+        let balance = async || Probe::new(api).request("/v1/accounts/1").send().await.ok();
+        assert_eq!(eventually("the node is up", balance).await.status(), 401);
+    }
+    succeed(&root, "credential issue --dir 0 --name books --scope ledger --out books.json");
+    let balance = |node: usize| {
+        let api = &operators.apis[node];
+        format!("balance 1 --genesis public/genesis.json --credential books.json --node {api}")
+    };
+    assert_eq!(succeed(&root, &balance(0))["balance"], "400");
+    fail(&root, &balance(1), "access.issuers");
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::{fs, path::Path, sync::Arc};
 
 use serde_json::Value;
 use tempfile::tempdir;
-use tollway_client::{Client, Outcome};
+use tollway_client::{Client, Outcome, Signer};
 use tollway_node::process::{Folder, read_json};
 use tollway_protocol::{
     AccountId, Amount, ChainSpec, Code, Finality, Height, Payee, SecretKey, SignedTransfer,
@@ -140,7 +140,8 @@ async fn a_stranded_followers_last_payment_can_be_spent_on_a_new_network_and_is_
     let ports = Ports::claim(4).unwrap();
     let (new, _nodes, apis) = found(root, "all/accounts.csv", &ports);
     assert_eq!(new.genesis().state.balances_root, proof.state.balances_root);
-    let new_client = Client::new(Arc::new(new), &apis).unwrap();
+    let new_client =
+        Client::new(Arc::new(new), &apis).unwrap().with_signer(Signer::owner(owner.clone()));
     let spent = new_client.new_transfer(OPENED, Payee::Account(SPONSOR), Amount(999));
     let height = certify(&new_client, spent.sign(new_client.spec(), &owner)).await;
 

@@ -18,13 +18,15 @@ use super::{
     queue::{FairQueue, Flow},
     waste::Waste,
 };
-use crate::{Caller, Limit, chain::Tip};
+use crate::{Caller, Limit, access::Privacy, chain::Tip};
 
 /// At most [`SIGNATURE_BATCH_MAX`] rows of one request. Each moves from `undecided` to the verdict.
 pub struct Submission<R> {
     pub submitter: R,
     pub verdict: Verdict,
     pub caller: Caller,
+    /// Whether its submitter may hear of a sender before the signature is checked.
+    pub privacy: Privacy,
     /// When it reached the mempool, if another node forwarded it.
     pub(super) handed_at: Option<Timestamp>,
     pub(super) undecided: Vec<Candidate>,
@@ -35,6 +37,8 @@ pub(super) struct Candidate {
     pub signed: SignedTransfer,
     /// Known once it is checked.
     pub debit: Amount,
+    /// A refusal that may be given only if the row proves to be signed.
+    withheld: Option<Code>,
 }
 
 /// The rows that it does not list were accepted.
@@ -72,9 +76,11 @@ impl Verdict {
 impl<R> Submission<R> {
     pub fn new(caller: Caller, submitter: R, first_row: Row, rows: &[SignedTransfer]) -> Self {
         assert!((1..=SIGNATURE_BATCH_MAX).contains(&rows.len()), "a request is split in parts");
-        let candidate = |(row, &signed)| Candidate { row, signed, debit: Amount::ZERO };
+        let candidate =
+            |(row, &signed)| Candidate { row, signed, debit: Amount::ZERO, withheld: None };
         let undecided = (first_row..).zip(rows).map(candidate).collect();
-        Self { submitter, verdict: Verdict::default(), caller, handed_at: None, undecided }
+        let (verdict, privacy) = (Verdict::default(), Privacy::Public);
+        Self { submitter, verdict, caller, privacy, handed_at: None, undecided }
     }
 
     pub fn refuse_all(&mut self, limit: Limit) {
@@ -111,7 +117,8 @@ pub struct Check<R> {
     submissions: Vec<(u64, Submission<R>)>,
 }
 
-/// A [`Check`] that has been run. Its undecided rows are signed, and each fits the reserve alone.
+/// A [`Check`] that has been run. Its undecided rows are signed. Each fits the reserve alone, or
+/// has a refusal that [`Checks::finish`] gives.
 pub struct Checked<R>(Check<R>);
 
 impl<R> Checks<R> {
@@ -174,7 +181,8 @@ impl<R> Checks<R> {
     /// The submissions, and the tip that they were judged by.
     pub fn finish(&mut self, Checked(check): Checked<R>) -> (Vec<Submission<R>>, Option<Arc<Tip>>) {
         self.running[usize::from(check.is_for_debtors)] -= 1;
-        let release = |(size, submission): (u64, Submission<R>)| {
+        let release = |(size, mut submission): (u64, Submission<R>)| {
+            submission.sift(|signed| signed.withheld.map_or(Ok(()), Err));
             match self.unverified(submission.caller) - size {
                 0 => self.unverified.remove(&submission.caller),
                 left => self.unverified.insert(submission.caller, left),
@@ -199,10 +207,15 @@ impl<R> Check<R> {
             // Most senders' balances are in no cache. Asked for together, they are fetched together.
             submission.transfers().for_each(|it| _ = black_box(keys.balance(it.transfer.from)));
             submission.verdict.bases.push(keys.clone());
+            let privacy = submission.privacy;
             submission.sift(
-                |Candidate { signed: SignedTransfer { transfer, .. }, debit, .. }| {
+                |Candidate { signed: SignedTransfer { transfer, .. }, debit, withheld, .. }| {
                     let time = times.judging_time(transfer.expires_at);
-                    *debit = tip.reserve.preview(transfer, time, Amount::ZERO)?;
+                    match tip.reserve.preview(transfer, time, Amount::ZERO) {
+                        Ok(worst_case) => *debit = worst_case,
+                        Err(code) if privacy.withholds(code) => *withheld = Some(code),
+                        Err(code) => return Err(code),
+                    }
                     times.check_margin(transfer.expires_at)?;
                     // This checks a new account's key, which is slow, so it comes last.
                     transfer.worst_case_debit(tip.reserve.rules()).map(drop)

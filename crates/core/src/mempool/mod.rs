@@ -110,14 +110,15 @@ impl<R: Clone> Mempool<R> {
     }
 
     /// Refuses the rows that could not be accepted even if they are signed. Otherwise a client could
-    /// have the same signatures checked for ever. Gives the submission back if that decides all of it.
+    /// have the same signatures checked for ever. A private refusal has to wait for the check, which is
+    /// then charged as waste. Gives the submission back if that decides all of it.
     pub fn submit(
         &mut self,
         mut submission: Submission<R>,
         load: &Load,
         now: Timestamp,
     ) -> Option<Submission<R>> {
-        let Submission { caller, handed_at, undecided, verdict, .. } = &mut submission;
+        let Submission { caller, privacy, handed_at, undecided, verdict, .. } = &mut submission;
         if let Some(peer) = caller.peer() {
             *handed_at = Some(now);
             if self.roster.index_of(peer).is_some() {
@@ -140,7 +141,10 @@ impl<R: Clone> Mempool<R> {
                     self.backlog.note_refusal(*caller, &signed, load, now);
                     Err(Code::Overloaded)
                 }
-                Some(tip) => self.judge_new(tip, &signed, now, true),
+                Some(tip) => match self.judge_new(tip, &signed, now, true) {
+                    Err(code) if privacy.withholds(code) => Ok(()),
+                    judged => judged,
+                },
                 None => Err(Code::NotReady),
             };
             *ahead += u64::from(judged.is_ok());
@@ -168,16 +172,19 @@ impl<R: Clone> Mempool<R> {
         let heights = |tip: &Tip| (tip.reserve.height(), tip.reserve.base().height());
         let is_same_tip = tip.as_deref().map(heights) == checked_by.as_deref().map(heights);
         for submission in &mut submissions {
-            let Submission { caller, submitter, handed_at, undecided, verdict } = submission;
-            let forged = verdict.refused.iter().filter(|(_, code)| *code == Code::BadSignature);
-            forged.for_each(|_| self.backlog.waste.charge(caller.source(), None));
+            let Submission { caller, privacy, submitter, handed_at, undecided, verdict } =
+                submission;
+            // These had their signatures checked for no fee.
+            let is_waste = |code| code == Code::BadSignature || privacy.withholds(code);
+            let wasted = verdict.refused.iter().filter(|&&(_, code)| is_waste(code));
+            wasted.for_each(|_| self.backlog.waste.charge(caller.source(), None));
             let Some(tip) = &tip else {
                 undecided.drain(..).for_each(|it| verdict.refuse(it.row, Code::NotReady));
                 continue;
             };
             verdict.bases.extend((!is_same_tip).then(|| tip.reserve.base().clone()));
             let (times, class) = (BlockTimes::at(tip, now), Class::of(*caller));
-            for Candidate { row, signed, debit } in undecided.drain(..) {
+            for Candidate { row, signed, debit, .. } in undecided.drain(..) {
                 if let Some(outcome) = self.backlog.repeat(*caller, *handed_at, &signed) {
                     verdict.repeat(row, signed, outcome);
                     continue;
@@ -189,6 +196,9 @@ impl<R: Clone> Mempool<R> {
                     .and(times.check_margin(expires_at))
                     .and(has_room.then_some(()).ok_or(Code::Overloaded));
                 if let Err(code) = judged {
+                    if privacy.withholds(code) {
+                        self.backlog.waste.charge(caller.source(), None);
+                    }
                     verdict.refuse(row, code);
                     continue;
                 }

@@ -1,6 +1,7 @@
 //! Bounds on the process's connections to peers, and on its threads.
 
 use std::{
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     num::{NonZeroU32, NonZeroUsize},
     time::Duration,
 };
@@ -120,3 +121,7 @@ pub const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(30);
 
 /// A validator that may have lost its votes gives peers this long to refuse it before it may begin a chain.
 pub const REFUSALS_AWAITED: Duration = Duration::from_secs(3);
+
+/// Where a private node serves its metrics unless `metrics` is set, and the files allowed for that.
+pub const MONITORING_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 9990);
+pub const MONITORING_FILES: u64 = 128;

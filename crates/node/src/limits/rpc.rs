@@ -217,3 +217,9 @@ pub const STATEMENT_FAILURE_MEMORY: Duration = Duration::from_mins(10);
 
 /// The pause before statements that have failed are opened again, or written afresh.
 pub const STATEMENT_REBUILD_PAUSE: Duration = Duration::from_secs(2);
+
+/// Tokens whose signatures are remembered to hold. Each takes 2 kB at most.
+pub const VERIFIED_TOKENS_MAX: usize = 8192;
+
+/// How long a browser may remember that its page is allowed to call the API.
+pub const PREFLIGHT_LIFETIME: Duration = Duration::from_secs(600);

@@ -17,7 +17,7 @@ use serde::{Deserialize, Deserializer, de::Error};
 use tollway_protocol::{ChainSpec, Height, PublicKey};
 
 use super::{
-    Address, Retention,
+    Access, Address, Retention,
     durable::{NewFile, Readers},
 };
 use crate::{Choice, limits, rpc::http::Proxies};
@@ -30,6 +30,7 @@ pub struct Config {
     pub key: PathBuf,
     #[serde(deserialize_with = "super::address::deserialize_listen")]
     pub listen: SocketAddr,
+    pub metrics: Option<SocketAddr>,
     pub threads: Option<NonZeroUsize>,
     /// Off by default. With it, a network begins its chain with no `tollway begin`. It is off because a
     /// network that lost every disk would then begin again by itself. Turn it on where the money is not real,
@@ -37,6 +38,8 @@ pub struct Config {
     #[serde(default)]
     pub test_network: bool,
     pub api: Api,
+    #[serde(default)]
+    pub access: Access,
     #[serde(default)]
     pub history: History,
     /// Unset by default. It lets a network go on after two chains have met. It is unset because it makes a
@@ -204,6 +207,10 @@ impl fmt::Display for Config {
             Some(threads) => format!("threads = {threads}"),
             None => "# threads = 8".into(),
         };
+        let metrics = match self.metrics {
+            Some(address) => format!("metrics = \"{address}\""),
+            None => format!("# metrics = \"{}\"", limits::MONITORING_ADDRESS),
+        };
         let tls = match &self.api.tls {
             Some(TlsFiles { certificate, key }) => {
                 format!("tls = {{ certificate = {}, key = {} }}", quoted(certificate), quoted(key))
@@ -238,12 +245,14 @@ impl fmt::Display for Config {
             network = quoted(&self.network),
             key = quoted(&self.key),
             listen = self.listen,
+            metrics = metrics,
             threads = threads,
             test_network = self.test_network,
             choice = choice,
             api = self.api.listen,
             tls = tls,
             proxies = proxies,
+            access = self.access,
             retention = self.history.retention,
             first_height = self.history.first_height,
             snapshot_interval = self.history.snapshot_interval,

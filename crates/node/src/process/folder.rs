@@ -5,6 +5,7 @@
 //! accounts.keys       32 bytes an account
 //! accounts.balances   8 bytes an account, little-endian
 //! cluster.json        where the nodes' APIs are
+//! credential.json     on a private test network, with credential.key: it may read everything
 //! node-0/ ...         a node's own folder: node.toml, node.key, data/
 //! ```
 
@@ -19,10 +20,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tollway_ledger::GenesisKeys;
 use tollway_protocol::{
-    Amount, ChainSpec, Genesis, GenesisError, Hash, limits::PROTOCOL_VERSION, test_seed::TestSeed,
+    Amount, ChainSpec, Genesis, GenesisError, Hash, SecretKey, access::Credential,
+    limits::PROTOCOL_VERSION, test_seed::TestSeed,
 };
 
 use super::{
+    credential_file,
     durable::{NewFile, Readers},
     secret_file,
 };
@@ -31,6 +34,7 @@ const GENESIS: &str = "genesis.json";
 const KEYS: &str = "accounts.keys";
 const BALANCES: &str = "accounts.balances";
 const CLUSTER: &str = "cluster.json";
+const TEST_CREDENTIAL: &str = "credential.json";
 const TEST_SEED: &str = "TEST-SEED-DO-NOT-USE-FOR-REAL-MONEY";
 
 #[derive(Clone, Debug)]
@@ -75,6 +79,15 @@ impl Folder {
 
     pub fn test_seed(&self) -> Result<TestSeed> {
         secret_file::read(&self.0.join(TEST_SEED)).map(TestSeed)
+    }
+
+    /// The file of a private test network's credential.
+    pub fn test_credential(&self) -> Option<PathBuf> {
+        Some(self.0.join(TEST_CREDENTIAL)).filter(|path| path.exists())
+    }
+
+    pub fn write_test_credential(&self, credential: &Credential, key: &SecretKey) -> Result<()> {
+        credential_file::create(&self.0.join(TEST_CREDENTIAL), credential, Some(key))
     }
 
     /// The first accounts' keys, mapped so that all nodes on a machine share one copy.

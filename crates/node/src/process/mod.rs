@@ -2,9 +2,11 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_macros, reason = "never simulated")]
 
+mod access;
 mod address;
 mod begin;
 mod config;
+pub mod credential_file;
 pub(crate) mod data_files;
 pub mod data_folder;
 pub mod durable;
@@ -14,6 +16,7 @@ pub mod last_state;
 mod log_queue;
 mod logs;
 mod metrics;
+mod monitoring;
 mod os;
 pub mod progress;
 mod refusals;
@@ -37,6 +40,7 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::task::JoinSet;
 use tollway_protocol::{Height, ValidatorSecret};
 
+pub use access::{Access, Origin, revoke};
 pub use address::{Address, listen_address};
 pub use begin::{BeginOutcome, KeyHistory, consent_to_begin};
 pub use config::{Api, Config, Follower, History, Peer, TlsFiles};
@@ -103,6 +107,7 @@ fn run_until_stopped(
     let mut setup = load(dir, &config)?;
     let tls =
         config.api.tls.as_ref().map(|files| load_tls(dir, files, &mut reloads)).transpose()?;
+    let policy = access::load_policy(dir, setup.secret.identity.public(), &mut reloads)?;
     reloads.start()?;
     let data = dir.join("data");
     let _lock = os::lock_folder(&data)?;
@@ -115,6 +120,7 @@ fn run_until_stopped(
     last_vote.set(progress.last_vote());
     let api = os::bind(config.api.listen, "api.listen")?;
     let peers = os::bind(config.listen, "listen")?;
+    let monitoring = monitoring::bind(&config)?;
 
     let threads = options.threads.or(config.threads).map(NonZeroUsize::get);
     let threads = threads.unwrap_or_else(|| config.default_threads(identity));
@@ -153,14 +159,20 @@ fn run_until_stopped(
             }
             host.collect(metrics::NetworkMetrics(node.clone(), refusals));
             let statements = config.history.statements.then(|| data.join("statements"));
-            let gateway = Gateway::start(node.clone());
+            let gateway = Gateway::start_with(node.clone(), config.privacy());
             let server = http::Server::new(gateway.clone(), resources);
             let server = server.with_tls(tls).with_proxies(config.api.proxies.clone());
-            let router = wrap_router(with_statements(server.router(), gateway, statements), &node);
+            let browser_origins = config.access.browser_origins.iter().map(Origin::to_string);
+            let server = server.with_policy(policy).with_browser_origins(browser_origins.collect());
+            let router = with_statements(server.router(), gateway.clone(), statements);
+            let router = wrap_router(router, &node);
             let connections = resources.connections();
             tracing::info!(version = crate::VERSION, %network, %identity, api = %config.api.listen, threads, connections, "started");
             let mut serving = JoinSet::new();
             serving.spawn_on(server.serve(router, api), clients.handle());
+            if let Some(listener) = monitoring {
+                serving.spawn_on(monitoring::serve(gateway, listener), clients.handle());
+            }
             serving.join_next().await.transpose()?.transpose()?;
             Err(anyhow!("the API's listener closed"))
         };

@@ -83,7 +83,7 @@ impl Reloads {
                     let settings_read: Vec<_> = settings.iter().map(|it| it.name).collect();
                     tracing::info!(
                         ?settings_read,
-                        "SIGHUP: a change to node.toml itself needs a restart"
+                        "SIGHUP: any other change to node.toml needs a restart"
                     );
                     settings.iter_mut().for_each(|setting| setting.versions.clear());
                 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tollway_ledger::State;
 use tollway_protocol::{
-    AccountId, BalanceProof, Code, Height,
+    AccountId, Attestation, BalanceProof, Code, Height, PublicKey,
     api::{Account, AccountQuery, Hex},
 };
 
@@ -43,6 +43,31 @@ pub async fn read(
         proof: finality.map(prove).map(Hex),
     };
     Ok((answer, tip))
+}
+
+/// Only a fresh state can show that an account does not exist.
+pub async fn key(node: &Node, account: AccountId) -> Result<PublicKey, Code> {
+    let mut tip = tips::current(node)?;
+    if account.0 >= tip.executed.accounts() {
+        tip = tips::executed(node).await?;
+    }
+    let key = tip.executed.key(account).map_err(|damage| node.report_damaged_key(damage));
+    key.map_err(|()| Code::NotReady)?.ok_or(Code::UnknownAccount)
+}
+
+/// Signs the account's balance in each of the tip's states that has it.
+pub fn attest(
+    node: &Node,
+    validator: u16,
+    tip: &Tip,
+    account: AccountId,
+) -> Result<Attestation, Code> {
+    let mut balances = Vec::new();
+    for state in &tip.recent {
+        state.prove(account).map_err(|damage| damaged(node, damage))?;
+        balances.extend(state.balance(account).map(|balance| (state.height(), balance)));
+    }
+    Ok(Attestation::sign(&node.spec, validator, &node.identity, account, balances))
 }
 
 /// The state after the highest executed block, hashed afresh to show that it is undamaged.

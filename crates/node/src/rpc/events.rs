@@ -1,13 +1,14 @@
 //! What one request is told about its transfers, as it happens.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use commonware_macros::select;
 use futures::{StreamExt, channel::mpsc};
+use tollway_core::access::Privacy;
 use tollway_protocol::{
     Code, Height, SignedTransfer,
     stream::{Event, Refusal, Row},
@@ -50,6 +51,9 @@ pub struct Events {
     watched_permit: Option<Permit>,
     /// Silence about a row says "not ordered" in a look-up, and only "accepted" in a submission.
     is_look_up: bool,
+    /// In a private look-up, the first sender whose rows' signatures are yet to be checked. No forgery
+    /// may be searched for: the answer, or the time that it took, would tell whether a guessed id was paid.
+    unchecked_from: Option<u32>,
     /// The last block after which all of `watched` were looked up.
     looked: Option<Height>,
     deadline: SystemTime,
@@ -73,6 +77,7 @@ impl Events {
             watched: Vec::new(),
             watched_permit: None,
             is_look_up: false,
+            unchecked_from: None,
             looked: None,
         }
     }
@@ -80,6 +85,7 @@ impl Events {
     /// Silence about a row says that it is not ordered, so it must be as fresh as any read (P4).
     pub(super) async fn look_up(
         lookup: &Arc<Lookup>,
+        privacy: Privacy,
         transfers: Vec<SignedTransfer>,
         wait: Duration,
     ) -> Result<Self, Rejection> {
@@ -87,6 +93,7 @@ impl Events {
         let no_notices = mpsc::unbounded().1;
         let mut events = Self { is_look_up: true, ..Self::new(lookup.clone(), no_notices, wait) };
         events.watched = (0..).zip(transfers).collect();
+        events.unchecked_from = (privacy == Privacy::Private).then_some(0);
         events.look().await;
         if events.looked.is_none() && events.located.is_empty() {
             return Err(rejections.retry(Code::NotReady));
@@ -172,6 +179,18 @@ impl Events {
     }
 
     async fn look(&mut self) {
+        if let Some(first) = self.unchecked_from {
+            let Some((forged, accounts)) = self.lookup.forgeries(&self.watched, first).await else {
+                let unchecked = std::mem::take(&mut self.watched);
+                return self.refuse_as_not_ready(unchecked);
+            };
+            self.unchecked_from = Some(accounts);
+            if !forged.is_empty() {
+                let rows = BTreeSet::from_iter(forged.iter().map(|refusal| refusal.row));
+                self.watched.retain(|(row, _)| !rows.contains(row));
+                self.announce(Event::Refused(forged));
+            }
+        }
         let (height, outcome) = self.lookup.locate(&self.watched).await;
         (self.watched, self.looked) = (Vec::new(), height);
         self.record(outcome);

@@ -6,6 +6,7 @@ use futures::{StreamExt, channel::mpsc};
 use prometheus_client::metrics::{counter::Counter, family::Family};
 use tollway_core::{
     Limit,
+    access::Privacy,
     mempool::{Lag, Submission, Verdict, limits::SIGNATURE_BATCH_MAX},
 };
 use tollway_protocol::{
@@ -52,6 +53,7 @@ impl Intake {
     pub async fn submit(
         &self,
         holder: &Holder,
+        privacy: Privacy,
         transfers: &[SignedTransfer],
         wait: Duration,
     ) -> Result<Events, Rejection> {
@@ -64,9 +66,9 @@ impl Intake {
         let (notices, inbox) = mpsc::unbounded();
         let submitter = Arc::new(Submitter { arrived_at, verdicts, notices });
         for (first_row, part) in (0..).step_by(SIGNATURE_BATCH_MAX).zip(parts.clone()) {
-            self.mempool
-                .submit(Submission::new(holder.caller, submitter.clone(), first_row, part))
-                .await;
+            let mut submission = Submission::new(holder.caller, submitter.clone(), first_row, part);
+            submission.privacy = privacy;
+            self.mempool.submit(submission).await;
         }
         // While this holds the submitter the channel stays open. So if the node is stopping the
         // request never ends, which is better than a wrong verdict.

@@ -85,6 +85,22 @@ impl Lookup {
         Self { node, rejections, history, limiter, certificates, expired }
     }
 
+    /// The refusals of those `rows` that are forged, and whose senders are numbered `first` or higher.
+    /// Also returns how many accounts exist: the rows of later senders could not be checked.
+    pub async fn forgeries(&self, rows: &[Asked], first: u32) -> Option<(Vec<Refusal>, u32)> {
+        let keys = self.node.tip.get()?.executed.clone();
+        let senders = first..keys.accounts();
+        let mut rows = rows.to_vec();
+        rows.retain(|(_, signed)| senders.contains(&signed.transfer.from.0));
+        let mut findings = Findings::default();
+        if !rows.is_empty() {
+            let verdicts = self.check_signatures(keys, &rows).await?;
+            let forged = rows.into_iter().zip(verdicts).filter(|&(_, is_signed)| !is_signed);
+            forged.for_each(|(asked, _)| findings.refuse(asked, Code::BadSignature));
+        }
+        Some((findings.refused, senders.end))
+    }
+
     /// Also returns the height of the tip that it goes by, if there is one.
     pub async fn locate(&self, rows: &[Asked]) -> (Option<Height>, Outcome) {
         let Some(tip) = self.node.tip.get() else {

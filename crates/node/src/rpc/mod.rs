@@ -24,10 +24,11 @@ mod tips;
 use std::{sync::Arc, time::Duration};
 
 use tollway_core::mempool::BlockTimes;
-pub use tollway_core::{Caller, Source};
+pub use tollway_core::{Caller, Source, access::Privacy};
 use tollway_ledger::State;
 use tollway_protocol::{
-    AccountId, Block, Code, Height, Nonce, SignedTransfer, Timestamp, TransferId, api,
+    AccountId, Block, Code, Height, Nonce, PublicKey, SignedTransfer, Timestamp, Transfer,
+    TransferId, api,
 };
 
 pub use self::{events::Events, quota::Holder, rejection::Rejection};
@@ -35,11 +36,12 @@ use self::{
     history::History, intake::Intake, lookup::Lookup, mempool::MempoolHandle,
     read_limiter::ReadLimiter, rejection::Rejections,
 };
-use crate::Node;
+use crate::{Node, Tip};
 
 #[derive(Clone)]
 pub struct Gateway {
     pub node: Arc<Node>,
+    privacy: Privacy,
     history: Arc<History>,
     lookup: Arc<Lookup>,
     limiter: ReadLimiter,
@@ -49,7 +51,13 @@ pub struct Gateway {
 }
 
 impl Gateway {
+    /// A public one.
     pub fn start(node: Node) -> Self {
+        Self::start_with(node, Privacy::Public)
+    }
+
+    /// Only [`http`] knows who asks, so it is what refuses reads on a private network.
+    pub fn start_with(node: Node, privacy: Privacy) -> Self {
         let (host, node) = (node.host.clone(), Arc::new(node));
         let history = Arc::new(History::new(node.clone()));
         let limiter = ReadLimiter::new(host.clone());
@@ -57,7 +65,16 @@ impl Gateway {
         let lookup = Lookup::new(history.clone(), limiter.clone(), rejections.clone());
         let (lookup, mempool) = (Arc::new(lookup), MempoolHandle::start(node.clone()));
         let intake = Intake::new(node.clone(), mempool.clone(), lookup.clone(), rejections.clone());
-        Self { node, history, lookup, limiter, rejections, mempool, intake: Arc::new(intake) }
+        Self {
+            node,
+            privacy,
+            history,
+            lookup,
+            limiter,
+            rejections,
+            mempool,
+            intake: Arc::new(intake),
+        }
     }
 
     /// Accepts what it can of `transfers`, and tells what becomes of them for as long as `wait`.
@@ -70,7 +87,7 @@ impl Gateway {
         wait: Duration,
     ) -> Result<Events, Rejection> {
         rejection::check_length(&transfers)?;
-        self.intake.submit(&holder.into(), &transfers, wait).await
+        self.intake.submit(&holder.into(), self.privacy, &transfers, wait).await
     }
 
     /// Tells what became of `transfers`, and what becomes of them for as long as `wait`.
@@ -79,8 +96,18 @@ impl Gateway {
         transfers: Vec<SignedTransfer>,
         wait: Duration,
     ) -> Result<Events, Rejection> {
+        self.look_up_with(self.privacy, transfers, wait).await
+    }
+
+    /// A private node is as a public one to whoever may read everything.
+    async fn look_up_with(
+        &self,
+        privacy: Privacy,
+        transfers: Vec<SignedTransfer>,
+        wait: Duration,
+    ) -> Result<Events, Rejection> {
         rejection::check_length(&transfers)?;
-        Events::look_up(&self.lookup, transfers, wait).await
+        Events::look_up(&self.lookup, privacy, transfers, wait).await
     }
 
     pub async fn transfer(
@@ -93,18 +120,62 @@ impl Gateway {
         self.hinted(receipts::report(&self.history, (from, id), expires_at, pending).await)
     }
 
+    /// The report on exactly these bytes, for someone who may know of no other transfer.
+    pub async fn shown_transfer(
+        &self,
+        signed: SignedTransfer,
+    ) -> Result<api::TransferReport, Rejection> {
+        let (spec, key) = (self.node.spec.clone(), self.key_of(signed.transfer.from).await?);
+        // First, or the time that the search takes would tell whether a guessed id is in use.
+        if !self.limiter.compute(move || signed.is_signed_by(&spec, &key)).await {
+            return Err(Code::BadSignature.into());
+        }
+        let Transfer { from, id, expires_at, .. } = signed.transfer;
+        let report = self.transfer(from, id, Some(expires_at)).await?;
+        if report.transfer == Some(signed.into()) {
+            return Ok(report);
+        }
+        Ok(api::TransferReport { height: report.height, ..Default::default() })
+    }
+
+    /// Keys never change, so a stale state will do for an account that it has.
+    async fn key_of(&self, account: AccountId) -> Result<PublicKey, Rejection> {
+        self.hinted(accounts::key(&self.node, account).await)
+    }
+
+    pub async fn attested_account(
+        &self,
+        account: AccountId,
+        query: api::AttestationQuery,
+    ) -> Result<api::AttestedAccount, Rejection> {
+        let elsewhere = || Rejection::because(Code::NotFound, "only validators attest balances");
+        let validator = self.node.validator.ok_or_else(elsewhere)?;
+        let query = api::AccountQuery { min_height: query.min_height, proof: false };
+        let (answer, tip) = self.account_at_tip(account, query).await?;
+        let attestation = self.hinted(accounts::attest(&self.node, validator, &tip, account))?;
+        Ok(api::AttestedAccount { account: answer, attestation: api::Hex(attestation) })
+    }
+
     pub async fn account(
         &self,
         account: AccountId,
         query: api::AccountQuery,
     ) -> Result<api::Account, Rejection> {
+        self.account_at_tip(account, query).await.map(|(answer, _)| answer)
+    }
+
+    async fn account_at_tip(
+        &self,
+        account: AccountId,
+        query: api::AccountQuery,
+    ) -> Result<(api::Account, Arc<Tip>), Rejection> {
         // A block may commit between the two steps, though hardly twice in a row.
         for _ in 0..2 {
             let (mut answer, tip) =
                 self.hinted(accounts::read(&self.node, account, query).await)?;
             if let Some(pending) = self.mempool.debits(account, tip.ordered.height).await {
                 answer.spendable = answer.spendable.checked_sub(pending).unwrap_or_default();
-                return Ok(answer);
+                return Ok((answer, tip));
             }
         }
         self.hinted(Err(Code::NotReady))

@@ -3,12 +3,14 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_macros, reason = "never simulated")]
 
 mod bad_input;
+mod browsers;
 mod commits;
 mod connections;
 #[path = "../../src/fuzz/edits.rs"]
 mod edits;
 mod fuzz;
 mod payments;
+mod privacy;
 mod reads;
 mod served;
 mod strangers;

@@ -16,7 +16,7 @@ use tollway_node::{
     Host, Pools, Runtime, Setup, Workers,
     p2p::{Channel, Directory, Link, Outbox, PeerId, To},
     rpc::{
-        Gateway,
+        Gateway, Privacy,
         http::{Resources, Server},
     },
 };
@@ -66,13 +66,17 @@ pub fn serve(test: impl AsyncFnOnce(Served)) {
 
 /// Only the first of `validators` runs.
 pub fn serve_with(rules: Rules, validators: u16, test: impl AsyncFnOnce(Served)) {
+    serve_as(Privacy::Public, rules, validators, test);
+}
+
+pub fn serve_as(privacy: Privacy, rules: Rules, validators: u16, test: impl AsyncFnOnce(Served)) {
     let setup = setup(rules, validators);
     let spec = setup.spec.clone();
     let folder = tempfile::tempdir().unwrap();
     let config = runtime::Config::new().with_storage_directory(folder.path());
     runtime::Runner::new(config.with_worker_threads(2)).start(async |context| {
         let workers = Workers::Pools(Arc::new(Pools::start(2).unwrap()));
-        let gateway = start(&context, workers, setup).await;
+        let gateway = start(&context, workers, setup, privacy).await;
         let address = listen(Server::new(gateway.clone(), AMPLE));
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
         let test = test(Served { spec, gateway, address, client });
@@ -90,18 +94,24 @@ pub fn listen(server: Server) -> SocketAddr {
 /// Runs `test` on a lone validator with no socket, in simulated time.
 pub fn simulate(workers: Workers, test: impl AsyncFnOnce(Gateway)) {
     deterministic::Runner::timed(TIMEOUT).start(async |context| {
-        test(start(&context, workers, setup(Rules::default(), 1)).await).await;
+        test(start(&context, workers, setup(Rules::default(), 1), Privacy::Public).await).await;
     });
 }
 
-async fn start(context: &impl Runtime, workers: Workers, setup: Setup) -> Gateway {
+async fn start(
+    context: &impl Runtime,
+    workers: Workers,
+    setup: Setup,
+    privacy: Privacy,
+) -> Gateway {
     let host = Host::new(context.child("host"), workers);
     let link = Link {
         directory: Directory::new(&setup.spec, &[]).unwrap(),
         outbox: Arc::new(Nobody),
         inboxes: Channel::ALL.map(|_| pending().boxed()),
     };
-    Gateway::start(tollway_node::start(context.child("node"), host, link, setup).await)
+    let node = tollway_node::start(context.child("node"), host, link, setup).await;
+    Gateway::start_with(node, privacy)
 }
 
 fn setup(rules: Rules, validators: u16) -> Setup {

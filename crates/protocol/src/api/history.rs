@@ -16,6 +16,7 @@ pub const STATEMENT_LINES_MAX: u32 = 1000;
 /// The cursor is a position in the ledger, so it means the same on every node, for ever.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct FeedQuery {
     /// The `next.height` of the last page, or 0 to start at genesis.
     pub height: Height,
@@ -67,6 +68,7 @@ impl FeedPage {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct StatementQuery {
     /// The height to start at, such as `next.height` of the last page. By default, the very end
     /// that the order starts from.

@@ -6,6 +6,7 @@
 //! | `POST /v1/certificates?`[`Wait`] | The same bodies and answers, but submits nothing: what became of these? |
 //! | `GET /v1/transfers/{from}/{id}?`[`TransferQuery`] | [`TransferReport`] |
 //! | `GET /v1/accounts/{number}?`[`AccountQuery`] | [`Account`] |
+//! | `GET /v1/accounts/{number}/attestation?`[`AttestationQuery`] | [`AttestedAccount`], from a validator |
 //! | `GET /v1/freshness?`[`FreshnessQuery`] | [`Freshness`] |
 //! | `GET /v1/blocks/{height}` | [`Block`] |
 //! | `GET /v1/blocks/{height}/transfers?`[`Page`] | [`BlockTransfers`], or binary |
@@ -19,7 +20,7 @@
 //! | `GET /v1/openapi.json`, `/metrics`, `/` | The OpenAPI document, Prometheus metrics, the dashboard |
 //!
 //! A request that fails as a whole gets a [`Problem`]. Otherwise a `POST` gets 200, with a result
-//! for each transfer.
+//! for each transfer. On a private network most reads need a [token](crate::access).
 //!
 //! # Binary forms
 //!

@@ -34,6 +34,8 @@ impl Problem {
     pub fn new(code: Code, retry_after_ms: u32) -> Self {
         let status = match code {
             Code::Malformed | Code::WrongNetwork => 400,
+            Code::Unauthorized => 401,
+            Code::Forbidden => 403,
             Code::NotFound | Code::UnknownAccount => 404,
             Code::Duplicate | Code::IdPending => 409,
             Code::Pruned => 410,

@@ -5,8 +5,8 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{Hex, Transfer};
 use crate::{
-    AccountId, Amount, BalanceProof, Certificate, Finality, FreshnessProof, Hash, Height, Nonce,
-    Position, PublicKey, Receipt, ReceiptProof, Timestamp,
+    AccountId, Amount, Attestation, BalanceProof, Certificate, Finality, FreshnessProof, Hash,
+    Height, Nonce, Position, PublicKey, Receipt, ReceiptProof, Timestamp,
 };
 
 /// The most transfers in one [`Page`].
@@ -14,6 +14,7 @@ pub const PAGE_TRANSFERS_MAX: u32 = 1000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct TransferQuery {
     /// The transfer's exact expiry, which says where in history to look. Without it, only a transfer
     /// that is unexpired, or was ordered within the longest lifetime, is found.
@@ -58,6 +59,7 @@ pub struct TransferReport {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct AccountQuery {
     /// Answer from this height or a later one, after a short wait if need be, or not at all.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -83,8 +85,26 @@ pub struct Account {
     pub proof: Option<Hex<BalanceProof>>,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct AttestationQuery {
+    /// Answer once this block is executed, after a short wait if need be, or not at all.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_height: Option<Height>,
+}
+
+/// An account as one validator has it, and that validator's signed word of its latest balances.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AttestedAccount {
+    pub account: Account,
+    #[schema(value_type = String)]
+    pub attestation: Hex<Attestation>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct FreshnessQuery {
     /// Drawn at random for this read. The proof shows nothing if anyone knew it before.
     #[param(inline)]
@@ -123,6 +143,7 @@ pub struct Block {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct Page {
     /// The index of the first transfer wanted.
     #[serde(default)]

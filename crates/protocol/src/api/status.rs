@@ -49,7 +49,8 @@ pub struct Status {
     pub leaders: Vec<u16>,
     /// How late a leader may be before this node complains. Null unless it has begun to vote.
     pub leader_bound_ms: Option<u64>,
-    /// The last 16 terms that ended early while it was voting, oldest first.
+    /// The last 16 terms that ended early while it was voting, oldest first. On a private network
+    /// this and `peers` are empty without the scope `metrics`.
     pub evictions: Vec<Eviction>,
     pub peers: Vec<Peer>,
 }

@@ -60,6 +60,7 @@ impl From<Transfer> for SignedTransfer {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct Wait {
     /// How long to wait for certificates: 10 s by default, and 120 s at most. An accepted transfer
     /// stays accepted when the wait is over.

@@ -1,5 +1,6 @@
 //! The formats and proofs, through the public interface.
 
+mod access;
 mod blocks;
 mod certificates;
 mod committee;

@@ -125,7 +125,7 @@ fn check_carried_roots(ledger: &Ledger, rules: &Rules, findings: &mut Findings) 
 /// A block's hash covers all before it, so one block from each node compares whole chains.
 async fn compare_nodes(folder: &Folder, ledger: &Ledger, findings: &mut Findings) -> usize {
     let latest = async |api: String| {
-        let node = Probe::new(&api);
+        let node = folder.probe(&api).ok()?;
         let height = node.status().await.ok()?.executed_height.min(ledger.end().minus(1));
         Some((api, height, node.block(height).await.ok()?, ledger.block(height)?))
     };

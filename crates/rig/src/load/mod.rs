@@ -48,7 +48,6 @@ use crate::{
     limits::{QUIET, SIGN_AHEAD_ROWS, SIGNING_ROWS, WIND_DOWN},
     local::Usage,
     outcomes::{self, Answer},
-    probe::Probe,
     report::{self, Record},
     trace::{Shard, Trace},
 };
@@ -186,10 +185,14 @@ pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<R
     let runtime = Handle::current();
     let sending = spawn_blocking(move || sender.run(&runtime, signed.into_iter().flatten()));
     let watched = nodes.iter().skip(options.shard.index as usize);
-    let watched = watched
-        .step_by(options.shard.count as usize)
-        .map(|&node| (node, Probe::new(folder.api(node)), options.process_ids.get(node).copied()));
-    let monitor = Monitor::start(zero, options.scrape_seconds, watched);
+    let watched = watched.step_by(options.shard.count as usize).map(|&node| {
+        Ok((node, folder.probe(folder.api(node))?, options.process_ids.get(node).copied()))
+    });
+    let monitor = Monitor::start(
+        zero,
+        options.scrape_seconds,
+        watched.collect::<Result<Vec<_>>>()?.into_iter(),
+    );
 
     tokio::time::sleep_until(zero.into()).await;
     println!("started at {:.3}", wall_zero.duration_since(UNIX_EPOCH)?.as_secs_f64());

@@ -89,7 +89,8 @@ impl Recording {
         let recorder = Arc::new(Recorder {
             notebook: Notebook::new(),
             folder: folder.clone(),
-            client: Client::new(Arc::new(folder.spec()?), folder.apis())?,
+            client: Client::new(Arc::new(folder.spec()?), folder.apis())?
+                .with_signer(folder.signer()?),
             seed: folder.seed()?,
             first_balances,
             workload: workload.clone(),

@@ -1,5 +1,6 @@
 """A Tollway client that trusts only genesis. `docs/wire.md` specifies what it sends and checks."""
 
+from .access import Credential, Signer
 from .certificate import Absence, Certificate, Position
 from .chain_spec import ChainSpec, Rules
 from .client import Account, Client
@@ -21,6 +22,7 @@ __all__ = [
     "Certified",
     "Client",
     "Code",
+    "Credential",
     "Duplicate",
     "Expired",
     "FeedPage",
@@ -40,6 +42,7 @@ __all__ = [
     "Rules",
     "SecretKey",
     "SignedTransfer",
+    "Signer",
     "Statement",
     "StatementLine",
     "TollwayError",

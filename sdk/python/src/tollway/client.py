@@ -13,6 +13,8 @@ from typing import Any, Self
 import httpx
 
 from . import connections, limits
+from .access import Signer
+from .attestation import agreed_balance
 from .certificate import Position
 from .chain_spec import ChainSpec
 from .codes import Code
@@ -47,11 +49,13 @@ class Client:
     however often one is listed.
     """
 
-    def __init__(self, spec: ChainSpec, urls: Iterable[str]) -> None:
+    def __init__(self, spec: ChainSpec, urls: Iterable[str], signer: Signer | None = None) -> None:
+        """A private network needs `signer` for reads. Payments and their receipts need none."""
         distinct = dict.fromkeys(str(httpx.URL(url)).rstrip("/") for url in urls)
         if not distinct:
             raise ValueError("a client needs the address of at least one node")
         self.spec = spec
+        self._signer = signer
         keep_alive = max(limits.KEEP_ALIVE_PER_NODE * len(distinct), limits.KEEP_ALIVE_MIN)
         self._http = connections.transport(
             # With a cap, requests stuck at a bad node would keep others from a good one.
@@ -61,7 +65,9 @@ class Client:
                 keepalive_expiry=min(keep_alive, limits.KEEP_ALIVE_MAX),
             ),
         )
-        self._endpoints = Endpoints([Node(spec, self._http, url) for url in distinct], spec.rules)
+        self._endpoints = Endpoints(
+            [Node(spec, self._http, url, signer) for url in distinct], spec.rules
+        )
         uplink, sharers = Uplink(), list[Delivery]()
         self._submissions = Delivery(self._endpoints, uplink, sharers, submits=True)
         self._look_ups = Delivery(self._endpoints, uplink, sharers, submits=False)
@@ -103,6 +109,9 @@ class Client:
         Give a certificate's height as `min_height` to wait for a balance that takes that transfer
         in. Raises `RefusedError` if such a state is proved to lack the account, and `TimeoutError`
         if no fresh answer is proved in time.
+
+        A proof holds other accounts' balances, so a signer without the scope `ledger` gets none.
+        Its balance is one that f + 1 validators have signed, and so many must be listed.
         """
 
         def check(answer: Any) -> Account:
@@ -118,6 +127,9 @@ class Client:
                     raise RefusedError(Code.UNKNOWN_ACCOUNT)
                 await asyncio.sleep(self._endpoints.interval)
             min_height = max(min_height, state.height)
+            if self._signer and not self._signer.may_see_proofs:
+                agreed = agreed_balance(self.spec, self._endpoints, account, min_height)
+                return Account(*await agreed)
             path, query = f"accounts/{account}", {"proof": True, "min_height": min_height}
             return await self._read(path, query, check, timeout, is_short=True)
 
@@ -153,7 +165,8 @@ class Client:
         transfer = signed.transfer
         path = f"transfers/{transfer.sender}/{transfer.id.hex()}"
         query = {"expires_at": transfer.expires_at}
-        return await self._read(path, query, check, timeout, is_short=True)
+        shown = {"tollway-transfer": signed.encode().hex()}
+        return await self._read(path, query, check, timeout, is_short=True, headers=shown)
 
     async def feed(
         self, cursor: Position, limit: int | None = None, timeout: float = 30

@@ -28,11 +28,18 @@ class Code(StrEnum):
     EXPIRY_TOO_NEAR = auto()
     ID_PENDING = auto()
     SENDER_THROTTLED = auto()
+    UNAUTHORIZED = auto()
+    FORBIDDEN = auto()
 
     @property
     def is_certain(self) -> bool:
         """Whether signed bytes truly refused for this reason can never be in a block."""
         return self in _CERTAIN
+
+    @property
+    def denies_access(self) -> bool:
+        """Whether a read was refused for who asked."""
+        return self in (Code.UNAUTHORIZED, Code.FORBIDDEN)
 
 
 _CERTAIN = {

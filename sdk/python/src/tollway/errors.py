@@ -22,7 +22,7 @@ class NodeError(TollwayError):
 class RefusedError(TollwayError):
     """A node refused a whole request."""
 
-    def __init__(self, code: Code, retry_after: float = 0.0) -> None:
-        super().__init__(code)
+    def __init__(self, code: Code, retry_after: float = 0.0, detail: str = "") -> None:
+        super().__init__(f"{code}: {detail}" if detail else code)
         self.code = code
         self.retry_after = retry_after

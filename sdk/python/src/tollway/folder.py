@@ -4,6 +4,7 @@ import json
 from functools import cached_property
 from pathlib import Path
 
+from .access import Signer
 from .chain_spec import ChainSpec
 from .client import Client
 from .keys import SecretKey
@@ -17,8 +18,12 @@ class Folder:
         nodes = json.loads((self.path / "cluster.json").read_bytes())["nodes"]
         self.urls: list[str] = [node["api"] for node in nodes]
 
-    def client(self) -> Client:
-        return Client(self.spec, self.urls)
+    def client(self, signer: Signer | None = None) -> Client:
+        """Without `signer` it uses the folder's credential, if the network is private."""
+        credential = self.path / "credential.json"
+        if signer is None and credential.exists():
+            signer = Signer.load(credential)
+        return Client(self.spec, self.urls, signer)
 
     def test_key(self, account: int) -> SecretKey:
         """The key of one of a test network's first accounts."""

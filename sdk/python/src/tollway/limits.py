@@ -113,3 +113,10 @@ AVOIDED_FOR = 10.0
 
 #: For so long after it brought a certificate, a node is preferred for a transfer's further turns.
 PROVEN_FOR = 10.0
+
+#: For how long requests to one node carry the same token, and how far their clocks may differ.
+TOKEN_REUSE = 60
+TOKEN_CLOCK_TOLERANCE = 300
+
+#: The most balances that are counted of one attestation, its last. A liar's may be of any length.
+ATTESTED_MAX = 64

@@ -9,6 +9,7 @@ import anyio
 import httpx
 
 from . import limits, stream
+from .access import Signer
 from .chain_spec import ChainSpec
 from .codes import Code
 from .errors import MalformedError, NodeError, RefusedError
@@ -21,14 +22,21 @@ SHAPE_ERRORS = (ValueError, TypeError, KeyError, AttributeError, OverflowError, 
 
 
 class Node:
-    def __init__(self, spec: ChainSpec, http: httpx.AsyncBaseTransport, url: str) -> None:
+    def __init__(
+        self,
+        spec: ChainSpec,
+        http: httpx.AsyncBaseTransport,
+        url: str,
+        signer: Signer | None = None,
+    ) -> None:
         self.spec = spec
         self._http = http
         self.url = url
+        self._signer = signer
         self._closes_next = False
 
     def change_connection(self) -> None:
-        """Has the next post close its connection once it is answered. No other is disturbed."""
+        """Has the next request close its connection once it is answered. No other is disturbed."""
         self._closes_next = True
 
     async def post(
@@ -50,8 +58,6 @@ class Node:
             headers={"content-type": "application/octet-stream"},
             content=stream.submission(self.spec, transfers),
         )
-        if self._closes_next:
-            request.headers["connection"], self._closes_next = "close", False
         answers = stream.AnswerReader(self.spec, transfers)
 
         async def listen(response: httpx.Response, _: anyio.CancelScope) -> None:
@@ -64,7 +70,11 @@ class Node:
         await self._exchange(request, wait, listen)
 
     async def get(
-        self, path: str, query: Mapping[str, int | str], on_head: Callable[[], None] = lambda: None
+        self,
+        path: str,
+        query: Mapping[str, int | str],
+        on_head: Callable[[], None] = lambda: None,
+        headers: Mapping[str, str] | None = None,
     ) -> Any:
         """The caller must bound the time, since a page gets more for as long as it is arriving."""
 
@@ -75,7 +85,7 @@ class Node:
             on_head()
             return await _json(response, allow_more_time)
 
-        request = httpx.Request("GET", f"{self.url}/v1/{path}", params=query)
+        request = httpx.Request("GET", f"{self.url}/v1/{path}", params=query, headers=headers)
         return await self._exchange(request, 0, read)
 
     async def _exchange(
@@ -87,6 +97,10 @@ class Node:
         # The transport shields the closing of a socket only from anyio's cancellation. So it runs
         # in a task that asyncio's never reaches.
         scope = anyio.CancelScope(deadline=anyio.current_time() + wait + limits.ANSWER_GRACE)
+        if self._closes_next:
+            request.headers["connection"], self._closes_next = "close", False
+        if self._signer:
+            request.headers["authorization"] = f"Bearer {self._signer.token(self.spec, self.url)}"
         request.extensions["timeout"] = {"connect": limits.CONNECT_TIMEOUT}
 
         async def exchange() -> T:
@@ -126,6 +140,9 @@ async def _json(response: httpx.Response, on_chunk: Callable[[], None] = lambda:
 
 def _refusal(problem: Any) -> Exception:
     try:
-        return RefusedError(Code(problem["code"]), int(problem.get("retry_after_ms", 0)) / 1000)
+        code, retry_after = Code(problem["code"]), int(problem.get("retry_after_ms", 0)) / 1000
+        return RefusedError(
+            code, retry_after, str(problem.get("detail", "")) if code.denies_access else ""
+        )
     except SHAPE_ERRORS:
         return MalformedError("the refusal is not a problem document")

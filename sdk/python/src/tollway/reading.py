@@ -52,11 +52,12 @@ class Reader:
         timeout: float,
         denial: Code | None = None,
         is_short: bool = False,
+        headers: Mapping[str, str] | None = None,
     ) -> T:
         """Asks the next node whenever one fails or is slow, until one proves its answer.
 
-        `denial` ends the read early once enough nodes give it. `is_short` is for any answer but a
-        page, since copies of those take little of the link.
+        `denial` ends the read early once enough nodes give it, as does a denial of access.
+        `is_short` is for any answer but a page, since copies of those take little of the link.
         """
         endpoints = self._endpoints
         # One node alone may keep a block or statements.
@@ -75,7 +76,7 @@ class Reader:
         async def read(node: Node) -> T:
             began_at, least = time.monotonic(), endpoints.interval
             try:
-                answer = check(await node.get(path, query, lambda: on_head(node)))
+                answer = check(await node.get(path, query, lambda: on_head(node), headers))
                 least = 0
                 return answer
             except SHAPE_ERRORS as error:
@@ -120,7 +121,9 @@ class Reader:
                         try:
                             return reading.result()
                         except RefusedError as refusal:
-                            if denial and refusal.code in (denial, Code.PRUNED):
+                            if refusal.code.denies_access or (
+                                denial and refusal.code in (denial, Code.PRUNED)
+                            ):
                                 deniers.add(node)
                             if len(deniers) >= witnesses:
                                 raise

@@ -4,6 +4,7 @@ mod attacks;
 mod fairness;
 mod forwarding;
 mod network;
+mod privacy;
 
 use tollway_protocol::Signature;
 

@@ -17,6 +17,7 @@ use serde::Serialize;
 use tokio::runtime::Handle;
 use tollway_protocol::{
     AccountId, Code, Height,
+    access::Scope,
     api::{
         Block, BlockTransfers, FeedPage, FeedQuery, PAGE_TRANSFERS_MAX, Page, Statement,
         StatementQuery,
@@ -24,7 +25,11 @@ use tollway_protocol::{
     encode, stream,
 };
 
-use super::{Api, Parameters, Segments, problem::Problems};
+use super::{
+    Api, Parameters, Segments,
+    access::Reader,
+    problem::{NoParameters, Problems},
+};
 use crate::rpc::quota::Permit;
 use crate::{
     limits::DOWNLOAD_PIECE_BYTES,
@@ -42,6 +47,7 @@ use crate::{
 pub(super) async fn block(
     State(api): State<Api>,
     Segments(height): Segments<Height>,
+    _: NoParameters,
 ) -> Result<Json<Block>, Rejection> {
     api.gateway.block(height).await.map(Json)
 }
@@ -49,17 +55,21 @@ pub(super) async fn block(
 /// A block's transfers, in order
 ///
 /// With `Accept: application/octet-stream` they come all at once, in their binary encoding.
+/// On a private network they need the scope `ledger`.
 #[utoipa::path(
     get, path = "/v1/blocks/{height}/transfers", params(("height" = u64, Path), Page),
+    security((), ("token" = [])),
     responses((status = 200, description = "One page", body = BlockTransfers), Problems),
 )]
 pub(super) async fn transfers(
     State(api): State<Api>,
+    reader: Reader,
     Segments(height): Segments<Height>,
     Parameters(Page { start, limit }): Parameters<Page>,
     holder: Holder,
     headers: HeaderMap,
 ) -> Result<Response, Rejection> {
+    reader.require(Scope::Ledger)?;
     api.gateway.await_commit(height).await?;
     let accept = headers.get(ACCEPT).and_then(|accept| accept.to_str().ok());
     if accept.is_some_and(|accept| accept.contains(stream::CONTENT_TYPE)) {
@@ -124,15 +134,19 @@ fn binary(block: Option<Arc<tollway_protocol::Block>>, permit: Permit) -> Body {
 ///
 /// Ask again with each page's `next`. The answer waits briefly for a block that is about to be
 /// executed. A block that the node no longer keeps is `pruned`: it is never passed over.
+/// On a private network it needs the scope `ledger`.
 #[utoipa::path(
     get, path = "/v1/feed", params(FeedQuery),
+    security((), ("token" = [])),
     responses((status = 200, description = "The page at the cursor", body = FeedPage), Problems),
 )]
 pub(super) async fn feed(
     State(api): State<Api>,
+    reader: Reader,
     Parameters(query): Parameters<FeedQuery>,
     holder: Holder,
 ) -> Result<Response, Rejection> {
+    reader.require(Scope::Ledger)?;
     let _waiting = api.take(&api.quotas.waiting_requests, &holder, 1)?;
     // Boxed, so that its room is free again while the request waits for its turn.
     Box::pin(api.gateway.await_execution(query.height)).await?;
@@ -144,16 +158,20 @@ pub(super) async fn feed(
 ///
 /// Only followers keep statements. Any other node answers `not_found`. A page that would cross a
 /// gap is `not_ready` while the follower is filling the gap, and `pruned` if it will not.
+/// On a private network it is for the account's owner, or a credential that names the account.
 #[utoipa::path(
     get, path = "/v1/accounts/{number}/statement", params(("number" = u32, Path), StatementQuery),
+    security((), ("token" = [])),
     responses((status = 200, description = "One page", body = Statement), Problems),
 )]
 pub(super) async fn statement(
     State(api): State<Api>,
+    reader: Reader,
     statements: Option<Extension<Statements>>,
     Segments(account): Segments<AccountId>,
     Parameters(query): Parameters<StatementQuery>,
 ) -> Result<Json<Statement>, Rejection> {
+    reader.require_account(&api.gateway, account).await?;
     let elsewhere = || Rejection::because(Code::NotFound, "ask a follower that keeps statements");
     statements.ok_or_else(elsewhere)?.read(&api.gateway, account, query).await.map(Json)
 }
@@ -171,7 +189,7 @@ mod tests {
 
     #[test]
     fn a_request_that_waits_for_a_turn_at_the_feed_is_smaller_than_what_it_is_charged() {
-        fn size_of_result<A, B, C, F>(_: impl Fn(A, B, C) -> F) -> usize {
+        fn size_of_result<A, B, C, D, F>(_: impl Fn(A, B, C, D) -> F) -> usize {
             size_of::<F>()
         }
         let size = size_of_result(feed);

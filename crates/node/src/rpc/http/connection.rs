@@ -24,6 +24,7 @@ use tokio::{
     task::coop::unconstrained,
     time::timeout,
 };
+use tollway_protocol::stream::CLIENT_PORT_HEADER;
 
 use super::{
     Api, Proxies, Tls,
@@ -48,6 +49,7 @@ pub struct Connection {
     pub api: Api,
     pub router: Router,
     pub holder: Holder,
+    pub client_port: u16,
     /// If it comes from one of them.
     pub proxies: Option<Arc<Proxies>>,
 }
@@ -135,7 +137,11 @@ impl Connection {
             request.extensions_mut().insert(throttle.clone());
             request.extensions_mut().insert(allowance.clone());
             let client = self.client_behind_proxy(&request, &streams);
-            requests.answer(request, client).map(Ok::<_, Infallible>)
+            let port = self.client_port;
+            requests.answer(request, client).map(move |mut response| {
+                response.headers_mut().insert(CLIENT_PORT_HEADER, port.into());
+                Ok::<_, Infallible>(response)
+            })
         });
         let builder = protocols(streams.clone());
         let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), service));

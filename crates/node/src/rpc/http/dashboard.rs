@@ -26,6 +26,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("icon.svg", "image/svg+xml"),
     asset!("style.css", STYLE),
     asset!("main.js", SCRIPT),
+    asset!("access.js", SCRIPT),
     asset!("api.js", SCRIPT),
     asset!("page.js", SCRIPT),
     asset!("health.js", SCRIPT),

@@ -20,6 +20,12 @@ pub(super) fn make_exact(generated: &utoipa::openapi::OpenApi, network: Hash) ->
     schemas["Amount"]["pattern"] = decimals_up_to(u64::MAX).into();
     let field = &mut schemas["Submission"]["properties"]["network"];
     *field = json!({ "type": "string", "const": network, "description": field["description"] });
+    document["components"]["securitySchemes"]["token"] = json!({
+        "type": "http",
+        "scheme": "bearer",
+        "description": "Needed on a private network. `tollway token` prints one, and docs/wire.md \
+            says how to sign one.",
+    });
     document
 }
 

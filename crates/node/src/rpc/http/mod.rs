@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_macros, reason = "never simulated")]
 
+mod access;
 mod allowance;
 mod answer;
 mod blocks;
@@ -9,6 +10,7 @@ mod connection;
 mod dashboard;
 mod document;
 mod frames;
+mod intermediaries;
 mod problem;
 mod proxies;
 mod quota;
@@ -22,8 +24,9 @@ mod transfers;
 use std::sync::Arc;
 
 use axum::{
-    Router,
+    Json, Router,
     body::Bytes,
+    extract::State,
     http::{StatusCode, header::CONTENT_TYPE},
     middleware::from_fn_with_state,
     routing::get,
@@ -32,7 +35,11 @@ use tollway_protocol::Code;
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use self::quota::{Quotas, limit_reads, limit_unsent};
+use self::{
+    access::Tokens,
+    problem::NoParameters,
+    quota::{Quotas, limit_reads, limit_unsent},
+};
 pub use self::{
     problem::{Parameters, Segments},
     proxies::{ForwardingHeader, Proxies},
@@ -46,11 +53,13 @@ use super::{Gateway, Rejection};
 struct Api {
     gateway: Arc<Gateway>,
     quotas: Arc<Quotas>,
+    tokens: Arc<Tokens>,
 }
 
 fn router(api: Api) -> Router {
     let (router, document) = OpenApiRouter::with_openapi(document::Document::openapi())
         .routes(routes!(reads::account))
+        .routes(routes!(reads::attestation))
         .routes(routes!(reads::freshness))
         .routes(routes!(reads::transfer))
         .routes(routes!(reads::balances))
@@ -69,9 +78,20 @@ fn router(api: Api) -> Router {
         .split_for_parts();
     let document = document::make_exact(&document, api.gateway.node.spec.id());
     let document = ([(CONTENT_TYPE, "application/json")], Bytes::from(document.to_string()));
+    let document = async move |NoParameters| document;
+    finish(router.route("/v1/openapi.json", get(document)).merge(dashboard::routes()), api)
+}
+
+/// What the operator's own listener serves, to whoever reaches it.
+fn monitoring_router(api: Api) -> Router {
+    let router = Router::new()
+        .route("/metrics", get(async |State(api): State<Api>| reads::metrics_of(&api.gateway)))
+        .route("/v1/status", get(async |State(api): State<Api>| Json(api.gateway.status())));
+    finish(router, api)
+}
+
+fn finish(router: Router<Api>, api: Api) -> Router {
     router
-        .route("/v1/openapi.json", get(document))
-        .merge(dashboard::routes())
         .route_layer(from_fn_with_state(api.clone(), limit_unsent))
         .fallback(async || Rejection::because(Code::NotFound, "see /v1/openapi.json"))
         .method_not_allowed_fallback(async || {

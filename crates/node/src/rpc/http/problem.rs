@@ -5,7 +5,7 @@ use axum::{
     extract::{FromRequestParts, Path, Query},
     http::{
         StatusCode,
-        header::{CONTENT_TYPE, RETRY_AFTER},
+        header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE},
         request::Parts,
     },
     response::{IntoResponse, Response},
@@ -23,7 +23,7 @@ use crate::rpc::Rejection;
 #[derive(IntoResponses)]
 #[expect(dead_code, reason = "only its description is used")]
 pub(super) enum Problems {
-    /// The request is at fault, or the node is overloaded (429, with `Retry-After`).
+    /// The request is at fault, lacks the right token (401 or 403), or the node is overloaded (429, with `Retry-After`).
     #[response(status = "4XX", content_type = "application/problem+json")]
     Refused(Problem),
     /// The node cannot be sure that it is up to date. Ask another, or again after `Retry-After`.
@@ -53,7 +53,9 @@ impl IntoResponse for Rejection {
 fn respond(problem: Problem) -> Response {
     let status = StatusCode::from_u16(problem.status).expect("every code has a real status");
     let retry_after = problem.retry_after_ms.map(|ms| [(RETRY_AFTER, ms.div_ceil(1000))]);
-    (status, retry_after, [(CONTENT_TYPE, PROBLEM_CONTENT_TYPE)], Json(problem)).into_response()
+    let challenge = (problem.code == Code::Unauthorized).then_some([(WWW_AUTHENTICATE, "Bearer")]);
+    (status, retry_after, challenge, [(CONTENT_TYPE, PROBLEM_CONTENT_TYPE)], Json(problem))
+        .into_response()
 }
 
 /// [`Path`], failing as a problem.
@@ -61,6 +63,23 @@ pub struct Segments<T>(pub T);
 
 /// [`Query`], failing as a problem.
 pub struct Parameters<T>(pub T);
+
+/// Refuses any query, for a path that takes none. Ignored, `?height=` would give another height's answer.
+#[derive(Clone, Copy)]
+pub struct NoParameters;
+
+impl<S: Send + Sync> FromRequestParts<S> for NoParameters {
+    type Rejection = Rejection;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Rejection> {
+        match parts.uri.query() {
+            None | Some("") => Ok(Self),
+            Some(query) => {
+                Err(malformed(format!("this path takes no parameters, and has `{query}`")))
+            }
+        }
+    }
+}
 
 impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Segments<T> {
     type Rejection = Rejection;

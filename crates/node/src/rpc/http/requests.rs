@@ -13,8 +13,8 @@ use axum::{
     body::{Body, Bytes, HttpBody},
     extract::Request,
     http::{
-        HeaderValue, Version,
-        header::{ACCEPT, CONTENT_TYPE},
+        HeaderName, HeaderValue, Version,
+        header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, ORIGIN},
     },
     response::{IntoResponse, Response},
 };
@@ -22,6 +22,7 @@ use hyper::body::{Frame, Incoming, SizeHint};
 use parking_lot::Mutex;
 use tokio::{sync::mpsc, time::Instant};
 use tollway_core::{Caller, Limit};
+use tollway_protocol::access::SHOWN_TRANSFER_HEADER;
 use tower_service::Service;
 
 use super::{Api, proxies::unlisted_client, quota::charged};
@@ -179,7 +180,8 @@ fn trim(request: Request<Incoming>) -> (Request<Incoming>, usize) {
     *request.uri_mut() = path.parse().unwrap_or_default();
     (*request.method_mut(), *request.version_mut()) = (head.method, head.version);
     *request.extensions_mut() = head.extensions;
-    for name in [ACCEPT, CONTENT_TYPE] {
+    let shown_transfer = HeaderName::from_static(SHOWN_TRANSFER_HEADER);
+    for name in [ACCEPT, AUTHORIZATION, CONTENT_TYPE, ORIGIN, shown_transfer] {
         if let Some(value) = head.headers.get(&name)
             && let Ok(value) = HeaderValue::from_bytes(value.as_bytes())
         {

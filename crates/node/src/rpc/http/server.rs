@@ -5,10 +5,13 @@ use std::{io, sync::Arc, time::Instant};
 use axum::Router;
 use socket2::SockRef;
 use tokio::{net::TcpListener, task::JoinSet, time::sleep};
+use tollway_core::access::Policy;
 
 use super::{
     Api, Proxies, Resources, Tls,
+    access::Tokens,
     connection::{Connection, requeue},
+    intermediaries::add_headers,
     quota::Quotas,
 };
 use crate::{
@@ -24,12 +27,23 @@ pub struct Server {
     api: Api,
     tls: Option<Watch<Tls>>,
     proxies: Option<Arc<Proxies>>,
+    browser_origins: Vec<String>,
 }
 
 impl Server {
     pub fn new(gateway: Gateway, resources: Resources) -> Self {
-        let api = Api { gateway: Arc::new(gateway), quotas: Arc::new(Quotas::new(resources)) };
-        Self { api, tls: None, proxies: None }
+        let (quotas, tokens) = (Quotas::new(resources), Tokens::new(Watch::default()));
+        let api = Api { gateway: gateway.into(), quotas: quotas.into(), tokens: tokens.into() };
+        Self { api, tls: None, proxies: None, browser_origins: Vec::new() }
+    }
+
+    /// Without one, a private gateway accepts no token.
+    pub fn with_policy(self, policy: Watch<Arc<Policy>>) -> Self {
+        Self { api: Api { tokens: Tokens::new(policy).into(), ..self.api }, ..self }
+    }
+
+    pub fn with_browser_origins(self, browser_origins: Vec<String>) -> Self {
+        Self { browser_origins, ..self }
     }
 
     /// Each connection gets what `tls` holds when it is accepted.
@@ -43,7 +57,12 @@ impl Server {
 
     /// The endpoints, to which a caller may add layers before it serves them.
     pub fn router(&self) -> Router {
-        super::router(self.api.clone())
+        add_headers(super::router(self.api.clone()), &self.browser_origins)
+    }
+
+    /// The metrics and the whole status. It asks for no token, so keep its listener from strangers.
+    pub fn monitoring_router(&self) -> Router {
+        super::monitoring_router(self.api.clone())
     }
 
     /// Serves `router` until dropped, which closes every connection.
@@ -75,7 +94,8 @@ impl Server {
             let Ok((permit, newcomer)) = self.admit(&holder) else { continue };
             let proxies = self.proxies.clone().filter(|proxies| proxies.lists(address.ip()));
             let (api, router) = (self.api.clone(), router.clone());
-            let connection = Connection { api, router, holder, proxies };
+            let connection =
+                Connection { api, router, holder, client_port: address.port(), proxies };
             let tls = self.tls.as_ref().map(Watch::get);
             connections.spawn(async move {
                 connection.unless_closed(&closer, connection.serve(socket, tls, newcomer)).await;

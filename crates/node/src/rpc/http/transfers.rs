@@ -12,6 +12,7 @@ use futures::StreamExt;
 use tokio::time::timeout;
 use tollway_protocol::{
     Code, SignedTransfer,
+    access::Scope,
     api::{Answer, Submission, WAIT_DEFAULT_MS, WAIT_MAX_MS, Wait},
     decode,
     limits::{SUBMISSION_TRANSFERS_MAX, TRANSFER_BYTES_MAX},
@@ -20,6 +21,7 @@ use tollway_protocol::{
 
 use super::{
     Api, Parameters,
+    access::Reader,
     allowance::Allowance,
     answer,
     problem::{Problems, malformed},
@@ -29,7 +31,7 @@ use super::{
 use crate::{
     limits::{JSON_BYTES_MAX, JSON_ROW_BYTES, PAYER_FAVOUR, RECEIVE_TIMEOUT},
     rpc::{
-        Events, Gateway, Holder, Rejection,
+        Events, Gateway, Holder, Privacy, Rejection,
         quota::{Permit, Quota},
         rejection::check_length,
     },
@@ -84,10 +86,15 @@ pub(super) async fn submit(
 )]
 pub(super) async fn certificates(
     State(api): State<Api>,
+    reader: Result<Reader, Rejection>,
     posted: Posted,
 ) -> Result<Response, Rejection> {
     let reply = posted.reply(&api, &api.quotas.looked_up_transfers)?;
-    let events = api.gateway.look_up(posted.transfers, posted.wait).await?;
+    let privacy = match reader.and_then(|reader| reader.require(Scope::Ledger)) {
+        Ok(()) => Privacy::Public,
+        Err(_) => Privacy::Private,
+    };
+    let events = api.gateway.look_up_with(privacy, posted.transfers, posted.wait).await?;
     Ok(reply.send(&api.gateway, events))
 }
 

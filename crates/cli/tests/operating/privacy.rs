@@ -1,0 +1,139 @@
+//! The commands on a private network.
+
+use std::{fs, path::Path};
+
+use tempfile::tempdir;
+use tollway_node::process::{Config, secret_file};
+use tollway_protocol::AccountId;
+use tollway_rig::{
+    load::{self, Options},
+    local::LocalNetwork,
+    probe::Probe,
+    trace::Trace,
+};
+
+use crate::program::{BALANCE, eventually, fail, running_network, succeed, tollway};
+
+/// The options of someone who has genesis and the nodes' addresses, and not the network's folder.
+fn from_outside(network: &LocalNetwork) -> String {
+    format!("--genesis network/genesis.json --node {}", network.folder().apis().join(","))
+}
+
+async fn until_exit(root: &Path, arguments: &str, code: i32) {
+    let has_it = || tollway(root, arguments).output().unwrap().status.code() == Some(code);
+    eventually(arguments, async || has_it().then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_rider_pays_and_reads_its_own_account_with_only_its_key() {
+    let root = tempdir().unwrap();
+    let root = root.path();
+    let mut network = running_network(root, "--private").await;
+    let outside = from_outside(&network);
+    let key = network.folder().seed().unwrap().account_key(AccountId(1));
+    secret_file::create(&root.join("1.key"), &key.seed()).unwrap();
+
+    let paid = succeed(root, &format!("pay {outside} --key 1.key --from 1 --to 2 --amount 99"));
+    let owner = succeed(root, "new-key --out rider.key")["public_key"].take();
+    let open = format!("open {outside} --key 1.key --from 1 --amount 7 --owner {owner}");
+    let rider = succeed(root, &open.replace('"', ""))["opened"].take();
+    network.kill(3);
+    assert_eq!(
+        succeed(root, &format!("balance {outside} {rider} --key rider.key"))["balance"],
+        "7"
+    );
+    let transfer = format!("transfer {outside} 1 {}", paid["id"].as_str().unwrap());
+    assert_eq!(succeed(root, &format!("{transfer} --key 1.key"))["position"], paid["position"]);
+
+    network.start(3).unwrap();
+    fail(root, &format!("balance {outside} 1"), "this network is private");
+    fail(root, &format!("balance {outside} 1 --key rider.key"), "key of account 1");
+    fail(root, &transfer, "--key and --credential");
+    let one = format!("--genesis network/genesis.json --node {}", network.folder().api(0));
+    fail(root, &format!("balance {one} 1 --key 1.key --timeout 10s"), "word of 2 validators");
+}
+
+#[tokio::test]
+async fn a_test_networks_folder_has_the_credential_that_commands_and_a_load_need() {
+    let root = tempdir().unwrap();
+    let root = root.path();
+    let network = running_network(root, "--private").await;
+    succeed(root, "pay --dir network --from 1 --to 2 --amount 100");
+    let balance = succeed(root, "balance --dir network 2");
+    assert_eq!(balance["balance"], (BALANCE + 100).to_string());
+    assert!(balance["proof"].is_string());
+
+    let rows = "at_us,from,to,amount,fee_limit,kind\n0,3,4,5,1,pay\n9,4,5,6,1,pay\n";
+    fs::write(root.join("trace.csv"), rows).unwrap();
+    let (trace, options) = (Trace::File(root.join("trace.csv")), Options::new(root.join("load")));
+    let record = load::load(network.folder(), &trace, &options).await.unwrap();
+    assert!(record.nodes.values().flatten().any(|sample| sample.gauges.is_some()));
+    succeed(
+        root,
+        &format!("balance --dir network 2 --min-height {}", record.last_height().unwrap()),
+    );
+
+    let export = format!("export --node {} --out out", network.folder().api(0));
+    fail(root, &export, "--credential");
+    assert!(!root.join("out").exists());
+    let exported = succeed(root, &format!("{export} --credential network/credential.json"));
+    assert_eq!(exported["transfers"], 3);
+
+    let (api, elsewhere) = (network.probe(0), network.probe(1));
+    let token = succeed(root, &format!("token --dir network --node {}", api.api()));
+    let status = async |probe: &Probe| {
+        let request = probe.request("/metrics").bearer_auth(token["token"].as_str().unwrap());
+        request.send().await.unwrap().status()
+    };
+    assert_eq!([status(api).await, status(elsewhere).await], [200, 401]);
+
+    let log = network.log(0);
+    let line = log.lines().find(|line| line.contains("serving metrics")).unwrap();
+    let (_, rest) = line.split_once("127.0.0.1:").unwrap();
+    let port: String = rest.chars().take_while(char::is_ascii_digit).collect();
+    let operators = Probe::new(&format!("http://127.0.0.1:{port}"));
+    assert!(operators.metrics().await.unwrap().contains("tollway_gateway_accepted_total"));
+    assert_eq!(api.request("/metrics").send().await.unwrap().status(), 401);
+}
+
+#[tokio::test]
+async fn a_running_node_takes_up_a_new_issuer_and_a_revocation_which_outlasts_its_data() {
+    let root = tempdir().unwrap();
+    let root = root.path();
+    let mut network = running_network(root, "--private").await;
+    let issuer = succeed(root, "new-key --out bank.key")["public_key"].take();
+    let issue = "credential issue --dir network --issuer bank.key --scope ledger";
+    let issued = succeed(root, &format!("{issue} --name audit --out audit.json"));
+    succeed(root, &format!("{issue} --name other --out other.json"));
+    fail(root, &format!("{issue} --name again --out audit.json"), "exists");
+    assert_eq!(succeed(root, "credential show audit.json --genesis network/genesis.json"), issued);
+
+    let node = format!("--genesis network/genesis.json --node {}", network.folder().api(0));
+    let [audit, other] =
+        ["audit", "other"].map(|it| format!("balance {node} 1 --credential {it}.json"));
+    fail(root, &audit, "access.issuers");
+    let folder = network.folder().node_path(0);
+    let mut config = Config::read(&folder).unwrap();
+    config.access.issuers.push(serde_json::from_value(issuer).unwrap());
+    config.write(&folder).unwrap();
+    until_exit(root, &audit, 0).await;
+
+    let revoke = "credential revoke --dir network/node-0 audit.json";
+    assert_eq!(
+        [succeed(root, revoke)["added"].take(), succeed(root, revoke)["added"].take()],
+        [true, false]
+    );
+    until_exit(root, &audit, 1).await;
+    fail(root, &audit, "revoked");
+    succeed(root, &other);
+
+    network.kill(0);
+    network.erase(0).unwrap();
+    network.start(0).unwrap();
+    until_exit(root, &other, 0).await;
+    fail(root, &audit, "revoked");
+
+    network.kill(0);
+    fs::write(folder.join("revoked.txt"), "# a list\n\nnot an id\n").unwrap();
+    fail(root, "node --dir network/node-0", "line 3 of network/node-0/revoked.txt");
+}

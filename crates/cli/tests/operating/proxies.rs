@@ -1,0 +1,199 @@
+//! The Rust client and the commands behind Debian's nginx and HAProxy, with their defaults.
+
+use std::{fs, net::TcpStream, path::Path, process::Command, time::Duration};
+
+use tempfile::tempdir;
+use tollway_client::{Answer, Attempt, Client};
+use tollway_node::process::Config;
+use tollway_protocol::{AccountId, Amount, Payee, SignedTransfer, stream::Row};
+use tollway_rig::{
+    folder::Folder,
+    local::{Ports, Process, TIMEOUT},
+};
+
+use crate::program::{BALANCE, eventually, fail, running_network, succeed, tollway};
+
+/// As long as a node will keep a request open.
+const LONG_WAIT: Duration = Duration::from_secs(120);
+
+struct Proxy {
+    url: String,
+    _process: Process,
+    _ports: Ports,
+}
+
+impl Proxy {
+    /// `flags` follow the address in `listen`.
+    async fn nginx(root: &Path, node: &str, flags: &str) -> Self {
+        let ports = Ports::claim(1).unwrap();
+        let port = ports.first();
+        let folders = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
+            .map(|kind| format!("{kind}_temp_path {kind};"))
+            .concat();
+        let is_secure = flags.contains("ssl");
+        let tls =
+            if is_secure { "ssl_certificate cert.pem; ssl_certificate_key key.pem;" } else { "" };
+        let config = format!(
+            "daemon off; master_process off; pid {port}.pid; events {{}} http {{ access_log off; {folders}
+             server {{ listen 127.0.0.1:{port} {flags}; {tls} location / {{ proxy_pass {node}; }} }} }}"
+        );
+        fs::write(root.join(format!("{port}.conf")), config).unwrap();
+        let mut nginx = program("nginx");
+        nginx.arg("-p").arg(root).args(["-e", "stderr", "-c", &format!("{port}.conf")]);
+        Self::start(root, nginx, ports, if is_secure { "https" } else { "http" }).await
+    }
+
+    /// `flags` follow the address of each `server`.
+    async fn haproxy(root: &Path, nodes: &[String], flags: &str) -> Self {
+        let ports = Ports::claim(1).unwrap();
+        let port = ports.first();
+        let mut config = format!(
+            "global\nmaxconn 400\nnbthread 1\nlisten api\nmode http\nbalance roundrobin\n\
+             timeout connect 1m\ntimeout client 5m\ntimeout server 5m\nbind 127.0.0.1:{port}\n"
+        );
+        for (number, node) in nodes.iter().enumerate() {
+            config += &format!("server n{number} {} {flags}\n", node.trim_start_matches("http://"));
+        }
+        let file = root.join(format!("{port}.cfg"));
+        fs::write(&file, config).unwrap();
+        let mut haproxy = program("haproxy");
+        haproxy.args(["-db", "-f"]).arg(file);
+        Self::start(root, haproxy, ports, "http").await
+    }
+
+    async fn start(root: &Path, command: Command, ports: Ports, scheme: &str) -> Self {
+        let address = format!("127.0.0.1:{}", ports.first());
+        let log = root.join(format!("{}.log", ports.first()));
+        let process = Process::spawn(command, &log).unwrap();
+        eventually("the proxy listens", async || {
+            assert_eq!(process.exit().unwrap(), None, "{}", fs::read_to_string(&log).unwrap());
+            TcpStream::connect(&address).ok()
+        })
+        .await;
+        Self { url: format!("{scheme}://{address}"), _process: process, _ports: ports }
+    }
+
+    fn client(&self, folder: &Folder) -> Client {
+        Client::new(folder.spec().unwrap().into(), [&self.url]).unwrap()
+    }
+}
+
+/// Debian puts both where only root's `PATH` looks.
+fn program(name: &str) -> Command {
+    let debians = Path::new("/usr/sbin").join(name);
+    if debians.exists() { Command::new(debians) } else { Command::new(name) }
+}
+
+fn fare(folder: &Folder, client: &Client, from: u32) -> SignedTransfer {
+    let unsigned = client.new_transfer(AccountId(from), Payee::Account(AccountId(0)), Amount(1));
+    unsigned.sign(client.spec(), &folder.seed().unwrap().account_key(AccountId(from)))
+}
+
+async fn next_certified(attempt: &mut Attempt) -> Vec<Row> {
+    loop {
+        match attempt.next().await.unwrap().expect("the answer ended") {
+            Answer::Certified { rows, .. } => return rows,
+            Answer::Refused(refusals) if refusals.is_empty() => {}
+            other => panic!("it said {other:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_commands_work_through_nginx_and_haproxy_once_their_origins_are_listed() {
+    let root = tempdir().unwrap();
+    let root = root.path();
+    let network = running_network(root, "--private").await;
+    let folder = network.folder();
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    fs::write(root.join("cert.pem"), made.cert.pem()).unwrap();
+    fs::write(root.join("key.pem"), made.signing_key.serialize_pem()).unwrap();
+    let proxies = [
+        Proxy::nginx(root, folder.api(0), "").await,
+        Proxy::nginx(root, folder.api(0), "ssl").await,
+        Proxy::nginx(root, folder.api(0), "ssl http2").await,
+        Proxy::haproxy(root, &folder.apis()[..1], "").await,
+    ];
+    fail(root, &format!("balance --dir network 2 --node {}", proxies[0].url), "access.origins");
+    let mut config = Config::read(&folder.node_path(0)).unwrap();
+    config.access.origins = proxies.iter().map(|it| it.url.clone().try_into().unwrap()).collect();
+    config.write(&folder.node_path(0)).unwrap();
+
+    for (Proxy { url, .. }, paid) in proxies.iter().zip(1..) {
+        let run = |arguments: &str| {
+            let mut command = tollway(root, &format!("{arguments} --node {url} --json"));
+            command.env("SSL_CERT_FILE", "cert.pem").env_remove("SSL_CERT_DIR").output().unwrap()
+        };
+        let succeed = |arguments: &str| {
+            let output = run(arguments);
+            assert!(output.status.success(), "{url}: {}", String::from_utf8_lossy(&output.stderr));
+            serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap()
+        };
+        let is_listed =
+            || !String::from_utf8_lossy(&run("balance --dir network 2").stderr).contains("origin");
+        eventually("the origins are taken up", async || is_listed().then_some(())).await;
+        succeed("pay --dir network --from 1 --to 2 --amount 1");
+        assert_eq!(succeed("balance --dir network 2")["balance"], (BALANCE + paid).to_string());
+        let export = format!("export --credential network/credential.json --out {paid}");
+        assert_eq!(succeed(&export)["transfers"], paid);
+    }
+}
+
+#[tokio::test]
+async fn an_owner_hears_enough_validators_through_one_balancer() {
+    let root = tempdir().unwrap();
+    let root = root.path();
+    let network = running_network(root, "--private").await;
+    let folder = network.folder();
+    let proxy = Proxy::haproxy(root, &folder.apis(), "").await;
+    for node in 0..4 {
+        let mut config = Config::read(&folder.node_path(node)).unwrap();
+        config.access.origins = vec![proxy.url.clone().try_into().unwrap()];
+        config.write(&folder.node_path(node)).unwrap();
+    }
+    succeed(root, "credential issue --dir network --name till --scope account:7 --out till.json");
+    let balance = format!("balance --dir network 7 --credential till.json --node {}", proxy.url);
+    let read =
+        async || Some(tollway(root, &balance).output().unwrap()).filter(|it| it.status.success());
+    let said = String::from_utf8(eventually("the origin is taken up", read).await.stdout).unwrap();
+    assert!(said.contains(&format!("holds {BALANCE} ")), "{said}");
+}
+
+/// The second transfer is sent only once the first's certificate has come.
+#[tokio::test]
+async fn nginx_passes_a_certificate_on_while_another_row_of_its_request_is_pending() {
+    let root = tempdir().unwrap();
+    let network = running_network(root.path(), "").await;
+    let folder = network.folder();
+    let proxy = Proxy::nginx(root.path(), folder.api(0), "").await;
+    let client = proxy.client(folder);
+    let rows = [1, 2].map(|from| fare(folder, &client, from));
+    let look_up = async || client.nodes()[0].look_up(rows.into(), LONG_WAIT).await.ok();
+    let mut attempt = eventually("the look-up is taken", look_up).await;
+    for (row, signed) in (0..).zip(rows) {
+        assert!(client.deliver(&[signed], TIMEOUT).await[0].position().is_some());
+        assert_eq!(next_certified(&mut attempt).await, [row]);
+    }
+}
+
+/// No look-up ends before the transfer is paid, and that is sent only once all are open.
+#[tokio::test]
+async fn more_requests_than_haproxy_takes_on_a_connection_are_open_at_once() {
+    let root = tempdir().unwrap();
+    let network = running_network(root.path(), "").await;
+    let folder = network.folder();
+    for flags in ["", "proto h2"] {
+        let proxy = Proxy::haproxy(root.path(), &folder.apis(), flags).await;
+        let client = proxy.client(folder);
+        let (node, signed) = (&client.nodes()[0], fare(folder, &client, 1));
+        let mut attempts = Vec::new();
+        while attempts.len() < 150 {
+            let look_up = async || node.look_up(vec![signed], LONG_WAIT).await.ok();
+            attempts.push(eventually("a look-up is taken", look_up).await);
+        }
+        assert!(client.deliver(&[signed], TIMEOUT).await[0].position().is_some(), "{flags}");
+        for attempt in &mut attempts {
+            assert_eq!(next_certified(attempt).await, [0]);
+        }
+    }
+}

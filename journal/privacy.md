@@ -1,0 +1,71 @@
+# Keeping riders' journeys private
+
+## The problem
+
+Version 0.1.0 had no login. Any stranger could download every balance, and the feed gave every rider's payments with
+their times. Closing those paths is the easy part. Reading the gateway for what else depends on an account found these:
+
+| Way | What it told | Closed by |
+|---|---|---|
+| A forged transfer was judged against the reserve before its signature | Any balance, by bisection: 64 requests at most | Refusals that are about the sender wait for the signature |
+| The same forgery got `duplicate`, with a position, or `id_pending` or `sender_throttled` | That a guessed id was paid, and when | The same |
+| A look-up of guessed fields with a junk signature got `duplicate` | That exactly this payment was made | Look-ups check signatures first |
+| A signed transfer near its expiry was judged against the reserve before the margin | Whether the sender could pay, with no risk of paying | The margin comes first |
+| A balance proof | 15 neighbours' balances, and hashes over balances that can be guessed | Proofs need the scope `ledger`. Owners get attestations |
+| The receipt by sender and id | A stranger's whole transfer, given its id | A token, or the signed transfer itself |
+| `/v1/activity`, and `peers` in the status | The busiest senders' balances, and which validators are weak | Scopes |
+
+Certificates already held only the transfers of their own request. Their sibling hashes cover signatures, which cannot be guessed.
+
+## Who is asking
+
+| Option | Against it |
+|---|---|
+| An API key for each node | Every client talks to many nodes. Each would keep a table of secrets, and could reuse any that was shared |
+| Client certificates in TLS | They end at the operator's proxy, and browsers handle them badly |
+| A signature over each request | A check for every read, and `curl` cannot make one |
+| JWT | Bound to no key of the caller's, so a node could replay it. With proof of possession it is the next row in more bytes |
+| **A token signed by the caller, naming an origin and an expiry** | It can be replayed at that origin until it expires |
+
+Clients round the expiry to a minute. Signatures are deterministic, so a node sees the same text and checks it once, and a
+client needs no cache. The node remembers only that the signatures hold. Origins, issuers, expiries and revocations are judged at each use.
+
+The origin must be listed, because the `Host` header is the sender's to write. A node's key would be a neater audience, but a
+balancer hides which node will answer.
+
+There was a scope for all accounts, apart from one for the feed. Each can be computed from the other, so they are one.
+A credential has no weight yet, since shares still go by address. A new kind of scope can carry one without a new format.
+
+## An owner's balance
+
+| Option | |
+|---|---|
+| A salted leaf for each account | It changes the state root, and makes 16 times the hashes on the execution path |
+| The gateway gathers f + 1 signatures from its peers | One URL would do. It adds a round between validators for every read, and a message that must be bounded. Not built |
+| **The client asks validators itself** | It must reach f + 1, as it must already for an absence |
+
+The first idea was to ask for one named height. A validator holds only the states from its settled one up, which is a single
+state with k = 0. So each signs all that it holds, and the client goes on asking for the next block until two overlap f + 1 times.
+
+## What checking signatures first costs
+
+The cheap refusals came first so that nobody could have signatures checked for ever at no charge. On a private network an
+unfunded or replayed transfer now costs one check in a batch. It is charged to its address as a forgery is, so such traffic gets at most
+half of the cores for checking. A public network keeps the old order. The cost under junk was not measured.
+
+## Defaults
+
+An upgraded real network has no `[access]`, so privacy follows `test_network`, which 0.1.0 already wrote. A node trusts its own key,
+so that its operator gets back to `export` with one command.
+
+The metrics listener needed a default port. One derived from the API's would take the next node's peer port on a shared machine, and
+a fixed one would stop the second node from starting. So it is 9990, or any free port if that is taken.
+
+## Left open
+
+Whether a gateway takes a sender for hot decides which queue a row is measured against, before its signature is checked.
+That tells a stranger who fills its own share that an account is busy. It should go when shares go by caller.
+
+The proof that another transfer holds an id shows that transfer to whoever has a second one that the sender signed with the id.
+It was first withheld where the payees differed, unless the sender's token came too. But a client that is not shown it sends
+its transfer again, which is paid once the holder has expired. Paying twice is worse than this leak, which takes a sender that reuses an id.
